@@ -36,6 +36,16 @@ neither.
 I proved that a second copy has no effect, and a property test of 16,000 second copies across window
 changes agreed. I had not asked what the second copy *replies*. The simulator found it: copy 1
 executes ID x, the window passes, another command reuses x, and copy 2 finds that record and answers
-`IDCONFLICT`, which promises no effect. A write now gets `TIMEOUT` when the record is so far after
-its P that it could be such a reuse. It needs a window shorter than a batch's delay, so it does not
-occur with a window of hours.
+`IDCONFLICT`, which promises no effect. The first fix answered `TIMEOUT` when the record was more
+than a window after P.
+
+That covered only an ID that copy 1 had *executed*. Copy 1 can also answer a retry from a record at
+the very start of its window, and a reuse can follow two positions later, with a window of any size.
+Three of 100,000 seeds showed it as descending positions on a connection. Distance cannot tell that
+reuse from a concurrent first attempt, which must get its reply.
+
+So a record that replaces an expired one now stores that one's position, and a write gets `TIMEOUT`
+exactly if its batch would have seen the replaced record. The test is exact, and replaces the one by
+distance. Replicas drop old records at different times, so the position is stored only if it is
+above the floor, where every replica still has the record; under the floor no batch could see it
+anyway. The flag is a bit of a varint that was there already, so other records did not grow.

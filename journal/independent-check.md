@@ -106,9 +106,9 @@ before the first fix and without that fix's test.
    simulator seeds (30431, 33123, 75998) show it, and this check's runs did not. A pipeline holds a
    retry of an old ID and then new writes. The first copy executes the new writes, another client
    executes the expired ID again, and the second copy answers the retry with that later position.
-   The effects are right, but the positions on that connection descend. It is open: telling a reuse
-   from a concurrent first attempt needs a flag in the record, and answering `TIMEOUT` to both would
-   fail ordinary concurrent retries. It needs a retry that is older than the window.
+   The effects are right, but the positions on that connection descend. A record now
+   [names the expired record that it replaces](dedup-window.md#what-i-got-wrong), and such a retry
+   gets `TIMEOUT`.
 
 Wrong guesses:
 

@@ -83,7 +83,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   }
 
   transaction_.begin_batch(window_.get_threshold(batch.header.known_position),
-                           window_.may_expire_ids());
+                           executed_.dedup_floor, window_.may_expire_ids());
   write_log_.clear();
   if (results != nullptr) results->push_back(static_cast<char>(outcome));
   if (outcome == BatchOutcome::kExecuted && batch.header.kind == BatchKind::kControl) {
@@ -136,7 +136,7 @@ void Executor::execute_commands(const PreparedBatch& batch, Deduplication dedupl
       const auto record =
           deduplication == Deduplication::kEnabled ? transaction_.find_request(key) : std::nullopt;
       if (record) {
-        answer_from_record(batch, prepared, *record);
+        answer_from_record(prepared, *record);
       } else if (!command_.spec->is_write()) {
         ReplyWriter(reply_).write_null();
       } else if (batch.header.kind == BatchKind::kLookupOnly) {
@@ -164,17 +164,16 @@ void Executor::execute_read() {
                 command_.spec->name, reply_.size());
 }
 
-void Executor::answer_from_record(const PreparedBatch& batch, const PreparedCommand& prepared,
-                                  const RequestRecord& record) {
+void Executor::answer_from_record(const PreparedCommand& prepared, const RequestRecord& record) {
   ReplyWriter reply(reply_);
-  // An earlier copy of this batch may have executed the ID, and `record` be a reuse of it a window
-  // later. Neither that reply nor IDCONFLICT, which promises no effect, would then be true.
-  if (command_.spec->is_write() &&
-      window_.get_threshold(record.position - 1) > batch.header.known_position) {
+  // For this batch the ID has not expired, but a batch with a later known position has reused it.
+  // The true reply is that of the replaced record, which an earlier copy of this batch may have
+  // written or answered from. IDCONFLICT, which promises no effect, could be false too.
+  if (command_.spec->is_write() && transaction_.hides_visible_record(record)) {
     CIDREL_PROBE("state.ambiguous_record");
     reply.write_error(
-        "TIMEOUT the command was delayed by more than dedup.retention_commands; the outcome is "
-        "unknown");
+        "TIMEOUT the request ID left dedup.retention_commands and was reused while this command "
+        "was in flight; the outcome is unknown");
     return;
   }
   if (prepared.fingerprint != record.fingerprint && prepared.fingerprint != 0 &&

@@ -66,8 +66,7 @@ class Executor {
   void execute_commands(const PreparedBatch& batch, Deduplication deduplication, Bytes* results);
   // These leave the encoded reply of `command_` in `reply_`.
   void execute_read();
-  void answer_from_record(const PreparedBatch& batch, const PreparedCommand& prepared,
-                          const RequestRecord& record);
+  void answer_from_record(const PreparedCommand& prepared, const RequestRecord& record);
   void execute_write(const PreparedBatch& batch, const PreparedCommand& prepared,
                      const DedupKey& key);
   void load_window();

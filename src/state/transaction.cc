@@ -14,10 +14,23 @@ struct PinnedRecord {
   ByteView value;
 };
 
+// Writes `value`, with a low bit that tells whether `superseded_position` follows.
+void write_positions(ByteWriter writer, uint64_t value, Position superseded_position) {
+  const bool is_reuse = superseded_position != Position{};
+  writer.write_varint(value << 1 | uint64_t{is_reuse});
+  if (is_reuse) writer.write_varint(superseded_position.value);
+}
+
+uint64_t read_positions(ByteReader& reader, Position& superseded_position) {
+  const uint64_t tagged_value = reader.read_varint();
+  if ((tagged_value & 1) != 0) superseded_position = {reader.read_varint()};
+  return tagged_value >> 1;
+}
+
 PinnedRecord decode_pinned_record(ByteView encoded) {
   PinnedRecord record;
   ByteReader reader(encoded);
-  record.request.position = {reader.read_varint()};
+  record.request.position = {read_positions(reader, record.request.superseded_position)};
   reader.read(record.request.fingerprint, record.request.elements);
   record.value = reader.get_remainder();
   return record;
@@ -25,7 +38,8 @@ PinnedRecord decode_pinned_record(ByteView encoded) {
 
 }  // namespace
 
-void Transaction::begin_batch(Position threshold, bool may_expire_ids) {
+void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids) {
+  floor_ = floor;
   threshold_ = threshold;
   may_expire_ids_ = may_expire_ids;
   redo_log_.clear();
@@ -62,15 +76,20 @@ size_t Transaction::prefetch_pins(std::span<const DedupKey> keys) const {
 void Transaction::begin_command(std::span<const KeyHint> hints, Position position) {
   hints_ = hints;
   position_ = position;
+  superseded_position_ = {};
   has_pinned_value_ = false;
 }
 
-std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) const {
-  if (const auto record = index_.find(key); record && record->position > threshold_) {
+std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
+  const auto record = index_.find(key);
+  if (record && record->position > threshold_) {
     ByteReader reader(record->reply);
-    const Position position = record->position - reader.read_varint();
-    return RequestRecord{position, record->fingerprint, reader.get_remainder()};
+    Position superseded_position;
+    const Position position = record->position - read_positions(reader, superseded_position);
+    return RequestRecord{position, record->fingerprint, reader.get_remainder(),
+                         superseded_position};
   }
+  if (record && record->position > floor_) superseded_position_ = record->position;
   // Under a threshold of 0, the index has every ID.
   if (threshold_ == Position{}) return std::nullopt;
   const auto pinned = table_->find(make_pinned_key(key));
@@ -83,17 +102,18 @@ std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) cons
 // distance from there back to the request's own position, which is 0 unless the ID was pinned.
 void Transaction::insert_request(const DedupKey& key, const RequestRecord& record) {
   scratch_.clear();
-  ByteWriter(scratch_).write_varint(position_ - record.position);
+  write_positions(ByteWriter(scratch_), position_ - record.position, record.superseded_position);
   scratch_.append(record.elements);
   index_.insert(key, {position_, record.fingerprint, scratch_});
 }
 
-void Transaction::finish_write(const DedupKey& key, const RequestRecord& record) {
+void Transaction::finish_write(const DedupKey& key, RequestRecord record) {
+  record.superseded_position = superseded_position_;
   insert_request(key, record);
   if (!has_pinned_value_) return;
   scratch_.clear();
   ByteWriter writer(scratch_);
-  writer.write_varint(record.position.value);
+  write_positions(writer, record.position.value, record.superseded_position);
   writer.write(record.fingerprint, record.elements);
   writer.write_raw(pinned_value_);
   apply_mutation(make_pinned_key(key), scratch_);

@@ -60,6 +60,38 @@ TEST_F(DedupWindowTest, SecondCopyNeverGetsTheReplyOfAReusedId) {
   EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "2 ok 2 0"));
 }
 
+TEST_F(DedupWindowTest, SecondCopyOfARetryNeverGetsTheReplyOfALaterReuse) {
+  set_retention(5, 1000);
+  execute_line("LOG.APPEND old x");
+  append_entries(4);
+  const SharedBytes batch = build_batch({"LOG.APPEND old x", "LOG.APPEND new x"});
+  EXPECT_THAT(execute_payload(batch), ElementsAre("1 ok", "6 ok"));
+  EXPECT_EQ(execute_line("LOG.APPEND old x"), "7 ok");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "6 ok"));
+  commit_and_seal();
+  EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "6 ok"));
+  EXPECT_EQ(execute_line("LOG.APPEND old x"), "7 ok");
+}
+
+TEST_F(DedupWindowTest, ReuseByAHoldIsStillKnownAfterTheHoldCloses) {
+  set_retention(5, 1000);
+  execute_line("LEDGER.CREDIT old a 100");
+  append_entries(4);
+  const SharedBytes batch = build_batch({"LEDGER.CREDIT old a 100"});
+  append_entries(1);
+  EXPECT_EQ(execute_line("LEDGER.HOLD old a 30"), "7 ok 100 30");
+  EXPECT_EQ(execute_line("LEDGER.RELEASE r old"), "8 ok 100 0");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT"));
+}
+
+TEST_F(DedupWindowTest, DelayedRetryOfAConcurrentFirstAttemptGetsItsReply) {
+  set_retention(5, 1000);
+  const SharedBytes batch = build_batch({"LOG.APPEND raced x"});
+  append_entries(20);
+  EXPECT_EQ(execute_line("LOG.APPEND raced x"), "21 ok");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("21 ok"));
+}
+
 TEST_F(DedupWindowTest, LargerWindowDoesNotBringAnIdBack) {
   set_retention(5, 1000);
   execute_line("LOG.APPEND first x");
