@@ -42,11 +42,16 @@ Status FileDownload::copy_chunk() {
   const TransferOptions& options = environment_.options;
   const auto size =
       static_cast<uint32_t>(std::min<uint64_t>(options.chunk_bytes, target_.digest.size - offset_));
-  CIDREL_ASSIGN_OR_RETURN(
-      const Bytes chunk,
-      call_checkpoint_source(
-          environment_.peers, source_,
-          ReadCheckpointFileRequest{environment_.lease_id, target_.digest, offset_, size}));
+  Result<Bytes> response = call_checkpoint_source(
+      environment_.peers, source_,
+      ReadCheckpointFileRequest{environment_.lease_id, target_.digest, offset_, size});
+  if (!response && is_unanswered_call(response.get_error()) &&
+      ++unanswered_call_count_ < kMaxUnansweredCalls) {
+    CIDREL_PROBE("transfer.chunk_repeated");
+    return {};
+  }
+  unanswered_call_count_ = 0;
+  CIDREL_ASSIGN_OR_RETURN(const Bytes chunk, std::move(response));
   if (chunk.size() != size) {
     return make_system_error(EBADMSG, "replica {} sent {} bytes, expected {}", source_,
                              chunk.size(), size);

@@ -35,7 +35,8 @@ class FileDownload {
       : environment_(environment), source_(source), target_(std::move(target)) {}
 
   // Copies one chunk, or verifies the complete copy. Returns true once the file has its path and
-  // its content is durable. `runner`, which may be null, is the one that makes the call.
+  // its content is durable. `runner`, which may be null, is the one that makes the call. After
+  // an unanswered call the offset stays, and the next step repeats the chunk.
   Result<bool> download_step(TaskRunner* runner);
   Status download_all(const IoPacing& pacing);
   uint64_t get_offset() const { return offset_; }
@@ -52,6 +53,7 @@ class FileDownload {
   StagedFile target_;
   std::unique_ptr<File> file_;
   uint64_t offset_ = 0;
+  uint32_t unanswered_call_count_ = 0;
 };
 
 // Where each file of a source's manifest comes from.

@@ -25,8 +25,12 @@ Result<SourceSelector::Choice> SourceSelector::pin_checkpoint(const TransferRequ
     Result<Manifest> manifest = pin_useful_checkpoint(*current_source_);
     const bool is_lagging = !manifest || manifest->get_index() < request.minimum_index;
     lagging_round_count_ = is_lagging ? lagging_round_count_ + 1 : 0;
+    const bool is_unanswered = !manifest && is_unanswered_call(manifest.get_error());
+    unanswered_call_count_ = is_unanswered ? unanswered_call_count_ + 1 : 0;
     if (manifest) return Choice{*current_source_, *std::move(manifest)};
-    if (lacks_checkpoint(manifest)) return manifest.get_error();
+    if (is_unanswered ? unanswered_call_count_ < kMaxUnansweredCalls : lacks_checkpoint(manifest)) {
+      return manifest.get_error();
+    }
     record_failure();
   }
 
@@ -59,7 +63,7 @@ SourceSelector::Choice SourceSelector::record_choice(ReplicaIndex source, Manife
     release_remote_checkpoint(environment_, *current_source_);
   }
   current_source_ = source;
-  lagging_round_count_ = 0;
+  lagging_round_count_ = unanswered_call_count_ = 0;
   return {source, std::move(manifest)};
 }
 

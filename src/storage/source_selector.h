@@ -39,6 +39,7 @@ class SourceSelector {
   const DownloadEnvironment& environment_;
   std::optional<ReplicaIndex> current_source_;
   uint32_t lagging_round_count_ = 0;
+  uint32_t unanswered_call_count_ = 0;
   std::vector<ReplicaIndex> failed_sources_;  // The most recent failure is last.
 };
 

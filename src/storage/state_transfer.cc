@@ -165,7 +165,7 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
         },
         [this, &worker, chunk_bytes](bool is_complete) {
           const uint64_t offset = worker.download->get_offset();
-          received_bytes_ += chunk_bytes;
+          received_bytes_ += std::min(chunk_bytes, offset - worker.offset);
           progress_.missing_bytes -= offset - std::exchange(worker.offset, offset);
           if (is_complete) worker.download.reset();
         });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <string_view>
 
 #include "base/codec.h"
@@ -39,6 +40,16 @@ struct ReleaseCheckpointRequest {
   uint64_t lease_id = 0;
   CIDREL_FIELDS(lease_id)
 };
+
+// A source is given up after this many consecutive calls without an answer. Giving it up after one
+// would discard the staged files so often that a transfer over a lossy link never ends.
+inline constexpr uint32_t kMaxUnansweredCalls = 3;
+
+// Whether a call may succeed if it is repeated, because the connection failed and not the handler.
+inline bool is_unanswered_call(const Error& error) {
+  const int error_number = error.error_number;
+  return error_number == ETIMEDOUT || error_number == ECONNRESET || error_number == EPIPE;
+}
 
 template <typename Request>
 Result<Bytes> call_checkpoint_source(PeerRpcClient& peers, ReplicaIndex source,

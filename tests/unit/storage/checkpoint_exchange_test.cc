@@ -35,6 +35,9 @@ class ExchangeCluster {
       local.servers.get_server(index).register_method(
           method, [=, this, &backend](ByteView request) -> Result<Bytes> {
             if (method == kHistoryReadMethod && !is_history_served) return make_error("timeout");
+            if (lost_call_period != 0 && ++call_count % lost_call_period == 0) {
+              return make_system_error(ETIMEDOUT, "call {} was lost", call_count);
+            }
             Result<Bytes> response = backend.dispatch(method, request);
             if (response && method == ReadCheckpointFileRequest::kMethod)
               sent_bytes[index] += response->size();
@@ -105,6 +108,8 @@ class ExchangeCluster {
   std::array<StorageHarness, 2> peers;
   std::array<uint64_t, 3> sent_bytes{};
   bool is_history_served = true;
+  uint64_t lost_call_period = 0;  // Every call whose number is a multiple of this times out.
+  uint64_t call_count = 0;
 };
 
 class StateTransferTest : public testing::Test, public ExchangeCluster {
@@ -206,6 +211,15 @@ TEST_F(StateTransferTest, ContinuesFromAnotherSource) {
   disconnect_peer(1);
   ASSERT_TRUE(transfer_state());
   EXPECT_GT(sent_bytes[2], 0);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, KeepsItsSourceOverALossyLink) {
+  lost_call_period = 7;
+  ASSERT_TRUE(transfer_state());
+  EXPECT_GT(call_count, 2 * lost_call_period);
+  EXPECT_EQ(sent_bytes[1], get_checkpoint_bytes(1));
+  EXPECT_EQ(sent_bytes[2], 0);
   expect_correct_state();
 }
 
