@@ -31,8 +31,10 @@ Result<check::Attempt> BlockingClient::call(ByteView command) {
     if (reply && code.empty()) return check::Attempt{connection_id_, start, now, command, *reply};
 
     // A cluster that has never been reached is not waited for.
-    const bool is_transient = reply ? code == "TIMEOUT" || code == "OVERLOADED"
-                                    : has_connected_ || failure_count < endpoints_.servers.size();
+    const bool is_transient =
+        reply ? code == "TIMEOUT" || code == "OVERLOADED"
+              : reply.get_error().error_number != EXDEV &&
+                    (has_connected_ || failure_count < endpoints_.servers.size());
     if (!is_transient || now - start > kRetryTimeout) {
       return make_error("{}: {}: {}", endpoints_.servers[server_index_].address.to_string(),
                         check::describe_value(command),
@@ -63,10 +65,29 @@ Result<ByteView> BlockingClient::call_once(ByteView command) {
     output_ = endpoints_.handshake_command;
     CIDREL_ASSIGN_OR_RETURN(const ByteView reply, receive_reply());
     if (reply.starts_with('-')) return reply;
+    CIDREL_RETURN_IF_ERROR(check_cluster_id());
     has_connected_ = true;
   }
   output_ = command;
   return receive_reply();
+}
+
+Status BlockingClient::check_cluster_id() {
+  constexpr ByteView kField = "\ncluster_id:";
+  output_ = check::encode_command({"INFO"});
+  CIDREL_ASSIGN_OR_RETURN(const ByteView reply, receive_reply());
+  const size_t field_offset = reply.find(kField);
+  if (field_offset == ByteView::npos) {
+    return make_error("INFO got {}, without a cluster_id", check::describe_value(reply));
+  }
+  ByteView cluster_id = reply.substr(field_offset + kField.size());
+  cluster_id = cluster_id.substr(0, cluster_id.find('\r'));
+  if (endpoints_.cluster_id.empty()) endpoints_.cluster_id = cluster_id;
+  if (endpoints_.cluster_id == cluster_id) return {};
+  stream_ = {};
+  return Error{fmt::format("the proxy belongs to cluster {:?}, but the run began on cluster {:?}",
+                           cluster_id, endpoints_.cluster_id),
+               EXDEV};
 }
 
 Result<ByteView> BlockingClient::receive_reply() {

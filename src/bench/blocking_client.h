@@ -8,7 +8,8 @@
 
 namespace cidrel::bench {
 
-// Sends one command at a time. After a failure, it connects to the next proxy.
+// Sends one command at a time. After a failure, it connects to the next proxy. It refuses a proxy
+// of another cluster than the first, which may have started on the same port.
 class BlockingClient {
  public:
   // Connections are numbered from `first_connection_id`.
@@ -22,7 +23,10 @@ class BlockingClient {
   // reply on the way.
   void send_ahead(ByteView command);
 
+  const Endpoints& get_endpoints() const { return endpoints_; }
+
  private:
+  Status check_cluster_id();
   Result<ByteView> call_once(ByteView command);
   Result<ByteView> receive_reply();
   Status wait_for_input(MonotonicTime deadline);

@@ -23,6 +23,7 @@ struct Endpoints {
   std::vector<Endpoint> servers;
   std::shared_ptr<SSL_CTX> tls_context;  // Null for plaintext.
   Bytes handshake_command;               // The first command of a connection: AUTH or PING.
+  std::string cluster_id;                // Empty until a BlockingClient has connected.
 };
 
 // Uses `options.addresses` if there are any, otherwise the proxies of the configuration file.

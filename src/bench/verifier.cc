@@ -18,7 +18,7 @@ Result<std::unique_ptr<Verifier>> Verifier::create(const Endpoints& endpoints,
                                                    VerifierOptions options) {
   auto client = std::make_unique<BlockingClient>(endpoints, kFirstSampleConnection);
   CIDREL_ASSIGN_OR_RETURN(options.check.start_position, fetch_tail(*client));
-  auto verifier = std::make_unique<Verifier>(endpoints, options.check);
+  auto verifier = std::make_unique<Verifier>(client->get_endpoints(), options.check);
   verifier->client_ = std::move(client);
   if (!options.history_path.empty()) {
     CIDREL_ASSIGN_OR_RETURN(verifier->history_writer_, check::RecordingWriter::create_history(

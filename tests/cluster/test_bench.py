@@ -169,3 +169,17 @@ def test_plots_results(shared_cluster, tmp_path):
         image = tmp_path / f"{plot}.svg"
         run_command(REPOSITORY / "scripts/plot-benchmarks", plot, image, tmp_path / "result.json")
         assert title in image.read_text()
+
+
+def test_check_refuses_another_cluster_on_the_same_ports(start_cluster):
+    sizes = ("--replicas", 1, "--proxies", 1)
+    cluster = start_cluster(*sizes)
+    directory = cluster.directory
+    replacement = (f"{BINARY} cluster stop --dir {directory} && rm -r {directory} && "
+                   f"{BINARY} cluster start --dir {directory} --base-port {cluster.base_port} "
+                   + " ".join(map(str, sizes)))
+    result = run_cidrel("bench", *SMALL_LOAD, "--duration", 1, "--config", cluster.config_path,
+                        "--tolerate-unavailability", "--fault-command", replacement, check=False)
+    assert result.returncode != 0
+    assert "but the run began on cluster" in result.stderr
+    assert "lost write" not in result.stdout + result.stderr
