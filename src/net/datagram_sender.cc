@@ -5,6 +5,12 @@
 #include "os/threads.h"
 
 namespace cidrel {
+namespace {
+
+// An idle thread has to wake in order to release its core.
+constexpr Duration kMaxSleep = 1s;
+
+}  // namespace
 
 void DatagramSender::send_frames(const SendEnvelope& envelope, ByteView frames) {
   const MonotonicTime start_time = read_monotonic_time();
@@ -48,7 +54,9 @@ bool SenderThread::enqueue_frames(const SendEnvelope& envelope, ByteView frames)
 
 void SenderThread::wake_thread() {
   // The thread sets is_sleeping_ before it checks for work, so one side sees the other.
-  if (is_sleeping_ != 0 && is_sleeping_.exchange(0) != 0) is_sleeping_.notify_one();
+  if (!is_sleeping_ || !is_sleeping_.exchange(false)) return;
+  const std::lock_guard lock(wake_mutex_);
+  wake_condition_.notify_one();
 }
 
 void SenderThread::run_jobs(PollMode poll_mode) {
@@ -65,11 +73,12 @@ void SenderThread::run_jobs(PollMode poll_mode) {
     } else if (policy.compute_sleep_duration(now, kNever) == 0ns) {
       now = policy.yield_core(now);
     } else {
-      // Nothing wakes this thread to release its core later.
-      policy.prepare_to_sleep(kNever);
-      is_sleeping_ = 1;
-      if (index == write_index_ && !is_stopping_) is_sleeping_.wait(1);
-      is_sleeping_ = 0;
+      policy.prepare_to_sleep(now);
+      std::unique_lock lock(wake_mutex_);
+      is_sleeping_ = true;
+      if (index == write_index_ && !is_stopping_) wake_condition_.wait_for(lock, kMaxSleep);
+      is_sleeping_ = false;
+      now = read_monotonic_time();
     }
   }
 }

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <atomic>
+#include <condition_variable>
+#include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -71,7 +73,9 @@ class SenderThread {
   alignas(kCacheLineBytes) std::atomic<uint64_t> write_index_ = 0;
   alignas(kCacheLineBytes) std::atomic<uint64_t> read_index_ = 0;
   alignas(kCacheLineBytes) uint64_t cached_read_index_ = 0;  // The producer's.
-  alignas(kCacheLineBytes) std::atomic<uint32_t> is_sleeping_ = 0;
+  alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
+  std::mutex wake_mutex_;
+  std::condition_variable wake_condition_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

@@ -52,12 +52,17 @@ void PollPolicy::prepare_to_sleep(MonotonicTime now) {
     reservation_.reset();
 }
 
+// A saturated thread never waits, and needs a core most of all.
+void PollPolicy::record_activity(MonotonicTime now) {
+  last_activity_time_ = now;
+  if (reservation_ || mode_ == PollMode::kShared || now < next_reservation_time_ ||
+      !has_spare_cores(now))
+    return;
+  reservation_ = CoreReservation::try_acquire();
+  next_reservation_time_ = now + kReservationRetryInterval;
+}
+
 MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
-  if (!reservation_ && mode_ != PollMode::kShared && now >= next_reservation_time_) {
-    reservation_ = CoreReservation::try_acquire();
-    now = read_monotonic_time();
-    next_reservation_time_ = now + kReservationRetryInterval;
-  }
   sched_yield();
   const MonotonicTime end_time = read_monotonic_time();
   record_yield(now, end_time);

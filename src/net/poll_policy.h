@@ -18,7 +18,8 @@ class PollPolicy {
  public:
   explicit PollPolicy(PollMode mode);
 
-  void record_activity(MonotonicTime now) { last_activity_time_ = now; }
+  // Call it on the polling thread.
+  void record_activity(MonotonicTime now);
   // Returns how long to sleep before `wake_time`, or 0 to poll, or Duration::max() without limit.
   Duration compute_sleep_duration(MonotonicTime now, MonotonicTime wake_time) const;
   // Call it on the polling thread before it sleeps. After a long idle time it releases the core.
