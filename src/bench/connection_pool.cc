@@ -16,7 +16,7 @@ constexpr size_t kMaxHandshakesPerProxy = 32;
 constexpr size_t kMaxOpensPerCall = 64;
 constexpr Duration kReopenDelay = 200ms;
 // Few enough that due sends do not wait long behind replies.
-constexpr int kMaxEvents = 8;
+constexpr int kMaxEvents = 16;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 
 }  // namespace
@@ -153,15 +153,13 @@ void ConnectionPool::close_connection(uint32_t index, const Error& cause) {
 }
 
 Status ConnectionPool::handle_event(Connection& connection, uint32_t events) {
-  const bool is_closing = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  for (bool may_have_input = is_closing || (events & EPOLLIN) != 0; may_have_input;) {
+  for (connection.stream.record_events(events); connection.stream.is_readable();) {
     CIDREL_ASSIGN_OR_RETURN(const size_t size, connection.stream.read_some(read_buffer_));
-    if (size == 0) break;
+    if (size == 0) continue;
     CIDREL_RETURN_IF_ERROR(deliver_input(connection, {read_buffer_.data(), size}));
     // Delayed acknowledgements expire together at each kernel tick. On loopback their timers run on
     // the server's core, and would stall it for as long as a commit takes.
     connection.stream.acknowledge_input();
-    may_have_input = is_closing || size == read_buffer_.size() || connection.stream.is_encrypted();
   }
   // HTTP/2 answers some frames by itself.
   return connection.has_output || plan_.speaks_etcd ? write_output(connection) : Status();

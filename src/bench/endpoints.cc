@@ -5,6 +5,7 @@
 #include "check/resp.h"
 #include "config/address.h"
 #include "config/config.h"
+#include "net/tcp_stream.h"
 #include "net/tls_error.h"
 #include "os/text_file.h"
 
@@ -14,9 +15,7 @@ namespace {
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const ClientOptions& options) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  SSL_CTX_set_mode(context.get(),
-                   SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
-  SSL_CTX_set_read_ahead(context.get(), 1);
+  prepare_stream_context(context.get());
   if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {
     return make_error("cannot load --tls-ca {}: {}", options.tls_ca_file, take_tls_error());
   }

@@ -1,42 +1,35 @@
 #pragma once
 
-#include <memory>
 #include <span>
 
 #include "bench/endpoints.h"
+#include "net/tcp_stream.h"
 
 namespace cidrel::bench {
 
-// A non-blocking TCP connection, with or without TLS. Connecting and the TLS handshake advance
-// inside the first reads and writes. The process must ignore SIGPIPE.
+// A TcpStream whose failures and end are errors. Connecting and the TLS handshake advance inside
+// the first reads and writes.
 class Stream {
  public:
   Stream() = default;
-  explicit Stream(Descriptor socket) : socket_(std::move(socket)) {}
+  explicit Stream(Descriptor socket, SSL_CTX* tls_context = nullptr, const char* host = nullptr)
+      : stream_(std::move(socket), tls_context, host) {}
   static Result<Stream> connect(const Endpoint& server, SSL_CTX* tls_context);
 
-  bool is_open() const { return socket_.is_open(); }
-  int get_socket() const { return socket_.get(); }
-  // Without TLS, a read that does not fill its buffer has emptied the socket.
-  bool is_encrypted() const { return tls_ != nullptr; }
+  bool is_open() const { return get_socket() >= 0; }
+  int get_socket() const { return stream_.get_socket(); }
+  void record_events(uint32_t events) { stream_.record_events(events); }
+  bool is_readable() const { return stream_.is_readable(); }
 
-  // Returns 0 if no byte is ready. The end of the stream is an error.
+  // Returns 0 if no byte is ready.
   Result<size_t> read_some(std::span<char> buffer);
   // Writes as much as the socket takes, and removes it from `output`.
   Status write_some(Bytes& output);
   // Sends the pending TCP acknowledgement now.
-  void acknowledge_input();
+  void acknowledge_input() const;
 
  private:
-  struct TlsDeleter {
-    void operator()(SSL* tls) const;
-  };
-
-  // Returns 0 if the failed operation would block.
-  Result<size_t> convert_failure(ssize_t result) const;
-
-  Descriptor socket_;
-  std::unique_ptr<SSL, TlsDeleter> tls_;
+  TcpStream stream_;
 };
 
 }  // namespace cidrel::bench

@@ -20,7 +20,9 @@ constexpr size_t kRecordFlushBytes = 4096;
 constexpr size_t kMaxUnflushedRecordBytes = size_t{1} << 30;
 constexpr size_t kMaxBacklogCommands = 200'000;
 constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
-constexpr size_t kMaxSendsPerIteration = 16;
+// Fewer than the replies that an iteration reads. Otherwise a saturated worker would keep its
+// schedule, and the wait of its unread replies would count as the cluster's latency.
+constexpr size_t kMaxSendsPerIteration = 8;
 constexpr Duration kFirstRetryDelay = 2ms;
 constexpr uint32_t kMaxRetryDoublings = 8;
 

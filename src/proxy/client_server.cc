@@ -248,7 +248,7 @@ void ClientServer::read_input(Client& client) {
       }
       return queue_read(client);
     case StreamState::kBlocked:
-      return;
+      return queue_read(client);  // The input may have ended inside a TLS record.
     case StreamState::kEnded:
       return is_open ? core_.handle_input_end(now_, client.connection) : close_client(client);
     case StreamState::kFailed:

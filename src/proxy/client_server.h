@@ -7,9 +7,10 @@
 
 #include "net/event_loop.h"
 #include "net/socket_address.h"
+#include "net/tcp_stream.h"
 #include "node/node_runtime.h"
-#include "proxy/client_stream.h"
 #include "proxy/proxy_core.h"
+#include "proxy/tls_context.h"
 
 namespace cidrel {
 
@@ -45,11 +46,11 @@ class ClientServer {
 
   struct Client {
     Client(Descriptor socket, const TlsContext& context, const SocketAddress& peer)
-        : descriptor(socket.get()), stream(std::move(socket), context), address(peer) {}
+        : descriptor(socket.get()), stream(std::move(socket), context.get()), address(peer) {}
 
     int descriptor;
     ConnectionId connection;  // In Phase::kOpen.
-    ClientStream stream;
+    TcpStream stream;
     Phase phase = Phase::kHandshake;
     bool is_read_queued = false;
     bool is_write_queued = false;

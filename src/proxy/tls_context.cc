@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "net/tcp_stream.h"
 #include "net/tls_error.h"
 
 namespace cidrel {
@@ -32,11 +33,7 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
   SSL_CTX_set_options(context,
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
-                                SSL_MODE_RELEASE_BUFFERS);
-  // One system call then reads a record's header and its body.
-  SSL_CTX_set_read_ahead(context, 1);
+  prepare_stream_context(context);
   // An encrypted key must fail, instead of prompting on the terminal.
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
 

@@ -1,0 +1,2 @@
+add_executable(tcp_syscall_benchmark tcp_syscall_benchmark.cc)
+target_link_libraries(tcp_syscall_benchmark PRIVATE cidrel_net archive::uring)
