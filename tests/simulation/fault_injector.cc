@@ -24,12 +24,13 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
   using Self = FaultInjector;
   const double probability = random_.draw_choice({0.15, 0.3, 0.5, 0.9});
   for (const Fault fault :
-       {&Self::partition_network, &Self::cut_links, &Self::inject_message_faults,
-        &Self::suppress_sync, &Self::split_submissions, &Self::pause_host, &Self::change_clocks,
-        &Self::crash_proxy, &Self::crash_replicas, &Self::cut_power, &Self::crash_during_io,
-        &Self::restart_cleanly, &Self::transfer_leadership, &Self::stall_disks, &Self::fill_disks,
-        &Self::fail_disk_operation, &Self::wipe_disk, &Self::damage_file,
-        &Self::restore_old_disk}) {
+       {&Self::partition_network,   &Self::cut_links,         &Self::inject_message_faults,
+        &Self::suppress_sync,       &Self::split_submissions, &Self::pause_host,
+        &Self::change_clocks,       &Self::crash_proxy,       &Self::crash_replicas,
+        &Self::cut_power,           &Self::crash_during_io,   &Self::restart_cleanly,
+        &Self::transfer_leadership, &Self::stall_disks,       &Self::fill_disks,
+        &Self::fail_disk_operation, &Self::wipe_disk,         &Self::damage_file,
+        &Self::restore_old_disk,    &Self::abort_recoveries}) {
     if (random_.draw_chance(probability)) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
@@ -39,6 +40,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
       random_.draw_choice({&Self::partition_network, &Self::crash_replicas, &Self::cut_power}));
 
   workload.set_acknowledgement_observer([this] {
+    if (!is_aborting_recoveries_) ++acknowledged_count_;
     if (is_waiting_for_commit_ && random_.draw_chance(0.2)) fire_trigger(std::nullopt);
   });
   cluster.get_network().add_observer([this](HostIndex source, HostMask, const Message& message) {
@@ -50,6 +52,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
 
 void FaultInjector::start() {
   is_running_ = true;
+  is_aborting_recoveries_ = false;
   ++trigger_count_;
   for (Host* host : cluster_.get_hosts()) schedule_start(*host);
   schedule_next_fault();
@@ -79,7 +82,7 @@ void FaultInjector::fire_trigger(std::optional<ReplicaIndex> sender) {
   const Duration delay = random_.draw_chance(0.5) ? 0us : random_.draw_log_uniform(5us, 1ms);
   world_.get_scheduler().schedule_after(delay, [this, sender] {
     if (!is_running_) return;
-    inject_fault(sender);
+    if (!is_aborting_recoveries_) inject_fault(sender);
     schedule_next_fault();
   });
 }
@@ -113,6 +116,15 @@ void FaultInjector::schedule_end(std::function<void()> end_fault) {
 
 void FaultInjector::schedule_start(Host& host) {
   schedule_end([&host] { host.start(); });
+}
+
+void FaultInjector::schedule_when(std::function<bool()> condition, MonotonicTime deadline,
+                                  std::function<void()> action) {
+  world_.get_scheduler().schedule_after(200us, [=, this] {
+    if (!is_running_) return;
+    if (condition() || world_.get_time() >= deadline) return action();
+    schedule_when(condition, deadline, action);
+  });
 }
 
 void FaultInjector::add_temporary_rule(LinkRule rule) {
@@ -324,6 +336,56 @@ void FaultInjector::restore_old_disk(ReplicaHost& target) {
   } else {
     old_disks_.take_image(target);
   }
+}
+
+// The target takes two incarnations and loses its disk again, and the others crash before they have
+// stored either. Its delayed requests then carry a higher incarnation than its next recovery takes.
+void FaultInjector::abort_recoveries(ReplicaHost& target) {
+  if (!may_lose_data(target)) return;
+  // Once in a run, since other faults would break the sequence and so must pause.
+  std::erase(enabled_faults_, &FaultInjector::abort_recoveries);
+  is_aborting_recoveries_ = true;
+  target.wipe_disk();
+  target.start();
+  const uint64_t first_start = target.get_start_count();
+  const auto get_incarnation = [&target] { return target.get_status().incarnation; };
+  // A restarted target must reveal its first incarnation, or no peer would answer it.
+  const auto first_incarnation = std::make_shared<uint32_t>(0);
+  const RuleId rule =
+      cluster_.get_network().add_rule({.sources = target.get_host_mask(),
+                                       .types = kMessageTypes<Heartbeat, RecoveryRequest>,
+                                       .action = LinkRule::Action::kHoldUntilRemoval,
+                                       .predicate = [=, &target](const Message&) {
+                                         return target.get_start_count() <= first_start + 1 &&
+                                                get_incarnation() > *first_incarnation;
+                                       }});
+  const auto lose_incarnations = [this, &target, rule] {
+    if (may_lose_data(target)) target.wipe_disk();
+    for (ReplicaHost& replica : cluster_.get_replicas()) {
+      replica.crash();
+      replica.start();
+    }
+    const MonotonicTime deadline = world_.get_time() + 300ms;
+    const bool waits_for_recovery = random_.draw_chance(0.6);
+    schedule_when(
+        [=, &target] {
+          return waits_for_recovery ? target.is_normal() : target.get_status().incarnation > 0;
+        },
+        deadline,
+        [this, rule] {
+          cluster_.get_network().remove_rule(rule);
+          is_aborting_recoveries_ = false;
+        });
+  };
+  const auto restart_target = [=, this, &target] {
+    *first_incarnation = get_incarnation();
+    target.crash();
+    target.start();
+    schedule_when([=] { return get_incarnation() > *first_incarnation; }, world_.get_time() + 100ms,
+                  lose_incarnations);
+  };
+  // A replica stores a new incarnation with its next periodic record, within 100 ms.
+  schedule_when([] { return false; }, world_.get_time() + 130ms, restart_target);
 }
 
 }  // namespace cidrel::simulation

@@ -22,6 +22,8 @@ class FaultInjector {
   // Injects nothing more. The faults in force no longer end by themselves.
   void stop() { is_running_ = false; }
   uint64_t get_fault_count() const { return fault_count_; }
+  // The commands that were acknowledged while no fault suspended the others.
+  uint64_t get_acknowledged_count() const { return acknowledged_count_; }
 
  private:
   using Fault = void (FaultInjector::*)(ReplicaHost& target);
@@ -31,6 +33,9 @@ class FaultInjector {
   void inject_fault(std::optional<ReplicaIndex> sender);
   void schedule_end(std::function<void()> end_fault);
   void schedule_start(Host& host);
+  // Calls `action` once `condition` holds, or at `deadline`, unless the injector has stopped.
+  void schedule_when(std::function<bool()> condition, MonotonicTime deadline,
+                     std::function<void()> action);
   void add_temporary_rule(LinkRule rule);
   Duration draw_duration();
   HostMask draw_hosts(HostMask candidates, double probability);
@@ -58,6 +63,7 @@ class FaultInjector {
   void wipe_disk(ReplicaHost& target);
   void damage_file(ReplicaHost& target);
   void restore_old_disk(ReplicaHost& target);
+  void abort_recoveries(ReplicaHost& target);
 
   Cluster& cluster_;
   World& world_;
@@ -70,7 +76,9 @@ class FaultInjector {
   Duration max_duration_;
 
   bool is_running_ = false;
+  bool is_aborting_recoveries_ = false;
   uint64_t fault_count_ = 0;
+  uint64_t acknowledged_count_ = 0;
   uint64_t trigger_count_ = 0;
   bool is_waiting_for_commit_ = false;
   MessageTypeMask trigger_types_ = 0;

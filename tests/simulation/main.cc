@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <ctime>
 #include <span>
 
 #include "base/assert.h"
@@ -24,7 +25,7 @@ struct Arguments {
   uint64_t seed_count = 1;
   uint64_t job_count = 1;
   uint64_t max_failure_count = 10;
-  unsigned timeout_seconds = 600;
+  unsigned timeout_seconds = 120;
   int trace_level = 0;
   bool prints_probes = false;
   bool requires_coverage = false;
@@ -38,6 +39,7 @@ struct SeedRecord {
   uint64_t fault_count;
   uint64_t event_count;
   uint64_t simulated_ms;
+  uint64_t cpu_ms;
 };
 
 template <typename T>
@@ -86,6 +88,7 @@ class SeedRunner {
     records_[index].worker = getpid();
     alarm(arguments_.timeout_seconds);
     const auto counts_before = get_probe_hit_counts();
+    const std::clock_t start_clock = std::clock();
     const SeedResult result =
         run_seed(arguments_.first_seed + index, static_cast<TraceLevel>(arguments_.trace_level));
     size_t probe_index = 0;
@@ -98,7 +101,8 @@ class SeedRunner {
                        result.view_change_count,
                        result.fault_count,
                        result.event_count,
-                       static_cast<uint64_t>(result.simulated_time / 1ms)};
+                       static_cast<uint64_t>(result.simulated_time / 1ms),
+                       static_cast<uint64_t>((std::clock() - start_clock) * 1000 / CLOCKS_PER_SEC)};
     if (result.violation) report_failure(index, *result.violation);
   }
 
@@ -127,6 +131,9 @@ class SeedRunner {
                get_median(&SeedRecord::fault_count), get_median(&SeedRecord::event_count),
                get_median(&SeedRecord::simulated_ms));
     fmt::print("{} seeds committed 1,000 commands across a view change\n", substantial_count);
+    const auto slowest = std::ranges::max_element(records_, {}, &SeedRecord::cpu_ms);
+    fmt::print("the slowest seed, {}, took {} ms of CPU time\n",
+               arguments_.first_seed + (slowest - records_.begin()), slowest->cpu_ms);
     return 2 * substantial_count > passed.size();
   }
 

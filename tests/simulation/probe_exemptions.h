@@ -4,15 +4,10 @@
 #include <cstdint>
 #include <string_view>
 
-// Every coverage probe in the simulator's program must fire, apart from these.
+// Every coverage probe in the simulator's program must fire in a long run, and all but these in a
+// short one.
 
 namespace cidrel::simulation {
-
-// Random seeds almost never reach these. A scenario asserts that each fires.
-inline constexpr std::string_view kScenarioProbes[] = {
-    "protocol.incarnation_superseded",
-    "protocol.recovery_incarnation_superseded",
-};
 
 // Under 3% of the seeds reach these, so only a long run must.
 inline constexpr uint64_t kLongRunSeedCount = 10'000;
@@ -20,24 +15,21 @@ inline constexpr std::string_view kRareProbes[] = {
     "dedup.read_failure",
     "history.backfill_trimmed",
     "history.segment_shortened",
-    "protocol.abandoned_state_discarded",
     "protocol.checkpoint_replaces_obsolete_log",
+    "protocol.incarnation_superseded",
     "protocol.stray_view_change_log",
     "scrubber.execution_paused",
     "scrubber.file_repaired",
     "scrubber.manifest_rewritten",
     "storage.checkpoint_replaced_in_place",
-    "storage.state_discarded",
     "transfer.damaged_copy",
     "transfer.lagging_source_replaced",
     "transfer.lease_expired",
-    "transfer.round_repeated",
     "wal.manifest_rebuilt",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {
-  return std::ranges::count(kScenarioProbes, name) > 0 ||
-         (seed_count < kLongRunSeedCount && std::ranges::count(kRareProbes, name) > 0);
+  return seed_count < kLongRunSeedCount && std::ranges::count(kRareProbes, name) > 0;
 }
 
 }  // namespace cidrel::simulation

@@ -48,8 +48,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   replica.storage.checkpoint_interval_bytes = random.draw_log_uniform(4 << 10, 256 << 10);
   replica.storage.disk_reserve_bytes = random.draw_choice({1, 256 << 10});
   replica.storage.maintenance_interval = random.draw_choice({5ms, 20ms, 100ms});
-  if (random.draw_chance(0.3)) {
-    replica.storage.dedup_retention = {random.draw_log_uniform(5, 500),
+  if (random.draw_chance(0.4)) {
+    replica.storage.dedup_retention = {random.draw_log_uniform(2, 500),
                                        random.draw_log_uniform(10, 1000)};
   }
   replica.history.segment_bytes = random.draw_log_uniform(2 << 10, 64 << 10);
@@ -87,14 +87,13 @@ void configure_machines(Cluster& cluster, Random& random) {
   }
 }
 
-void run_with_faults(Cluster& cluster, Workload& workload, FaultInjector& faults,
-                     uint64_t command_count) {
-  const uint64_t first_command = workload.get_acknowledged_count();
+void run_with_faults(Cluster& cluster, FaultInjector& faults, uint64_t command_count) {
+  const uint64_t first_command = faults.get_acknowledged_count();
   const uint64_t first_fault = faults.get_fault_count();
   faults.start();
   cluster.get_world().wait_until(
       [&] {
-        const uint64_t count = workload.get_acknowledged_count() - first_command;
+        const uint64_t count = faults.get_acknowledged_count() - first_command;
         return count >= (faults.get_fault_count() - first_fault < 15 ? 4 : 1) * command_count;
       },
       3s);
@@ -111,6 +110,8 @@ void accept_random_loss(Cluster& cluster, Workload& workload) {
   cluster.get_network().remove_all_rules();
   ReplicaMask absent = 0;
   uint32_t complete_count = 0;
+  // Without a complete disk among those present, each absent replica has state to discard.
+  const double survival_probability = random.draw_choice({0.0, 0.7, 0.7});
   for (ReplicaHost& replica : cluster.get_replicas()) {
     replica.repair_hardware();
     const bool is_intact = !replica.may_be_incomplete();
@@ -119,7 +120,8 @@ void accept_random_loss(Cluster& cluster, Workload& workload) {
       absent |= replica.get_host_mask();
       if (random.draw_chance(0.5)) replica.crash();
       replica.record_loss();
-    } else if (is_intact && complete_count < quorums.get_fault_limit() && random.draw_chance(0.7)) {
+    } else if (is_intact && complete_count < quorums.get_fault_limit() &&
+               random.draw_chance(survival_probability)) {
       ++complete_count;
     } else {
       replica.wipe_disk();
@@ -155,7 +157,6 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     if (replica.may_be_incomplete()) continue;
     core |= replica.get_host_mask();
     replica.repair_hardware();
-    replica.get_disk().set_latency(80us, 40us);
     replica.start();
   }
   core |= proxy.get_host_mask();
@@ -172,7 +173,9 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     cluster.get_network().add_rule({draw_hosts() & kAllHosts, outsider->get_host_mask()});
   }
   workload.restrict_proxies(proxy.get_host_mask());
+  workload.set_backoff(true);
   workload.require_progress(40);
+  workload.set_backoff(false);
   workload.restrict_proxies(kAllProxies);
 }
 
@@ -213,11 +216,11 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   cluster.start_all();
   workload.start();
   if (random.draw_chance(0.9)) workload.require_progress(1);
-  if (options.replica_count > 1 && random.draw_chance(0.08)) {
-    run_with_faults(cluster, workload, faults, random.draw_log_uniform(10, 500));
+  if (options.replica_count > 1 && random.draw_chance(0.15)) {
+    run_with_faults(cluster, faults, random.draw_log_uniform(10, 500));
     accept_random_loss(cluster, workload);
   }
-  run_with_faults(cluster, workload, faults, kCommandsUnderFaults);
+  run_with_faults(cluster, faults, kCommandsUnderFaults);
   if (!world.get_violation()) require_majority_progress(cluster, workload);
   if (!world.get_violation()) require_full_recovery(cluster, workload);
   workload.stop();
