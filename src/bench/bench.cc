@@ -257,14 +257,10 @@ class Benchmark {
 
   Status measure_log_read() {
     LogReader reader(plan_.endpoints, verifier_ ? verifier_->get_start_position() : Position{});
-    const Position start_position = reader.get_last_position();
     const MonotonicTime start_time = read_monotonic_time();
-    for (ByteView entries = "*"; !entries.empty();) {
-      CIDREL_ASSIGN_OR_RETURN(entries, reader.read_entries());
-    }
-    result_["log_read_rate"] =
-        std::round(static_cast<double>(reader.get_last_position() - start_position) /
-                   convert_to_seconds(read_monotonic_time() - start_time));
+    CIDREL_ASSIGN_OR_RETURN(const uint64_t entry_count, parse_remaining_entries(reader));
+    result_["log_read_rate"] = std::round(static_cast<double>(entry_count) /
+                                          convert_to_seconds(read_monotonic_time() - start_time));
     return {};
   }
 

@@ -25,7 +25,8 @@ Status send_signal(pid_t pid, int signal) {
 }  // namespace
 
 std::vector<std::string> list_fault_names() {
-  return {"skew", "spikes", "loss", "kill-followers", "kill-leader", "pause-leader", "cut-leader"};
+  return {"skew",         "spikes",     "loss",        "kill-followers", "kill-leader",
+          "pause-leader", "cut-leader", "stop-leader", "transfer-leader"};
 }
 
 bool is_leader_fault(std::string_view fault) { return fault.ends_with("-leader"); }
@@ -112,6 +113,9 @@ Status ClusterControl::inject_network_faults(const BenchOptions& options) {
 Result<std::function<Status()>> ClusterControl::prepare_leader_fault(const std::string& fault) {
   const std::vector<nlohmann::json> statuses = call_nodes("status");
   CIDREL_ASSIGN_OR_RETURN(const size_t leader, find_leader(statuses));
+  if (fault == "transfer-leader") {
+    return [this] { return run_subcommand({"transfer-leader", "--config", config_.path}); };
+  }
   if (fault == "cut-leader") {
     const std::string leader_name = config_.replicas[leader].name;
     std::vector<std::string> others;
@@ -124,9 +128,8 @@ Result<std::function<Status()>> ClusterControl::prepare_leader_fault(const std::
   }
   CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(leader, statuses));
   if (fault == "pause-leader") paused_pid_ = pid;
-  return [pid, signal = fault == "pause-leader" ? SIGSTOP : SIGKILL] {
-    return send_signal(pid, signal);
-  };
+  const int signal = fault == "pause-leader" ? SIGSTOP : fault == "stop-leader" ? SIGTERM : SIGKILL;
+  return [pid, signal] { return send_signal(pid, signal); };
 }
 
 Status ClusterControl::clear_faults() {

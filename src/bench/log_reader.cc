@@ -1,5 +1,7 @@
 #include "bench/log_reader.h"
 
+#include "check/command.h"
+#include "check/observation.h"
 #include "check/resp.h"
 
 namespace cidrel::bench {
@@ -24,6 +26,21 @@ Result<ByteView> LogReader::read_entries() {
 
 Bytes LogReader::encode_next_request() const {
   return check::encode_command({"LOG.READ", std::to_string(last_position_.value + 1), "10000"});
+}
+
+Result<uint64_t> parse_remaining_entries(LogReader& reader) {
+  const Position start_position = reader.get_last_position();
+  for (Position position = start_position;;) {
+    CIDREL_ASSIGN_OR_RETURN(const ByteView entries, reader.read_entries());
+    if (entries.empty()) return position - start_position;
+    for (check::RespReader page(entries); !page.get_remainder().empty();) {
+      const std::optional<check::LogEntry> entry = check::read_log_entry(page);
+      if (!entry || entry->position != ++position ||
+          !check::parse_command(entry->command).is_valid) {
+        return make_error("LOG.READ returned an invalid entry near position {}", position);
+      }
+    }
+  }
 }
 
 }  // namespace cidrel::bench

@@ -23,4 +23,8 @@ class LogReader {
   bool has_sent_ahead_ = false;
 };
 
+// Reads to the end of the log as a consumer would: it parses each entry's position, command and
+// reply. Returns the number of entries.
+Result<uint64_t> parse_remaining_entries(LogReader& reader);
+
 }  // namespace cidrel::bench

@@ -69,6 +69,10 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
       {"failover", [](BenchOptions& options) { use_leader_fault(options, "kill-leader"); }},
       {"failover-pause", [](BenchOptions& options) { use_leader_fault(options, "pause-leader"); }},
       {"failover-cut", [](BenchOptions& options) { use_leader_fault(options, "cut-leader"); }},
+      {"handover", [](BenchOptions& options) { use_leader_fault(options, "stop-leader"); }},
+      {"handover-transfer", [](BenchOptions& options) {
+         use_leader_fault(options, "transfer-leader");
+       }},
       {"overload", [](BenchOptions& options) {
          use_pipelined_writes(options);
          options.overload_factor = 2;
@@ -101,6 +105,10 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
        }},
       {"deep-pipelines", [](BenchOptions& options) {
          use_pipelined_writes(options);
+         options.connection_count = 32;
+         options.pipeline_depth = 1'000;
+       }},
+      {"mixed-pipelines", [](BenchOptions& options) {
          options.connection_count = 32;
          options.pipeline_depth = 1'000;
        }},

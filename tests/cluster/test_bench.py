@@ -105,12 +105,17 @@ def test_retries_through_other_proxies_until_interrupted(cluster, tmp_path):
     assert "abandoned" not in errors
 
 
-@pytest.mark.parametrize("profile", ["failover", "failover-pause", "failover-cut"])
+@pytest.mark.parametrize("profile", ["failover", "failover-pause", "failover-cut", "handover",
+                                     "handover-transfer"])
 def test_failover_profile_replaces_the_leader(tmp_path, profile):
     result = run_profile(tmp_path, profile, duration=4)
     assert result["view_changes"] >= 1
     assert result["latency"]["failed"] == 0
     assert result["check"]["log_entries"] > 0
+
+
+def test_log_read_profile_parses_the_log(tmp_path):
+    assert run_profile(tmp_path, "log-read")["log_read_rate"] > 0
 
 
 def test_zones_profile_delays_every_zone(tmp_path):
