@@ -15,21 +15,6 @@ namespace {
 // A run is dropped only as a whole, so the disk holds up to this fraction more than the window.
 constexpr uint64_t kRunsPerWindow = 4;
 
-struct OpenResult {
-  std::vector<std::shared_ptr<const Run>> runs;
-  std::optional<ReadFailure> failure;
-};
-
-OpenResult open_runs(const BackgroundContext& context, const std::vector<DedupFile>& files) {
-  OpenResult result;
-  for (const DedupFile& file : files) {
-    auto run = Run::open(context.get_file_system(), context.get_directory(), file);
-    if (!run) return {.failure = ReadFailure{file, run.get_error()}};
-    result.runs.push_back(*std::move(run));
-  }
-  return result;
-}
-
 }  // namespace
 
 // Invariant: the newest record of a key is in `recent`, or in a searchable run. An outcome in
@@ -45,32 +30,37 @@ class DedupIndex::Implementation {
         merges(context, runs, runner_factory),
         sealer(context, runner_factory) {}
 
+  // One file at a time, so that a reset() meanwhile keeps those that are open.
   void open_files() {
+    if (unopened_files.empty()) {
+      runs.start_filter_updates();
+      return handle_filter_update();
+    }
     TaskRunner& runner = context.get_memory_runner();
     context.submit(
         runner,
-        [&shared = std::as_const(context), &runner, files = unopened_files] {
-          OpenResult result = open_runs(shared, files);
-          if (result.failure) runner.pause_for(BackgroundContext::kRetryDelay);
-          return result;
+        [&shared = std::as_const(context), &runner, file = unopened_files.back()] {
+          RunResult run = Run::open(shared.get_file_system(), shared.get_directory(), file);
+          if (!run) runner.pause_for(BackgroundContext::kRetryDelay);
+          return run;
         },
-        [this](OpenResult result) {
-          if (result.failure) {
-            context.report_read_failure(*result.failure);
-            if (context.get_fatal_status()) open_files();
-            return;
+        [this](RunResult run) {
+          if (run) {
+            unopened_files.pop_back();
+            runs.add_run(*std::move(run));
+          } else {
+            context.report_read_failure({unopened_files.back(), run.get_error()});
           }
-          unopened_files.clear();
-          for (auto& run : result.runs) runs.add_run(std::move(run));
-          runs.start_filter_updates();
+          if (context.get_fatal_status()) open_files();
         });
   }
 
   void handle_filter_update() {
     if (!is_loaded) {
-      if (!runs.are_filters_current()) return;
+      if (!unopened_files.empty() || !runs.are_all_searchable()) return;
       is_loaded = true;
       runs.remove_runs_through(expired_position);
+      runs.start_filter_updates();
       sealer.resume();
     }
     release_recent_records();
@@ -136,20 +126,17 @@ void DedupIndex::reset(const std::vector<DedupFile>& files) {
   self.sealer.suspend();
   self.merges.clear();
   self.lookups.clear();
-  self.runs.clear();
+  std::vector<DedupFile> missing_files = self.runs.retain_files(files);
   self.recent.clear();
   for (const DedupFile& file : self.unopened_files) self.context.retire_file(file);
   self.context.cancel_retirement(files);
   self.context.take_damaged_files();
-  self.unopened_files = files;
+  self.unopened_files = std::move(missing_files);
+  std::ranges::reverse(self.unopened_files);
   self.sealed_position = self.written_position = self.expired_position = {};
   self.merges.set_size_limit(UINT64_MAX);
-  self.is_loaded = files.empty();
-  if (self.is_loaded) {
-    self.sealer.resume();
-  } else {
-    self.open_files();
-  }
+  self.is_loaded = false;
+  self.open_files();
 }
 
 bool DedupIndex::is_loaded() const { return implementation_->is_loaded; }

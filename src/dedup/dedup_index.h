@@ -33,6 +33,7 @@ class DedupIndex {
 
   // Replaces the content by `files`, the result of a seal() on any replica, or none. They load in
   // the background, while prepare_lookups() returns false. Pending seal callbacks are dropped.
+  // Files that the index has already, with the same name and digest, are not read again.
   void reset(const std::vector<DedupFile>& files);
   bool is_loaded() const;
 

@@ -20,15 +20,11 @@ struct ShardResult {
 RunSet::RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
                std::function<void()> handle_filter_update)
     : context_(context), handle_filter_update_(std::move(handle_filter_update)) {
-  create_tiers();
-  for (FilterRunner& runner : filter_runners_) {
-    runner.runner = runner_factory.create_runner("dedup-filter", TaskPriority::kBackground);
-  }
-}
-
-void RunSet::create_tiers() {
   for (uint32_t tier = 0; tier < kTierCount; ++tier) {
     tiers_.push_back({TierFilter(context_.get_options(), tier)});
+  }
+  for (FilterRunner& runner : filter_runners_) {
+    runner.runner = runner_factory.create_runner("dedup-filter", TaskPriority::kBackground);
   }
 }
 
@@ -112,11 +108,22 @@ void RunSet::remove_runs_through(Position position) {
   });
 }
 
-void RunSet::clear() {
-  remove_runs_if([](const Member&) { return true; });
-  context_.destroy_in_background(std::exchange(tiers_, {}));
-  create_tiers();
+std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
+  remove_runs_if([&files](const Member& member) {
+    if (std::erase(files, member.identified.run->get_file()) == 0) return true;
+    CIDREL_PROBE("dedup.run_retained");
+    return false;
+  });
+  for (Tier& tier : tiers_) {
+    if (tier.members.empty()) {
+      const auto tier_index = static_cast<uint32_t>(&tier - tiers_.data());
+      context_.destroy_in_background(
+          std::exchange(tier.filter, TierFilter(context_.get_options(), tier_index)));
+    }
+    tier.filter.abandon_all_updates();
+  }
   for (FilterRunner& runner : filter_runners_) runner.is_busy = false;
+  return files;
 }
 
 void RunSet::start_filter_updates() {
@@ -188,6 +195,14 @@ Position RunSet::get_searchable_position() const {
     if (is_searchable(0, member)) position = member.get_summary().last_position;
   }
   return position;
+}
+
+bool RunSet::are_all_searchable() const {
+  return std::ranges::all_of(tiers_, [](const Tier& tier) {
+    return std::ranges::all_of(tier.members, [&tier](const Member& member) {
+      return member.filter_version <= tier.filter.get_complete_version();
+    });
+  });
 }
 
 bool RunSet::are_filters_current() const {

@@ -44,8 +44,9 @@ class RunSet {
   // Takes effect in the filters after the next start_filter_updates().
   RunId add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids = {});
   void remove_runs_through(Position position);
-  // Retires every run. The context's tasks have been cancelled.
-  void clear();
+  // Retires every run that is not among `files`, and returns the files that have no run. The
+  // context's tasks have been cancelled.
+  std::vector<DedupFile> retain_files(std::vector<DedupFile> files);
   void start_filter_updates();
 
   // In the order of their last positions.
@@ -55,6 +56,7 @@ class RunSet {
   }
   // The last position of the newest run such that it and all earlier ones are searchable.
   Position get_searchable_position() const;
+  bool are_all_searchable() const;
   bool are_filters_current() const;
   // Returns files that hold each record once.
   std::vector<DedupFile> list_files() const;
@@ -72,7 +74,6 @@ class RunSet {
     bool is_busy = false;
   };
 
-  void create_tiers();
   const Member* find_member(RunId id) const;
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   void remove_replaced_runs(uint32_t tier);

@@ -43,6 +43,9 @@ class TierFilter {
   std::shared_ptr<const FilterShard> finish_update(const ShardRange& range, uint64_t version,
                                                    std::shared_ptr<const FilterShard> filter);
   void abandon_update(const ShardRange& range) { shards_[range.shard_index].is_updating = false; }
+  void abandon_all_updates() {
+    for (Shard& shard : shards_) shard.is_updating = false;
+  }
 
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 

@@ -190,6 +190,40 @@ Result<ByteView> BlockScanner::load_bytes(size_t size) {
   return ByteView(buffer_).substr(offset_ - buffer_offset_, size);
 }
 
+uint64_t BlockStreamVerifier::get_unit_size(ByteView bytes) const {
+  if (offset_ + kTrailerBytes >= digest_.size) return kTrailerBytes;
+  if (bytes.size() < kBlockHeaderBytes) return kBlockHeaderBytes;
+  return kBlockHeaderBytes + decode_block_header(bytes).payload_size;
+}
+
+bool BlockStreamVerifier::verify_unit(ByteView unit) {
+  const uint64_t offset = std::exchange(offset_, offset_ + unit.size());
+  if (offset + kTrailerBytes < digest_.size) {
+    running_checksum_ =
+        extend_running_checksum(running_checksum_, decode_block_header(unit).checksum);
+    return offset_ + kTrailerBytes <= digest_.size && is_valid_block(unit, offset);
+  }
+  Trailer trailer;
+  uint64_t checksum = 0;
+  return ByteReader(unit).read(trailer, checksum) && checksum == digest_.checksum &&
+         checksum == compute_checksum(encode_values(trailer)) &&
+         trailer.running_checksum == running_checksum_;
+}
+
+bool BlockStreamVerifier::append(ByteView bytes) {
+  while (!bytes.empty()) {
+    const uint64_t unit_size = get_unit_size(partial_unit_.empty() ? bytes : partial_unit_);
+    if (unit_size > digest_.size - offset_) return false;
+    ByteView unit = bytes.substr(0, unit_size - partial_unit_.size());
+    bytes.remove_prefix(unit.size());
+    if (unit.size() < unit_size) unit = partial_unit_.append(unit);
+    if (unit.size() < get_unit_size(unit)) continue;
+    if (!verify_unit(unit)) return false;
+    partial_unit_.clear();
+  }
+  return offset_ + partial_unit_.size() < digest_.size || partial_unit_.empty();
+}
+
 Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path,
                                           const IoPacing& pacing) {
   CIDREL_ASSIGN_OR_RETURN(const auto reader, BlockFileReader::open(file_system, path, {}));

@@ -120,6 +120,26 @@ class BlockScanner {
   Bytes buffer_;
 };
 
+// Checks the content of a file of any kind against its digest while that content is being copied.
+class BlockStreamVerifier {
+ public:
+  explicit BlockStreamVerifier(const BlockFileDigest& digest) : digest_(digest) {}
+
+  // Returns false if the content so far is invalid. After the last byte, true means all is valid.
+  bool append(ByteView bytes);
+
+ private:
+  // A unit is a block or the trailer. Returns the size of the one that starts with `bytes`, or that
+  // of a header if `bytes` is shorter.
+  uint64_t get_unit_size(ByteView bytes) const;
+  bool verify_unit(ByteView unit);
+
+  BlockFileDigest digest_;
+  uint64_t offset_ = 0;  // Of the first unit that has not been verified.
+  uint64_t running_checksum_ = 0;
+  Bytes partial_unit_;
+};
+
 // Opens a file of any kind, verifies all of it and returns its digest.
 Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path,
                                           const IoPacing& pacing = {});

@@ -34,7 +34,11 @@ Status FileDownload::open_partial_file() {
   // A byte after a multiple of the interval is written only once the bytes before it are durable.
   const uint64_t interval = environment_.options.sync_interval_bytes;
   offset_ = (std::max<uint64_t>(std::min(size, target_.digest.size), 1) - 1) / interval * interval;
-  if (offset_ > 0) CIDREL_PROBE("transfer.file_resumed");
+  if (offset_ > 0) {
+    CIDREL_PROBE("transfer.file_resumed");
+  } else {
+    verifier_.emplace(target_.digest);
+  }
   return {};
 }
 
@@ -56,6 +60,7 @@ Status FileDownload::copy_chunk() {
     return make_system_error(EBADMSG, "replica {} sent {} bytes, expected {}", source_,
                              chunk.size(), size);
   }
+  if (verifier_ && !verifier_->append(chunk)) verifier_.reset();
   // Small writes let the write-ahead log's writes in between.
   const AlignedBuffer buffer(std::min<size_t>(size, IoPacing().chunk_bytes));
   for (size_t offset = 0; offset < size; offset += buffer.get_bytes().size()) {
@@ -83,7 +88,9 @@ Status FileDownload::finish_file(TaskRunner* runner) {
   CIDREL_RETURN_IF_ERROR(file_->resize(target_.digest.size));
   CIDREL_RETURN_IF_ERROR(sync_or_discard());
   const Result<BlockFileDigest> digest =
-      verify_block_file(file_system, get_partial_path(), {runner, kVerificationBytesPerSecond});
+      verifier_ ? target_.digest
+                : verify_block_file(file_system, get_partial_path(),
+                                    {runner, kVerificationBytesPerSecond});
   if (digest && *digest == target_.digest) {
     return file_system.rename_file(get_partial_path(), target_.path);
   }

@@ -53,6 +53,8 @@ class FileDownload {
   StagedFile target_;
   std::unique_ptr<File> file_;
   uint64_t offset_ = 0;
+  // Set while all content so far has passed it. Otherwise the complete copy is read again.
+  std::optional<BlockStreamVerifier> verifier_;
   uint32_t unanswered_call_count_ = 0;
 };
 

@@ -253,12 +253,32 @@ std::optional<CheckpointPoint> ReplicatedStorage::take_transferred_checkpoint() 
 CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
   CIDREL_PROBE("storage.transfer_adopted");
   const CheckpointPin manifest = std::exchange(transferred_, std::nullopt)->manifest;
+  // A load of the whole state can outlast the leader's log, and then another transfer follows. Its
+  // load must take less time, so it starts from the committed table (journal/state-transfer.md).
+  const auto files = std::span(manifest->state_files);
+  const size_t shared_file_count =
+      std::ranges::mismatch(files, state_files_.get_files(), {}, &CheckpointFile::digest,
+                            &CheckpointFile::digest)
+          .in1 -
+      files.begin();
+  roll_back(executor_.get_committed().point.index);
+  auto old_table = std::make_shared<std::unique_ptr<StateTable>>(
+      executor_.reset(std::make_unique<StateTable>(), manifest->summary));
   install_state(*manifest, std::make_unique<StateTable>());
   history_->skip_to(manifest->summary.position);
   is_loading_ = true;
   submit_with_result(
       *long_task_runner_,
-      [&store = *store_, manifest, pacing = make_load_pacing(long_task_runner_.get())] {
+      [&store = *store_, manifest, old_table, shared_file_count,
+       pacing = make_load_pacing(long_task_runner_.get())] {
+        if (shared_file_count > 0) {
+          CIDREL_PROBE("storage.table_updated_incrementally");
+          auto table =
+              update_state_table(std::move(*old_table), shared_file_count, store.get_file_system(),
+                                 store.get_directory(), *manifest, pacing);
+          if (table) return table;
+        }
+        old_table->reset();
         return load_state_table(store.get_file_system(), store.get_directory(), *manifest, pacing);
       },
       [this, summary = manifest->summary,

@@ -184,13 +184,20 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
                                                      const IoPacing& pacing) {
-  auto table = std::make_unique<StateTable>();
+  return update_state_table(std::make_unique<StateTable>(), 0, file_system, directory, manifest,
+                            pacing);
+}
+
+Result<std::unique_ptr<StateTable>> update_state_table(
+    std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
+    const std::string& directory, const Manifest& manifest, const IoPacing& pacing) {
   // In hash order, the table is filled one segment at a time, within the cache.
-  CIDREL_RETURN_IF_ERROR(visit_newest_mutations(file_system, directory, manifest.state_files,
-                                                pacing, [&table](Mutation mutation) {
-                                                  table->apply(mutation, nullptr);
-                                                  return Status();
-                                                }));
+  CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
+      file_system, directory, std::span(manifest.state_files).subspan(applied_file_count), pacing,
+      [&table](Mutation mutation) {
+        table->apply(mutation, nullptr);
+        return Status();
+      }));
   if (table->get_hash() != manifest.summary.table_hash) {
     return make_system_error(EBADMSG, "the state files in {} do not match the manifest's hash",
                              directory);

@@ -51,6 +51,11 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
                                                      const IoPacing& pacing);
+// The same from `table`, which is the state at any index from the end of the manifest's first
+// `applied_file_count` state files to the manifest's own. Reads only the other files.
+Result<std::unique_ptr<StateTable>> update_state_table(
+    std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
+    const std::string& directory, const Manifest& manifest, const IoPacing& pacing);
 
 // Opens a file of a checkpoint, and fails with EBADMSG unless its trailer has the expected digest.
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

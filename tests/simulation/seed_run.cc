@@ -27,6 +27,7 @@ ProtocolOptions draw_protocol_options(Random& random) {
           .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
           .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
           .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),
+          .catch_up_memory_bytes = random.draw_choice<uint64_t>({16 << 10, 1 << 30}),
           .max_in_flight_bytes = random.draw_choice<uint64_t>({2 << 10, 1 << 20, 1 << 20})};
 }
 

@@ -47,7 +47,10 @@ class SimulatedFileSystem::OpenFile : public File {
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const override {
     CIDREL_RETURN_IF_ERROR(disk_.check_running(path_));
     CIDREL_RETURN_IF_ERROR(check_alignment(offset, view_bytes(buffer)));
-    disk_.block_for(kTransferLatency);
+    const uint64_t size = std::max<uint64_t>(inode_->get_content().size(), offset);
+    disk_.block_for(kTransferLatency +
+                    static_cast<int64_t>(std::min(size - offset, buffer.size())) *
+                        disk_.read_time_per_byte_);
     const Bytes& content = inode_->get_content();
     return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
   }

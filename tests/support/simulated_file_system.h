@@ -45,6 +45,8 @@ class SimulatedFileSystem : public FileSystem {
 
   // A sync or a durable write takes `minimum` plus an exponential delay with mean `jitter`.
   void set_latency(Duration minimum, Duration jitter);
+  // A read takes this much longer for each byte of content that it returns.
+  void set_read_time_per_byte(Duration time) { read_time_per_byte_ = time; }
   // No operation completes before `time`. A later call may shorten the stall of queued writes.
   void stall_until(MonotonicTime time) { stall_end_ = time; }
   // A change that would take the sum of the file sizes above `bytes` fails with ENOSPC.
@@ -120,6 +122,7 @@ class SimulatedFileSystem : public FileSystem {
 
   Duration minimum_latency_ = 80us;
   Duration latency_jitter_ = 40us;
+  Duration read_time_per_byte_{};
   MonotonicTime stall_end_{};
   uint64_t capacity_ = uint64_t{1} << 40;
   uint64_t sync_failure_countdown_ = 0;

@@ -67,6 +67,27 @@ TEST_F(BlockFileTest, DetectsEveryBitFlipAndTruncation) {
   }
 }
 
+TEST_F(BlockFileTest, StreamVerifierDetectsEveryBitFlipForAnyChunkSize) {
+  const BlockFileDigest digest = *write_file({"first", "", Bytes(100, 'b')});
+  const auto is_accepted = [&digest](ByteView content, size_t chunk_bytes) {
+    BlockStreamVerifier verifier(digest);
+    for (size_t offset = 0; offset < content.size(); offset += chunk_bytes) {
+      if (!verifier.append(content.substr(offset, chunk_bytes))) return false;
+    }
+    return true;
+  };
+  for (const size_t chunk_bytes : {1, 5, 12, 17, 64, 4096}) {
+    EXPECT_TRUE(is_accepted(disk_.get_content("/file"), chunk_bytes)) << chunk_bytes;
+    for (uint64_t bit_index = 0; bit_index < 8 * digest.size; ++bit_index) {
+      disk_.flip_bit("/file", bit_index);
+      ASSERT_FALSE(is_accepted(disk_.get_content("/file"), chunk_bytes)) << bit_index;
+      disk_.flip_bit("/file", bit_index);
+    }
+  }
+  ASSERT_EQ(write_file({"other", "", Bytes(100, 'b')})->size, digest.size);
+  EXPECT_FALSE(is_accepted(disk_.get_content("/file"), 64));
+}
+
 TEST_F(BlockFileTest, DetectsValidBlockFromAnotherFile) {
   ASSERT_TRUE(write_file({"aaaa", "bbbb"}));
   const Bytes first_block = disk_.get_content("/file").substr(0, locations_[0].size);
