@@ -17,6 +17,10 @@ constexpr size_t kMaxOpensPerCall = 64;
 constexpr Duration kReopenDelay = 200ms;
 // Few enough that due sends do not wait long behind replies.
 constexpr int kMaxEvents = 16;
+// By then the proxy has finished the pass over its replies, which an acknowledgement would slow.
+constexpr Duration kAcknowledgementDelay = 1ms;
+// Beyond this the kernel's timer acknowledges.
+constexpr size_t kMaxPendingAcknowledgements = 1024;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 
 }  // namespace
@@ -86,6 +90,7 @@ void ConnectionPool::flush() {
 }
 
 bool ConnectionPool::poll(Duration timeout) {
+  while (!plan_.spins && acknowledge_oldest_input()) continue;
   std::array<epoll_event, kMaxEvents> events;
   const timespec wait{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int count = ::epoll_pwait2(epoll_.get(), events.data(), kMaxEvents, &wait, nullptr);
@@ -93,7 +98,20 @@ bool ConnectionPool::poll(Duration timeout) {
     const Status status = handle_event(connections_[event.data.u32], event.events);
     if (!status) close_connection(event.data.u32, status.get_error());
   }
-  return count > 0;
+  return count > 0 || (plan_.spins && acknowledge_oldest_input());
+}
+
+// The kernel's delayed acknowledgements expire together at each tick. On loopback their timers run
+// on the server's core, and would stall it for as long as a commit takes.
+bool ConnectionPool::acknowledge_oldest_input() {
+  if (acknowledgement_timers_.empty() ||
+      acknowledgement_timers_.front().time > read_monotonic_time()) {
+    return false;
+  }
+  const Stream& stream = connections_[acknowledgement_timers_.front().index].stream;
+  acknowledgement_timers_.pop_front();
+  if (stream.is_open()) stream.acknowledge_input();
+  return true;
 }
 
 void ConnectionPool::run_maintenance(MonotonicTime now) {
@@ -157,9 +175,6 @@ Status ConnectionPool::handle_event(Connection& connection, uint32_t events) {
     CIDREL_ASSIGN_OR_RETURN(const size_t size, connection.stream.read_some(read_buffer_));
     if (size == 0) continue;
     CIDREL_RETURN_IF_ERROR(deliver_input(connection, {read_buffer_.data(), size}));
-    // Delayed acknowledgements expire together at each kernel tick. On loopback their timers run on
-    // the server's core, and would stall it for as long as a commit takes.
-    connection.stream.acknowledge_input();
   }
   // HTTP/2 answers some frames by itself.
   return connection.has_output || plan_.speaks_etcd ? write_output(connection) : Status();
@@ -167,6 +182,10 @@ Status ConnectionPool::handle_event(Connection& connection, uint32_t events) {
 
 Status ConnectionPool::deliver_input(Connection& connection, ByteView input) {
   const MonotonicTime now = read_monotonic_time();
+  if (acknowledgement_timers_.size() < kMaxPendingAcknowledgements) {
+    acknowledgement_timers_.push_back(
+        {now + kAcknowledgementDelay, static_cast<uint32_t>(&connection - connections_.data())});
+  }
   replies_.clear();
   Status status = connection.session->consume_input(input, replies_);
   for (const Reply& reply : replies_) {

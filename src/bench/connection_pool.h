@@ -40,7 +40,7 @@ class ConnectionPool {
   // The request leaves in the next flush().
   void send_request(const Route& route, const Request& request, uint64_t token);
   void flush();
-  // Handles the ready sockets, after waiting at most `timeout`. Returns false if there were none.
+  // Handles the ready sockets, after waiting at most `timeout`. Returns false if it did nothing.
   bool poll(Duration timeout);
   // Opens connections and expires stalled handshakes. To be called every few milliseconds.
   void run_maintenance(MonotonicTime now);
@@ -63,6 +63,8 @@ class ConnectionPool {
   };
 
   void open_connection(uint32_t index, MonotonicTime now);
+  // Returns false if no acknowledgement is due.
+  bool acknowledge_oldest_input();
   Status handle_event(Connection& connection, uint32_t events);
   Status deliver_input(Connection& connection, ByteView input);
   Status write_output(Connection& connection);
@@ -78,6 +80,7 @@ class ConnectionPool {
   uint64_t next_connection_id_;
   std::deque<Timer> reopen_timers_;
   std::deque<Timer> handshake_timers_;
+  std::deque<Timer> acknowledgement_timers_;
   std::vector<size_t> handshake_counts_;  // By proxy.
   std::vector<uint32_t> unflushed_indexes_;
   std::optional<Error> first_error_;

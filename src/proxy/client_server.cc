@@ -78,11 +78,16 @@ void ClientServer::stop_listening() {
 MonotonicTime ClientServer::poll(ClockReading now) {
   now_ = now;
   queue_changed_connections();
-  serve_queue(write_queue_, &ClientServer::write_output);
-  // Reading comes last, so that the batch takes everything that has arrived.
+  // The batch leaves before the replies. A reply costs three times as much as a read, and commands
+  // that arrived during a pass over the replies would otherwise miss the batch.
   serve_queue(read_queue_, &ClientServer::read_input);
-  const MonotonicTime core_time = core_.poll(now_);
+  MonotonicTime core_time = core_.poll(now_);
   queue_changed_connections();
+  if (!write_queue_.empty()) {
+    runtime_.flush_messages();
+    serve_queue(write_queue_, &ClientServer::write_output);
+    core_time = now_.monotonic;  // Sent output may have ended backpressure.
+  }
 
   for (size_t count = 0; count < kMaxSocketChangesPerPoll; ++count) {
     if (accept_time_ <= now_.monotonic) accept_client();

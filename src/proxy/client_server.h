@@ -29,7 +29,7 @@ class ClientServer {
   // Applies to later connections. Null means plaintext.
   void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
 
-  // Writes replies, reads commands, then polls the core. Returns the time of the next call.
+  // Reads commands, polls the core, then writes replies. Returns the time of the next call.
   MonotonicTime poll(ClockReading now);
 
   size_t get_client_count() const { return client_count_; }
