@@ -69,7 +69,8 @@ void execute_detached(char* const* argv, const char* pid_path, const char* log_p
 }  // namespace
 
 Status BackgroundProcess::spawn(const std::vector<std::string>& arguments,
-                                const std::string& pid_path, const std::string& log_path) {
+                                const std::string& pid_path, const std::string& log_path,
+                                bool needs_own_session) {
   std::string executable = std::filesystem::read_symlink("/proc/self/exe");
   std::vector<char*> argv = {executable.data()};
   for (const std::string& argument : arguments) argv.push_back(const_cast<char*>(argument.c_str()));
@@ -84,8 +85,12 @@ Status BackgroundProcess::spawn(const std::vector<std::string>& arguments,
   const pid_t intermediate_pid = fork();
   if (intermediate_pid < 0) return make_system_error(errno, "fork failed");
   if (intermediate_pid == 0) {
+    if (needs_own_session) {
+      setsid();
+    } else {
+      setpgid(0, 0);
+    }
     // The second fork orphans the process, so that a long-lived caller need not reap it.
-    setsid();
     const pid_t pid = fork();
     if (pid == 0) execute_detached(argv.data(), pid_path.c_str(), log_path.c_str());
     if (pid <= 0) std::ignore = write(error_writer.get(), &errno, sizeof(errno));

@@ -51,13 +51,29 @@ void set_affinity(pid_t thread, std::span<const int> cores) {
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire() {
   for (const int core : list_reservable_cores()) {
     Descriptor socket = open_core_socket(core, bind);
-    if (!socket.is_open()) continue;
-    const std::lock_guard lock(placement_mutex);
-    pinned_threads.insert(gettid());
-    set_affinity(0, {&core, 1});
-    return std::unique_ptr<CoreReservation>(new CoreReservation(std::move(socket)));
+    if (socket.is_open()) {
+      return std::unique_ptr<CoreReservation>(new CoreReservation(core, std::move(socket)));
+    }
   }
   return nullptr;
+}
+
+std::unique_ptr<CoreReservation> CoreReservation::join_pool(size_t pool_index) {
+  const auto cores = list_reservable_cores();
+  if (pool_index >= cores.size()) return nullptr;
+  const int core = cores[std::ssize(cores) - 1 - static_cast<ptrdiff_t>(pool_index)];
+  return std::unique_ptr<CoreReservation>(new CoreReservation(core, open_core_socket(core, bind)));
+}
+
+CoreReservation::CoreReservation(int core, Descriptor socket)
+    : core_(core), socket_(std::move(socket)) {
+  const std::lock_guard lock(placement_mutex);
+  pinned_threads.insert(gettid());
+  set_affinity(0, {&core, 1});
+}
+
+void CoreReservation::renew() {
+  if (!socket_.is_open()) socket_ = open_core_socket(core_, bind);
 }
 
 CoreReservation::~CoreReservation() {

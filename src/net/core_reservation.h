@@ -18,11 +18,18 @@ class CoreReservation {
  public:
   // Returns null if no core is free. About a fifth of the cores are never reserved.
   static std::unique_ptr<CoreReservation> try_acquire();
+  // Pins the thread to a core on which other polling threads take turns with it. `pool_index`
+  // counts from the end of the cores that try_acquire() reaches last.
+  static std::unique_ptr<CoreReservation> join_pool(size_t pool_index);
   ~CoreReservation();
 
- private:
-  explicit CoreReservation(Descriptor socket) : socket_(std::move(socket)) {}
+  // One thread of a pooled core holds its name. This takes it over if that thread has left.
+  void renew();
 
+ private:
+  CoreReservation(int core, Descriptor socket);
+
+  int core_;
   Descriptor socket_;
 };
 

@@ -20,7 +20,8 @@ timespec convert_to_timespec(Duration duration) { return {duration / 1s, (durati
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode) {
+Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,
+                                                     std::optional<size_t> pool_index) {
   Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   Descriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!epoll.is_open() || !wake_event.is_open()) {
@@ -32,15 +33,17 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode) {
     return make_system_error(errno, "epoll_pwait2, which needs Linux 5.11, is unavailable");
   }
   std::unique_ptr<EventLoop> loop(
-      new EventLoop(poll_mode, std::move(epoll), std::move(wake_event)));
+      new EventLoop(PollPolicy(poll_mode, pool_index), std::move(epoll), std::move(wake_event)));
   // Each write is an edge, so the counter never has to be read.
   CIDREL_RETURN_IF_ERROR(
       loop->add_descriptor(loop->wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}));
   return loop;
 }
 
-EventLoop::EventLoop(PollMode poll_mode, Descriptor epoll, Descriptor wake_event)
-    : poll_policy_(poll_mode), epoll_(std::move(epoll)), wake_event_(std::move(wake_event)) {}
+EventLoop::EventLoop(PollPolicy poll_policy, Descriptor epoll, Descriptor wake_event)
+    : poll_policy_(std::move(poll_policy)),
+      epoll_(std::move(epoll)),
+      wake_event_(std::move(wake_event)) {}
 
 Status EventLoop::add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler) {
   auto registration = std::make_unique<Registration>(Registration{std::move(handler)});

@@ -27,7 +27,9 @@ class EventLoop {
   // a past time if more work is ready.
   using IterationHook = std::function<MonotonicTime()>;
 
-  static Result<std::unique_ptr<EventLoop>> create(PollMode poll_mode);
+  // See PollPolicy for the parameters.
+  static Result<std::unique_ptr<EventLoop>> create(PollMode poll_mode,
+                                                   std::optional<size_t> pool_index = std::nullopt);
 
   // `events` are EPOLL* bits; level-triggered unless they include EPOLLET.
   Status add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler);
@@ -66,7 +68,7 @@ class EventLoop {
     bool is_removed = false;
   };
 
-  EventLoop(PollMode poll_mode, Descriptor epoll, Descriptor wake_event);
+  EventLoop(PollPolicy poll_policy, Descriptor epoll, Descriptor wake_event);
   // Returns the number of entries of `events_` that are ready.
   int wait_for_events(MonotonicTime wake_time);
   int sleep_for_events(Duration timeout);

@@ -19,6 +19,8 @@ constexpr Duration kTimerLead = 60us;
 
 // An attempt and a yield take about 1 us. One that takes longer than this lost the core.
 constexpr Duration kLostCoreThreshold = 10us;
+// The other threads of a pooled core yield after each iteration, well within a time slice.
+constexpr Duration kLostPooledCoreThreshold = 1ms;
 constexpr Duration kSampleDuration = 8ms;
 // On a reserved core, a short loss is the hypervisor's doing or an interrupt, and sleeping is no
 // cure.
@@ -31,7 +33,8 @@ constexpr uint32_t kMinCoresForPolling = 3;
 
 }  // namespace
 
-PollPolicy::PollPolicy(PollMode mode) : mode_(mode) {
+PollPolicy::PollPolicy(PollMode mode, std::optional<size_t> pool_index)
+    : mode_(mode), pool_index_(pool_index) {
   const bool has_few_cores = list_usable_cores().size() < kMinCoresForPolling;
   if (mode == PollMode::kOff || (mode != PollMode::kOn && has_few_cores)) {
     backoff_end_time_ = kNever;
@@ -55,11 +58,11 @@ void PollPolicy::prepare_to_sleep(MonotonicTime now) {
 // A saturated thread never waits, and needs a core most of all.
 void PollPolicy::record_activity(MonotonicTime now) {
   last_activity_time_ = now;
-  if (reservation_ || mode_ == PollMode::kShared || now < next_reservation_time_ ||
-      !has_spare_cores(now))
-    return;
-  reservation_ = CoreReservation::try_acquire();
+  if (mode_ == PollMode::kShared || now < next_reservation_time_ || !has_spare_cores(now)) return;
   next_reservation_time_ = now + kReservationRetryInterval;
+  if (reservation_) return reservation_->renew();
+  reservation_ =
+      pool_index_ ? CoreReservation::join_pool(*pool_index_) : CoreReservation::try_acquire();
 }
 
 MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
@@ -74,7 +77,8 @@ void PollPolicy::record_yield(MonotonicTime start_time, MonotonicTime end_time) 
   const Duration sample_duration = reservation_ ? kReservedSampleDuration : kSampleDuration;
   const Duration duration = end_time - start_time;
   polled_time_ += duration;
-  if (duration > kLostCoreThreshold) lost_time_ += duration;
+  if (duration > (pool_index_ ? kLostPooledCoreThreshold : kLostCoreThreshold))
+    lost_time_ += duration;
 
   if (lost_time_ > sample_duration / 4) {
     backoff_duration_ = std::clamp(backoff_duration_ * 2, kMinBackoff, kMaxBackoff);

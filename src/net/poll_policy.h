@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "net/core_reservation.h"
@@ -16,7 +17,8 @@ namespace cidrel {
 // With PollMode::kAuto or kOn, a thread that keeps polling also reserves a core.
 class PollPolicy {
  public:
-  explicit PollPolicy(PollMode mode);
+  // With `pool_index`, the thread polls on that pooled core instead of reserving one.
+  explicit PollPolicy(PollMode mode, std::optional<size_t> pool_index = std::nullopt);
 
   // Call it on the polling thread.
   void record_activity(MonotonicTime now);
@@ -36,6 +38,7 @@ class PollPolicy {
 
  private:
   PollMode mode_;
+  std::optional<size_t> pool_index_;
   MonotonicTime last_activity_time_{};
   MonotonicTime backoff_end_time_{};
   Duration backoff_duration_{};

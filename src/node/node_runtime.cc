@@ -11,6 +11,7 @@
 #include "node/admin_client.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
+#include "node/loop_placement.h"
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/replica_directory.h"
@@ -53,23 +54,6 @@ Status check_same_cluster(const Config& running, const Config& reloaded) {
   return {};
 }
 
-// Proxies that share a host reserve cores only if all of them can. Otherwise a few would hold most
-// of the cores while barely using them. With more threads than cores, none of them polls.
-PollMode choose_poll_mode(const Config& config, const NodeConfig& node) {
-  if (config.network.poll_mode != PollMode::kAuto || node.client_address.empty())
-    return config.network.poll_mode;
-  const auto is_local = [&](const NodeConfig& other) {
-    return parse_host_port(other.address)->host == parse_host_port(node.address)->host;
-  };
-  const size_t replica_count = std::ranges::count_if(config.replicas, is_local);
-  // A leader also polls on its execution and sender threads.
-  const size_t thread_count =
-      replica_count + (replica_count > 0 ? 3 : 0) + std::ranges::count_if(config.proxies, is_local);
-  const size_t core_count = list_usable_cores().size();
-  if (thread_count <= core_count * 5 / 8) return PollMode::kAuto;
-  return thread_count <= core_count ? PollMode::kShared : PollMode::kOff;
-}
-
 }  // namespace
 
 class NodeRuntime::Implementation {
@@ -85,7 +69,9 @@ class NodeRuntime::Implementation {
   Status open_components() {
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_));
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
-    CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(choose_poll_mode(config_, node_)));
+    const LoopPlacement placement =
+        choose_loop_placement(config_, node_, list_usable_cores().size());
+    CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(placement.poll_mode, placement.pool_index));
     CIDREL_RETURN_IF_ERROR(loop_->add_descriptor(signal_descriptor_.get(), EPOLLIN,
                                                  [this](uint32_t) { handle_signal(); }));
     const UdpTransport::Parameters parameters{config_.network, find_node_id(config_, node_.name),
@@ -304,8 +290,6 @@ ClockReading NodeRuntime::read_clock() const { return implementation_->clock_.re
 EventLoop& NodeRuntime::get_event_loop() { return *implementation_->loop_; }
 
 MessageSender& NodeRuntime::get_message_sender() { return *implementation_->transport_; }
-
-void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
 
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {
   return *implementation_->runner_factory_;
