@@ -29,6 +29,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   WalSequence payload_sequence;
   // The newest key under which the batch is in the early buffer or the log.
   std::optional<OrderKey> key;
+  // The proxy sent it to the leader alone, and expects no answer from the followers.
+  bool is_forwarded = false;
   bool is_in_late_buffer = false;
   bool was_synced = false;  // Since it last entered the late buffer.
 

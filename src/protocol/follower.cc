@@ -20,6 +20,7 @@ Follower::Follower(ReplicaContext& context, ProxyTable& proxies)
 void Follower::handle_submit(const Submit& submit) {
   const BatchId id{submit.header.incarnation, submit.sequence};
   const BatchPointer batch = context_.pool->intern(id, submit.payload);
+  batch->is_forwarded = false;
   if (batch->key && batch->key->view == context_.get_view()) {
     if (const auto index = context_.log.find_index(*batch->key)) voter_.repeat_vote(*index);
     return;
@@ -59,6 +60,7 @@ void Follower::handle_sync(const Sync& sync) {
     leader_time_ = {sync.sent, context_.now.monotonic};
   }
   leader_commit_point_ = std::max(leader_commit_point_, sync.commit_point);
+  if (sync.needs_prompt_ack) awaited_index_ = std::max(awaited_index_, sync.last_index);
   fetcher_.extend_target(sync.last_index);
   fetcher_.handle_sync(sync);
 }
@@ -79,8 +81,10 @@ void Follower::poll() {
   }
 
   voter_.poll(LogIndex{UINT64_MAX});
-  if ((needs_sync_ || reported_sync_point_ < voter_.get_durable_sync_point()) &&
-      context_.is_due(last_ack_time_ + (needs_sync_ ? kSyncRequestInterval : kAckInterval))) {
+  const bool has_news = reported_sync_point_ < voter_.get_durable_sync_point();
+  if ((has_news && reported_sync_point_ < awaited_index_) ||
+      ((has_news || needs_sync_) &&
+       context_.is_due(last_ack_time_ + (needs_sync_ ? kSyncRequestInterval : kAckInterval)))) {
     send_sync_ack();
   }
 }

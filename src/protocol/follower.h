@@ -39,6 +39,7 @@ class Follower {
   std::optional<std::pair<ClusterTime, MonotonicTime>> leader_time_;
   bool needs_sync_ = false;
   LogIndex reported_sync_point_;
+  LogIndex awaited_index_;  // The leader needs acknowledgements through it at once.
   MonotonicTime last_ack_time_;
 };
 

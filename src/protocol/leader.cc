@@ -4,19 +4,15 @@
 #include <span>
 
 #include "base/coverage.h"
-#include "protocol/log_fetcher.h"
 
 namespace cidrel {
 namespace {
 
-// While the fast path works nobody waits for a sync, so syncs are rare. After a miss, and without
-// deadlines, commits wait for them.
-constexpr Duration kLazySyncInterval = 1ms;
-constexpr Duration kPromptSyncInterval = 30us;
 constexpr Duration kPromptSyncPeriod = 300us;
 // A follower that trails the commit point by this long is down or catching up, and cannot vote.
 constexpr Duration kLagCheckInterval = 3ms;
-constexpr uint64_t kMaxKeysPerSync = 256;
+// Load lengthens round trips, and must not end forwarding by that alone.
+constexpr int kForwardingHysteresis = 3;
 
 }  // namespace
 
@@ -27,7 +23,8 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       voter_(context, proxies),
       controller_(context.options, context.now.monotonic),
       view_start_index_(context.log.get_sync_point()),
-      sent_index_(view_start_index_) {
+      sync_sender_(context, acknowledged_indexes_),
+      answered_index_(view_start_index_) {
   tick();
   proxies_.queue_reply_to_all();
 }
@@ -46,6 +43,7 @@ void Leader::handle_submit(const Submit& submit) {
     return;
   }
   controller_.note_batch();
+  batch->is_forwarded = submit.needs_forwarding;
 
   const ClusterTime now = context_.get_cluster_time();
   OrderKey key{context_.get_view(), submit.deadline.value_or(now), id};
@@ -84,6 +82,7 @@ void Leader::answer_resent_batch(const OrderKey& key) {
   CIDREL_PROBE("protocol.result_resent");
   if (*index <= executor_.get_executed_index()) {
     proxies_.queue_result(*index, context_.log.get_entry(*index));
+    proxies_.queue_reply(key.batch_id.proxy_incarnation);
   }
   voter_.repeat_vote(*index);
   request_prompt_syncs();
@@ -103,8 +102,7 @@ void Leader::handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
 }
 
 void Leader::request_prompt_syncs() {
-  is_sync_requested_ = true;
-  prompt_sync_end_ = context_.now.monotonic + kPromptSyncPeriod + announcement_delay_;
+  sync_sender_.request_prompt_syncs(kPromptSyncPeriod + announcement_delay_);
 }
 
 void Leader::poll() {
@@ -114,7 +112,6 @@ void Leader::poll() {
   const ClusterTime cluster_now = context_.get_cluster_time();
   const bool uses_deadlines = get_policy().uses_deadlines;
   while (log.release_next(cluster_now)) {
-    if (sent_index_ == log.get_sync_point()) lazy_sync_time_ = now + kLazySyncInterval;
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
     if (uses_deadlines) voter_.vote(log.get_last_index());
@@ -124,33 +121,34 @@ void Leader::poll() {
   if (const auto deadline = log.get_next_deadline())
     context_.wake_at(now + (*deadline - cluster_now));
 
-  const bool has_unsent_keys = sent_index_ < log.get_sync_point();
-  if (is_sync_requested_ ||
-      (has_unsent_keys && (!uses_deadlines || lacks_fast_quorum_ || now < prompt_sync_end_))) {
-    // A sync costs a packet for each follower, so it is spaced when batches are.
-    const Duration interval = std::clamp<Duration>(get_policy().spacing_us * 1us / 4,
-                                                   kPromptSyncInterval, 4 * kPromptSyncInterval);
-    if (context_.is_due(last_sync_time_ + interval)) send_sync();
-  } else if (has_unsent_keys || sent_commit_point_ < log.get_commit_point()) {
-    if (context_.is_due(lazy_sync_time_)) send_sync();
-  }
-
   voter_.poll(executor_.get_executed_index());
   advance_commit_point();
+  answer_forwarded_batches();
+  if (sync_sender_.poll(get_policy(), !uses_deadlines || lacks_fast_quorum_) && uses_deadlines) {
+    acknowledge_sync_point();
+  }
 }
 
 void Leader::send_sync() {
-  sent_index_ = std::max(sent_index_, context_.log.get_base_index());
-  do {
-    const Sync sync = make_sync(context_, sent_index_ + 1, kMaxKeysPerSync);
-    context_.outbox.multicast(context_.peers.get_all(), sync);
-    sent_index_ = sent_index_ + sync.keys.size();
-  } while (sent_index_ < context_.log.get_sync_point());
+  sync_sender_.send_to_all();
+  acknowledge_sync_point();
+}
+
+void Leader::acknowledge_sync_point() {
   voter_.acknowledge_sync_point();
-  sent_commit_point_ = context_.log.get_commit_point();
-  last_sync_time_ = context_.now.monotonic;
-  lazy_sync_time_ = last_sync_time_ + kLazySyncInterval;
-  is_sync_requested_ = false;
+  // It may be durable at once.
+  context_.wake_at(context_.now.monotonic);
+}
+
+void Leader::answer_forwarded_batches() {
+  ReplicaLog& log = context_.log;
+  answered_index_ = std::max(answered_index_, log.get_base_index());
+  while (answered_index_ < std::min(log.get_commit_point(), executor_.get_executed_index())) {
+    const ReplicaLog::Entry& entry = log.get_entry(++answered_index_);
+    if (!entry.is_forwarded) continue;
+    CIDREL_PROBE("protocol.forwarded_batch_committed");
+    proxies_.queue_reply(entry.key.batch_id.proxy_incarnation);
+  }
 }
 
 void Leader::advance_commit_point() {
@@ -158,9 +156,18 @@ void Leader::advance_commit_point() {
   PerReplica<LogIndex> indexes = acknowledged_indexes_;
   const auto majority_index = indexes.begin() + context_.quorums.get_fault_limit();
   std::nth_element(indexes.begin(), majority_index, indexes.end(), std::greater<>());
-  if (*majority_index <= context_.log.get_commit_point()) return;
   context_.log.advance_commit_point(*majority_index);
-  context_.wake_at(lazy_sync_time_);
+}
+
+void Leader::check_follower_distance(ReplicaMask followers) {
+  const Duration limit =
+      context_.options.forwarding_round_trip * (are_followers_near_ ? kForwardingHysteresis : 1);
+  const ReplicaMask near_followers = context_.peers.select([&](const Peer& peer) {
+    const Duration round_trip = peer.round_trip.get_low_quantile();
+    return round_trip > 0ns && round_trip < limit;
+  });
+  are_followers_near_ = limit > 0ns && (followers & ~near_followers) == 0 &&
+                        count_replicas(followers) >= context_.quorums.get_fault_limit();
 }
 
 void Leader::check_follower_lag() {
@@ -178,7 +185,9 @@ void Leader::tick() {
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;
   });
-  controller_.update(now, count_replicas(followers) + 1 >= context_.quorums.get_fast_quorum());
+  check_follower_distance(followers);
+  controller_.update(now, count_replicas(followers) + 1 >= context_.quorums.get_fast_quorum(),
+                     are_followers_near_);
   proxies_.set_policy(get_policy());
 
   std::vector<Duration> delays{0ns};

@@ -2,6 +2,7 @@
 
 #include "protocol/log_executor.h"
 #include "protocol/ordering_controller.h"
+#include "protocol/sync_sender.h"
 #include "protocol/voter.h"
 
 namespace cidrel {
@@ -19,7 +20,7 @@ class Leader {
   void poll();
   // The work that is due only every few milliseconds.
   void tick();
-  // Sends the keys that have not been sent, or an empty Sync, which exposes a lost one.
+  // See SyncSender::send_to_all().
   void send_sync();
 
   LogIndex get_view_start_index() const { return view_start_index_; }
@@ -32,7 +33,10 @@ class Leader {
   void answer_resent_batch(const OrderKey& key);
   void request_prompt_syncs();
   void advance_commit_point();
+  void acknowledge_sync_point();
+  void answer_forwarded_batches();
   void check_follower_lag();
+  void check_follower_distance(ReplicaMask followers);
 
   ReplicaContext& context_;
   ProxyTable& proxies_;
@@ -41,12 +45,9 @@ class Leader {
   OrderingController controller_;
   LogIndex view_start_index_;
   PerReplica<LogIndex> acknowledged_indexes_{};
-  LogIndex sent_index_;
-  LogIndex sent_commit_point_;
-  MonotonicTime last_sync_time_;
-  MonotonicTime lazy_sync_time_;
-  MonotonicTime prompt_sync_end_;
-  bool is_sync_requested_ = false;
+  SyncSender sync_sender_;
+  LogIndex answered_index_;  // Forwarded batches through it have been answered.
+  bool are_followers_near_ = false;
   bool lacks_fast_quorum_ = false;
   LogIndex checked_commit_point_;
   MonotonicTime next_lag_check_time_;

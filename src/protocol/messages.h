@@ -32,8 +32,9 @@ struct Submit {
   ProxyHeader header;
   uint64_t sequence = 0;
   std::optional<ClusterTime> deadline;  // Without one, the leader orders the batch on arrival.
+  bool needs_forwarding = false;        // Only the leader was sent the batch.
   ByteView payload;
-  CIDREL_FIELDS(header, sequence, deadline, payload)
+  CIDREL_FIELDS(header, sequence, deadline, needs_forwarding, payload)
 };
 
 // Commit latencies that a proxy saw since its previous report, under one ordering trial.
@@ -75,8 +76,9 @@ struct SubmitPolicy {
   bool uses_deadlines = false;
   uint32_t trial = 0;  // Changes with `uses_deadlines`.
   uint32_t margin_us = 0;
-  uint32_t spacing_us = 0;  // Least time between two batches of one proxy.
-  CIDREL_FIELDS(uses_deadlines, trial, margin_us, spacing_us)
+  uint32_t spacing_us = 0;       // Least time between two batches of one proxy.
+  bool uses_forwarding = false;  // Batches go to the leader alone, which answers at their commit.
+  CIDREL_FIELDS(uses_deadlines, trial, margin_us, spacing_us, uses_forwarding)
 };
 
 struct Reply {
@@ -143,7 +145,9 @@ struct Sync {
   LogIndex last_index;
   Hash128 last_hash;
   ClusterTime sent;
-  CIDREL_FIELDS(view, first_index, previous_hash, keys, commit_point, last_index, last_hash, sent)
+  bool needs_prompt_ack = false;  // A proxy waits for the leader's commit point.
+  CIDREL_FIELDS(view, first_index, previous_hash, keys, commit_point, last_index, last_hash, sent,
+                needs_prompt_ack)
 };
 
 struct SyncAck {
@@ -213,10 +217,17 @@ struct Relayed {
   CIDREL_FIELDS(message)
 };
 
+// The payload of a batch that only the leader was sent. It precedes the Sync with the batch's key.
+struct ForwardedBatch {
+  BatchId batch_id;
+  ByteView payload;
+  CIDREL_FIELDS(batch_id, payload)
+};
+
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
                              PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
-                             RecoveryReply, Relayed>;
+                             RecoveryReply, Relayed, ForwardedBatch>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range.
 std::optional<Message> decode_message(ByteView bytes);

@@ -12,6 +12,11 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
       {"protocol.fixed_hold_us",
        "Time from sending a batch to its deadline. 0 derives it from measured delays."},
       fixed_hold, 0us, 1s);
+  visitor.visit_duration(
+      {"protocol.forwarding_round_trip_us",
+       "While the round trips between the leader and its followers are shorter, batches without a "
+       "deadline go to the leader alone, which forwards them. 0 turns that off."},
+      forwarding_round_trip, 0us, 1s);
   visitor.visit_duration({"protocol.leader_timeout_ms",
                           "Least silence after which a follower with waiting batches suspects the "
                           "leader. It grows by itself on a machine that stalls."},

@@ -17,6 +17,7 @@ inline constexpr size_t kMaxResultBytes = size_t{960} << 10;
 struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
   Duration fixed_hold = 0us;
+  Duration forwarding_round_trip = 80us;
   Duration leader_timeout = 25ms;
   Duration disk_stall_timeout = 500ms;
   uint64_t max_uncommitted_bytes = uint64_t{128} << 20;

@@ -15,6 +15,9 @@ constexpr double kMaxMarginMicroseconds = 150;
 constexpr double kTolerableMissShare = 0.005;
 constexpr double kMaxSpacingMicroseconds = 5000;
 
+// A forwarded batch costs each node fewer packets.
+constexpr double kForwardingRateFactor = 2.25;
+
 constexpr Duration kIncumbentTrialLength = 400ms;
 constexpr Duration kExploringTrialLength = 30ms;
 // Below this rate of batches deadlines are used: the two modes then differ by less than the noise
@@ -36,7 +39,9 @@ void OrderingController::add_report(const LatencyReport& report) {
   latency_weight_ += report.batch_count;
 }
 
-void OrderingController::update(MonotonicTime now, bool has_fast_quorum) {
+void OrderingController::update(MonotonicTime now, bool has_fast_quorum, bool can_forward) {
+  can_forward_ = can_forward;
+  policy_.uses_forwarding = can_forward && !policy_.uses_deadlines;
   if (now - period_start_ >= kControlPeriod) {
     update_margin_and_spacing(now - period_start_);
     period_start_ = now;
@@ -61,8 +66,9 @@ void OrderingController::update_margin_and_spacing(Duration elapsed) {
     policy_.margin_us = static_cast<uint32_t>(margin_us_);
   }
 
-  const double load =
-      batch_count / convert_to_seconds(elapsed) / static_cast<double>(options_.max_batch_rate);
+  const double load = batch_count / convert_to_seconds(elapsed) /
+                      static_cast<double>(options_.max_batch_rate) /
+                      (policy_.uses_forwarding ? kForwardingRateFactor : 1);
   spacing_us_ = std::min((load > 1 ? spacing_us_ + 2 : spacing_us_) * std::clamp(load, 0.7, 2.0),
                          kMaxSpacingMicroseconds);
   policy_.spacing_us = static_cast<uint32_t>(spacing_us_);
@@ -98,6 +104,7 @@ void OrderingController::update_mode(MonotonicTime now) {
 
 void OrderingController::start_trial(MonotonicTime now, bool uses_deadlines) {
   policy_.uses_deadlines = uses_deadlines;
+  policy_.uses_forwarding = can_forward_ && !uses_deadlines;
   ++policy_.trial;
   trial_start_ = now;
   latency_sum_ = latency_weight_ = 0;

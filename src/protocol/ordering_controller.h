@@ -21,7 +21,7 @@ class OrderingController {
   void note_miss() { ++miss_count_; }
   void add_report(const LatencyReport& report);
   // Call every few milliseconds. `has_fast_quorum`: enough replicas are up for a fast commit.
-  void update(MonotonicTime now, bool has_fast_quorum);
+  void update(MonotonicTime now, bool has_fast_quorum, bool can_forward);
 
  private:
   void update_margin_and_spacing(Duration elapsed);
@@ -37,6 +37,7 @@ class OrderingController {
   double spacing_us_ = 0;
 
   MonotonicTime trial_start_;
+  bool can_forward_ = false;
   bool is_exploring_ = false;
   double latency_sum_ = 0;  // Of the current trial's reports, weighted by their batch counts.
   double latency_weight_ = 0;

@@ -63,8 +63,10 @@ void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
 }
 
 void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
-  Session* session = find_and_queue(entry.key.batch_id.proxy_incarnation);
-  if (session == nullptr) return;
+  const auto found = sessions_.find(entry.key.batch_id.proxy_incarnation);
+  if (found == sessions_.end()) return;
+  Session* session = found->second.get();
+  if (!entry.is_forwarded) queue_reply(found->first);
   const size_t size = entry.results.size() + sizeof(BatchResult);
   if (session->result_bytes > 0 && session->result_bytes + size > kMaxQueuedResultBytes) {
     send_reply(*session);
@@ -108,7 +110,7 @@ void ProxyTable::send_reply(Session& session) {
 }
 
 void ProxyTable::reset_view() {
-  for (Session* session : queued_sessions_) {
+  for (const auto& [incarnation, session] : sessions_) {
     session->reply.votes.clear();
     session->reply.results.clear();
     session->result_bytes = 0;

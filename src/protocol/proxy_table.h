@@ -25,7 +25,8 @@ class ProxyTable {
   void queue_reply(uint64_t incarnation);
   void queue_reply_to_all();
   void queue_vote(BatchId batch_id, Hash128 log_hash);
-  // `entry` must stay in the log until the next flush().
+  // The result of a forwarded batch waits for the next reply that is queued for its proxy. `entry`
+  // must stay in the log until the flush() that sends it.
   void queue_result(LogIndex index, const ReplicaLog::Entry& entry);
   void flush();
 

@@ -52,8 +52,6 @@ MonotonicTime Replica::poll(ClockReading now) {
     send_heartbeats(context_.peers.get_all(), context_.state == ReplicaState::kRestarting);
     if (leader_) leader_->send_sync();
     if (follower_) follower_->send_sync_ack();
-    // The leader's own acknowledgement may be durable at once.
-    if (leader_) context_.wake_at(now.monotonic);
   }
   send_heartbeats(std::exchange(heartbeat_requesters_, 0), false);
   return std::min(context_.wake_time, next_tick_time_);

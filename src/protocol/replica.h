@@ -60,6 +60,7 @@ class Replica {
   void handle_from_replica(ReplicaIndex source, const KeyRequest& request);
   void handle_from_replica(ReplicaIndex source, const PayloadRequest& request);
   void handle_from_replica(ReplicaIndex source, const PayloadReply& reply);
+  void handle_from_replica(ReplicaIndex source, const ForwardedBatch& forwarded);
   void handle_from_replica(ReplicaIndex source, const ViewChangeLog& log);
   void handle_from_replica(ReplicaIndex source, const RecoveryRequest& request);
   void handle_from_replica(ReplicaIndex source, const RecoveryReply& reply);

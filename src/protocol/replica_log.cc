@@ -302,7 +302,8 @@ void ReplicaLog::push_synced(KeyedBatch entry) {
                               entry.batch->get_memory_bytes();
   entry.batch->key = entry.key;
   entry.batch->was_synced = true;
-  synced_.push_back({std::move(entry), hash, end_offset, {}, {}});
+  const bool is_forwarded = entry.batch->is_forwarded;
+  synced_.push_back({std::move(entry), hash, end_offset, is_forwarded, {}, {}});
 }
 
 void ReplicaLog::push_unsynced(KeyedBatch entry) {

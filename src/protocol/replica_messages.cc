@@ -203,6 +203,17 @@ void Replica::handle_from_replica(ReplicaIndex, const PayloadReply& reply) {
   }
 }
 
+void Replica::handle_from_replica(ReplicaIndex, const ForwardedBatch& forwarded) {
+  if (leader_ || context_.state == ReplicaState::kDiverged ||
+      forwarded.payload.size() > kMaxPayloadBytes)
+    return;
+  ++context_.counters.received_batches;
+  note_waiting_batch();
+  BatchPointer batch = context_.pool->intern(forwarded.batch_id, forwarded.payload);
+  batch->is_forwarded = true;
+  context_.late_buffer.add(std::move(batch), context_.now.monotonic);
+}
+
 void Replica::handle_from_replica(ReplicaIndex source, const ViewChangeLog& log) {
   context_.metadata.merge_incarnations(log.incarnations);
   if (context_.metadata.is_incarnation_superseded()) return;

@@ -93,15 +93,19 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
       *batch.deadline -= 200us;
     }
   }
-  send_batch(sequence, batch, quorums_.get_all_replicas());
-  batch.timer.reset(now_.monotonic + get_resend_timeout());
+  const bool is_forwarded = policy_.uses_forwarding && !relay_;
+  send_batch(sequence, batch, is_forwarded ? get_mask(get_leader()) : quorums_.get_all_replicas());
+  batch.timer.reset(now_.monotonic + get_resend_timeout() +
+                    (is_forwarded ? commit_latency_.get_median() : 0ns));
   next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
 }
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
   batch.send_time = now_.monotonic;
   if (relay_) destinations |= get_mask(*relay_);
-  outbox_.multicast(destinations, Submit{make_header(), sequence, batch.deadline, batch.payload});
+  const bool needs_forwarding = policy_.uses_forwarding && destinations == get_mask(get_leader());
+  outbox_.multicast(destinations, Submit{make_header(), sequence, batch.deadline, needs_forwarding,
+                                         batch.payload});
 }
 
 // When the leader's result is overdue.
