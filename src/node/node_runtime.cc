@@ -291,6 +291,8 @@ EventLoop& NodeRuntime::get_event_loop() { return *implementation_->loop_; }
 
 MessageSender& NodeRuntime::get_message_sender() { return *implementation_->transport_; }
 
+void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
+
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {
   return *implementation_->runner_factory_;
 }

@@ -65,6 +65,8 @@ class NodeRuntime {
   ClockReading read_clock() const;
   EventLoop& get_event_loop();
   MessageSender& get_message_sender();
+  // Sends the queued messages now, instead of after NodeService::poll().
+  void flush_messages();
   TaskRunnerFactory& get_task_runner_factory();
   // Thread-safe. Injected faults apply to its calls.
   PeerRpcClient& get_peer_rpc_client();
