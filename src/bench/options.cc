@@ -44,9 +44,9 @@ Status resolve_defaults(BenchOptions& options) {
   if (options.wait_mode == "auto")
     options.wait_mode = core_count >= kMinCoresToSpin ? "spin" : "sleep";
   if (options.proxy_count == 0) {
-    // The most loaded proxy has up to twice the mean number of connections.
-    options.proxy_count =
-        std::max(std::clamp<size_t>(core_count / 4, 3, 16), 2 * min_process_count);
+    // The most loaded proxy has 4/3 of the mean number of connections.
+    options.proxy_count = std::max(std::clamp<size_t>(core_count / 4, 3, 16),
+                                   total_connections * 4 / 3 / descriptor_budget + 1);
   }
   if (options.worker_count == 0) {
     options.worker_count =
