@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <map>
 #include <random>
 
 #include "base/histogram.h"
@@ -106,51 +105,17 @@ class Benchmark {
     fmt::print("restart: {:.2f} s\n", convert_to_seconds(Clock::now() - start));
   }
 
-  // Open loop at 300,000 commands/s, one per batch, in total order. A command is prefetched when it
-  // arrives, and ordered after a hold of 100 us. One that needs a disk read is ordered
-  // `read_delay` later. Reports the delay that the index adds to new IDs.
-  void run_paced(uint64_t retries_per_second, Duration read_delay) {
-    constexpr Duration kHold = 100us;
-    constexpr uint64_t kRate = 300'000;
-    struct Command {
-      uint64_t number;
-      bool is_retry;
-      PrefetchOutcome outcome;
-    };
-    std::multimap<Clock::time_point, Command> queue;
-    Histogram delays;
-    uint64_t arrival_number = next_number_;
-    const uint64_t oldest_count = next_number_ / 10;
-    std::exponential_distribution gap_seconds{double{kRate}};
-    Clock::time_point arrival_time = Clock::now();
-    const Clock::time_point end_time = arrival_time + 5s;
-    run_until([&] {
-      for (; arrival_time <= std::min(Clock::now(), end_time);
-           arrival_time += Duration(std::llround(gap_seconds(random_) * 1e9))) {
-        const bool is_retry = random_() % kRate < retries_per_second;
-        const uint64_t number = is_retry ? random_() % oldest_count : arrival_number++;
-        const PrefetchOutcome outcome = index_->prefetch(std::array{make_key(number)});
-        // Positions follow the keys' numbers here, so a false positive keeps its turn.
-        queue.emplace(arrival_time + kHold + (is_retry && outcome.is_reading ? read_delay : 0us),
-                      Command{number, is_retry, outcome});
-      }
-      for (; !queue.empty() && queue.begin()->first <= Clock::now(); queue.erase(queue.begin())) {
-        const auto& [due_time, command] = *queue.begin();
-        if (!execute_batch(std::array{make_key(command.number)}, command.number, command.outcome))
-          break;
-        if (!command.is_retry) delays.record(Clock::now() - due_time);
-      }
-      return queue.empty() && arrival_time > end_time;
-    });
-    fmt::print(
-        "300,000/s with {} retries/s of the oldest IDs, ordered later by {:.0f} us: delay of new "
-        "IDs p50 "
-        "{:.1f} "
-        "us, p99 {:.1f} us, p99.9 {:.1f} us\n",
-        retries_per_second, convert_to_microseconds(read_delay),
-        convert_to_microseconds(delays.get_quantile(0.5)),
-        convert_to_microseconds(delays.get_quantile(0.99)),
-        convert_to_microseconds(delays.get_quantile(0.999)));
+  // Retries of the oldest IDs, in batches of 64 that wait for their reads. Checks every reply.
+  void retry_oldest_records(uint64_t record_count) {
+    const Clock::time_point start = Clock::now();
+    std::vector<DedupKey> keys(64);
+    for (uint64_t first_number = 0; first_number < record_count; first_number += keys.size()) {
+      for (size_t index = 0; index < keys.size(); ++index)
+        keys[index] = make_key(first_number + index);
+      run_until([&] { return execute_batch(keys, first_number, {}); });
+    }
+    fmt::print("retries of the oldest IDs: {:.0f}/s\n",
+               static_cast<double>(record_count) / convert_to_seconds(Clock::now() - start));
   }
 
  private:
@@ -240,8 +205,7 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count)
     benchmark.restart();
     for (const size_t batch_size : {64, 8, 1}) benchmark.insert_records(2'000'000, batch_size);
     benchmark.report_sizes();
-    benchmark.run_paced(0, 0us);
-    for (const Duration read_delay : {0us, 500us, 5000us}) benchmark.run_paced(10'000, read_delay);
+    benchmark.retry_oldest_records(100'000);
   }
   return remove_recursively(*file_system, directory);
 }

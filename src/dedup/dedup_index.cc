@@ -15,6 +15,15 @@ namespace {
 // A run is dropped only as a whole, so the disk holds up to this fraction more than the window.
 constexpr uint64_t kRunsPerWindow = 4;
 
+// The runs in which a key has a collision.
+struct Candidates {
+  std::vector<std::shared_ptr<const Run>> runs;
+  bool may_hold_key = false;
+  // The newest colliding record is between these.
+  Position first_position;
+  Position last_position;
+};
+
 }  // namespace
 
 // Invariant: the newest record of a key is in `recent`, or in a searchable run. An outcome in
@@ -74,27 +83,66 @@ class DedupIndex::Implementation {
     if (recent.release_through(position)) lookups.clear();
   }
 
-  // Returns the last key that may be on disk and has no outcome yet.
-  std::optional<DedupKey> resolve_matches(std::span<const DedupKey> keys, bool is_required) {
+  // Returns the last key that must wait for a search. A prefetch leaves out the deferrable keys.
+  std::optional<DedupKey> resolve_matches(std::span<const DedupKey> keys, const DeferralRule& rule,
+                                          bool is_required) {
     for (const DedupKey& key : keys) recent.prefetch(key);
     matches.clear();
     runs.find_matches(keys, matches);
     std::optional<DedupKey> unresolved_key;
     for (auto match = matches.begin(); match != matches.end();) {
       const size_t key_index = match->key_index;
-      std::vector<std::shared_ptr<const Run>> candidates;
-      for (; match != matches.end() && match->key_index == key_index; ++match) {
-        auto run = runs.find_run(match->run_id);
-        if (run != nullptr && std::ranges::find(candidates, run) == candidates.end()) {
-          candidates.push_back(std::move(run));
-        }
-      }
-      if (candidates.empty() || recent.find(keys[key_index])) continue;
-      if (!is_required && !lookups.has_prefetch_capacity()) break;
-      if (!lookups.resolve(keys[key_index], std::move(candidates)))
-        unresolved_key = keys[key_index];
+      const auto end = std::find_if(match, matches.end(), [key_index](const RunSet::Match& next) {
+        return next.key_index != key_index;
+      });
+      const std::span key_matches(std::exchange(match, end), end);
+      const DedupKey& key = keys[key_index];
+      const bool is_deferrable = !rule.is_deferrable.empty() && rule.is_deferrable[key_index] != 0;
+      if (!is_required && (is_deferrable || !lookups.has_prefetch_capacity())) continue;
+      const std::optional<DedupRecord> recent_record = recent.find(key);
+      if (recent_record && (!is_deferrable || recent_record->position > rule.threshold)) continue;
+      Candidates candidates = collect_candidates(key_matches);
+      candidates.may_hold_key &= !recent_record;
+      const bool is_resolved = is_deferrable ? resolve_collision(key, std::move(candidates), rule)
+                                             : !candidates.may_hold_key ||
+                                                   lookups.resolve(key, std::move(candidates.runs));
+      if (!is_resolved) unresolved_key = key;
     }
     return unresolved_key;
+  }
+
+  Candidates collect_candidates(std::span<const RunSet::Match> key_matches) const {
+    Candidates candidates;
+    for (const RunSet::Match& match : key_matches) {
+      std::shared_ptr<const Run> run = runs.find_run(match.run_id);
+      if (run == nullptr) continue;
+      candidates.may_hold_key |= match.may_hold_key;
+      candidates.first_position =
+          std::max(candidates.first_position, run->get_summary().first_position);
+      candidates.last_position =
+          std::max(candidates.last_position, run->get_summary().last_position);
+      if (std::ranges::count(candidates.runs, run) == 0) candidates.runs.push_back(std::move(run));
+    }
+    return candidates;
+  }
+
+  // Records the key's collision on disk, if it has one. Returns false if that takes a search.
+  bool resolve_collision(const DedupKey& key, Candidates candidates, const DeferralRule& rule) {
+    if (candidates.first_position > rule.threshold) {
+      const bool is_resolved = !candidates.may_hold_key || lookups.find_outcome(key) != nullptr;
+      disk_collisions[key] = is_resolved ? Collision::kResolved : Collision::kPending;
+      if (!is_resolved && rule.needs_records && lookups.has_prefetch_capacity()) {
+        lookups.resolve(key, std::move(candidates.runs));
+      }
+      return true;
+    }
+    if (!candidates.may_hold_key && candidates.last_position <= rule.threshold) return true;
+    CIDREL_PROBE("dedup.collision_near_threshold");
+    if (!lookups.resolve(key, std::move(candidates.runs))) return false;
+    if (lookups.find_outcome(key)->collision_position > rule.threshold) {
+      disk_collisions[key] = Collision::kResolved;
+    }
+    return true;
   }
 
   BackgroundContext context;
@@ -111,6 +159,8 @@ class DedupIndex::Implementation {
   Position written_position;            // Of the last completed seal.
   Position expired_position;
   std::vector<RunSet::Match> matches;
+  // Of the last prepare_lookups().
+  boost::unordered_flat_map<DedupKey, Collision, DedupKeyHasher> disk_collisions;
 };
 
 DedupIndex::DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
@@ -141,17 +191,20 @@ void DedupIndex::reset(const std::vector<DedupFile>& files) {
 
 bool DedupIndex::is_loaded() const { return implementation_->is_loaded; }
 
-PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys) {
+PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
+                                     std::span<const uint8_t> is_deferrable) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return {};
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.clear();
-  const bool is_reading = self.resolve_matches(keys, false).has_value();
-  return {is_reading, self.matches.empty() ? self.lookups.get_generation() : 0};
+  self.resolve_matches(keys, {is_deferrable}, false);
+  return {self.matches.empty() ? self.lookups.get_generation() : 0};
 }
 
-bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchOutcome& outcome) {
+bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchOutcome& outcome,
+                                 const DeferralRule& rule) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return false;
+  if (!self.disk_collisions.empty()) self.disk_collisions.clear();
   // A key that was in no run is in `recent` or nowhere, until a table is released.
   if (outcome.miss_generation == self.lookups.get_generation()) {
     for (const DedupKey& key : keys) self.recent.prefetch(key);
@@ -162,13 +215,22 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   if (self.awaited_key && self.lookups.is_searching(*self.awaited_key)) return false;
   // A batch may need more outcomes than the bound, so none is evicted while one waits.
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.clear();
-  self.awaited_key = self.resolve_matches(keys, true);
+  self.awaited_key = self.resolve_matches(keys, rule, true);
   return !self.awaited_key;
 }
 
 std::optional<DedupRecord> DedupIndex::find(const DedupKey& key) const {
   if (std::optional<DedupRecord> record = implementation_->recent.find(key)) return record;
   return implementation_->lookups.find(key);
+}
+
+Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) const {
+  const Implementation& self = *implementation_;
+  if (!self.disk_collisions.empty()) {
+    const auto entry = self.disk_collisions.find(key);
+    if (entry != self.disk_collisions.end()) return entry->second;
+  }
+  return self.recent.has_collision(key, threshold) ? Collision::kResolved : Collision::kNone;
 }
 
 void DedupIndex::insert(const DedupKey& key, const DedupRecord& record) {

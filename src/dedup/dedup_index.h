@@ -37,15 +37,25 @@ class DedupIndex {
   void reset(const std::vector<DedupFile>& files);
   bool is_loaded() const;
 
-  // A hint that `keys` will be looked up soon. Starts the disk reads that they may need.
-  PrefetchOutcome prefetch(std::span<const DedupKey> keys);
+  // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,
+  // except for deferrable keys.
+  PrefetchOutcome prefetch(std::span<const DedupKey> keys,
+                           std::span<const uint8_t> is_deferrable = {});
   // Returns whether find() can answer for all of `keys`; otherwise disk reads are under way. A key
   // in a damaged block stays unresolved until the file is repaired or reset() is called.
   // `outcome` may come from a prefetch() of the same keys, and saves probing the filters again.
-  bool prepare_lookups(std::span<const DedupKey> keys, const PrefetchOutcome& outcome = {});
+  // It does not wait for the record of a deferrable key that has a collision.
+  bool prepare_lookups(std::span<const DedupKey> keys, const PrefetchOutcome& outcome = {},
+                       const DeferralRule& rule = {});
   // Returns the newest record of `key`, which was in the last prepare_lookups(). That call returned
   // true, and only find() and insert() were called since. `reply` is valid for as long.
   std::optional<DedupRecord> find(const DedupKey& key) const;
+  // For a deferrable key of the last prepare_lookups(), for which find() has no record after the
+  // rule's `threshold`. Tells whether such a record exists for any key with the same leading
+  // `collision_prefix_bits`. The filters decide that without a read, and it depends on the inserted
+  // records alone. So all replicas can leave the command without effect, and none has to wait to
+  // learn whether it is a retry. kResolved and kPending differ between replicas.
+  Collision find_collision(const DedupKey& key, Position threshold) const;
 
   // Positions do not decrease, and are after the sealed ones. The record may be speculative, and
   // `key` may be present already.

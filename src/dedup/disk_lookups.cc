@@ -8,22 +8,22 @@ namespace cidrel {
 namespace {
 
 struct SearchResult {
-  std::optional<OwnedDedupRecord> record;
+  RunMatches matches;
   std::optional<ReadFailure> failure;
 };
 
-SearchResult search_runs(const DedupKey& key, std::vector<std::shared_ptr<const Run>>& runs) {
+SearchResult search_runs(const DedupKey& key, uint32_t collision_bits,
+                         std::vector<std::shared_ptr<const Run>>& runs) {
   std::ranges::stable_sort(runs, std::greater<>(),
                            [](const auto& run) { return run->get_summary().last_position; });
   SearchResult result;
   for (const auto& run : runs) {
     // The positions of merged runs may interleave, so the first record found need not be the
     // newest.
-    if (result.record && result.record->position >= run->get_summary().last_position) break;
-    Result<std::optional<OwnedDedupRecord>> record = run->find(key);
-    if (!record) return {.failure = ReadFailure{run->get_file(), record.get_error()}};
-    if (*record && (!result.record || (*record)->position > result.record->position)) {
-      result.record = *std::move(record);
+    const auto& record = result.matches.record;
+    if (record && record->position >= run->get_summary().last_position) break;
+    if (const Status status = run->search(key, collision_bits, result.matches); !status) {
+      return {.failure = ReadFailure{run->get_file(), status.get_error()}};
     }
   }
   return result;
@@ -55,15 +55,17 @@ bool DiskLookups::resolve(const DedupKey& key, std::vector<std::shared_ptr<const
       context_.report_read_failure(*result.failure);
       lookups_.erase(key);
     } else {
-      ++(result.record ? hit_count_ : false_positive_count_);
-      found_count_ += result.record.has_value();
-      lookups_[key] = {true, std::move(result.record)};
+      ++(result.matches.record ? hit_count_ : false_positive_count_);
+      found_count_ += result.matches.record.has_value();
+      lookups_[key] = {true, std::move(result.matches)};
     }
   };
   context_.submit(
       *reader.runner,
-      [runner = reader.runner.get(), key, runs = std::move(runs)]() mutable {
-        SearchResult result = search_runs(key, runs);
+      [runner = reader.runner.get(), key,
+       collision_bits = context_.get_options().collision_prefix_bits,
+       runs = std::move(runs)]() mutable {
+        SearchResult result = search_runs(key, collision_bits, runs);
         if (result.failure) runner->pause_for(BackgroundContext::kRetryDelay);
         return result;
       },

@@ -11,6 +11,10 @@
 
 namespace cidrel {
 
+struct DedupKeyHasher {
+  size_t operator()(const DedupKey& key) const { return key.low ^ key.high; }
+};
+
 // Searches runs for keys that matched a filter, on several runners, and keeps the outcomes.
 class DiskLookups {
  public:
@@ -22,8 +26,13 @@ class DiskLookups {
   std::optional<DedupRecord> find(const DedupKey& key) const {
     if (found_count_ == 0) return std::nullopt;
     const auto entry = lookups_.find(key);
-    if (entry == lookups_.end() || !entry->second.record) return std::nullopt;
-    return entry->second.record->get_view();
+    if (entry == lookups_.end() || !entry->second.matches.record) return std::nullopt;
+    return entry->second.matches.record->get_view();
+  }
+  // Returns null unless a search for `key` has finished.
+  const RunMatches* find_outcome(const DedupKey& key) const {
+    const auto entry = lookups_.find(key);
+    return entry != lookups_.end() && entry->second.is_finished ? &entry->second.matches : nullptr;
   }
   bool is_searching(const DedupKey& key) const {
     const auto entry = lookups_.find(key);
@@ -45,10 +54,7 @@ class DiskLookups {
 
   struct Lookup {
     bool is_finished = false;
-    std::optional<OwnedDedupRecord> record;
-  };
-  struct KeyHasher {
-    size_t operator()(const DedupKey& key) const { return key.low ^ key.high; }
+    RunMatches matches;
   };
   struct Reader {
     std::unique_ptr<TaskRunner> runner;
@@ -56,7 +62,7 @@ class DiskLookups {
   };
 
   BackgroundContext& context_;
-  boost::unordered_flat_map<DedupKey, Lookup, KeyHasher> lookups_;
+  boost::unordered_flat_map<DedupKey, Lookup, DedupKeyHasher> lookups_;
   uint64_t generation_ = 1;
   size_t pending_count_ = 0;
   uint64_t finished_count_ = 0;

@@ -80,7 +80,9 @@ class FilterShard::Builder {
     // 2.5 to 5 entries per bucket minimize the sum of the groups' and the entries' bits.
     uint32_t bucket_bits = std::bit_width(expected_count / 5);
     bucket_bits = std::max(bucket_bits, std::max(value_bits, kMaxEntryBits) - kMaxEntryBits);
-    bucket_bits = std::min(bucket_bits, output_.local_prefix_bits_);
+    // Colliding keys share a bucket.
+    bucket_bits = std::min(bucket_bits, range.collision_bits - range.shard_bits);
+    output_.ignored_bits_ = output_.tag_bits_ + range.prefix_bits - range.collision_bits;
     output_.entry_bits_ = value_bits - bucket_bits;
     output_.entry_mask_ = (uint64_t{1} << output_.entry_bits_) - 1;
     output_.groups_.resize(((uint64_t{1} << bucket_bits) + kGroupBuckets - 1) / kGroupBuckets);

@@ -21,7 +21,8 @@ struct IdentifiedRun {
 
 // Selects the keys of a shard: those whose first `shard_bits` bits equal `shard_index`.
 struct ShardRange {
-  uint32_t prefix_bits = 0;  // The filter stores this many leading bits of each key.
+  uint32_t prefix_bits = 0;     // The filter stores this many leading bits of each key.
+  uint32_t collision_bits = 0;  // A lookup compares this many.
   uint32_t shard_bits = 0;
   uint64_t shard_index = 0;
 };
@@ -64,20 +65,24 @@ class FilterShard {
     prefetch_line(&entries_[(bucket.bit_offset + bucket.entry_count * entry_bits_) / 8]);
     return bucket;
   }
-  // Calls `visit(RunId)` for each run that may hold the key, possibly more than once.
+  // Calls `visit(RunId, bool may_hold_key)` for each key that collides with the bucket's key.
   template <typename Visitor>
   void visit_matches(const Bucket& bucket, Visitor visit) const {
+    const auto visit_difference = [&](uint64_t difference) {
+      visit(run_ids_[difference & ((uint64_t{1} << tag_bits_) - 1)], difference >> tag_bits_ == 0);
+    };
     const uint64_t first_match = bucket.value & entry_mask_;
     for (uint32_t index = 0; index < bucket.entry_count; ++index) {
-      const uint64_t tag = load_entry(bucket.bit_offset + index * entry_bits_) ^ first_match;
-      if (tag >> tag_bits_ == 0) [[unlikely]] {
-        visit(run_ids_[tag]);
+      const uint64_t difference = load_entry(bucket.bit_offset + index * entry_bits_) ^ first_match;
+      if (difference >> ignored_bits_ == 0) [[unlikely]] {
+        visit_difference(difference);
       }
     }
     if (bucket.entry_count == kMaxBucketEntries) [[unlikely]] {
-      for (auto value = std::ranges::lower_bound(overflow_, bucket.value);
-           value != overflow_.end() && (*value ^ bucket.value) >> tag_bits_ == 0; ++value) {
-        visit(run_ids_[*value ^ bucket.value]);
+      for (auto value =
+               std::ranges::lower_bound(overflow_, bucket.value >> ignored_bits_ << ignored_bits_);
+           value != overflow_.end() && (*value ^ bucket.value) >> ignored_bits_ == 0; ++value) {
+        visit_difference(*value ^ bucket.value);
       }
     }
   }
@@ -127,6 +132,7 @@ class FilterShard {
   uint32_t shard_bits_ = 0;
   uint32_t local_prefix_bits_ = 0;
   uint32_t tag_bits_ = 0;
+  uint32_t ignored_bits_ = 0;  // The low bits of a value, in which colliding keys may differ.
   uint32_t entry_bits_ = 0;
   uint64_t entry_mask_ = 0;
   HugePageVector<Group> groups_;

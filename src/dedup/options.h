@@ -6,15 +6,18 @@
 
 namespace cidrel {
 
-// Local tuning. No value affects the result of a lookup, so replicas may differ.
+// Local tuning. Replicas may differ in every value except `collision_prefix_bits`.
 struct DedupOptions {
   uint64_t merge_bytes_per_second = uint64_t{64} << 20;
 
   // The remaining values are not in the configuration file. Tests make them small.
   uint32_t table_record_count = 1 << 18;  // Capacity of one table of recent records.
   uint32_t merge_fan_in = 16;
-  uint32_t first_tier_size_bits = 21;   // Runs of the first tier have under 2^this records.
-  uint32_t filter_precision_bits = 16;  // One more halves false positives and costs a bit per ID.
+  uint32_t first_tier_size_bits = 21;  // Runs of the first tier have under 2^this records.
+  // Keys that agree in this many leading bits collide, and the filters store that many. One more
+  // halves the false positives and costs a bit per ID. A change needs a new batch format version.
+  uint32_t collision_prefix_bits = 44;
+  uint32_t last_tier_prefix_bits = 49;  // At least `collision_prefix_bits`.
   uint32_t filter_shard_size_bits = 24;
   uint32_t block_bytes = 8192;
   uint32_t merge_step_bytes = 4 << 20;

@@ -20,7 +20,8 @@ void RecentRecords::add_table(size_t reply_bytes) {
     tables_.push_back({std::move(spare_table_)});
   } else {
     const uint32_t record_count = context_.get_options().table_record_count / kInterimTableDivisor;
-    tables_.push_back({std::make_shared<RecentTable>(std::max(record_count, 1U), reply_bytes)});
+    tables_.push_back({std::make_shared<RecentTable>(
+        std::max(record_count, 1U), context_.get_options().collision_prefix_bits, reply_bytes)});
   }
   prepare_spare_table();
 }
@@ -33,8 +34,9 @@ void RecentRecords::prepare_spare_table() {
   };
   context_.submit(
       context_.get_memory_runner(),
-      [record_count = context_.get_options().table_record_count] {
-        return std::make_shared<RecentTable>(record_count);
+      [&options = context_.get_options()] {
+        return std::make_shared<RecentTable>(options.table_record_count,
+                                             options.collision_prefix_bits);
       },
       store_table, store_table);
 }

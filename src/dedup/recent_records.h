@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -30,6 +31,10 @@ class RecentRecords {
       if (std::optional<DedupRecord> record = table->records->find(key)) return record;
     }
     return std::nullopt;
+  }
+  bool has_collision(const DedupKey& key, Position threshold) const {
+    return std::ranges::any_of(
+        tables_, [&](const Table& table) { return table.records->has_collision(key, threshold); });
   }
   void insert(const DedupKey& key, const DedupRecord& record) {
     if (!tables_.back().records->has_capacity(record.reply.size())) [[unlikely]] {

@@ -12,8 +12,9 @@ constexpr size_t kSmallReplyBytes = 24;
 
 }  // namespace
 
-RecentTable::RecentTable(uint32_t record_capacity, size_t reply_bytes)
+RecentTable::RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t reply_bytes)
     : record_capacity_(record_capacity),
+      collision_bits_(collision_bits),
       // At most half of the slots are used, so under 1% of the buckets are full.
       bucket_mask_(std::bit_ceil((2 * size_t{record_capacity} + kBucketSlots - 1) / kBucketSlots) -
                    1),
@@ -26,17 +27,21 @@ uint64_t RecentTable::get_memory_bytes() const {
          log_.size() * sizeof(uint64_t);
 }
 
-std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key) const {
+std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key,
+                                                       bool accepts_collision) const {
   const uint16_t tag = get_tag(key);
   std::optional<DedupRecord> newest;
-  // A later record of the same key lies further along the probe sequence.
+  // A later record of a colliding key lies further along the probe sequence.
   for (size_t bucket = get_bucket_index(key);; bucket = (bucket + 1) & bucket_mask_) {
     for (size_t slot = 0; slot < kBucketSlots; ++slot) {
       const uint16_t slot_tag = tags_[bucket].values[slot];
       if (slot_tag == 0) return newest;
       if (slot_tag != tag) continue;
       const uint32_t offset = offsets_[bucket * kBucketSlots + slot];
-      if (const Header header = load_header(offset); header.key == key) {
+      const Header header = load_header(offset);
+      if (accepts_collision
+              ? get_key_prefix(header.key, collision_bits_) == get_key_prefix(key, collision_bits_)
+              : header.key == key) {
         newest = make_record(header, offset);
       }
     }

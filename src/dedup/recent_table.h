@@ -17,7 +17,7 @@ namespace cidrel {
 class RecentTable {
  public:
   // Has room for `record_capacity` small records, and for one with a reply of `reply_bytes`.
-  explicit RecentTable(uint32_t record_capacity, size_t reply_bytes = 0);
+  RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t reply_bytes = 0);
 
   bool has_capacity(size_t reply_bytes) const {
     return record_count_ < record_capacity_ &&
@@ -34,9 +34,12 @@ class RecentTable {
     prefetch_line(&offsets_[get_bucket_index(key) * kBucketSlots]);
   }
   std::optional<DedupRecord> find(const DedupKey& key) const {
-    const BucketTags& tags = tags_[get_bucket_index(key)];
-    if (count_tags(tags, get_tag(key)) == 0 && tags.values.back() == 0) return std::nullopt;
-    return search_buckets(key);
+    return may_collide(key) ? search_buckets(key, false) : std::nullopt;
+  }
+  // Whether a record after `threshold` has a key that collides with `key`.
+  bool has_collision(const DedupKey& key, Position threshold) const {
+    return may_collide(key) &&
+           search_buckets(key, true).value_or(DedupRecord()).position > threshold;
   }
   void insert(const DedupKey& key, const DedupRecord& record);
   void remove_last();
@@ -70,14 +73,24 @@ class RecentTable {
   };
 
   static size_t count_words(size_t reply_bytes) { return (sizeof(Header) + reply_bytes + 7) / 8; }
-  static uint16_t get_tag(const DedupKey& key) { return static_cast<uint16_t>(key.high >> 48) | 1; }
+  // Colliding keys have the same bucket and tag.
+  uint16_t get_tag(const DedupKey& key) const {
+    constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+    return static_cast<uint16_t>(get_key_prefix(key, collision_bits_) * kGoldenRatio >> 48) | 1;
+  }
   static uint16_t count_tags(const BucketTags& tags, uint16_t tag) {
     uint16_t count = 0;
 #pragma GCC unroll 1  // Complete unrolling would precede, and so prevent, vectorization.
     for (const uint16_t value : tags.values) count += value == tag;
     return count;
   }
-  size_t get_bucket_index(const DedupKey& key) const { return key.high & bucket_mask_; }
+  size_t get_bucket_index(const DedupKey& key) const {
+    return get_key_prefix(key, collision_bits_) & bucket_mask_;
+  }
+  bool may_collide(const DedupKey& key) const {
+    const BucketTags& tags = tags_[get_bucket_index(key)];
+    return count_tags(tags, get_tag(key)) != 0 || tags.values.back() != 0;
+  }
   Header load_header(uint32_t offset) const {
     Header header;
     std::memcpy(static_cast<void*>(&header), &log_[offset], sizeof(header));
@@ -88,9 +101,10 @@ class RecentTable {
             header.fingerprint,
             {reinterpret_cast<const char*>(&log_[offset]) + sizeof(Header), header.reply_bytes}};
   }
-  std::optional<DedupRecord> search_buckets(const DedupKey& key) const;
+  std::optional<DedupRecord> search_buckets(const DedupKey& key, bool accepts_collision) const;
 
   uint32_t record_capacity_;
+  uint32_t collision_bits_;
   size_t bucket_mask_;
   HugePageVector<BucketTags> tags_;
   HugePageVector<uint32_t> offsets_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 
 #include "base/bytes.h"
@@ -10,8 +11,12 @@
 
 namespace cidrel {
 
-// A keyed hash of a request ID. Performance, but not correctness, needs both halves to be uniform.
+// A keyed hash of a request ID. Performance, but not correctness, needs it to be uniform.
 using DedupKey = Hash128;
+
+inline uint64_t get_key_prefix(const DedupKey& key, uint32_t bit_count) {
+  return key.low >> (64 - bit_count);
+}
 
 // What is remembered of a request. `reply` is not owned.
 struct DedupRecord {
@@ -31,9 +36,21 @@ struct OwnedDedupRecord {
 
 // What a prefetch has learned about its keys.
 struct PrefetchOutcome {
-  bool is_reading = false;  // A disk read for one of the keys is under way.
   // Not 0 if no key matched a filter. That holds until the index's generation changes.
   uint64_t miss_generation = 0;
+};
+
+// Which keys of a batch may be deferred. See DedupIndex::find_collision().
+struct DeferralRule {
+  std::span<const uint8_t> is_deferrable;  // By key. Empty if no key is.
+  Position threshold;                      // Only the records after it count.
+  bool needs_records = false;  // Whether to read the records of deferred keys in the background.
+};
+
+enum class Collision : uint8_t {
+  kNone,
+  kResolved,  // find() has the exact answer.
+  kPending,   // find() may lack the key's record, which has not been read.
 };
 
 // An immutable block file in the index's directory. The name carries no meaning.

@@ -88,23 +88,28 @@ Result<Bytes> Run::read_block(const RunBlock& block) const {
   return get_reader().read_block(location);
 }
 
-Result<std::optional<OwnedDedupRecord>> Run::find(const DedupKey& key) const {
+Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const {
   const std::vector<RunBlock>& blocks = summary_.record_blocks;
-  const uint64_t prefix = get_key_prefix(key, kIndexPrefixBits);
-  for (size_t index = find_first_block(blocks, prefix);
-       index < blocks.size() && blocks[index].first_prefix <= prefix; ++index) {
+  const uint64_t ignored_mask = UINT64_MAX >> collision_bits;
+  const uint64_t first_word = key.low & ~ignored_mask;
+  const uint64_t last_word = key.low | ignored_mask;
+  for (size_t index = find_first_block(blocks, first_word >> (64 - kIndexPrefixBits));
+       index < blocks.size() && blocks[index].first_prefix <= last_word >> (64 - kIndexPrefixBits);
+       ++index) {
     CIDREL_ASSIGN_OR_RETURN(const Bytes payload, read_block(blocks[index]));
     for (ByteReader block(payload); !block.get_remainder().empty();) {
       KeyedRecord entry;
       if (!decode_record(block, entry)) return make_format_error(*this);
-      if (entry.key > key) return std::nullopt;
-      if (entry.key == key) {
-        return OwnedDedupRecord{entry.record.position, entry.record.fingerprint,
-                                Bytes(entry.record.reply)};
+      if (entry.key.low < first_word) continue;
+      if (entry.key.low > last_word) return {};
+      const DedupRecord& record = entry.record;
+      matches.collision_position = std::max(matches.collision_position, record.position);
+      if (entry.key == key && (!matches.record || record.position > matches.record->position)) {
+        matches.record = {record.position, record.fingerprint, Bytes(record.reply)};
       }
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 Result<RunWriter> RunWriter::create(FileSystem& file_system, const std::string& directory,
@@ -145,7 +150,9 @@ Status RunWriter::append(const KeyedRecord& entry) {
   writer.write(entry.record.fingerprint, entry.record.reply);
 
   last_key_ = entry.key;
-  ++summary_.record_count;
+  if (++summary_.record_count == 1 || entry.record.position < summary_.first_position) {
+    summary_.first_position = entry.record.position;
+  }
   summary_.last_position = std::max(summary_.last_position, entry.record.position);
   if (prefixes_.payload.size() >= block_bytes_ * kPrefixBlockFactor) {
     CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));

@@ -21,11 +21,7 @@
 namespace cidrel {
 
 inline constexpr uint32_t kMaxPrefixBits = 52;
-inline constexpr BlockFormat kRunFormat{"dedup", 1};
-
-inline uint64_t get_key_prefix(const DedupKey& key, uint32_t bit_count) {
-  return key.low >> (64 - bit_count);
-}
+inline constexpr BlockFormat kRunFormat{"dedup", 2};
 
 struct RunBlock {
   uint64_t offset = 0;
@@ -37,10 +33,11 @@ struct RunBlock {
 struct RunSummary {
   uint32_t tier = 0;
   uint64_t record_count = 0;
+  Position first_position;
   Position last_position;
   std::vector<RunBlock> record_blocks;
   std::vector<RunBlock> prefix_blocks;
-  CIDREL_FIELDS(tier, record_count, last_position, record_blocks, prefix_blocks)
+  CIDREL_FIELDS(tier, record_count, first_position, last_position, record_blocks, prefix_blocks)
 };
 
 struct KeyedRecord {
@@ -53,6 +50,12 @@ inline bool precedes_in_run(const KeyedRecord& left, const KeyedRecord& right) {
   return left.key != right.key ? left.key < right.key
                                : left.record.position > right.record.position;
 }
+
+// What some runs hold for a key.
+struct RunMatches {
+  std::optional<OwnedDedupRecord> record;  // The newest one.
+  Position collision_position;  // Of the newest record of a colliding key or of the key itself.
+};
 
 // A failed read, with the file to repair.
 struct ReadFailure {
@@ -73,7 +76,8 @@ class Run {
   const RunSummary& get_summary() const { return summary_; }
   uint64_t get_memory_bytes() const;
 
-  Result<std::optional<OwnedDedupRecord>> find(const DedupKey& key) const;
+  // Updates `matches` with the records that are newer.
+  Status search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const;
   // After a failure it reopens the file, which may have been repaired, and tries once more.
   Result<Bytes> read_block(const RunBlock& block) const;
   BlockFileReader get_reader() const;

@@ -50,8 +50,9 @@ void RunSet::find_matches(std::span<const DedupKey> keys, std::vector<Match>& ma
     const std::span probes(storage.data(), probe_count);
     for (Probe& probe : probes) probe.bucket = probe.shard->locate_bucket(keys[probe.key_index]);
     for (const Probe& probe : probes) {
-      probe.shard->visit_matches(probe.bucket,
-                                 [&](RunId id) { matches.push_back({probe.key_index, id}); });
+      probe.shard->visit_matches(probe.bucket, [&](RunId id, bool may_hold_key) {
+        matches.push_back({probe.key_index, id, may_hold_key});
+      });
     }
   }
 }

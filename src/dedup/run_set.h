@@ -27,14 +27,15 @@ class RunSet {
   struct Match {
     size_t key_index;
     RunId run_id;
+    bool may_hold_key;  // Otherwise the run has only a colliding key.
   };
 
   // `handle_filter_update` is called after each update of a shard.
   RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
          std::function<void()> handle_filter_update);
 
-  // Appends the runs that may hold each of `keys`, in the order of the keys. The ID of a removed
-  // run may be among them.
+  // Appends the runs that hold a key which collides with each of `keys`, in the order of the keys.
+  // The ID of a removed run may be among them.
   void find_matches(std::span<const DedupKey> keys, std::vector<Match>& matches) const;
   // Returns null for a removed run.
   std::shared_ptr<const Run> find_run(RunId id) const;

@@ -3,23 +3,15 @@
 #include <bit>
 
 namespace cidrel {
-namespace {
-
-// The first two tiers hold few IDs, so they can afford to add almost no false positives.
-uint32_t get_prefix_bits(const DedupOptions& options, uint32_t tier) {
-  const uint32_t extra_bits = tier < 2 ? 3 - tier : 0;
-  return std::min(get_tier_size_bits(options, tier) + options.filter_precision_bits + extra_bits,
-                  kMaxPrefixBits);
-}
-
-}  // namespace
 
 uint32_t get_tier_size_bits(const DedupOptions& options, uint32_t tier) {
   return options.first_tier_size_bits + tier * std::bit_width(options.merge_fan_in - 1);
 }
 
 TierFilter::TierFilter(const DedupOptions& options, uint32_t tier)
-    : prefix_bits_(get_prefix_bits(options, tier)),
+    : prefix_bits_(tier + 1 < kTierCount ? options.collision_prefix_bits
+                                         : options.last_tier_prefix_bits),
+      collision_bits_(options.collision_prefix_bits),
       shard_bits_(std::max(get_tier_size_bits(options, tier), options.filter_shard_size_bits) -
                   options.filter_shard_size_bits),
       shards_(size_t{1} << shard_bits_) {}
@@ -32,7 +24,7 @@ std::optional<TierFilter::Update> TierFilter::begin_update() {
   if (shard->is_updating || shard->version == version_) return std::nullopt;
   shard->is_updating = true;
   const auto shard_index = static_cast<uint64_t>(shard - shards_.begin());
-  return Update{{prefix_bits_, shard_bits_, shard_index}, version_, shard->filter};
+  return Update{{prefix_bits_, collision_bits_, shard_bits_, shard_index}, version_, shard->filter};
 }
 
 std::shared_ptr<const FilterShard> TierFilter::finish_update(

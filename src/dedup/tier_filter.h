@@ -57,6 +57,7 @@ class TierFilter {
   };
 
   uint32_t prefix_bits_;
+  uint32_t collision_bits_;
   uint32_t shard_bits_;
   std::vector<Shard> shards_;
   uint64_t version_ = 0;

@@ -30,7 +30,7 @@ void load_run(ByteReader& input) {
   IndexModel model(1);
   DedupFile file{"run"};
   auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), kRunFormat, {});
-  RunSummary summary{tier, record_count, Position{1}};
+  RunSummary summary{tier, record_count, Position{1}, Position{1}};
   uint8_t flags = 0;
   for (ByteView payload; input.read(flags, payload);) {
     const BlockLocation location = *writer->append_block(payload);

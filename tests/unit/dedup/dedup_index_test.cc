@@ -54,8 +54,8 @@ TEST(DedupIndexTest, MatchesModelUnderRandomOperationsAndCrashes) {
     EXPECT_THAT(model.disk.list_files(), IsEmpty());
   }
   for (const std::string name :
-       {"filter_bucket_overflow", "lookup_discarded", "merge_finished", "rollback_across_tables",
-        "run_expired", "superseded_record_dropped"}) {
+       {"collision_near_threshold", "filter_bucket_overflow", "lookup_discarded", "merge_finished",
+        "rollback_across_tables", "run_expired", "superseded_record_dropped"}) {
     EXPECT_GT(get_probe_hit_counts().at("dedup." + name), 0) << name;
   }
 }
@@ -94,9 +94,24 @@ TEST(DedupIndexTest, PrefetchResolvesLookupBeforeItIsNeeded) {
   fill_index(model, 10);
   EXPECT_FALSE(model.index->prepare_lookups(std::vector{IndexModel::make_key(1)}));
   const std::vector keys{IndexModel::make_key(2)};
-  EXPECT_TRUE(model.index->prefetch(keys).is_reading);
+  model.index->prefetch(keys);
   ASSERT_TRUE(model.wait_until_idle());
   EXPECT_TRUE(model.index->prepare_lookups(keys));
+}
+
+TEST(DedupIndexTest, DeferredKeyWaitsForNoReadAndIsReadOnlyOnDemand) {
+  IndexModel model(1);
+  fill_index(model, 10);
+  const std::vector keys{IndexModel::make_key(1)};
+  const std::vector<uint8_t> is_deferrable{1};
+  EXPECT_TRUE(model.index->prepare_lookups(keys, {}, {is_deferrable}));
+  EXPECT_EQ(model.index->find_collision(keys[0], {}), Collision::kPending);
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_EQ(model.index->count_disk_lookups(), 0);
+  EXPECT_EQ(model.check_collisions(keys, {}, true), 1);
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_EQ(model.check_collisions(keys, {}, true), 0);
+  EXPECT_EQ(model.index->count_disk_lookups(), 1);
 }
 
 TEST(DedupIndexTest, MissesRarelyTouchDiskWithDefaultPrecision) {
@@ -223,13 +238,14 @@ TEST(DedupIndexTest, FailedSyncIsFatal) {
 TEST(DedupIndexTest, UnknownRunVersionIsFatal) {
   IndexModel model(1);
   DedupFile file{"future"};
-  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), {"dedup", 2}, {});
+  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), {"dedup", 99}, {});
   file.digest = *writer->finish({});
   model.index->reset({file});
   ASSERT_TRUE(model.wait_until_idle());
   EXPECT_FALSE(model.index->is_loaded());
   ASSERT_FALSE(model.index->get_fatal_status());
-  EXPECT_THAT(model.index->get_fatal_status().get_error().message, testing::HasSubstr("version 2"));
+  EXPECT_THAT(model.index->get_fatal_status().get_error().message,
+              testing::HasSubstr("version 99"));
 }
 
 }  // namespace

@@ -86,6 +86,40 @@ class IndexModel {
     }
     return true;
   }
+  // Looks up deferrable keys, and returns the count of those that are pending.
+  size_t check_collisions(const std::vector<DedupKey>& keys, Position threshold,
+                          bool needs_records) {
+    const std::vector<uint8_t> is_deferrable(keys.size(), 1);
+    const PrefetchOutcome outcome = index->prefetch(keys, is_deferrable);
+    CIDREL_ASSERT(scheduler.run_until([&] {
+      return index->prepare_lookups(keys, outcome, {is_deferrable, threshold, needs_records});
+    }));
+    if (threshold < expired_position_) return 0;  // A seal has completed during the wait.
+    const uint64_t ignored_mask = UINT64_MAX >> options_.collision_prefix_bits;
+    size_t pending_count = 0;
+    for (const DedupKey& key : keys) {
+      std::optional<DedupRecord> expected;
+      bool has_collision = false;
+      for (auto entry = write_indexes_.lower_bound({key.low & ~ignored_mask, 0});
+           entry != write_indexes_.end() && entry->first.low <= (key.low | ignored_mask); ++entry) {
+        const DedupRecord record = writes_[entry->second.back()].record.get_view();
+        has_collision |= record.position > threshold;
+        if (entry->first == key && record.position > threshold) expected = record;
+      }
+      if (const auto actual = index->find(key); actual && actual->position > threshold) {
+        CIDREL_ASSERT(actual == expected);
+        continue;
+      }
+      const Collision collision = index->find_collision(key, threshold);
+      CIDREL_ASSERT((collision != Collision::kNone) == has_collision,
+                    "collision {}, key {:x}, threshold {}, expired {}, last {}",
+                    static_cast<int>(collision), key.low, threshold, expired_position_,
+                    get_last_position());
+      CIDREL_ASSERT(collision == Collision::kPending || !expected);
+      pending_count += collision == Collision::kPending ? 1 : 0;
+    }
+    return pending_count;
+  }
   bool check_all_keys(Duration timeout = 60s) {
     std::vector<DedupKey> keys;
     keys.reserve(write_indexes_.size());
@@ -130,6 +164,12 @@ class IndexModel {
     if (choice < 170) {
       std::vector<DedupKey> keys(random.draw_between(1, 12));
       std::ranges::generate(keys, draw_key);
+      if (choice % 3 == 0) {
+        const uint64_t range = std::max(get_last_position(), expired_position_) - expired_position_;
+        check_collisions(keys,
+                         expired_position_ + random.draw_below(range + 1) * random.draw_below(2),
+                         random.draw_chance(0.5));
+      }
       PrefetchOutcome outcome;
       if (choice % 2 == 0) outcome = index->prefetch(keys);
       // Sometimes the batch is one that was prefetched many operations ago.
