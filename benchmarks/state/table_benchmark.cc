@@ -16,7 +16,7 @@ void grow_table(uint64_t record_count) {
   const Bytes values[] = {Bytes(20, 'a'), Bytes(56, 'h')};
   StateTable table;
   Histogram group_times;
-  Bytes encoded;
+  AppendBuffer encoded;
   std::vector<Mutation> mutations;
   for (uint64_t number = 0; number < record_count;) {
     encoded.clear();
@@ -26,7 +26,7 @@ void grow_table(uint64_t record_count) {
       Mutation::append(encoded, {static_cast<KeyHash>(compute_checksum(key)), {}, key},
                        values[number % 2]);
     }
-    for (ByteView input = encoded; const auto mutation = Mutation::take_first(input);) {
+    for (ByteView input = encoded.get_view(); const auto mutation = Mutation::take_first(input);) {
       mutations.push_back(*mutation);
     }
     // A replica does this in the background.

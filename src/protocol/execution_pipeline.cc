@@ -11,7 +11,9 @@ constexpr uint64_t kMaxSliceBytes = 64 << 10;
 constexpr uint64_t kMaxCommitSliceEntries = 256;
 // A proxy waits for results, so they go first, and little is committed between two of them.
 constexpr uint64_t kMaxUrgentCommitSliceEntries = 8;
-constexpr uint64_t kPrefetchDistance = 8;
+// The entries that are prefetched ahead of the next one must stay in the CPU's cache.
+constexpr uint64_t kMaxPrefetchEntries = 12;
+constexpr uint64_t kMaxPrefetchBytes = 16 << 10;
 constexpr size_t kMaxKeptResultBytes = 16 << 10;
 constexpr size_t kMaxDigestCount = 64;
 
@@ -28,9 +30,7 @@ bool ExecutionPipeline::execute_slice() {
   LogIndex index = first_index;
   bool is_blocked = false;
   for (uint64_t bytes = 0; index < submitted_index && bytes < kMaxSliceBytes;) {
-    while (prefetched_index_ < std::min(submitted_index, index + kPrefetchDistance)) {
-      application_.prefetch(get_slot(++prefetched_index_).payload);
-    }
+    prefetch_entries(index, submitted_index, kMaxPrefetchBytes);
     Slot& slot = get_slot(index + 1);
     is_blocked = !application_.execute(slot.point, slot.payload,
                                        slot.needs_results ? &slot.results : nullptr);
@@ -39,7 +39,11 @@ bool ExecutionPipeline::execute_slice() {
     is_urgent_ = slot.needs_results;
     executed_index_.store(++index, std::memory_order_release);
   }
-  if (is_blocked) wait_progress_ = application_.get_wait_progress();
+  if (is_blocked) {
+    // The disk reads of later entries can overlap this one's.
+    prefetch_entries(index, submitted_index, UINT64_MAX);
+    wait_progress_ = application_.get_wait_progress();
+  }
   is_blocked_.store(is_blocked, std::memory_order_relaxed);
 
   const LogIndex final_index = get_final_index();
@@ -52,6 +56,18 @@ bool ExecutionPipeline::execute_slice() {
   publish_state();
   if (final_index < target) final_index_.store(target, std::memory_order_release);
   return first_index < index || final_index < target;
+}
+
+void ExecutionPipeline::prefetch_entries(LogIndex executed_index, LogIndex submitted_index,
+                                         uint64_t max_bytes) {
+  const LogIndex last_index = std::min(submitted_index, executed_index + kMaxPrefetchEntries);
+  uint64_t bytes = 0;
+  for (LogIndex index = executed_index + 1; index <= last_index && bytes < max_bytes; ++index) {
+    const SharedBytes& payload = get_slot(index).payload;
+    if (index > prefetched_index_) application_.prefetch(payload);
+    prefetched_index_ = std::max(prefetched_index_, index);
+    if (index > executed_index + 1) bytes += payload->size();
+  }
 }
 
 void ExecutionPipeline::publish_state() {

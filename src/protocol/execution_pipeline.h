@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/application.h"
 
 namespace cidrel {
@@ -76,9 +77,9 @@ class ExecutionPipeline {
     bool needs_results = false;
     Bytes results;
   };
-  static constexpr size_t kCacheLineBytes = 64;
 
   Slot& get_slot(LogIndex index) { return slots_[index.value % slots_.size()]; }
+  void prefetch_entries(LogIndex executed_index, LogIndex submitted_index, uint64_t max_bytes);
   void drop_entries_after(LogIndex index);
   void restart_at(LogIndex index);
   void publish_state();

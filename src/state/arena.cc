@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "base/prefetch.h"
 
 namespace cidrel {
 namespace {
@@ -58,6 +59,9 @@ Arena::Reference Arena::allocate(size_t size) {
     __builtin_prefetch(resolve(free_lists_[size_class]), 1);
     return block;
   }
+  if (constexpr uint64_t kLineUnits = kCacheLineBytes / kUnitBytes; units > kLinearClassCount) {
+    next_unit_ = (next_unit_ + kLineUnits - 1) / kLineUnits * kLineUnits;
+  }
   if (const uint64_t end_unit = chunks_.size() * kUnitsPerChunk;
       next_unit_ + units > end_unit || (spare_chunk_ && !is_chunk_touched_)) {
     CIDREL_ASSERT(end_unit * kUnitBytes < kCapacityBytes, "the state table exceeds {} bytes",
@@ -66,6 +70,11 @@ Arena::Reference Arena::allocate(size_t size) {
     is_chunk_touched_ = spare_chunk_ != nullptr;
     chunks_.push_back(spare_chunk_ ? std::move(spare_chunk_) : std::make_shared<MemoryChunk>());
     chunk_addresses_.push_back(chunks_.back()->get_data());
+  }
+  // Later blocks are written soon, and a store that misses the cache holds up those after it.
+  constexpr size_t kPrefetchDistanceBytes = 512;
+  if (next_unit_ % kUnitsPerChunk * kUnitBytes + kPrefetchDistanceBytes < MemoryChunk::kBytes) {
+    prefetch_line(resolve(static_cast<Reference>(next_unit_)) + kPrefetchDistanceBytes);
   }
   return static_cast<Reference>(std::exchange(next_unit_, next_unit_ + units));
 }

@@ -34,6 +34,7 @@ class Arena {
   static constexpr uint64_t kCapacityBytes = kUnitBytes << 32;
   static constexpr size_t kMaxBlockBytes = size_t{1} << 19;
 
+  // A block of more than 1 KiB starts at a cache line.
   Reference allocate(size_t size);
   void free(Reference block, size_t size);
   char* resolve(Reference block) const {

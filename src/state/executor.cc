@@ -21,7 +21,7 @@ constexpr TableKey kWindowKey{0, KeySpace::kSystem, "dedup-window"};
 Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index)
     : commands_(commands),
       index_(index),
-      preparer_(commands, hasher),
+      queue_(commands, hasher, table_, index),
       transaction_(hasher, table_, index) {}
 
 std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
@@ -36,20 +36,6 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
 void Executor::load_window() {
   const auto encoded = table_->find(kWindowKey);
   window_ = encoded ? decode_value<DedupWindow>(*encoded).value() : DedupWindow();
-}
-
-void Executor::prefetch(const SharedBytes& payload) {
-  if (preparer_.is_cache_full()) return;
-  const PreparedBatch& batch = preparer_.prepare(payload);
-  if (!batch.is_well_formed) return;
-  // The slots of the previous batch have arrived by now. A large batch prefetches as it executes.
-  table_->prefetch_records(arrival_burst_);
-  arrival_burst_.clear();
-  for (const KeyHint& hint : batch.hints | std::views::take(HashBurst::kCapacity / 2)) {
-    arrival_burst_.add(hint.hash);
-  }
-  table_->prefetch_slots(arrival_burst_);
-  batch.prefetch_outcome = index_.prefetch(batch.request_keys);
 }
 
 BatchOutcome Executor::classify_batch(const PreparedBatch& batch) {
@@ -75,24 +61,28 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
                        Deduplication deduplication) {
   CIDREL_ASSERT(point.index == executed_.point.index + 1, "index {} does not follow {}",
                 point.index, executed_.point.index);
-  const PreparedBatch& batch = preparer_.prepare(payload);
+  BatchQueue::Entry& queued = queue_.advance_to(payload);
+  const PreparedBatch& batch = queued.batch;
   const BatchOutcome outcome = classify_batch(batch);
   if (outcome == BatchOutcome::kExecuted &&
-      !index_.prepare_lookups(batch.request_keys, batch.prefetch_outcome)) {
+      !index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome)) {
     return false;
   }
 
   transaction_.begin_batch(window_.get_threshold(batch.header.known_position),
                            executed_.dedup_floor, window_.may_expire_ids());
-  write_log_.clear();
-  if (results != nullptr) results->push_back(static_cast<char>(outcome));
+  queue_.set_requests_may_be_pinned(window_.may_expire_ids());
+  write_locations_.clear();
+  results_.clear();
+  results_.append_value(outcome);
   if (outcome == BatchOutcome::kExecuted && batch.header.kind == BatchKind::kControl) {
     CIDREL_PROBE("state.retention_changed");
     window_.set_retention(batch.retention, executed_.position);
     transaction_.apply_mutation(kWindowKey, encode_values(window_));
   } else if (outcome == BatchOutcome::kExecuted) {
-    execute_commands(batch, deduplication, results);
+    execute_commands(batch, deduplication);
   }
+  if (results != nullptr) results->append(results_.get_view());
 
   executed_.point = point;
   executed_.table_hash = table_->get_hash();
@@ -102,114 +92,127 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
 
   const ByteView undo_log = transaction_.get_undo_log();
   const ByteView redo_log = transaction_.get_redo_log();
+  const ByteView locations = write_locations_.get_view();
   SpeculativeEntry& entry = speculative_entries_.emplace_back(SpeculativeEntry{
-      executed_, payload, batch.header.wall_time_us, static_cast<uint32_t>(undo_log.size()),
-      static_cast<uint32_t>(redo_log.size())});
-  entry.effects.reserve(undo_log.size() + redo_log.size() + write_log_.size());
-  entry.effects.append(undo_log).append(redo_log).append(write_log_);
-  preparer_.release(payload);
+      executed_, std::move(queued.batch.payload), batch.header.wall_time_us,
+      static_cast<uint32_t>(undo_log.size()), static_cast<uint32_t>(redo_log.size())});
+  entry.effects.reserve(undo_log.size() + redo_log.size() + locations.size() + results_.get_size());
+  entry.effects.append(undo_log).append(redo_log).append(locations).append(results_.get_view());
+  queue_.pop_entry();
   return true;
 }
 
-void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication,
-                                Bytes* results) {
-  const std::span hints(batch.hints);
-  const std::span keys(batch.request_keys);
-  size_t prefetched_hint_count = 0;
-  // Without a window, no request is looked up among the pinned values.
-  size_t prefetched_key_count = window_.may_expire_ids() ? 0 : keys.size();
-  size_t key_index = 0;
-  for (const PreparedCommand& prepared : batch.commands) {
-    if (prefetched_key_count == key_index) {
-      prefetched_key_count += transaction_.prefetch_pins(keys.subspan(key_index));
+void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication) {
+  for (size_t index = 0; index < batch.commands.size(); ++index) {
+    if (index % BatchQueue::kGroupCommands == 0) {
+      queue_.prefetch_from(index / BatchQueue::kGroupCommands);
     }
-    if (prefetched_hint_count < prepared.hint_end) {
-      prefetched_hint_count += transaction_.prefetch_hints(hints.subspan(prefetched_hint_count));
-    }
-    commands_.decode_command(prepared.canonical, command_);
-    transaction_.begin_command(batch.get_hints(prepared), executed_.position + 1);
-    reply_.clear();
-    if (!command_.spec->has_request_id()) {
-      execute_read();
+    const PreparedCommand& command = batch.commands[index];
+    transaction_.begin_command(batch, command, executed_.position + 1);
+    // Room for the reply's length, which usually takes one byte.
+    results_.extend(1);
+    reply_offset_ = results_.get_size();
+    if (command.parsed.spec->has_request_id()) {
+      execute_request(batch, command, deduplication);
     } else {
-      const DedupKey& key = batch.request_keys[key_index++];
-      const auto record =
-          deduplication == Deduplication::kEnabled ? transaction_.find_request(key) : std::nullopt;
-      if (record) {
-        answer_from_record(prepared, *record);
-      } else if (!command_.spec->is_write()) {
-        ReplyWriter(reply_).write_null();
-      } else if (batch.header.kind == BatchKind::kLookupOnly) {
-        ReplyWriter(reply_).write_error(
-            "NOSPACE the replicas are nearly out of disk or memory, and this request ID has not "
-            "committed");
-      } else {
-        execute_write(batch, prepared, key);
-      }
+      execute_read(command.parsed);
     }
-    if (results != nullptr) ByteWriter(*results).write(ByteView(reply_));
+    finish_reply();
   }
 }
 
-void Executor::execute_read() {
+void Executor::finish_reply() {
+  constexpr size_t kMaxOneByteLength = 127;
+  if (get_reply().size() <= kMaxOneByteLength) [[likely]] {
+    results_.get_data()[reply_offset_ - 1] = static_cast<char>(get_reply().size());
+    return;
+  }
+  const Bytes reply(get_reply());
+  results_.truncate(reply_offset_ - 1);
+  results_.append_with_length(reply);
+}
+
+void Executor::check_reply_size(const CommandSpec& spec) const {
+  CIDREL_ASSERT(get_reply().size() <= spec.max_reply_bytes, "{} replied with {} bytes", spec.name,
+                get_reply().size());
+}
+
+void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
+                               Deduplication deduplication) {
+  const size_t request_index = command.begin.requests;
+  if (deduplication == Deduplication::kEnabled) {
+    if (const auto record = transaction_.find_request(batch.request_keys[request_index])) {
+      return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
+    }
+  }
+  if (!command.parsed.spec->is_write()) {
+    ReplyWriter(results_).write_null();
+  } else if (batch.header.kind == BatchKind::kLookupOnly) {
+    ReplyWriter(results_).write_error(
+        "NOSPACE the replicas are nearly out of disk or memory, and this request ID has not "
+        "committed");
+  } else {
+    execute_write(batch, command);
+  }
+}
+
+void Executor::execute_read(const ParsedCommand& command) {
   ++read_count_;
-  ReplyWriter reply(reply_);
-  if (command_.spec->opcode == kLogTailOpcode) {
+  ReplyWriter reply(results_);
+  if (command.spec->opcode == kLogTailOpcode) {
     reply.write_position(executed_.position);
     return;
   }
   reply.begin_array(executed_.position);
-  commands_.get_state_machine().apply_read(command_, transaction_, reply);
-  CIDREL_ASSERT(reply_.size() <= command_.spec->max_reply_bytes, "{} replied with {} bytes",
-                command_.spec->name, reply_.size());
+  commands_.get_state_machine().apply_read(command, transaction_, reply);
+  check_reply_size(*command.spec);
 }
 
-void Executor::answer_from_record(const PreparedCommand& prepared, const RequestRecord& record) {
-  ReplyWriter reply(reply_);
+void Executor::answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
+                                  const RequestRecord& record) {
+  ReplyWriter reply(results_);
   // For this batch the ID has not expired, but a batch with a later known position has reused it.
   // The true reply is that of the replaced record, which an earlier copy of this batch may have
   // written or answered from. IDCONFLICT, which promises no effect, could be false too.
-  if (command_.spec->is_write() && transaction_.hides_visible_record(record)) {
+  if (command.spec->is_write() && transaction_.hides_visible_record(record)) {
     CIDREL_PROBE("state.ambiguous_record");
     reply.write_error(
         "TIMEOUT the request ID left dedup.retention_commands and was reused while this command "
         "was in flight; the outcome is unknown");
     return;
   }
-  if (prepared.fingerprint != record.fingerprint && prepared.fingerprint != 0 &&
-      record.fingerprint != 0) {
+  if (fingerprint != record.fingerprint && fingerprint != 0 && record.fingerprint != 0) {
     ++conflict_count_;
     reply.write_error(
         fmt::format("IDCONFLICT the request ID belongs to a different command, at position {}",
                     record.position));
     return;
   }
-  ++(command_.spec->is_write() ? retry_count_ : read_count_);
+  ++(command.spec->is_write() ? retry_count_ : read_count_);
   reply.begin_array(record.position);
-  reply_.append(record.elements);
+  results_.append(record.elements);
 }
 
-void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& prepared,
-                             const DedupKey& key) {
-  ReplyWriter reply(reply_);
+void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& command) {
+  const CommandSpec& spec = *command.parsed.spec;
+  const DedupKey& key = batch.request_keys[command.begin.requests];
+  const uint64_t fingerprint = batch.fingerprints[command.begin.requests];
+  ReplyWriter reply(results_);
   reply.begin_array(++executed_.position);
-  const size_t elements_offset = reply_.size();
-  if (command_.spec->opcode >= kFirstApplicationOpcode) {
-    commands_.get_state_machine().apply_write(command_, transaction_, reply);
+  const size_t elements_offset = results_.get_size();
+  if (spec.opcode >= kFirstApplicationOpcode) {
+    commands_.get_state_machine().apply_write(command.parsed, transaction_, reply);
   } else {
-    reply.add_status(command_.spec->opcode == kRequestCancelOpcode ? kStatusCancelled : kStatusOk);
+    reply.add_status(spec.opcode == kRequestCancelOpcode ? kStatusCancelled : kStatusOk);
   }
-  CIDREL_ASSERT(reply_.size() <= command_.spec->max_reply_bytes, "{} replied with {} bytes",
-                command_.spec->name, reply_.size());
+  check_reply_size(spec);
   transaction_.finish_write(
-      key, {executed_.position, prepared.fingerprint, ByteView(reply_).substr(elements_offset)});
+      key, {executed_.position, fingerprint, results_.get_view().substr(elements_offset)});
   executed_.request_hash =
-      executed_.request_hash + compute_hash128(reply_, key.low ^ prepared.fingerprint);
-
-  ByteWriter writer(write_log_);
-  writer.write_varint(prepared.canonical.data() - batch.payload->data());
-  writer.write_varint(prepared.canonical.size());
-  writer.write(ByteView(reply_));
+      executed_.request_hash + compute_hash128(get_reply(), key.low ^ fingerprint);
+  write_locations_.append_value(WriteLocation{
+      static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
+      static_cast<uint32_t>(command.canonical.size()), static_cast<uint32_t>(reply_offset_ - 1)});
 }
 
 void Executor::commit(LogIndex index, CommitObserver& observer) {
@@ -218,12 +221,17 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
   for (; committed_.point.index < index; speculative_entries_.pop_front()) {
     const SpeculativeEntry& entry = speculative_entries_.front();
     const ByteView effects = entry.effects;
-    ByteReader writes(effects.substr(entry.undo_size + entry.redo_size));
-    while (committed_.position < entry.summary.position) {
-      const uint64_t offset = writes.read_varint();
-      const ByteView command = ByteView(*entry.payload).substr(offset, writes.read_varint());
-      observer.handle_write(++committed_.position, entry.wall_time_us, command,
-                            writes.read_raw(writes.read_varint()));
+    const ByteView locations = effects.substr(entry.undo_size + entry.redo_size);
+    const size_t write_count = entry.summary.position - committed_.position;
+    const ByteView results = locations.substr(write_count * sizeof(WriteLocation));
+    const ByteView payload = *entry.payload;
+    for (size_t write_index = 0; write_index < write_count; ++write_index) {
+      WriteLocation location{};
+      std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));
+      ByteReader reply(results.substr(location.reply_offset));
+      observer.handle_write(++committed_.position, entry.wall_time_us,
+                            payload.substr(location.command_offset, location.command_size),
+                            reply.read_raw(reply.read_varint()));
     }
     committed_ = entry.summary;
     observer.handle_entry(committed_, effects.substr(entry.undo_size, entry.redo_size));

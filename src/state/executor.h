@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/metrics.h"
+#include "state/batch_queue.h"
 #include "state/state_summary.h"
 #include "state/transaction.h"
 
@@ -35,7 +36,7 @@ class Executor {
   // take long. The caller resets the index.
   std::unique_ptr<StateTable> reset(std::unique_ptr<StateTable> table, const StateSummary& summary);
 
-  void prefetch(const SharedBytes& payload);
+  void prefetch(const SharedBytes& payload) { queue_.push_payload(payload); }
   // Returns false, with no effect, while the index reads the disk.
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results,
                Deduplication deduplication = Deduplication::kEnabled);
@@ -53,28 +54,40 @@ class Executor {
   void report_metrics(MetricSink& sink) const;
 
  private:
+  // Where a write's command is in the payload, and its reply in the results.
+  struct WriteLocation {
+    uint32_t command_offset;
+    uint32_t command_size;
+    uint32_t reply_offset;  // Of its length.
+  };
   struct SpeculativeEntry {
     StateSummary summary;
     SharedBytes payload;
     int64_t wall_time_us = 0;
     uint32_t undo_size = 0;
     uint32_t redo_size = 0;
-    Bytes effects;  // The undo log, the redo log, and the write log.
+    Bytes effects;  // The undo log, the redo log, each WriteLocation, and the results.
   };
 
   BatchOutcome classify_batch(const PreparedBatch& batch);
-  void execute_commands(const PreparedBatch& batch, Deduplication deduplication, Bytes* results);
-  // These leave the encoded reply of `command_` in `reply_`.
-  void execute_read();
-  void answer_from_record(const PreparedCommand& prepared, const RequestRecord& record);
-  void execute_write(const PreparedBatch& batch, const PreparedCommand& prepared,
-                     const DedupKey& key);
+  void execute_commands(const PreparedBatch& batch, Deduplication deduplication);
+  // These append the encoded reply of `command` to `results_`.
+  void execute_request(const PreparedBatch& batch, const PreparedCommand& command,
+                       Deduplication deduplication);
+  void execute_read(const ParsedCommand& command);
+  void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
+                          const RequestRecord& record);
+  void execute_write(const PreparedBatch& batch, const PreparedCommand& command);
+  // Of the current command, so far.
+  ByteView get_reply() const { return results_.get_view().substr(reply_offset_); }
+  void check_reply_size(const CommandSpec& spec) const;
+  void finish_reply();
   void load_window();
 
   const CommandTable& commands_;
   DedupIndex& index_;
   std::unique_ptr<StateTable> table_ = std::make_unique<StateTable>();
-  BatchPreparer preparer_;
+  BatchQueue queue_;
   Transaction transaction_;
   DedupWindow window_;  // A decoded copy of its record in the table.
 
@@ -82,10 +95,10 @@ class Executor {
   StateSummary committed_;
   std::deque<SpeculativeEntry> speculative_entries_;
 
-  HashBurst arrival_burst_;
-  ParsedCommand command_;
-  Bytes reply_;
-  Bytes write_log_;  // For each write of the batch: its offset and size in the payload, its reply.
+  // Of the current batch.
+  AppendBuffer results_;
+  size_t reply_offset_ = 0;
+  AppendBuffer write_locations_;
 
   uint64_t read_count_ = 0;
   uint64_t retry_count_ = 0;

@@ -7,24 +7,14 @@
 namespace cidrel {
 namespace {
 
-const unsigned char* get_unsigned_data(ByteView bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-
-std::array<unsigned char, 16> derive_subkey(ByteView key, ByteView purpose) {
+SipHashKey derive_subkey(ByteView key, ByteView purpose) {
   const Bytes input = encode_values(purpose, key);
   std::array<unsigned char, crypto_hash_sha256_BYTES> digest{};
-  crypto_hash_sha256(digest.data(), get_unsigned_data(input), input.size());
-  std::array<unsigned char, 16> subkey{};
+  crypto_hash_sha256(digest.data(), reinterpret_cast<const unsigned char*>(input.data()),
+                     input.size());
+  SipHashKey subkey{};
   std::copy_n(digest.begin(), subkey.size(), subkey.begin());
   return subkey;
-}
-
-uint64_t compute_siphash64(ByteView bytes, const std::array<unsigned char, 16>& key) {
-  uint64_t hash = 0;
-  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&hash), get_unsigned_data(bytes),
-                             bytes.size(), key.data());
-  return hash;
 }
 
 }  // namespace
@@ -35,19 +25,23 @@ KeyHasher::KeyHasher(ByteView request_id_key)
       table_subkey_(derive_subkey(request_id_key, "table key")),
       key_fingerprint_(compute_siphash64("key", derive_subkey(request_id_key, "fingerprint"))) {}
 
-DedupKey KeyHasher::hash_request_id(ByteView request_id) const {
-  DedupKey key;
-  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(&key), get_unsigned_data(request_id),
-                              request_id.size(), request_id_subkey_.data());
-  return key;
+void KeyHasher::hash_request_ids(std::span<const ByteView> request_ids,
+                                 std::vector<DedupKey>& keys) const {
+  keys.resize(request_ids.size());
+  compute_siphashes(request_ids, request_id_subkey_, keys.data());
 }
 
-uint64_t KeyHasher::fingerprint_command(ByteView canonical) const {
-  return std::max<uint64_t>(1, compute_siphash64(canonical, command_subkey_));
+void KeyHasher::hash_table_keys(std::span<const ByteView> keys,
+                                std::vector<uint64_t>& hashes) const {
+  hashes.resize(keys.size());
+  compute_siphashes(keys, table_subkey_, hashes.data());
 }
 
-KeyHash KeyHasher::hash_table_key(ByteView key) const {
-  return static_cast<KeyHash>(compute_siphash64(key, table_subkey_));
+void KeyHasher::fingerprint_commands(std::span<const ByteView> commands,
+                                     std::vector<uint64_t>& fingerprints) const {
+  fingerprints.resize(commands.size());
+  compute_siphashes(commands, command_subkey_, fingerprints.data());
+  for (uint64_t& fingerprint : fingerprints) fingerprint = std::max<uint64_t>(1, fingerprint);
 }
 
 }  // namespace cidrel

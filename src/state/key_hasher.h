@@ -1,9 +1,11 @@
 #pragma once
 
-#include <array>
+#include <span>
+#include <vector>
 
 #include "dedup/record.h"
 #include "state/record.h"
+#include "state/siphash.h"
 
 namespace cidrel {
 
@@ -13,19 +15,28 @@ class KeyHasher {
  public:
   explicit KeyHasher(ByteView request_id_key);
 
-  DedupKey hash_request_id(ByteView request_id) const;
-  // Never returns 0.
-  uint64_t fingerprint_command(ByteView canonical) const;
-  KeyHash hash_table_key(ByteView key) const;
+  DedupKey hash_request_id(ByteView request_id) const {
+    return compute_siphash128(request_id, request_id_subkey_);
+  }
+  KeyHash hash_table_key(ByteView key) const {
+    return static_cast<KeyHash>(compute_siphash64(key, table_subkey_));
+  }
+
+  // Each replaces its second argument by one hash for each element of the first.
+  void hash_request_ids(std::span<const ByteView> request_ids, std::vector<DedupKey>& keys) const;
+  // A KeyHash is the low half of an element of `hashes`.
+  void hash_table_keys(std::span<const ByteView> keys, std::vector<uint64_t>& hashes) const;
+  // No fingerprint is 0.
+  void fingerprint_commands(std::span<const ByteView> commands,
+                            std::vector<uint64_t>& fingerprints) const;
+
   // Identifies the key without revealing it.
   uint64_t get_key_fingerprint() const { return key_fingerprint_; }
 
  private:
-  using Subkey = std::array<unsigned char, 16>;
-
-  Subkey request_id_subkey_;
-  Subkey command_subkey_;
-  Subkey table_subkey_;
+  SipHashKey request_id_subkey_;
+  SipHashKey command_subkey_;
+  SipHashKey table_subkey_;
   uint64_t key_fingerprint_;
 };
 

@@ -1,5 +1,6 @@
 #include "state/prepared_batch.h"
 
+#include "base/prefetch.h"
 #include "protocol/options.h"
 
 namespace cidrel {
@@ -7,70 +8,58 @@ namespace {
 
 class HintCollector final : public KeyPrefetcher {
  public:
-  HintCollector(const KeyHasher& hasher, const ParsedCommand& command, PreparedBatch& batch)
-      : hasher_(hasher), command_(command), batch_(batch) {}
+  explicit HintCollector(PreparedBatch& batch) : batch_(batch) {}
 
-  void prefetch_key(ByteView key) override {
-    batch_.hints.push_back({key, KeySpace::kApplication, {}, hasher_.hash_table_key(key)});
-  }
-  void prefetch_pinned(ByteView request_id) override {
-    const DedupKey key = command_.spec->has_request_id() && request_id == command_.request_id
-                             ? batch_.request_keys.back()
-                             : hasher_.hash_request_id(request_id);
-    batch_.hints.push_back({request_id, KeySpace::kPinned, {}, make_pinned_key(key).hash, key});
-  }
+  void prefetch_key(ByteView key) override { batch_.keys.emplace_back(key.data(), key.size()); }
+  void prefetch_pinned(ByteView request_id) override { add_pin(request_id, std::nullopt); }
   void prefetch_pinned_and_key(ByteView request_id, uint8_t key_offset) override {
-    prefetch_pinned(request_id);
-    batch_.hints.back().key_offset = key_offset;
+    add_pin(request_id, key_offset);
   }
 
  private:
-  const KeyHasher& hasher_;
-  const ParsedCommand& command_;
+  void add_pin(ByteView request_id, std::optional<uint8_t> key_offset) {
+    batch_.pin_ids.emplace_back(request_id.data(), request_id.size());
+    batch_.pin_key_offsets.push_back(key_offset);
+  }
+
   PreparedBatch& batch_;
 };
 
 }  // namespace
 
-BatchPreparer::BatchPreparer(const CommandTable& commands, const KeyHasher& hasher)
-    : commands_(commands), hasher_(hasher), slots_(size_t{1} << kSlotBits) {}
+void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& batch) {
+  batch.payload = payload;
+  batch.commands = {};
+  batch.keys.clear();
+  batch.pin_ids.clear();
+  batch.pin_key_offsets.clear();
+  request_ids_.clear();
+  request_commands_.clear();
+  wildcard_indexes_.clear();
+  batch.is_well_formed = parse_payload(batch);
+  if (!batch.is_well_formed) request_ids_.clear();
 
-std::unique_ptr<PreparedBatch>& BatchPreparer::get_slot(const SharedBytes& payload) {
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  return slots_[reinterpret_cast<uintptr_t>(payload.get()) * kGoldenRatio >> (64 - kSlotBits)];
-}
-
-void BatchPreparer::release_slot(std::unique_ptr<PreparedBatch>& slot) {
-  constexpr size_t kMaxFreeBatches = 256;
-  constexpr size_t kMaxRecycledCommands = 2048;
-  cached_payload_bytes_ -= slot->payload->size();
-  slot->payload.reset();
-  if (free_batches_.size() < kMaxFreeBatches && slot->commands.size() <= kMaxRecycledCommands) {
-    free_batches_.push_back(std::move(slot));
-  }
-  slot.reset();
-}
-
-const PreparedBatch& BatchPreparer::prepare(const SharedBytes& payload) {
-  std::unique_ptr<PreparedBatch>& slot = get_slot(payload);
-  // The cached batch owns its payload, so no other payload can have the same address.
-  if (slot && slot->payload == payload) return *slot;
-  if (slot) release_slot(slot);
-  if (free_batches_.empty()) free_batches_.push_back(std::make_unique<PreparedBatch>());
-  slot = std::move(free_batches_.back());
-  free_batches_.pop_back();
-  slot->payload = payload;
-  cached_payload_bytes_ += payload->size();
-  slot->commands.clear();
-  slot->request_keys.clear();
-  slot->prefetch_outcome = {};
-  slot->hints.clear();
-  slot->is_well_formed = parse_payload(*slot);
-  return *slot;
+  hasher_.hash_request_ids(request_ids_, batch.request_keys);
+  hasher_.hash_table_keys(batch.keys, batch.key_hashes);
+  hasher_.hash_request_ids(batch.pin_ids, batch.pin_keys);
+  hasher_.fingerprint_commands(request_commands_, batch.fingerprints);
+  for (const uint32_t index : wildcard_indexes_) batch.fingerprints[index] = 0;
 }
 
 bool BatchPreparer::parse_payload(PreparedBatch& batch) {
-  ByteReader reader(*batch.payload);
+  // Another core wrote the payload, and each command's address depends on the previous command.
+  constexpr size_t kPrefetchBytes = 2048;
+  const ByteView payload = *batch.payload;
+  size_t prefetched_bytes = 0;
+  const auto prefetch_payload = [&](size_t end_offset) {
+    for (end_offset = std::min(end_offset, payload.size()); prefetched_bytes < end_offset;
+         prefetched_bytes += kCacheLineBytes) {
+      prefetch_line(payload.data() + prefetched_bytes);
+    }
+  };
+  prefetch_payload(kPrefetchBytes);
+
+  ByteReader reader(payload);
   if (!reader.read(batch.header) || batch.header.version != kBatchFormatVersion ||
       batch.header.kind > BatchKind::kControl) {
     return false;
@@ -78,29 +67,40 @@ bool BatchPreparer::parse_payload(PreparedBatch& batch) {
   if (batch.header.kind == BatchKind::kControl) {
     return reader.read(batch.retention) && reader.get_remainder().empty();
   }
-  HintCollector collector(hasher_, command_, batch);
+  HintCollector collector(batch);
   size_t result_bytes = sizeof(BatchOutcome);
-  while (!reader.get_remainder().empty()) {
-    PreparedCommand& prepared = batch.commands.emplace_back();
-    if (!reader.read(prepared.canonical) ||
-        !commands_.decode_command(prepared.canonical, command_)) {
-      return false;
+  size_t command_count = 0;
+  HintCounts counts;
+  for (; !reader.get_remainder().empty(); ++command_count) {
+    if (command_count % 4 == 0) {
+      prefetch_payload(payload.size() - reader.get_remainder().size() + kPrefetchBytes);
     }
-    const CommandSpec& spec = *command_.spec;
+    if (command_count == batch.command_storage.size()) batch.command_storage.emplace_back();
+    PreparedCommand& command = batch.command_storage[command_count];
+    const ByteView canonical = reader.read_raw(reader.read_varint());
+    if (!reader.is_ok() || !commands_.decode_command(canonical, command.parsed)) return false;
+    const CommandSpec& spec = *command.parsed.spec;
     result_bytes += get_max_result_bytes(spec);
+    if (result_bytes > kMaxResultBytes) return false;
+    command.canonical = canonical;
+    command.begin = counts;
     if (spec.has_request_id()) {
-      batch.request_keys.push_back(hasher_.hash_request_id(command_.request_id));
+      if (!spec.is_write() || spec.opcode == kRequestCancelOpcode) {
+        wildcard_indexes_.push_back(counts.requests);
+      }
+      ++counts.requests;
+      request_ids_.emplace_back(command.parsed.request_id.data(), command.parsed.request_id.size());
+      request_commands_.emplace_back(canonical.data(), canonical.size());
     }
-    prepared.hint_begin = static_cast<uint32_t>(batch.hints.size());
     if (spec.opcode >= kFirstApplicationOpcode) {
-      commands_.get_state_machine().prefetch_keys(command_, collector);
+      commands_.get_state_machine().prefetch_keys(command.parsed, collector);
     }
-    prepared.hint_end = static_cast<uint32_t>(batch.hints.size());
-    if (spec.is_write() && spec.opcode != kRequestCancelOpcode) {
-      prepared.fingerprint = hasher_.fingerprint_command(prepared.canonical);
-    }
+    counts.keys = static_cast<uint32_t>(batch.keys.size());
+    counts.pins = static_cast<uint32_t>(batch.pin_ids.size());
+    command.end = counts;
   }
-  return result_bytes <= kMaxResultBytes;
+  batch.commands = {batch.command_storage.data(), command_count};
+  return true;
 }
 
 }  // namespace cidrel

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -11,20 +11,18 @@
 
 namespace cidrel {
 
-// A key that a command will probably use, with its hash.
-struct KeyHint {
-  ByteView source;  // The table key or, in KeySpace::kPinned, the request ID.
-  KeySpace space = KeySpace::kApplication;
-  std::optional<uint8_t> key_offset;  // See KeyPrefetcher::prefetch_pinned_and_key().
-  KeyHash hash = 0;
-  DedupKey request_key;  // In KeySpace::kPinned.
+// Sizes of the arrays of a PreparedBatch.
+struct HintCounts {
+  uint32_t requests = 0;
+  uint32_t keys = 0;
+  uint32_t pins = 0;
 };
 
 struct PreparedCommand {
   ByteView canonical;
-  uint64_t fingerprint = 0;  // Of a write. 0 for REQUEST.CANCEL, which matches every command.
-  uint32_t hint_begin = 0;
-  uint32_t hint_end = 0;
+  HintCounts begin;  // The command's elements of each array are [begin, end).
+  HintCounts end;
+  ParsedCommand parsed;
 };
 
 // The part of executing a batch that does not depend on the state: validation and hashing.
@@ -32,43 +30,41 @@ struct PreparedBatch {
   SharedBytes payload;
   bool is_well_formed = false;
   BatchHeader header;
-  DedupRetention retention;  // Of a control batch.
-  std::vector<PreparedCommand> commands;
-  std::vector<DedupKey> request_keys;  // One for each command that has a request ID.
-  std::vector<KeyHint> hints;
-  mutable PrefetchOutcome prefetch_outcome;  // Of `request_keys`.
+  DedupRetention retention;                   // Of a control batch.
+  std::span<const PreparedCommand> commands;  // Empty unless the batch is well-formed.
 
-  std::span<const KeyHint> get_hints(const PreparedCommand& command) const {
-    return {hints.data() + command.hint_begin, hints.data() + command.hint_end};
-  }
+  // One element for each command that has a request ID.
+  std::vector<DedupKey> request_keys;
+  // 0 for REQUEST.GET and REQUEST.CANCEL, which match every command.
+  std::vector<uint64_t> fingerprints;
+  // The table keys that the commands will probably use.
+  std::vector<ByteView> keys;
+  std::vector<uint64_t> key_hashes;
+  // The requests whose pinned values they will probably use.
+  std::vector<ByteView> pin_ids;
+  std::vector<DedupKey> pin_keys;
+  std::vector<std::optional<uint8_t>> pin_key_offsets;  // See prefetch_pinned_and_key().
+
+  std::vector<PreparedCommand> command_storage;  // Never shrinks, so it is initialized only once.
 };
 
-// Prepares batches, and caches the result by the payload's address. So a batch that is prepared on
-// arrival is hashed while it waits for its deadline or its commit, and not afterwards.
 class BatchPreparer {
  public:
-  BatchPreparer(const CommandTable& commands, const KeyHasher& hasher);
+  BatchPreparer(const CommandTable& commands, const KeyHasher& hasher)
+      : commands_(commands), hasher_(hasher) {}
 
-  // The result is valid until the next call.
-  const PreparedBatch& prepare(const SharedBytes& payload);
-  // Drops the cached result for `payload`, which was the argument of the last prepare().
-  void release(const SharedBytes& payload) { release_slot(get_slot(payload)); }
-  bool is_cache_full() const { return cached_payload_bytes_ > kMaxCachedPayloadBytes; }
+  // Overwrites `batch`, and reuses its memory.
+  void prepare_batch(const SharedBytes& payload, PreparedBatch& batch);
 
  private:
-  static constexpr int kSlotBits = 12;
-  static constexpr size_t kMaxCachedPayloadBytes = size_t{32} << 20;
-
-  std::unique_ptr<PreparedBatch>& get_slot(const SharedBytes& payload);
-  void release_slot(std::unique_ptr<PreparedBatch>& slot);
   bool parse_payload(PreparedBatch& batch);
 
   const CommandTable& commands_;
   const KeyHasher& hasher_;
-  ParsedCommand command_;
-  std::vector<std::unique_ptr<PreparedBatch>> slots_;  // Direct-mapped.
-  std::vector<std::unique_ptr<PreparedBatch>> free_batches_;
-  size_t cached_payload_bytes_ = 0;
+  // One element for each command that has a request ID.
+  std::vector<ByteView> request_ids_;
+  std::vector<ByteView> request_commands_;
+  std::vector<uint32_t> wildcard_indexes_;  // Of the requests whose fingerprint is 0.
 };
 
 }  // namespace cidrel

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/append_buffer.h"
 
 // The state table, the undo log, checkpoint buffers and state files share one encoding:
 //
@@ -63,13 +63,14 @@ class Mutation {
   static constexpr size_t kHeaderBytes = sizeof(KeyHash) + Record::kHeaderBytes;
 
   // Appends a mutation that sets `key` to `value`, or erases it. Returns a view of `output`.
-  static Mutation append(Bytes& output, const TableKey& key, std::optional<ByteView> value) {
-    const size_t offset = output.size();
+  static Mutation append(AppendBuffer& output, const TableKey& key, std::optional<ByteView> value) {
     const uint32_t header[] = {
         key.hash, Record::encode_header(key, value ? value->size() : Record::kTombstoneSize)};
-    output.append(reinterpret_cast<const char*>(header), sizeof(header)).append(key.bytes);
-    if (value) output.append(*value);
-    return Mutation(output.data() + offset);
+    char* data = output.extend(sizeof(header) + key.bytes.size() + (value ? value->size() : 0));
+    std::memcpy(data, header, sizeof(header));
+    char* value_data = copy_short_bytes(key.bytes, data + sizeof(header));
+    if (value) copy_short_bytes(*value, value_data);
+    return Mutation(data);
   }
   // Removes the first mutation from `input`. Returns nothing if `input` is empty or truncated.
   static std::optional<Mutation> take_first(ByteView& input) {

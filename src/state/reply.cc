@@ -3,17 +3,13 @@
 namespace cidrel {
 namespace {
 
-// A status is kFirstStatus plus its code.
-enum ElementTag : uint8_t { kNull, kInteger, kComplementedInteger, kBytes, kFirstStatus = 128 };
-
-void append_byte(Bytes& output, auto byte) { output.push_back(static_cast<char>(byte)); }
-
 bool decode_element(ByteReader& reader, std::span<const std::string_view> status_names,
                     ReplyElement& element) {
-  uint8_t tag = 0;
+  using enum ElementTag;
+  ElementTag tag{};
   reader.read(tag);
   if (tag >= kFirstStatus) {
-    const size_t status = tag - kFirstStatus;
+    const size_t status = static_cast<size_t>(tag) - static_cast<size_t>(kFirstStatus);
     if (status >= status_names.size()) return false;
     element = {.type = ReplyElement::Type::kBytes, .bytes = status_names[status]};
   } else if (tag == kInteger || tag == kComplementedInteger) {
@@ -30,37 +26,6 @@ bool decode_element(ByteReader& reader, std::span<const std::string_view> status
 }
 
 }  // namespace
-
-void ReplyWriter::write_null() { append_byte(output_, ReplyShape::kNull); }
-
-void ReplyWriter::write_position(Position position) {
-  append_byte(output_, ReplyShape::kPosition);
-  ByteWriter(output_).write_varint(position.value);
-}
-
-void ReplyWriter::write_error(std::string_view text) {
-  append_byte(output_, ReplyShape::kError);
-  output_.append(text);
-}
-
-void ReplyWriter::begin_array(Position position) {
-  append_byte(output_, ReplyShape::kArray);
-  ByteWriter(output_).write_varint(position.value);
-}
-
-void ReplyWriter::add_status(StatusCode status) { append_byte(output_, kFirstStatus + status); }
-
-void ReplyWriter::add_integer(int64_t value) {
-  append_byte(output_, value < 0 ? kComplementedInteger : kInteger);
-  ByteWriter(output_).write_varint(static_cast<uint64_t>(value < 0 ? ~value : value));
-}
-
-void ReplyWriter::add_bytes(ByteView bytes) {
-  append_byte(output_, kBytes);
-  ByteWriter(output_).write(bytes);
-}
-
-void ReplyWriter::add_null() { append_byte(output_, kNull); }
 
 bool decode_reply(ByteView encoded, std::span<const std::string_view> status_names,
                   DecodedReply& reply) {

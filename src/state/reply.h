@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/bytes.h"
+#include "base/append_buffer.h"
 #include "base/codec.h"
 #include "base/types.h"
 
@@ -33,25 +33,51 @@ inline constexpr size_t kMaxEncodedIntegerBytes = 11;
 
 enum class ReplyShape : uint8_t { kNull, kPosition, kError, kArray };
 
+// A status is kFirstStatus plus its code.
+enum class ElementTag : uint8_t {
+  kNull,
+  kInteger,
+  kComplementedInteger,
+  kBytes,
+  kFirstStatus = 128
+};
+
 // Appends one reply to a buffer.
 class ReplyWriter {
  public:
-  explicit ReplyWriter(Bytes& output) : output_(output) {}
+  explicit ReplyWriter(AppendBuffer& output) : output_(output) {}
 
   // For the executor: exactly one of these starts a reply.
-  void write_null();
-  void write_position(Position position);
-  void write_error(std::string_view text);
-  void begin_array(Position position);
+  void write_null() { output_.append_value(ReplyShape::kNull); }
+  void write_position(Position position) {
+    output_.append_value(ReplyShape::kPosition);
+    output_.append_varint(position.value);
+  }
+  void write_error(std::string_view text) {
+    output_.append_value(ReplyShape::kError);
+    output_.append(text);
+  }
+  void begin_array(Position position) {
+    output_.append_value(ReplyShape::kArray);
+    output_.append_varint(position.value);
+  }
 
   // For a state machine: the elements that follow the position.
-  void add_status(StatusCode status);
-  void add_integer(int64_t value);
-  void add_bytes(ByteView bytes);
-  void add_null();
+  void add_status(StatusCode status) {
+    output_.append_value<uint8_t>(static_cast<uint8_t>(ElementTag::kFirstStatus) + status);
+  }
+  void add_integer(int64_t value) {
+    output_.append_value(value < 0 ? ElementTag::kComplementedInteger : ElementTag::kInteger);
+    output_.append_varint(static_cast<uint64_t>(value < 0 ? ~value : value));
+  }
+  void add_bytes(ByteView bytes) {
+    output_.append_value(ElementTag::kBytes);
+    output_.append_with_length(bytes);
+  }
+  void add_null() { output_.append_value(ElementTag::kNull); }
 
  private:
-  Bytes& output_;
+  AppendBuffer& output_;
 };
 
 struct ReplyElement {

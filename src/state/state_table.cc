@@ -3,127 +3,95 @@
 #include <algorithm>
 
 #include "base/assert.h"
-#include "base/prefetch.h"
 
 namespace cidrel {
 
 StateTable::StateTable() { directory_.push_back(create_segment(0)); }
 
-StateTable::Slot& StateTable::find_slot(const TableKey& key) const {
-  Slot* slots = get_segment(key.hash).slots;
-  for (size_t index = key.hash;; ++index) {
-    Slot& slot = slots[index % kSlotCount];
-    if (slot.record == 0) return slot;
-    if (slot.hash != key.hash) continue;
-    const Record record(arena_.resolve(slot.record));
-    if (record.get_space() == key.space && record.get_key() == key.bytes) return slot;
-  }
-}
-
-std::optional<ByteView> StateTable::find(const TableKey& key) const {
-  const Slot& slot = find_slot(key);
-  if (slot.record == 0) return std::nullopt;
-  return Record(arena_.resolve(slot.record)).get_value();
-}
-
-void StateTable::prefetch_slots(const HashBurst& burst) const {
-  // Most probe sequences end within this many slots.
-  constexpr size_t kProbeLength = 4;
-  for (const KeyHash hash : burst.get_hashes()) {
-    const Slot* slots = get_segment(hash).slots;
-    prefetch_line(&slots[hash % kSlotCount]);
-    prefetch_line(&slots[(hash + kProbeLength) % kSlotCount]);
-  }
-}
-
-void StateTable::prefetch_records(const HashBurst& burst) const {
-  // The probes' mispredicted branches would keep the prefetches apart, so they come first.
-  std::array<Arena::Reference, HashBurst::kCapacity> records;
-  size_t record_count = 0;
-  for (const KeyHash hash : burst.get_hashes()) {
-    const Slot* slots = get_segment(hash).slots;
-    size_t index = hash % kSlotCount;
-    while (slots[index].hash != hash && slots[index].record != 0) index = (index + 1) % kSlotCount;
-    records[record_count] = slots[index].record;
-    record_count += slots[index].record != 0 ? 1 : 0;
-  }
-  for (const Arena::Reference record : std::span(records.data(), record_count)) {
-    prefetch_line(arena_.resolve(record));
-    prefetch_line(arena_.resolve(record) + 3 * Arena::kUnitBytes - 1);
-  }
-}
-
-void StateTable::apply(Mutation mutation, Bytes* undo_log) {
-  const TableKey key = mutation.get_key();
+void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* undo_log) {
   const bool is_erasure = mutation.get_record().is_tombstone();
   const ByteView encoding = mutation.get_record().get_encoding();
-  Slot& slot = find_slot(key);
-  const bool is_insertion = slot.record == 0;
-
-  if (is_insertion) {
+  Slot slot = find_slot(key);
+  if (slot.record == nullptr) {
     if (is_erasure) return;
-    if (undo_log != nullptr) Mutation::append(*undo_log, key, std::nullopt);
-    slot = {key.hash, arena_.allocate(encoding.size())};
+    if (undo_log != nullptr) Mutation::append(*undo_log, mutation.get_key(), std::nullopt);
+    const Arena::Reference record = arena_.allocate(encoding.size());
+    slot.record = arena_.resolve(record);
+    insert_record(*slot.bucket, key.hash, record);
   } else {
-    const ByteView old_encoding = Record(arena_.resolve(slot.record)).get_encoding();
+    const ByteView old_encoding = Record(slot.record).get_encoding();
     if (undo_log != nullptr) {
-      undo_log->append(mutation.get_encoding().data(), sizeof(KeyHash)).append(old_encoding);
+      undo_log->append_value(key.hash);
+      undo_log->append(old_encoding);
     }
     hash_ = hash_ - compute_hash128(old_encoding);
+    Arena::Reference& record = slot.bucket->records[slot.index];
     if (is_erasure) {
-      arena_.free(slot.record, old_encoding.size());
+      arena_.free(record, old_encoding.size());
       clear_slot(slot);
       return;
     }
     if (old_encoding.size() != encoding.size()) {
-      arena_.free(slot.record, old_encoding.size());
-      slot.record = arena_.allocate(encoding.size());
+      arena_.free(record, old_encoding.size());
+      record = arena_.allocate(encoding.size());
+      slot.record = arena_.resolve(record);
     }
   }
-  std::ranges::copy(encoding, arena_.resolve(slot.record));
+  copy_short_bytes(encoding, slot.record);
   hash_ = hash_ + compute_hash128(encoding);
-
-  if (is_insertion) {
-    ++record_count_;
-    ++headers_[get_segment(key.hash).header_index].record_count;
-    while (headers_[get_segment(key.hash).header_index].record_count > kMaxSegmentRecords) {
-      split_segment(key.hash);
-    }
-  }
 }
 
 void StateTable::apply_all(std::span<const Mutation> mutations) {
+  // A prefetch that misses the TLB blocks until its page walk ends, and only adjacent ones overlap.
+  constexpr size_t kGroupSize = 32;
   while (!mutations.empty()) {
-    const auto group = mutations.first(std::min(mutations.size(), HashBurst::kCapacity));
-    HashBurst burst;
-    for (const Mutation mutation : group) burst.add(mutation.get_hash());
-    prefetch_keys(burst);
+    const auto group = mutations.first(std::min(mutations.size(), kGroupSize));
+    for (const Mutation mutation : group) prefetch_bucket(mutation.get_hash());
+    for (const Mutation mutation : group) prefetch_record(mutation.get_hash(), kCacheLineBytes);
     for (const Mutation mutation : group) apply(mutation, nullptr);
     mutations = mutations.subspan(group.size());
   }
 }
 
-// Shifts later slots back, so that no probe sequence is broken and no tombstone accumulates.
-void StateTable::clear_slot(Slot& slot) {
-  const DirectoryEntry& segment = get_segment(slot.hash);
-  Slot* slots = segment.slots;
-  size_t hole = &slot - slots;
-  for (size_t index = (hole + 1) % kSlotCount; slots[index].record != 0;
-       index = (index + 1) % kSlotCount) {
-    if ((index - slots[index].hash) % kSlotCount >= (index - hole) % kSlotCount) {
-      slots[hole] = slots[index];
-      hole = index;
+void StateTable::insert_record(Bucket& bucket, KeyHash hash, Arena::Reference record) {
+  const size_t index = bucket.count_records();
+  bucket.hashes[index] = hash;
+  bucket.records[index] = record;
+  ++record_count_;
+  ++headers_[get_segment(hash).header_index].record_count;
+  while (headers_[get_segment(hash).header_index].record_count > kMaxSegmentRecords) {
+    split_segment(hash);
+  }
+}
+
+// Moves overflowed records back, so that no probe sequence is broken and no tombstone accumulates.
+void StateTable::clear_slot(Slot slot) {
+  const DirectoryEntry& segment = get_segment(slot.bucket->hashes[slot.index]);
+  const auto fill_hole_from = [&slot](Bucket& bucket, size_t index) {
+    slot.bucket->hashes[slot.index] = bucket.hashes[index];
+    slot.bucket->records[slot.index] = bucket.records[index];
+    slot = {&bucket, index};
+  };
+  for (size_t current = slot.bucket - segment.buckets; segment.buckets[current].is_full();) {
+    current = (current + 1) % kBucketCount;
+    Bucket& bucket = segment.buckets[current];
+    const size_t hole_distance = (current - (slot.bucket - segment.buckets)) % kBucketCount;
+    for (size_t index = 0; index < kBucketSlots && bucket.records[index] != 0; ++index) {
+      if ((current - bucket.hashes[index]) % kBucketCount < hole_distance) continue;
+      fill_hole_from(bucket, index);
+      break;
     }
   }
-  slots[hole] = {};
+  fill_hole_from(*slot.bucket, slot.bucket->count_records() - 1);
+  slot.bucket->hashes[slot.index] = slot.bucket->records[slot.index] = 0;
   --headers_[segment.header_index].record_count;
   --record_count_;
 }
 
 StateTable::DirectoryEntry StateTable::create_segment(uint16_t depth) {
-  auto* slots = new (arena_.resolve(arena_.allocate(sizeof(Slots)))) Slots{};
+  auto* buckets = new (arena_.resolve(arena_.allocate(sizeof(Buckets)))) Buckets{};
   headers_.push_back({.depth = depth});
-  return {slots->data(), headers_.size() - 1};
+  return {buckets->data(), headers_.size() - 1};
 }
 
 void StateTable::split_segment(KeyHash hash) {
@@ -141,21 +109,33 @@ void StateTable::split_segment(KeyHash hash) {
   const size_t upper_begin = (get_directory_index(hash) / entry_count | 1) * entry_count;
   std::fill_n(directory_.data() + upper_begin, entry_count, create_segment(depth));
 
-  Slots occupied;
-  size_t occupied_count = 0;
-  for (const Slot& slot : std::span(lower.slots, kSlotCount)) {
-    occupied[occupied_count] = slot;
-    occupied_count += slot.record != 0 ? 1 : 0;
+  // The copy has room for a whole bucket after the last record.
+  std::array<KeyHash, kMaxSegmentRecords + 1 + kBucketSlots> hashes;
+  std::array<Arena::Reference, hashes.size()> records;
+  size_t record_count = 0;
+  for (Bucket& bucket : std::span(lower.buckets, kBucketCount)) {
+    std::ranges::copy(bucket.hashes, &hashes[record_count]);
+    std::ranges::copy(bucket.records, &records[record_count]);
+    record_count += bucket.count_records();
+    bucket = {};
   }
-  std::fill_n(lower.slots, kSlotCount, Slot{});
-  headers_[lower.header_index] = {.depth = depth};
-  for (const Slot& slot : std::span(occupied.data(), occupied_count)) {
-    const DirectoryEntry& segment = get_segment(slot.hash);
-    size_t index = slot.hash;
-    while (segment.slots[index % kSlotCount].record != 0) ++index;
-    segment.slots[index % kSlotCount] = slot;
-    ++headers_[segment.header_index].record_count;
+  const std::array halves{lower, directory_[upper_begin]};
+  std::array<std::array<uint8_t, kBucketCount>, 2> slot_counts{};
+  std::array<uint16_t, 2> record_counts{};
+  for (size_t index = 0; index < record_count; ++index) {
+    const size_t half = hashes[index] >> (32 - depth) & 1;
+    size_t bucket_index = hashes[index] % kBucketCount;
+    while (slot_counts[half][bucket_index] == kBucketSlots) {
+      bucket_index = (bucket_index + 1) % kBucketCount;
+    }
+    Bucket& bucket = halves[half].buckets[bucket_index];
+    const size_t slot_index = slot_counts[half][bucket_index]++;
+    bucket.hashes[slot_index] = hashes[index];
+    bucket.records[slot_index] = records[index];
+    ++record_counts[half];
   }
+  for (const size_t half : {0, 1})
+    headers_[halves[half].header_index] = {depth, record_counts[half]};
 }
 
 }  // namespace cidrel

@@ -1,52 +1,58 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "state/arena.h"
 #include "state/record.h"
 
 namespace cidrel {
 
-// Hashes to prefetch together. A prefetch that misses the TLB blocks until its page walk ends, and
-// only adjacent prefetches overlap.
-class HashBurst {
- public:
-  static constexpr size_t kCapacity = 32;
-
-  void add(KeyHash hash) { hashes_[size_++] = hash; }
-  void clear() { size_ = 0; }
-  std::span<const KeyHash> get_hashes() const { return {hashes_.data(), size_}; }
-
- private:
-  size_t size_ = 0;
-  std::array<KeyHash, kCapacity> hashes_;
-};
-
 // The in-memory state: an extendible hash table of records. The high bits of a key's hash select a
-// segment, and the low bits a slot in it, with linear probing. A full segment splits from its slots
-// alone, in microseconds, so growth never stalls. A lookup misses the cache twice, at the slot and
-// at the record, and each can be prefetched.
+// segment, and the low bits a bucket in it, which is one cache line and overflows into the next. A
+// full segment splits from its buckets alone, in microseconds, so growth never stalls. A lookup
+// misses the cache twice, at the bucket and at the record, and each can be prefetched.
 class StateTable {
  public:
   StateTable();
 
   // The value is valid until the next mutation.
-  std::optional<ByteView> find(const TableKey& key) const;
+  std::optional<ByteView> find(const TableKey& key) const {
+    const Slot slot = find_slot(key);
+    if (slot.record == nullptr) return std::nullopt;
+    return Record(slot.record).get_value();
+  }
   // Appends the inverse mutation to `undo_log`, unless that is null.
-  void apply(Mutation mutation, Bytes* undo_log);
+  void apply(Mutation mutation, AppendBuffer* undo_log) {
+    apply(mutation.get_key(), mutation, undo_log);
+  }
+  // `key` equals the mutation's. Reading bytes that were just stored would stall the lookup.
+  void apply(const TableKey& key, Mutation mutation, AppendBuffer* undo_log);
   // Applies `mutations` in order, with prefetching.
   void apply_all(std::span<const Mutation> mutations);
 
-  void prefetch_slots(const HashBurst& burst) const;
-  // Reads the slots, so it follows prefetch_slots().
-  void prefetch_records(const HashBurst& burst) const;
-  void prefetch_keys(const HashBurst& burst) const {
-    prefetch_slots(burst);
-    prefetch_records(burst);
+  void prefetch_bucket(KeyHash hash) const {
+    const Bucket* buckets = get_segment(hash).buckets;
+    prefetch_line(&buckets[hash % kBucketCount]);
+    prefetch_line(&buckets[(hash + 1) % kBucketCount]);
+  }
+  // Reads the bucket, so it follows prefetch_bucket(). `byte_count` is at most two cache lines.
+  void prefetch_record(KeyHash hash, size_t byte_count) const {
+    const Bucket* buckets = get_segment(hash).buckets;
+    const Bucket& home = buckets[hash % kBucketCount];
+    const Bucket& next = buckets[(hash + 1) % kBucketCount];
+    // No branch depends on the buckets. Without a match, another record is prefetched.
+    const uint32_t matches = match_values(home.hashes, hash) | match_values(next.hashes, hash) << 8;
+    const uint32_t index = std::countr_zero(matches | 1U << 16);
+    const Arena::Reference reference = (index < 8 ? &home : &next)->records[index % 8];
+    const char* record = arena_.resolve(reference & (index / 16 - 1));
+    prefetch_line(record);
+    prefetch_line(record + byte_count - 1);
   }
 
   // The sum of the records' hashes, which does not depend on the order of mutations.
@@ -56,32 +62,69 @@ class StateTable {
   const Arena& get_arena() const { return arena_; }
 
  private:
-  static constexpr size_t kSlotCount = 4096;
-  static constexpr size_t kMaxSegmentRecords = kSlotCount * 3 / 4;
+  static constexpr size_t kBucketSlots = 8;
+  static constexpr size_t kBucketCount = 512;
+  static constexpr size_t kMaxSegmentRecords = kBucketCount * kBucketSlots * 3 / 4;
   static constexpr uint32_t kMaxDepth = 20;
 
-  struct Slot {
-    KeyHash hash = 0;
-    Arena::Reference record = 0;  // 0 if the slot is empty.
+  using BucketValues = std::array<uint32_t, kBucketSlots>;
+  // It fills from its first slot. Both values of a free slot are 0.
+  struct alignas(kCacheLineBytes) Bucket {
+    BucketValues hashes{};
+    BucketValues records{};  // Arena references.
+
+    bool is_full() const { return records.back() != 0; }
+    size_t count_records() const { return std::countr_zero(match_values(records, 0) | 1U << 8); }
   };
-  using Slots = std::array<Slot, kSlotCount>;
-  // The counts are kept apart from the slots, in memory that is dense enough to stay cached.
+  using Buckets = std::array<Bucket, kBucketCount>;
+  struct Slot {
+    Bucket* bucket = nullptr;
+    size_t index = 0;
+    char* record = nullptr;
+  };
+  // The counts are kept apart from the buckets, in memory that is dense enough to stay cached.
   struct SegmentHeader {
     uint16_t depth = 0;  // The number of high bits that the segment's hashes share.
     uint16_t record_count = 0;
   };
   struct DirectoryEntry {
-    Slot* slots = nullptr;
+    Bucket* buckets = nullptr;
     size_t header_index = 0;
   };
 
+  // Returns a bit for each element of `values` that equals `value`.
+  static uint32_t match_values(const BucketValues& values, uint32_t value) {
+    using Vector = uint32_t __attribute__((vector_size(16)));
+    const auto halves = std::bit_cast<std::array<Vector, 2>>(values);
+    Vector bits = (Vector(halves[0] == value) & Vector{1, 2, 4, 8}) |
+                  (Vector(halves[1] == value) & Vector{16, 32, 64, 128});
+    bits |= __builtin_shufflevector(bits, bits, 2, 3, 0, 1);
+    return (bits | __builtin_shufflevector(bits, bits, 1, 0, 3, 2))[0];
+  }
   size_t get_directory_index(KeyHash hash) const { return uint64_t{hash} >> (32 - depth_); }
   const DirectoryEntry& get_segment(KeyHash hash) const {
     return directory_[get_directory_index(hash)];
   }
-  // Returns the slot of `key`, or the empty slot that ends its probe sequence.
-  Slot& find_slot(const TableKey& key) const;
-  void clear_slot(Slot& slot);
+  // If `key` is absent, the record is null, and the bucket is the one that would receive it.
+  Slot find_slot(const TableKey& key) const {
+    Bucket* buckets = get_segment(key.hash).buckets;
+    for (size_t bucket_index = key.hash;; ++bucket_index) {
+      Bucket& bucket = buckets[bucket_index % kBucketCount];
+      for (uint32_t matches = match_values(bucket.hashes, key.hash); matches != 0;
+           matches &= matches - 1) {
+        const size_t index = std::countr_zero(matches);
+        if (bucket.records[index] == 0) break;
+        char* data = arena_.resolve(bucket.records[index]);
+        if (const Record record(data);
+            record.get_space() == key.space && are_short_bytes_equal(record.get_key(), key.bytes)) {
+          return {&bucket, index, data};
+        }
+      }
+      if (!bucket.is_full()) return {&bucket};
+    }
+  }
+  void insert_record(Bucket& bucket, KeyHash hash, Arena::Reference record);
+  void clear_slot(Slot slot);
   DirectoryEntry create_segment(uint16_t depth);
   void split_segment(KeyHash hash);
 

@@ -2,23 +2,13 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "dedup/dedup_index.h"
 #include "state/prepared_batch.h"
+#include "state/request_record.h"
 #include "state/state_table.h"
 
 namespace cidrel {
-
-// What is remembered of a committed or speculative write.
-struct RequestRecord {
-  Position position;
-  uint64_t fingerprint = 0;  // 0 for a cancelled ID.
-  ByteView elements;         // The encoded reply, after its position.
-  // If the write reused an expired ID: where the window of the ID's previous record started. It is
-  // 0 if no batch could see that record any more.
-  Position superseded_position;
-};
 
 // The reads and mutations of one batch, on the state table and the deduplication index. It records
 // the table's mutations and their inverses.
@@ -31,15 +21,18 @@ class Transaction final : public StateWriter {
   // Clears both logs. The batch sees the request IDs after `threshold`. The index of every
   // replica has those after `floor`.
   void begin_batch(Position threshold, Position floor, bool may_expire_ids);
-  ByteView get_redo_log() const { return redo_log_; }
-  ByteView get_undo_log() const { return undo_log_; }
-
-  // Each prefetches for one burst from the start of its argument, and returns the burst's size.
-  size_t prefetch_hints(std::span<const KeyHint> hints) const;
-  size_t prefetch_pins(std::span<const DedupKey> keys) const;
+  ByteView get_redo_log() const { return redo_log_.get_view(); }
+  ByteView get_undo_log() const { return undo_log_.get_view(); }
 
   // `position` is the one that the command gets if it is a new write.
-  void begin_command(std::span<const KeyHint> hints, Position position);
+  void begin_command(const PreparedBatch& batch, const PreparedCommand& command,
+                     Position position) {
+    batch_ = &batch;
+    command_ = &command;
+    position_ = position;
+    superseded_position_ = {};
+    has_pinned_value_ = false;
+  }
   // `key` was passed to DedupIndex::prepare_lookups(). The result is valid until the next mutation.
   std::optional<RequestRecord> find_request(const DedupKey& key);
   // Whether the batch would see an earlier record of the ID, had `record` not replaced it.
@@ -60,10 +53,8 @@ class Transaction final : public StateWriter {
   void unpin(ByteView request_id) override;
 
  private:
-  const KeyHint* find_hint(KeySpace space, ByteView source) const;
-  TableKey make_key(ByteView key) const;
+  TableKey make_key(ByteView key);
   DedupKey hash_request_id(ByteView request_id) const;
-  void insert_request(const DedupKey& key, const RequestRecord& record);
 
   const KeyHasher& hasher_;
   const std::unique_ptr<StateTable>& table_;
@@ -72,15 +63,19 @@ class Transaction final : public StateWriter {
   Position threshold_;
   Position floor_;
   bool may_expire_ids_ = false;
-  Bytes redo_log_;
-  Bytes undo_log_;
+  AppendBuffer redo_log_;
+  AppendBuffer undo_log_;
 
-  std::span<const KeyHint> hints_;
+  const PreparedBatch* batch_ = nullptr;
+  const PreparedCommand* command_ = nullptr;
   Position position_;
   Position superseded_position_;
   bool has_pinned_value_ = false;
-  Bytes pinned_value_;
-  Bytes scratch_;
+  AppendBuffer pinned_value_;
+  AppendBuffer scratch_;
+  // The last key that had no hint. A command usually reads such a key and then writes it.
+  AppendBuffer unhinted_key_;
+  KeyHash unhinted_key_hash_ = hasher_.hash_table_key({});
 };
 
 }  // namespace cidrel

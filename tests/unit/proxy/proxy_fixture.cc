@@ -29,16 +29,17 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   ParsedCommand command;
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
     EXPECT_TRUE(commands_.decode_command(canonical, command));
-    Bytes reply;
+    AppendBuffer reply;
     if (command.spec->is_write()) {
       batch.commands.emplace_back(command.request_id);
       ReplyWriter(reply).write_position(++position);
-      ByteWriter(history_).write(HistoryEntry{batch.header.wall_time_us, canonical, reply});
+      ByteWriter(history_).write(
+          HistoryEntry{batch.header.wall_time_us, canonical, reply.get_view()});
     } else {
       batch.commands.emplace_back(command.spec->name);
       ReplyWriter(reply).write_position(position);
     }
-    ByteWriter(encoded_results).write(reply);
+    ByteWriter(encoded_results).write(reply.get_view());
   }
   positions_.push_back(position);
   if (results != nullptr) results->append(encoded_results);

@@ -53,14 +53,15 @@ TEST_F(FormatTest, TruncatedOrExtendedCommandIsInvalid) {
 }
 
 TEST_F(FormatTest, ReplyElementsRoundTrip) {
-  Bytes encoded;
-  ReplyWriter writer(encoded);
+  AppendBuffer buffer;
+  ReplyWriter writer(buffer);
   writer.begin_array({300});
   writer.add_status(kStatusCancelled);
   writer.add_integer(INT64_MIN);
   writer.add_integer(INT64_MAX);
   writer.add_null();
   writer.add_bytes("text");
+  Bytes encoded(buffer.get_view());
   EXPECT_EQ(format_reply(commands, encoded),
             "300 cancelled -9223372036854775808 9223372036854775807 null text");
   encoded.pop_back();

@@ -12,14 +12,15 @@ namespace {
 
 class StateTableTest : public testing::TestWithParam<KeyHash> {
  protected:
-  // The parameter masks the hash, to force collisions and long probe sequences.
+  // The bits outside the parameter are set in each hash, to force collisions and long probe
+  // sequences.
   static TableKey make_key(const Bytes& bytes) {
-    return {static_cast<KeyHash>(compute_checksum(bytes)) & GetParam(), KeySpace::kApplication,
+    return {static_cast<KeyHash>(compute_checksum(bytes)) | ~GetParam(), KeySpace::kApplication,
             bytes};
   }
   static void set_value(StateTable& table, const Bytes& key, std::optional<ByteView> value,
-                        Bytes* undo_log = nullptr) {
-    Bytes encoded;
+                        AppendBuffer* undo_log = nullptr) {
+    AppendBuffer encoded;
     table.apply(Mutation::append(encoded, make_key(key), value), undo_log);
   }
 };
@@ -29,7 +30,7 @@ TEST_P(StateTableTest, MatchesAMapThroughSplitsAndUndoesEveryMutation) {
   Random random(GetParam());
   StateTable table;
   std::map<Bytes, Bytes> model;
-  Bytes undo_log;
+  AppendBuffer undo_log;
   for (int step = 0; step < 50'000; ++step) {
     const Bytes key = std::to_string(random.draw_below(kKeyCount));
     if (random.draw_chance(0.3)) {
@@ -54,7 +55,7 @@ TEST_P(StateTableTest, MatchesAMapThroughSplitsAndUndoesEveryMutation) {
   EXPECT_NE(rebuilt.get_hash(), table.get_hash());
 
   std::vector<Mutation> inverses;
-  for (ByteView input = undo_log; const auto mutation = Mutation::take_first(input);) {
+  for (ByteView input = undo_log.get_view(); const auto mutation = Mutation::take_first(input);) {
     inverses.push_back(*mutation);
   }
   std::ranges::reverse(inverses);
@@ -63,10 +64,21 @@ TEST_P(StateTableTest, MatchesAMapThroughSplitsAndUndoesEveryMutation) {
   EXPECT_EQ(table.get_hash(), Hash128());
 }
 
-// The last mask leaves 16 home slots in a segment, so that probe sequences are long and wrap
+// The last mask leaves 2 home buckets in a segment, so that probe sequences are long and wrap
 // around.
 INSTANTIATE_TEST_SUITE_P(HashMasks, StateTableTest,
                          testing::Values(0xffffffff, 0xf0000fff, 0xfc000f00));
+
+TEST(StateTableHashTest, TellsAHashOfZeroFromAFreeSlot) {
+  StateTable table;
+  AppendBuffer encoded;
+  const TableKey key{0, KeySpace::kApplication, ""};
+  EXPECT_EQ(table.find(key), std::nullopt);
+  table.apply(Mutation::append(encoded, key, "value"), nullptr);
+  EXPECT_EQ(table.find(key), "value");
+  table.apply(Mutation::append(encoded, key, std::nullopt), nullptr);
+  EXPECT_EQ(table.find(key), std::nullopt);
+}
 
 TEST(ArenaTest, ReusesFreedBlocksAndSpansChunks) {
   Arena arena;

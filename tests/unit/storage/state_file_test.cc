@@ -23,13 +23,13 @@ TEST(StateFileTest, MergesOfAnyRangeKeepTheStateDespiteHashCollisions) {
       const uint64_t number = random.draw_below(100);
       const Bytes key = std::to_string(number);
       const Bytes value = std::to_string(random.draw_bits());
-      Bytes encoded;
+      AppendBuffer encoded;
       table.apply(
           Mutation::append(encoded,
                            {static_cast<KeyHash>(number % 7), KeySpace(random.draw_below(2)), key},
                            random.draw_chance(0.3) ? std::nullopt : std::optional<ByteView>(value)),
           nullptr);
-      buffer.append(encoded);
+      buffer.append(encoded.get_view());
     }
     files.push_back(*write_state_file(buffer, target));
     if (random.draw_chance(0.4)) {

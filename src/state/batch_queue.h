@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "dedup/dedup_index.h"
+#include "state/prepared_batch.h"
+#include "state/state_table.h"
+
+namespace cidrel {
+
+// The batches that will probably be executed next, in order. It prepares them, and prefetches what
+// their commands will read. It affects speed only.
+//
+// Each cache miss of a lookup gives the address of the next: a bucket, then a record, and for a key
+// inside a pinned value another bucket and record. So groups of commands pass through four stages,
+// one group apart and across batches, and no stage waits for memory while later commands are known.
+class BatchQueue {
+ public:
+  static constexpr size_t kGroupCommands = 16;
+
+  struct Entry {
+    PreparedBatch batch;
+    PrefetchOutcome prefetch_outcome;  // Of `batch.request_keys`.
+  };
+
+  // The table may be replaced between calls.
+  BatchQueue(const CommandTable& commands, const KeyHasher& hasher,
+             const std::unique_ptr<StateTable>& table, DedupIndex& index)
+      : hasher_(hasher), table_(table), index_(index), preparer_(commands, hasher) {}
+
+  // With a deduplication window, every new request ID is also looked up among the pinned values.
+  void set_requests_may_be_pinned(bool may_be_pinned) { may_requests_be_pinned_ = may_be_pinned; }
+
+  // Drops the oldest entry if the queue is full.
+  void push_payload(const SharedBytes& payload);
+  // Makes the entry of `payload` the first one, and returns it. It is valid until it is removed.
+  Entry& advance_to(const SharedBytes& payload);
+  // To be called before the commands of the first entry from `group_index * kGroupCommands` run.
+  void prefetch_from(size_t group_index);
+  void pop_entry();
+
+ private:
+  // The fourth stage, prefetch_linked_records(), takes what the third left in `linked_hashes_`.
+  enum Stage : size_t { kBuckets, kRecords, kLinkedBuckets, kStageCount };
+
+  struct StagedEntry : Entry {
+    std::array<size_t, kStageCount> group_counts{};  // The groups that have passed each stage.
+  };
+
+  StagedEntry& append_entry(const SharedBytes& payload);
+  // Applies `stage` to the groups before `group_end`, which counts from the first entry.
+  void advance_stage(Stage stage, size_t group_end);
+  void run_stage(Stage stage, const PreparedBatch& batch, HintCounts begin, HintCounts end);
+  void collect_linked_keys(const PreparedBatch& batch, HintCounts begin, HintCounts end);
+  void prefetch_linked_records();
+
+  const KeyHasher& hasher_;
+  const std::unique_ptr<StateTable>& table_;
+  DedupIndex& index_;
+  BatchPreparer preparer_;
+  bool may_requests_be_pinned_ = false;
+  std::vector<std::unique_ptr<StagedEntry>> entries_;
+  std::vector<std::unique_ptr<StagedEntry>> free_entries_;  // The last one is the most cached.
+  std::vector<ByteView> linked_keys_;
+  std::vector<uint64_t> linked_hashes_;
+};
+
+}  // namespace cidrel
