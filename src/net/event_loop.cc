@@ -93,6 +93,10 @@ void EventLoop::run(const IterationHook& hook) {
       const auto* registration = static_cast<const Registration*>(event.data.ptr);
       if (!registration->is_removed) registration->handler(event.events);
     }
+    // In epoll's list it may be behind thousands of other ready descriptors.
+    if (std::cmp_equal(event_count, events_.size()) && urgent_descriptor_ >= 0) {
+      registrations_[urgent_descriptor_]->handler(EPOLLIN);
+    }
     if (is_woken_.load(std::memory_order_relaxed)) run_posted_tasks();
     wake_time = hook();
     removed_registrations_.clear();

@@ -53,6 +53,8 @@ class EventLoop {
   // 1 ms. A loop without a reserved core then sleeps through other events. Each one would cost it,
   // and the thread that causes it, a wake-up (journal/batch-spacing.md).
   void defer_events_until(MonotonicTime time) { deferral_end_time_ = time; }
+  // `descriptor` is registered and non-blocking, or -1. When more descriptors are ready than one
+  // iteration takes, its handler is called too, with EPOLLIN, whether or not it is ready.
   void set_urgent_descriptor(int descriptor) { urgent_descriptor_ = descriptor; }
 
   // Runs iterations until stop(). One iteration calls the handlers of the ready descriptors, then

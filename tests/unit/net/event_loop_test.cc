@@ -33,6 +33,24 @@ TEST_P(EventLoopTest, NeverRunsTheHookBeforeItsWakeTime) {
   });
 }
 
+TEST_P(EventLoopTest, ServesTheUrgentDescriptorInEachIterationOfABacklog) {
+  std::vector<Descriptor> ready_descriptors(400);
+  int urgent_call_count = 0;
+  for (Descriptor& descriptor : ready_descriptors) {
+    descriptor = Descriptor(eventfd(1, EFD_NONBLOCK));
+    const int increment = &descriptor == &ready_descriptors.back() ? 1 : 0;
+    ASSERT_TRUE(loop_->add_descriptor(
+        descriptor.get(), EPOLLIN, [&, increment](uint32_t) { urgent_call_count += increment; }));
+  }
+  loop_->set_urgent_descriptor(ready_descriptors.back().get());
+  int iteration_count = 0;
+  loop_->run([&] {
+    EXPECT_GT(std::exchange(urgent_call_count, 0), 0);
+    if (++iteration_count == 10) loop_->stop();
+    return kNever;
+  });
+}
+
 TEST_P(EventLoopTest, LosesNoWakeFromAnotherThread) {
   constexpr int kRoundCount = 500;
   std::atomic<int> request_count = 0;
