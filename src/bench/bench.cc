@@ -224,12 +224,14 @@ class Benchmark {
 
   void sample_resources(ResourceMonitor& monitor, MonotonicTime start_time,
                         const std::stop_token& stop) const {
-    // The status calls precede the measurement, so that they do not disturb it.
-    MonotonicTime time = start_time + warmup_ - std::min<Duration>(warmup_, 50ms);
     const MonotonicTime end_time =
         start_time + warmup_ + duration_ - std::min<Duration>(duration_ / 2, 50ms);
-    sleep_until(time, stop);
+    // Each status call costs a TLS handshake, so they end well before the measurement begins.
+    sleep_until(start_time + warmup_ - std::min<Duration>(warmup_, 500ms), stop);
     monitor.begin_measurement();
+    MonotonicTime time = start_time + warmup_;
+    sleep_until(time, stop);
+    monitor.take_sample();
     // A stop request ends with a sample too, because slow status calls can outlast a short run.
     for (bool is_running = true; is_running && time < end_time;) {
       time = std::min(time + kSampleInterval, end_time);

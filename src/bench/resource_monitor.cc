@@ -50,7 +50,6 @@ void ResourceMonitor::begin_measurement() {
       }
     }
   }
-  take_sample();
 }
 
 void ResourceMonitor::take_sample() {
@@ -61,7 +60,11 @@ void ResourceMonitor::take_sample() {
       sample.usage.cpu_seconds += usage.cpu_seconds;
       sample.usage.resident_bytes += usage.resident_bytes;
     }
-    if (sample.usage.resident_bytes == 0) continue;  // The process has ended.
+    const bool has_process_ended =
+        sample.usage.resident_bytes == 0 ||
+        (!group.samples.empty() &&
+         sample.usage.cpu_seconds < group.samples.back().usage.cpu_seconds);
+    if (has_process_ended) continue;
     if (!group.data_directory.empty()) sample.disk_bytes = measure_directory(group.data_directory);
     group.samples.push_back(sample);
   }
