@@ -120,7 +120,7 @@ void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {
                      (waiting_since_ && now - *waiting_since_ > get_timeout());
 }
 
-std::optional<View> FailureDetector::choose_view() {
+std::optional<View> FailureDetector::choose_view(bool is_lagging) {
   const ReplicaMask suspecting_peers = get_suspecting_peers();
   const ReplicaMask suspecting =
       suspecting_peers | (suspects_leader_ ? get_mask(context_.self) : 0);
@@ -135,8 +135,11 @@ std::optional<View> FailureDetector::choose_view() {
   Duration delay{};
   for_each_replica(suspecting_peers, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
-    if (peer.heartbeat.can_lead &&
-        (!suspects_leader_ || quorums.get_next_view_of(replica, context_.get_view()) < own_view)) {
+    // A lagging candidate would have to catch up before the view could start.
+    const bool is_better = std::pair(peer.heartbeat.is_lagging,
+                                     quorums.get_next_view_of(replica, context_.get_view())) <
+                           std::pair(is_lagging, own_view);
+    if (peer.heartbeat.can_lead && (!suspects_leader_ || is_better)) {
       delay += kCandidateStagger + peer.round_trip.get_median();
     }
   });
@@ -155,8 +158,10 @@ std::optional<ReplicaIndex> FailureDetector::choose_successor() const {
       continue;
     }
     // A follower with a much newer heartbeat is less likely to have just failed.
-    if (!successor || *peer.last_receive_time >
-                          *context_.peers[*successor].last_receive_time + kIdleHeartbeatInterval) {
+    if (!successor || context_.peers[*successor].heartbeat.is_lagging ||
+        (!peer.heartbeat.is_lagging &&
+         *peer.last_receive_time >
+             *context_.peers[*successor].last_receive_time + kIdleHeartbeatInterval)) {
       successor = replica;
     }
   }

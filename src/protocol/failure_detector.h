@@ -27,7 +27,7 @@ class FailureDetector {
   // `is_stalled`: its disk or its application has made no progress for a long time.
   void update(bool is_unable_to_serve, bool is_stalled);
   // Returns a view for this replica to lead, if it should start a view change now.
-  std::optional<View> choose_view();
+  std::optional<View> choose_view(bool is_lagging);
   // Returns the best follower to hand leadership to.
   std::optional<ReplicaIndex> choose_successor() const;
 

@@ -1,5 +1,7 @@
 #include "protocol/follower.h"
 
+#include "protocol/ordering_controller.h"
+
 namespace cidrel {
 namespace {
 
@@ -25,15 +27,18 @@ void Follower::handle_submit(const Submit& submit) {
     if (const auto index = context_.log.find_index(*batch->key)) voter_.repeat_vote(*index);
     return;
   }
-  if (submit.deadline) {
+  // A lagging follower's votes would come too late, and it needs its time to catch up.
+  if (submit.deadline && !is_lagging()) {
     if (try_accept({context_.get_view(), *submit.deadline, id}, batch)) return;
     ++context_.counters.late_batches;
     needs_sync_ = true;
+    has_near_miss_ |= *submit.deadline > context_.get_cluster_time() - kMaxMargin;
   }
   context_.late_buffer.add(batch, context_.now.monotonic);
 }
 
 void Follower::handle_restamp(const Restamp& restamp) {
+  if (is_lagging()) return;
   const BatchPointer batch = context_.pool->find(restamp.key.batch_id);
   if (batch && batch->key == restamp.key) return;
   const bool was_accepted = batch && batch->key && batch->key->view == context_.get_view();
@@ -134,7 +139,8 @@ void Follower::apply_synced_entries() {
 void Follower::send_sync_ack() {
   reported_sync_point_ = voter_.get_durable_sync_point();
   last_ack_time_ = context_.now.monotonic;
-  const SyncAck ack{context_.get_view(), reported_sync_point_, std::exchange(needs_sync_, false)};
+  const SyncAck ack{context_.get_view(), reported_sync_point_, std::exchange(needs_sync_, false),
+                    std::exchange(has_near_miss_, false)};
   if (context_.get_leader() != context_.self)
     context_.outbox.send(PeerId{context_.get_leader()}, ack);
 }

@@ -20,6 +20,7 @@ class Follower {
   void poll();
   void send_sync_ack();
 
+  bool is_lagging() const { return fetcher_.is_lagging(); }
   LogFetcher& get_fetcher() { return fetcher_; }
   // The leader's log does not continue the synced prefix, so this disk cannot be trusted.
   bool has_contradiction() const { return has_contradiction_; }
@@ -38,6 +39,7 @@ class Follower {
   // accepting one from a far future would make every later batch late for the rest of the view.
   std::optional<std::pair<ClusterTime, MonotonicTime>> leader_time_;
   bool needs_sync_ = false;
+  bool has_near_miss_ = false;
   LogIndex reported_sync_point_;
   LogIndex awaited_index_;  // The leader needs acknowledgements through it at once.
   MonotonicTime last_ack_time_;

@@ -17,13 +17,16 @@ class LateBuffer {
     if (std::exchange(batch->is_in_late_buffer, true)) return;
     bytes_ += batch->get_memory_bytes();
     batches_.emplace_back(std::move(batch), now);
-    drop_unneeded(now);
+    drop_unneeded(now, true);
   }
 
-  void drop_unneeded(MonotonicTime now) {
+  // A replica that is behind keeps batches longer, or it would have to fetch them all.
+  void drop_unneeded(MonotonicTime now, bool is_behind) {
     while (!batches_.empty()) {
       const auto& [batch, arrival] = batches_.front();
-      if (!batch->was_synced && bytes_ <= max_bytes_ && now - arrival < kMaxAge) return;
+      if (!batch->was_synced && bytes_ <= max_bytes_ &&
+          now - arrival < (is_behind ? kMaxAgeWhileBehind : kMaxAge))
+        return;
       batch->is_in_late_buffer = false;
       bytes_ -= batch->get_memory_bytes();
       batches_.pop_front();
@@ -32,6 +35,7 @@ class LateBuffer {
 
  private:
   static constexpr Duration kMaxAge = 500ms;
+  static constexpr Duration kMaxAgeWhileBehind = 2s;
 
   uint64_t max_bytes_;
   uint64_t bytes_ = 0;

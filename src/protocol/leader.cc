@@ -21,7 +21,7 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       proxies_(proxies),
       executor_(executor),
       voter_(context, proxies),
-      controller_(context.options, context.now.monotonic),
+      controller_(context.options, context.now.monotonic, context.last_policy),
       view_start_index_(context.log.get_sync_point()),
       sync_sender_(context, acknowledged_indexes_),
       answered_index_(view_start_index_) {
@@ -42,7 +42,8 @@ void Leader::handle_submit(const Submit& submit) {
     ++context_.counters.refused_batches;
     return;
   }
-  controller_.note_batch();
+  controller_.note_batch(context_.now.monotonic, submit);
+  proxies_.note_held_batch(id);
   batch->is_forwarded = submit.needs_forwarding;
 
   const ClusterTime now = context_.get_cluster_time();
@@ -54,7 +55,7 @@ void Leader::handle_submit(const Submit& submit) {
     // Appending it at once would invalidate every follower's hash. With a deadline that the
     // announcement can meet, they release it in the same order.
     ++context_.counters.late_batches;
-    controller_.note_miss();
+    if (submit.deadline > now - kMaxMargin) controller_.note_miss();
     key = restamp(id, announcement_delay_);
     context_.outbox.multicast(context_.peers.get_all(), Restamp{key});
   } else {
@@ -89,16 +90,13 @@ void Leader::answer_resent_batch(const OrderKey& key) {
 }
 
 void Leader::handle_probe(const Probe& probe) {
-  controller_.add_report(probe.latency);
   if (probe.needs_sync) request_prompt_syncs();
 }
 
 void Leader::handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
   acknowledged_indexes_[source] = std::max(acknowledged_indexes_[source], ack.durable_sync_point);
-  if (ack.needs_sync) {
-    controller_.note_miss();
-    request_prompt_syncs();
-  }
+  if (ack.has_near_miss) controller_.note_miss();
+  if (ack.needs_sync) request_prompt_syncs();
 }
 
 void Leader::request_prompt_syncs() {
@@ -186,8 +184,12 @@ void Leader::tick() {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;
   });
   check_follower_distance(followers);
-  controller_.update(now, count_replicas(followers) + 1 >= context_.quorums.get_fast_quorum(),
-                     are_followers_near_);
+  const uint32_t lagging_count =
+      count_replicas(followers & context_.peers.select(
+                                     [](const Peer& peer) { return peer.heartbeat.is_lagging; }));
+  const uint32_t current_count = count_replicas(followers) + 1 - lagging_count;
+  controller_.update(now, {current_count >= context_.quorums.get_fast_quorum(), lagging_count,
+                           are_followers_near_});
   proxies_.set_policy(get_policy());
 
   std::vector<Duration> delays{0ns};

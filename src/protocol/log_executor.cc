@@ -63,7 +63,6 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
                      needs_results(entry.key, is_leading));
   }
   pipeline_.set_commit_point(log.get_commit_point(), context_.commit_view);
-  proxies_.set_backlog(is_leading && get_executed_index() < target);
 }
 
 }  // namespace cidrel

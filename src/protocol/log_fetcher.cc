@@ -1,24 +1,19 @@
 #include "protocol/log_fetcher.h"
 
-#include <ranges>
+#include <algorithm>
 
 #include "base/coverage.h"
 
 namespace cidrel {
 namespace {
 
-constexpr uint32_t kMinKeysPerRequest = 32;
-constexpr uint32_t kMaxKeysPerRequest = 2048;
-constexpr size_t kMaxQueuedKeys = 4 * kMaxKeysPerRequest;
-// A request of several datagrams would be lost with any of them.
-constexpr size_t kMaxPayloadsPerRequest = 36;
-constexpr size_t kMaxRequestsPerRound = 8;
-// A round asks for payloads this far ahead, so that the few that were lost do not hold up the rest.
-constexpr size_t kMaxPayloadLookahead = 1024;
-// The answers of a round must fit the receiver's socket buffer.
-constexpr size_t kMaxPayloadBytesPerAnswer = 64 << 10;
-// A sync can overtake the proxy's own copy of a batch.
-constexpr Duration kPayloadGracePeriod = 60us;
+// An answer of several datagrams would be lost with any of them.
+constexpr uint64_t kMaxKeysPerAnswer = 36;
+// The keys that one round of requests covers, and the gaps among them that it asks for.
+constexpr uint64_t kMaxKeysPerRound = 4096;
+constexpr int kMaxRequestsPerRound = 16;
+constexpr uint64_t kMaxQueuedKeys = 4 * kMaxKeysPerRound;
+constexpr Duration kMinLag = 50ms;
 
 }  // namespace
 
@@ -45,112 +40,122 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
       request.first_index > context.log.get_last_index() + 1) {
     return;
   }
-  context.outbox.send(PeerId{source}, make_sync(context, request.first_index,
-                                                std::min(request.max_count, kMaxKeysPerRequest)));
-}
-
-void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
-                            const PayloadRequest& request) {
-  std::vector<PayloadReply> replies;
-  size_t total_bytes = 0;
-  for (const OrderKey& key : request.keys) {
-    const std::optional<ByteView> payload = context.log.find_payload(key);
-    if (!payload) continue;
-    replies.push_back({key.batch_id, false, *payload});
-    total_bytes += payload->size() + sizeof(PayloadReply);
-    if (total_bytes >= kMaxPayloadBytesPerAnswer) break;
-  }
-  if (!replies.empty()) replies.back().is_last = true;
-  for (const PayloadReply& reply : replies) context.outbox.send(PeerId{source}, reply);
-}
-
-void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source) {
-  const MonotonicTime now = context_.now.monotonic;
-  const Duration timeout = context_.peers[source].get_retry_timeout() + request_size_ * 4us;
-  if (awaited_id_ != keys.front().batch_id) {
-    awaited_id_ = keys.front().batch_id;
-    if (is_answered_ || timer_.get_due_time() <= now) {
-      const bool is_catching_up = is_answered_ && keys.size() > kMinKeysPerRequest;
-      timer_.reset(is_catching_up ? now : now + kPayloadGracePeriod);
-    } else {
-      // The rest of the answer is probably on its way.
-      timer_.reset(std::min(timer_.get_due_time(), now + timeout));
-    }
-  }
-  if (!context_.is_due(timer_.get_due_time())) return;
-
-  std::vector<OrderKey> missing_keys;
-  std::vector<BatchPointer> held_batches;
-  for (const OrderKey& key : keys | std::views::take(kMaxPayloadLookahead)) {
-    if (BatchPointer batch = context_.pool->find(key.batch_id)) {
-      held_batches.push_back(std::move(batch));
-    } else {
-      missing_keys.push_back(key);
-    }
-    if (missing_keys.size() == kMaxRequestsPerRound * kMaxPayloadsPerRequest) break;
-  }
-  held_batches_ = std::move(held_batches);
-  request_size_ = missing_keys.size();
-  request_count_ = (request_size_ + kMaxPayloadsPerRequest - 1) / kMaxPayloadsPerRequest;
-  // The keys are interleaved, so that answers that end at the byte limit still form a prefix.
-  for (size_t first_offset = 0; first_offset < request_count_; ++first_offset) {
-    PayloadRequest request;
-    for (size_t offset = first_offset; offset < request_size_; offset += request_count_) {
-      request.keys.push_back(missing_keys[offset]);
-    }
-    context_.outbox.send(PeerId{source}, request);
-  }
-  answer_count_ = 0;
-  is_answered_ = false;
-  timer_.record_attempt(now, context_.peers[source].get_retry_timeout() + request_size_ * 4us);
-  context_.wake_at(timer_.get_due_time());
+  const LogIndex end_index =
+      std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRound),
+               context.log.get_last_index() + 1);
+  LogIndex index = request.first_index;
+  do {
+    const uint64_t count = std::min(end_index - index, kMaxKeysPerAnswer);
+    context.outbox.send(PeerId{source}, make_sync(context, index, count));
+    index = index + count;
+  } while (index < end_index);
 }
 
 LogFetcher::LogFetcher(ReplicaContext& context, ReplicaIndex source, LogIndex first_index)
-    : context_(context),
-      source_(source),
-      next_index_(first_index),
-      request_size_(kMaxKeysPerRequest / 4),
-      payload_fetcher_(context) {}
+    : context_(context), source_(source), next_index_(first_index), payload_fetcher_(context) {}
 
 void LogFetcher::handle_sync(const Sync& sync) {
-  const LogIndex expected_index = next_index_ + keys_.size();
-  if (!previous_hash_) {
-    if (sync.first_index != expected_index) return;
-    previous_hash_ = sync.previous_hash;
-    timer_.reset();
-  }
-  if (sync.first_index > expected_index || sync.first_index + sync.keys.size() <= expected_index ||
-      keys_.size() >= kMaxQueuedKeys) {
+  if (!previous_hash_ && sync.first_index == next_index_) previous_hash_ = sync.previous_hash;
+  if (sync.first_index >= next_index_ + kMaxQueuedKeys) return;
+  if (sync.first_index > get_first_missing_index()) {
+    if (!sync.keys.empty() && detached_key_count_ < kMaxQueuedKeys) {
+      std::vector<OrderKey>& keys = detached_ranges_[sync.first_index];
+      if (keys.size() >= sync.keys.size()) return;
+      detached_key_count_ += sync.keys.size() - keys.size();
+      keys = sync.keys;
+    }
     return;
   }
-  keys_.insert(keys_.end(),
-               sync.keys.begin() + static_cast<ptrdiff_t>(expected_index - sync.first_index),
-               sync.keys.end());
-  if (sync.keys.size() >= request_size_) {
-    request_size_ = std::min(2 * request_size_, kMaxKeysPerRequest);
+  if (!previous_hash_) return;
+  append_keys(sync.first_index, sync.keys);
+  while (!detached_ranges_.empty() &&
+         detached_ranges_.begin()->first <= get_first_missing_index()) {
+    CIDREL_PROBE("protocol.key_gap_filled");
+    const auto range = detached_ranges_.extract(detached_ranges_.begin());
+    detached_key_count_ -= range.mapped().size();
+    append_keys(range.key(), range.mapped());
   }
-  timer_.reset();
+}
+
+void LogFetcher::append_keys(LogIndex first_index, const std::vector<OrderKey>& keys) {
+  const uint64_t known_count = get_first_missing_index() - first_index;
+  if (known_count >= keys.size()) return;
+  keys_.insert(keys_.end(), keys.begin() + static_cast<ptrdiff_t>(known_count), keys.end());
+}
+
+bool LogFetcher::has_key(LogIndex index) const {
+  if (index < get_first_missing_index()) return previous_hash_.has_value();
+  auto range = detached_ranges_.upper_bound(index);
+  if (range == detached_ranges_.begin()) return false;
+  --range;
+  return index < range->first + range->second.size();
 }
 
 void LogFetcher::poll() {
   const Peer& peer = context_.peers[source_];
-  const LogIndex missing_index = next_index_ + keys_.size();
-  const bool needs_keys = !previous_hash_ || missing_index <= target_index_;
   // In another view, the source may have restarted with the disk of an abandoned log.
   if (next_index_ <= peer.heartbeat.base_index && peer.heartbeat.view == context_.get_view()) {
     request_state_transfer();
   }
-  if (!needs_keys || keys_.size() > kMaxQueuedKeys / 2 || !context_.is_due(timer_.get_due_time())) {
-    return;
+  update_lag();
+  if (awaited_index_ && has_key(*awaited_index_)) {
+    awaited_index_.reset();
+    timer_.reset();
   }
-  // A large answer spans many datagrams, and is lost with any of them.
-  if (timer_.get_attempt_count() > 0)
-    request_size_ = std::max(request_size_ / 2, kMinKeysPerRequest);
-  context_.outbox.send(PeerId{source_},
-                       KeyRequest{context_.get_view(), missing_index, request_size_});
-  timer_.record_attempt(context_.now.monotonic, peer.get_retry_timeout());
-  context_.wake_at(timer_.get_due_time());
+  const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
+  if (needs_keys && keys_.size() + kMaxKeysPerRound <= kMaxQueuedKeys &&
+      context_.is_due(timer_.get_due_time())) {
+    request_missing_keys();
+    timer_.record_attempt(context_.now.monotonic, peer.get_retry_timeout());
+    context_.wake_at(timer_.get_due_time());
+  }
+}
+
+void LogFetcher::request_missing_keys() {
+  LogIndex index = get_first_missing_index();
+  const LogIndex end_index = index + kMaxKeysPerRound;
+  int request_count = 0;
+  const auto request_until = [&](LogIndex gap_end) {
+    context_.outbox.send(PeerId{source_}, KeyRequest{context_.get_view(), index,
+                                                     static_cast<uint32_t>(gap_end - index)});
+    awaited_index_ = std::min(gap_end - 1, std::max(target_index_, index - 1));
+    ++request_count;
+  };
+  for (const auto& [first_index, keys] : detached_ranges_) {
+    if (first_index >= end_index || request_count == kMaxRequestsPerRound) break;
+    if (first_index > index) request_until(first_index);
+    index = std::max(index, first_index + keys.size());
+  }
+  // The answer ends with the source's log, so it does not reveal a new target that it leaves open.
+  if (request_count == 0 ||
+      (request_count < kMaxRequestsPerRound && index < end_index && index <= target_index_)) {
+    request_until(end_index);
+  }
+}
+
+void LogFetcher::update_lag() {
+  const MonotonicTime now = context_.now.monotonic;
+  const DelayEstimator& round_trip = context_.peers[source_].round_trip;
+  const Duration limit = kMinLag + 4 * (round_trip.get_median() - round_trip.get_queueing_delay());
+  const bool is_slow = lag_sample_ && now - lag_sample_->second > limit;
+  if (!lag_sample_ || next_index_ > lag_sample_->first) {
+    lag_sample_.reset();
+    if (next_index_ <= target_index_) lag_sample_ = {target_index_, now};
+    was_last_sample_slow_ = is_slow && lag_sample_;
+  }
+  // A follower whose socket has a long queue does not even know the source's newest index.
+  is_lagging_ =
+      (is_slow && lag_sample_) || was_last_sample_slow_ || round_trip.get_queueing_delay() > limit;
+}
+
+ReplicaMask LogFetcher::find_other_holders() const {
+  if (!is_lagging_) return 0;
+  return ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    return peer.is_alive(context_.now.monotonic) && heartbeat.state == ReplicaState::kNormal &&
+           heartbeat.view == context_.get_view() && !heartbeat.is_lagging &&
+           heartbeat.base_index < next_index_ && heartbeat.sync_point >= next_index_;
+  });
 }
 
 std::optional<OrderKey> LogFetcher::pop_key() {
@@ -169,7 +174,7 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
   BatchPointer batch = context_.pool->find(keys_.front().batch_id);
   if (!(batch && batch->key) && !context_.wal.has_capacity()) return std::nullopt;
   if (batch) return KeyedBatch{*pop_key(), std::move(batch)};
-  payload_fetcher_.request_missing(keys_, source_);
+  payload_fetcher_.request_missing(keys_, source_, find_other_holders());
   return std::nullopt;
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <vector>
 
-#include "protocol/replica_context.h"
-#include "protocol/retry_timer.h"
+#include "protocol/payload_fetcher.h"
 
 // The two halves of copying a log from another replica. Sync, view change and recovery share them.
 
@@ -13,30 +14,6 @@ namespace cidrel {
 // Returns at most `max_count` keys of the replica's log. `first_index` is after its base.
 Sync make_sync(ReplicaContext& context, LogIndex first_index, uint64_t max_count);
 void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyRequest& request);
-void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
-                            const PayloadRequest& request);
-
-// Requests the missing payloads of the first keys of a queue.
-class PayloadFetcher {
- public:
-  explicit PayloadFetcher(ReplicaContext& context) : context_(context) {}
-
-  // Call while the payload of `keys.front()` is missing.
-  void request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source);
-  void release_batches() { held_batches_.clear(); }
-  void note_last_reply() { is_answered_ = ++answer_count_ >= request_count_; }
-
- private:
-  ReplicaContext& context_;
-  std::optional<BatchId> awaited_id_;
-  // The payloads behind the missing one, which the late buffer would drop after a long wait.
-  std::vector<BatchPointer> held_batches_;
-  uint64_t request_size_ = 0;
-  size_t request_count_ = 0;
-  size_t answer_count_ = 0;
-  bool is_answered_ = false;
-  RetryTimer timer_;
-};
 
 // Receives the entries of one replica's log in order, and asks for whatever does not arrive.
 class LogFetcher {
@@ -56,12 +33,22 @@ class LogFetcher {
   // The index of the first key that has not been popped.
   LogIndex get_next_index() const { return next_index_; }
 
+  // Whether entries wait for longer than a few losses can explain, as of the last poll.
+  bool is_lagging() const { return is_lagging_; }
+
   std::optional<OrderKey> pop_key();
   // Returns the next entry if its payload is here and the write-ahead log has room for it, and
   // otherwise asks for the payload.
   std::optional<KeyedBatch> pop_entry();
 
  private:
+  LogIndex get_first_missing_index() const { return next_index_ + keys_.size(); }
+  // `first_index` is at most the first missing index.
+  void append_keys(LogIndex first_index, const std::vector<OrderKey>& keys);
+  bool has_key(LogIndex index) const;
+  void request_missing_keys();
+  void update_lag();
+  ReplicaMask find_other_holders() const;
   void request_state_transfer();
 
   ReplicaContext& context_;
@@ -70,8 +57,16 @@ class LogFetcher {
   LogIndex target_index_;
   std::deque<OrderKey> keys_;
   std::optional<Hash128> previous_hash_;
-  uint32_t request_size_;
+  // Ranges that arrived after a gap, by their first index.
+  std::map<LogIndex, std::vector<OrderKey>> detached_ranges_;
+  size_t detached_key_count_ = 0;
+  // The last key of the outstanding requests. Its arrival shows that they have been answered.
+  std::optional<LogIndex> awaited_index_;
   RetryTimer timer_;
+  // The target at an earlier time, which has not been reached yet.
+  std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
+  bool was_last_sample_slow_ = false;
+  bool is_lagging_ = false;
   MonotonicTime next_transfer_request_;
   PayloadFetcher payload_fetcher_;
 };

@@ -28,29 +28,30 @@ struct ProxyHeader {
   CIDREL_FIELDS(incarnation, sent, relay)
 };
 
+// The proxy's newest commit, for the leader's OrderingController.
+struct CommitSample {
+  uint32_t latency_us = 0;
+  uint32_t queueing_us = 0;  // By how much recent round trips exceed the shortest.
+  bool had_deadline = false;
+  bool was_fast = false;
+  CIDREL_FIELDS(latency_us, queueing_us, had_deadline, was_fast)
+};
+
 struct Submit {
   ProxyHeader header;
   uint64_t sequence = 0;
   std::optional<ClusterTime> deadline;  // Without one, the leader orders the batch on arrival.
   bool needs_forwarding = false;        // Only the leader was sent the batch.
+  std::optional<CommitSample> sample;
   ByteView payload;
-  CIDREL_FIELDS(header, sequence, deadline, needs_forwarding, payload)
-};
-
-// Commit latencies that a proxy saw since its previous report, under one ordering trial.
-struct LatencyReport {
-  uint32_t trial = 0;
-  uint32_t batch_count = 0;
-  Duration median{};
-  CIDREL_FIELDS(trial, batch_count, median)
+  CIDREL_FIELDS(header, sequence, deadline, needs_forwarding, sample, payload)
 };
 
 // Asks for a Reply.
 struct Probe {
   ProxyHeader header;
   bool needs_sync = false;  // A batch cannot commit on the fast path.
-  LatencyReport latency;
-  CIDREL_FIELDS(header, needs_sync, latency)
+  CIDREL_FIELDS(header, needs_sync)
 };
 
 // ---- Replica to proxy
@@ -73,12 +74,11 @@ struct BatchResult {
 
 // How the leader asks proxies to submit.
 struct SubmitPolicy {
-  bool uses_deadlines = false;
-  uint32_t trial = 0;  // Changes with `uses_deadlines`.
+  bool uses_deadlines = true;
   uint32_t margin_us = 0;
   uint32_t spacing_us = 0;       // Least time between two batches of one proxy.
   bool uses_forwarding = false;  // Batches go to the leader alone, which answers at their commit.
-  CIDREL_FIELDS(uses_deadlines, trial, margin_us, spacing_us, uses_forwarding)
+  CIDREL_FIELDS(uses_deadlines, margin_us, spacing_us, uses_forwarding)
 };
 
 struct Reply {
@@ -90,13 +90,14 @@ struct Reply {
   LogIndex commit_point;
   Position commit_position;
   bool has_space = false;
-  bool has_backlog = false;       // The leader holds released batches that it has not executed.
-  std::optional<ClockEcho> echo;  // Of the newest message that came without a relay.
+  // The proxy's lowest sequence that the leader has accepted and not yet answered.
+  std::optional<uint64_t> first_held_sequence;
+  std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.
   std::optional<SubmitPolicy> policy;  // From the leader only.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
-                commit_position, has_space, has_backlog, echo, policy, votes, results)
+                commit_position, has_space, first_held_sequence, echo, policy, votes, results)
 };
 
 // ---- Replica to replica
@@ -113,6 +114,7 @@ struct Heartbeat {
   bool is_leading = false;
   bool suspects_leader = false;  // The pre-vote. A leader that cannot serve sets it too.
   bool can_lead = false;
+  bool is_lagging = false;  // A follower that is far behind the leader.
   bool needs_heartbeat = false;
   ReplicaMask reachable_replicas = 0;
   LogIndex base_index;  // Entries through this index are no longer in memory.
@@ -121,6 +123,7 @@ struct Heartbeat {
   LogIndex checkpoint_index;
   LogIndex sync_point;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
+  SubmitPolicy policy;        // From the leader, for its successor.
   IncarnationVector incarnations;
   StateDigest digest;
   DiskMark own_mark;
@@ -130,9 +133,9 @@ struct Heartbeat {
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
   CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, is_leading,
-                suspects_leader, can_lead, needs_heartbeat, reachable_replicas, base_index,
-                base_hash, commit_view, checkpoint_index, sync_point, view_start_index,
-                incarnations, digest, own_mark, recorded_marks, echoed_boot_nonce, echo)
+                suspects_leader, can_lead, is_lagging, needs_heartbeat, reachable_replicas,
+                base_index, base_hash, commit_view, checkpoint_index, sync_point, view_start_index,
+                policy, incarnations, digest, own_mark, recorded_marks, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -153,8 +156,9 @@ struct Sync {
 struct SyncAck {
   View view;
   LogIndex durable_sync_point;
-  bool needs_sync = false;  // A batch was late at the sender.
-  CIDREL_FIELDS(view, durable_sync_point, needs_sync)
+  bool needs_sync = false;     // A batch was late at the sender.
+  bool has_near_miss = false;  // A larger margin would have prevented that.
+  CIDREL_FIELDS(view, durable_sync_point, needs_sync, has_near_miss)
 };
 
 // A new deadline for a batch that was late at the leader. It is an ordinary arrival, not a sync.

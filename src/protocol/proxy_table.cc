@@ -29,7 +29,10 @@ void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> s
   }
   if (source) {
     session->address = source;
-    session->timestamp = {header.sent, context_.now.monotonic};
+    // A resent batch repeats its first header.
+    if (!session->timestamp || header.sent > session->timestamp->sent) {
+      session->timestamp = {header.sent, context_.now.monotonic};
+    }
   }
 }
 
@@ -46,6 +49,11 @@ ProxyTable::Session* ProxyTable::find_and_queue(uint64_t incarnation) {
   Session* session = found->second.get();
   if (!std::exchange(session->is_queued, true)) queued_sessions_.push_back(session);
   return session;
+}
+
+void ProxyTable::note_held_batch(BatchId batch_id) {
+  const auto found = sessions_.find(batch_id.proxy_incarnation);
+  if (found != sessions_.end()) found->second->held_sequences.insert(batch_id.sequence);
 }
 
 void ProxyTable::queue_reply(uint64_t incarnation) { find_and_queue(incarnation); }
@@ -72,6 +80,7 @@ void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
     send_reply(*session);
   }
   session->result_bytes += size;
+  session->held_sequences.erase(entry.key.batch_id.sequence);
   session->reply.results.push_back({entry.key.batch_id.sequence, index,
                                     context_.metadata.compute_vote_hash(entry.hash),
                                     entry.results});
@@ -94,7 +103,8 @@ void ProxyTable::send_reply(Session& session) {
   reply.commit_point = context_.log.get_commit_point();
   reply.commit_position = context_.execution.get_commit_position();
   reply.has_space = context_.execution.has_space();
-  reply.has_backlog = has_backlog_;
+  reply.first_held_sequence.reset();
+  if (!session.held_sequences.empty()) reply.first_held_sequence = *session.held_sequences.begin();
   reply.policy = policy_;
   if (session.timestamp) {
     reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());
@@ -115,6 +125,7 @@ void ProxyTable::reset_view() {
     session->reply.results.clear();
     session->result_bytes = 0;
   }
+  for (const auto& [incarnation, session] : sessions_) session->held_sequences.clear();
   durable_sync_point_ = {};
   policy_.reset();
 }

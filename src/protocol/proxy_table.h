@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <memory>
 #include <optional>
@@ -22,6 +23,8 @@ class ProxyTable {
   // Passes the leader's encoded reply on to the proxy.
   void relay_reply(uint64_t incarnation, ByteView message);
 
+  // The leader has accepted the batch, and will call queue_result() for it.
+  void note_held_batch(BatchId batch_id);
   void queue_reply(uint64_t incarnation);
   void queue_reply_to_all();
   void queue_vote(BatchId batch_id, Hash128 log_hash);
@@ -32,7 +35,6 @@ class ProxyTable {
 
   // These go into every Reply. The sync point is 0 unless the replica is normal.
   void set_durable_sync_point(LogIndex index) { durable_sync_point_ = index; }
-  void set_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   void set_policy(std::optional<SubmitPolicy> policy) { policy_ = policy; }
   // Drops all that refers to the view or role that is ending.
   void reset_view();
@@ -49,6 +51,7 @@ class ProxyTable {
     MonotonicTime last_receive_time;
     bool is_queued = false;
     size_t result_bytes = 0;
+    absl::btree_set<uint64_t> held_sequences;
     Reply reply;
   };
 
@@ -59,7 +62,6 @@ class ProxyTable {
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
   LogIndex durable_sync_point_;
-  bool has_backlog_ = false;
   std::optional<SubmitPolicy> policy_;
 };
 

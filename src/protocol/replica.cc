@@ -101,7 +101,7 @@ void Replica::tick() {
   if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
   confirm_state();
   compactor_.update(executor_.get_final_index());
-  context_.late_buffer.drop_unneeded(now);
+  context_.late_buffer.drop_unneeded(now, follower_ ? follower_->is_lagging() : !leader_);
   proxies_.remove_inactive_proxies();
   if (leader_) leader_->tick();
 
@@ -119,7 +119,9 @@ void Replica::tick() {
                   context_.get_leader(), context_.get_view());
       }
     }
-    if (const std::optional<View> view = failure_detector_.choose_view()) start_view_change(*view);
+    if (const std::optional<View> view =
+            failure_detector_.choose_view(follower_ && follower_->is_lagging()))
+      start_view_change(*view);
   }
 
   const bool is_urgent = context_.state == ReplicaState::kViewChange ||

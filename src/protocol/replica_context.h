@@ -80,6 +80,7 @@ struct ReplicaContext {
   MetadataStore metadata;
   PeerTable peers;
   ClusterClock clock;
+  SubmitPolicy last_policy;  // The newest that any leader has announced.
   ReplicaState state = ReplicaState::kRestarting;
   View commit_view;  // A view in which the commit point was known to be committed.
   ClockReading now;  // Of the message or the poll being handled.

@@ -114,6 +114,7 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
   const bool is_from_leader =
       source == context_.get_leader() && heartbeat.view == context_.get_view();
   if (is_from_leader && peer.is_participating()) failure_detector_.note_leader_message();
+  if (is_from_leader && heartbeat.is_leading) context_.last_policy = heartbeat.policy;
   if (peer.has_answered && heartbeat.echo) {
     peer.round_trip.add_sample(std::min<Duration>(heartbeat.echo->get_round_trip(now), 1s));
     if (is_from_leader && heartbeat.is_leading) {
@@ -135,6 +136,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .is_leading = leader_.has_value(),
                       .suspects_leader = is_participating() && failure_detector_.suspects_leader(),
                       .can_lead = is_participating() && failure_detector_.can_lead(),
+                      .is_lagging = follower_ && follower_->is_lagging(),
                       .needs_heartbeat = needs_answer,
                       .reachable_replicas = context_.peers.select(
                           [&](const Peer& peer) { return peer.is_alive(now); }),
@@ -144,6 +146,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .checkpoint_index = compactor_.get_checkpoint_index(),
                       .sync_point = context_.log.get_sync_point(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
+                      .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
                       .incarnations = metadata.incarnations,
                       .digest = context_.execution.get_summary().digests.back(),
                       .own_mark = disk_marks_.get_own_mark(),

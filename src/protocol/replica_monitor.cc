@@ -27,6 +27,7 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
 
   const ClockEcho& echo = *reply.echo;
   info.newest_echoed = echo.sent;
+  info.last_echo_time = now.monotonic;
   if (info.unanswered_since <= echo.sent) info.unanswered_since.reset();
   if (reply.policy) clock_.add_leader_echo(now, echo);
   const Duration round_trip = std::min(echo.get_round_trip(now.monotonic), kMaxDelay);
@@ -49,7 +50,7 @@ void ReplicaMonitor::note_probe(MonotonicTime now, ReplicaMask replicas) {
 ReplicaMask ReplicaMonitor::get_replicas_to_probe(MonotonicTime now, Duration interval) const {
   ReplicaMask replicas = 0;
   for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
-    if (replicas_[replica].newest_echoed <= now - interval / 2) replicas |= get_mask(replica);
+    if (replicas_[replica].last_echo_time <= now - interval / 2) replicas |= get_mask(replica);
   });
   return replicas;
 }
@@ -87,6 +88,17 @@ Duration ReplicaMonitor::estimate_quorum_delay(MonotonicTime now, ReplicaIndex l
   if (needed_count == 0 || count < needed_count) return leader_delay;
   std::nth_element(delays.begin(), delays.begin() + needed_count - 1, delays.begin() + count);
   return std::max(leader_delay, delays[needed_count - 1]);
+}
+
+Duration ReplicaMonitor::estimate_queueing_delay(MonotonicTime now, ReplicaIndex leader) const {
+  std::vector<Duration> delays{0ns};
+  for_each_replica(get_normal_replicas(now) & ~get_mask(leader), [&](ReplicaIndex replica) {
+    if (is_reachable(now, replica))
+      delays.push_back(replicas_[replica].round_trip.get_queueing_delay());
+  });
+  std::ranges::sort(delays);
+  const size_t rank = std::min<size_t>(quorums_.get_fault_limit(), delays.size() - 1);
+  return std::max(replicas_[leader].round_trip.get_queueing_delay(), delays[rank]);
 }
 
 bool ReplicaMonitor::has_space(MonotonicTime now) const {

@@ -20,7 +20,7 @@ class ReplicaMonitor {
   // `is_direct`: the reply did not come through a relay.
   void note_reply(ClockReading now, const Reply& reply, bool is_direct);
   void note_probe(MonotonicTime now, ReplicaMask replicas);
-  // The replicas whose newest echo is older than `interval`.
+  // The replicas that have echoed no new message for half of `interval`.
   ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration interval) const;
 
   // Messages reach the replica and come back without a relay.
@@ -30,6 +30,8 @@ class ReplicaMonitor {
   // The one-way delay to the nearest fast quorum that includes `leader`. A replica outside that
   // quorum does not raise it, however slow it is.
   Duration estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader) const;
+  // The queueing delay of a round trip to the least congested majority that includes `leader`.
+  Duration estimate_queueing_delay(MonotonicTime now, ReplicaIndex leader) const;
   Duration get_round_trip(ReplicaIndex replica) const {
     return replicas_[replica].round_trip.get_high_quantile();
   }
@@ -45,6 +47,7 @@ class ReplicaMonitor {
     bool has_space = true;
     std::optional<MonotonicTime> last_receive_time;
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.
+    std::optional<MonotonicTime> last_echo_time;
     std::optional<MonotonicTime> unanswered_since;
     DelayEstimator one_way_delay;
     DelayEstimator round_trip;

@@ -26,7 +26,14 @@ constexpr Duration kVoteTimeout = 40ms;
 constexpr size_t kUnpacedBatchCount = 32;
 constexpr Duration kSpacingPerPendingBatch = 4us;
 constexpr Duration kMaxBacklogSpacing = 1ms;
-constexpr size_t kMaxTrialLatencies = 1024;
+// Random loss must not starve a proxy. This is 14 ms of the busiest proxy's peak load.
+constexpr uint64_t kMinWindowBytes = 128 << 10;
+// The window grows by this fraction of the answered bytes.
+constexpr uint64_t kWindowGrowthDivisor = 8;
+
+uint32_t convert_to_microseconds(Duration duration) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration / 1us, 0, UINT32_MAX));
+}
 
 }  // namespace
 
@@ -39,6 +46,7 @@ Submitter::Submitter(uint32_t replica_count, uint64_t incarnation, const Protoco
       listener_(listener),
       monitor_(quorums_, options.leader_timeout),
       now_(now),
+      window_bytes_(options.max_in_flight_bytes),
       last_submit_time_(now.monotonic - kBusyPeriod),
       last_probe_time_(now.monotonic - kIdleProbeInterval) {}
 
@@ -47,7 +55,10 @@ bool Submitter::has_leader() const {
 }
 
 MonotonicTime Submitter::get_next_submit_time() const {
-  if (!has_leader() || pending_bytes_ >= options_.max_in_flight_bytes) return kNever;
+  if (!has_leader() || pending_bytes_ >= options_.max_in_flight_bytes ||
+      unanswered_bytes_ >= window_bytes_) {
+    return kNever;
+  }
   const auto excess_count =
       static_cast<int64_t>(std::max(pending_.size(), kUnpacedBatchCount) - kUnpacedBatchCount);
   return last_submit_time_ + policy_.spacing_us * 1us +
@@ -61,7 +72,8 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload) {
   PendingBatch& batch = pending_.try_emplace(pending_.end(), ++last_sequence_)->second;
   batch.payload = payload;
   batch.submit_time = now.monotonic;
-  batch.trial = policy_.trial;
+  batch.sample = std::exchange(unsent_sample_, std::nullopt);
+  unanswered_bytes_ += payload.size();
   pending_bytes_ += payload.size();
   stamp_and_send(last_sequence_, batch);
   return last_sequence_;
@@ -73,12 +85,12 @@ void Submitter::abandon(uint64_t sequence) {
 
 Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
   pending_bytes_ -= batch->second.payload.size();
+  if (!batch->second.tracker.has_result()) unanswered_bytes_ -= batch->second.payload.size();
   return pending_.erase(batch);
 }
 
-ProxyHeader Submitter::make_header() const { return {incarnation_, now_.monotonic, relay_}; }
-
 void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
+  batch.stamp_time = now_.monotonic;
   batch.deadline.reset();
   hold_ = 0ns;
   if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
@@ -90,7 +102,7 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
     hold_histogram_.record(hold_);
     batch.deadline = monitor_.get_clock().get_time(now_) + hold_;
     if (sequence * options_.injected_late_percent % 100 < options_.injected_late_percent) {
-      *batch.deadline -= 200us;
+      *batch.deadline -= hold_ + 200us;
     }
   }
   const bool is_forwarded = policy_.uses_forwarding && !relay_;
@@ -104,8 +116,9 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
   batch.send_time = now_.monotonic;
   if (relay_) destinations |= get_mask(*relay_);
   const bool needs_forwarding = policy_.uses_forwarding && destinations == get_mask(get_leader());
-  outbox_.multicast(destinations, Submit{make_header(), sequence, batch.deadline, needs_forwarding,
-                                         batch.payload});
+  const ProxyHeader header{incarnation_, batch.stamp_time, relay_};
+  outbox_.multicast(destinations, Submit{header, sequence, batch.deadline, needs_forwarding,
+                                         batch.sample, batch.payload});
 }
 
 // When the leader's result is overdue.
@@ -135,10 +148,9 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (is_new_view && get_epoch(reply->view) != get_epoch(view_)) known_position_ = {};
   known_position_ = std::max(known_position_, reply->commit_position);
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
-    if (reply->policy->trial != policy_.trial) trial_latencies_.clear();
     policy_ = *reply->policy;
     leader_receive_time_ = now.monotonic;
-    if (reply->echo && !reply->has_backlog) note_answered(reply->echo->sent);
+    if (reply->echo) note_answered(reply->echo->sent, reply->first_held_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
@@ -150,6 +162,7 @@ void Submitter::enter_view(View view) {
   sync_points_ = {};
   leader_commit_point_ = {};
   relay_.reset();
+  unanswered_bytes_ = pending_bytes_;
   for (auto& [sequence, batch] : pending_) {
     CIDREL_PROBE("protocol.batch_resent_in_new_view");
     batch.tracker = {};
@@ -177,7 +190,9 @@ void Submitter::record_evidence(const Reply& reply) {
     if (found == pending_.end() || reply.replica != get_leader()) continue;
     PendingBatch& batch = found->second;
     if (!batch.tracker.has_result()) {
-      note_answered(batch.submit_time);
+      unanswered_bytes_ -= batch.payload.size();
+      window_bytes_ = std::min(window_bytes_ + batch.payload.size() / kWindowGrowthDivisor,
+                               options_.max_in_flight_bytes);
       result_histogram_.record(now_.monotonic - batch.submit_time);
       batch.timer.reset(now_.monotonic + commit_latency_.get_high_quantile() + 200us);
       next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
@@ -205,9 +220,8 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     next_resend_time_ = std::min(next_resend_time_, next_probe_time);
   }
   commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_hold()));
-  if (batch->second.trial == policy_.trial && trial_latencies_.size() < kMaxTrialLatencies) {
-    trial_latencies_.push_back(latency);
-  }
+  unsent_sample_ = {convert_to_microseconds(latency), convert_to_microseconds(queueing_delay_),
+                    batch->second.deadline.has_value(), path == CommitPath::kFast};
   listener_.handle_commit(batch->first, tracker.get_results(), *path);
   return erase_batch(batch);
 }
@@ -234,10 +248,19 @@ MonotonicTime Submitter::poll(ClockReading now) {
                    needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
 }
 
-void Submitter::note_answered(MonotonicTime send_time) {
-  if (send_time <= answered_send_time_) return;
-  answered_send_time_ = send_time;
+void Submitter::note_answered(MonotonicTime send_time,
+                              std::optional<uint64_t> first_held_sequence) {
+  const std::pair evidence(send_time, first_held_sequence.value_or(UINT64_MAX));
+  if (evidence <= std::pair(answered_send_time_, first_held_sequence_)) return;
+  std::tie(answered_send_time_, first_held_sequence_) = evidence;
   if (std::exchange(awaits_answer_, false)) next_resend_time_ = now_.monotonic;
+}
+
+// The losses of one round trip halve the window once.
+void Submitter::shrink_window(const PendingBatch& lost_batch) {
+  if (lost_batch.send_time < last_shrink_time_) return;
+  last_shrink_time_ = now_.monotonic;
+  window_bytes_ = std::max(std::min(window_bytes_, unanswered_bytes_) / 2, kMinWindowBytes);
 }
 
 // A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
@@ -261,7 +284,9 @@ void Submitter::resend_overdue_batches() {
     // slow. Followers fetch a missing payload from the leader.
     const bool lacks_votes =
         sequence == pending_.begin()->first && now - batch.send_time > hold_ + kVoteTimeout;
-    if ((batch.send_time < answered_send_time_ || relay_) && (!has_result || lacks_votes)) {
+    const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
+    if ((is_lost || relay_) && (!has_result || lacks_votes)) {
+      if (is_lost && !has_result) shrink_window(batch);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       send_batch(sequence, batch,
                  is_first_loss ? get_mask(get_leader()) : quorums_.get_all_replicas());
@@ -291,27 +316,20 @@ void Submitter::send_probes() {
   const MonotonicTime now = now_.monotonic;
   update_relay();
   has_space_ = monitor_.has_space(now);
-  LatencyReport report{policy_.trial, static_cast<uint32_t>(trial_latencies_.size())};
-  ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
-  if (!trial_latencies_.empty()) {
-    const auto middle = trial_latencies_.begin() + std::ssize(trial_latencies_) / 2;
-    std::ranges::nth_element(trial_latencies_, middle);
-    report.median = *middle;
-    trial_latencies_.clear();
-    destinations |= get_mask(get_leader());
-  }
+  queueing_delay_ = monitor_.estimate_queueing_delay(now, get_leader());
+  const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
   last_probe_time_ = now;
   monitor_.note_probe(now, destinations);
-  send_probe(destinations, false, report);
+  send_probe(destinations, false);
 }
 
-void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, LatencyReport latency) {
+void Submitter::send_probe(ReplicaMask destinations, bool needs_sync) {
   if (needs_sync) {
     needs_sync_ = false;
     last_sync_request_time_ = now_.monotonic;
   }
   if (relay_) destinations |= get_mask(*relay_);
-  outbox_.multicast(destinations, Probe{make_header(), needs_sync, latency});
+  outbox_.multicast(destinations, Probe{{incarnation_, now_.monotonic, relay_}, needs_sync});
 }
 
 void Submitter::update_relay() {

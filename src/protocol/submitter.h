@@ -60,10 +60,12 @@ class Submitter {
  private:
   struct PendingBatch {
     Bytes payload;
+    // Every copy within a view is the same message, so that its fragments add up at the receiver.
+    MonotonicTime stamp_time;
     std::optional<ClusterTime> deadline;
+    std::optional<CommitSample> sample;
     MonotonicTime submit_time;
     MonotonicTime send_time;  // Of the newest copy.
-    uint32_t trial = 0;
     CommitTracker tracker;
     RetryTimer timer;
   };
@@ -71,7 +73,6 @@ class Submitter {
 
   ReplicaIndex get_leader() const { return quorums_.get_leader(view_); }
   bool has_leader() const;
-  ProxyHeader make_header() const;
   // Gives the batch a new deadline and sends it to all replicas.
   void stamp_and_send(uint64_t sequence, PendingBatch& batch);
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
@@ -82,10 +83,11 @@ class Submitter {
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
-  void note_answered(MonotonicTime send_time);
+  void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_held_sequence);
+  void shrink_window(const PendingBatch& lost_batch);
   void resend_overdue_batches();
   void send_probes();
-  void send_probe(ReplicaMask destinations, bool needs_sync, LatencyReport latency = {});
+  void send_probe(ReplicaMask destinations, bool needs_sync);
   void update_relay();
 
   const Quorums quorums_;
@@ -109,19 +111,26 @@ class Submitter {
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
   uint64_t pending_bytes_ = 0;
+  // Congestion control: the bytes without a result from the leader, and the bound on them.
+  uint64_t unanswered_bytes_ = 0;
+  uint64_t window_bytes_;
+  MonotonicTime last_shrink_time_;
   MonotonicTime last_submit_time_;
   MonotonicTime last_probe_time_;
   MonotonicTime next_resend_time_ = kNever;
   MonotonicTime resend_pause_end_;
-  // The leader has answered a message sent at this time, so earlier ones are not in its queue.
+  // The leader has answered a message sent at this time. An earlier batch without a result is lost,
+  // or its result is, if its sequence is below the first that the leader holds.
   MonotonicTime answered_send_time_;
+  uint64_t first_held_sequence_ = 0;
   bool awaits_answer_ = false;  // An overdue batch may still be in the leader's queue.
   RetryTimer overdue_probe_timer_;
   bool needs_sync_ = false;
   MonotonicTime last_sync_request_time_;
 
   DelayEstimator commit_latency_;
-  std::vector<Duration> trial_latencies_;
+  Duration queueing_delay_{};
+  std::optional<CommitSample> unsent_sample_;
   Duration hold_{};
   uint64_t resend_count_ = 0;
   Histogram hold_histogram_;

@@ -1,0 +1,142 @@
+#include "protocol/payload_fetcher.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/coverage.h"
+
+namespace cidrel {
+namespace {
+
+// A request of several datagrams would be lost with any of them.
+constexpr size_t kMaxKeysPerRequest = 36;
+constexpr size_t kExpectedBytesPerAnswer = 32 << 10;
+constexpr size_t kMaxBytesPerAnswer = 128 << 10;
+
+// The answers in flight must fit the receiver's socket buffer. The window starts small, because the
+// sizes of the payloads are unknown at first.
+constexpr size_t kWindowBytes = 1 << 20;
+constexpr size_t kInitialWindow = 2 * kMaxKeysPerRequest;
+constexpr size_t kMaxWindow = 1024;
+// 100 MB/s: the time that a full window may take on top of the round trip.
+constexpr Duration kTransferTimePerByte = 10ns;
+constexpr size_t kMaxNewSlotsPerCall = 2048;
+
+// A sync can overtake the proxy's own copy of a batch, the more so the longer the queues are.
+constexpr Duration kMinGracePeriod = 60us;
+constexpr Duration kMaxGracePeriod = 2ms;
+
+}  // namespace
+
+void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
+                            const PayloadRequest& request) {
+  std::vector<PayloadReply> replies;
+  size_t total_bytes = 0;
+  for (const OrderKey& key : request.keys) {
+    const std::optional<ByteView> payload = context.log.find_payload(key);
+    if (!payload) continue;
+    replies.push_back({key.batch_id, false, *payload});
+    total_bytes += payload->size() + sizeof(PayloadReply);
+    if (total_bytes >= kMaxBytesPerAnswer) break;
+  }
+  if (!replies.empty()) replies.back().is_last = true;
+  for (const PayloadReply& reply : replies) context.outbox.send(PeerId{source}, reply);
+}
+
+void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
+                                     ReplicaMask other_holders) {
+  while (!slots_.empty() && slots_.front().key != keys.front()) pop_slot();
+  const auto first_kept = std::ranges::lower_bound(missing_slot_numbers_, first_slot_number_);
+  fetched_count_ += first_kept - missing_slot_numbers_.begin();
+  missing_slot_numbers_.erase(missing_slot_numbers_.begin(), first_kept);
+  if (std::exchange(source_, source) != source && !slots_.empty()) {
+    for (const uint64_t number : missing_slot_numbers_) get_slot(number).timer.reset();
+    next_sweep_time_ = {};
+  }
+
+  const bool is_sweep_due = next_sweep_time_ <= context_.now.monotonic;
+  if (is_sweep_due) remove_arrived_payloads();
+  add_slots(keys);
+  if (is_sweep_due) send_due_requests(other_holders);
+  // The first slot may have been outside the window at the last sweep.
+  next_sweep_time_ = std::min(next_sweep_time_, slots_.front().timer.get_due_time());
+  context_.wake_at(next_sweep_time_);
+}
+
+size_t PayloadFetcher::get_window() const {
+  return std::min(
+      {kWindowBytes / mean_payload_bytes_, kInitialWindow + fetched_count_, kMaxWindow});
+}
+
+void PayloadFetcher::pop_slot() {
+  if (slots_.front().batch) held_bytes_ -= slots_.front().batch->get_memory_bytes();
+  slots_.pop_front();
+  ++first_slot_number_;
+}
+
+bool PayloadFetcher::try_hold_batch(Slot& slot) {
+  slot.batch = context_.pool->find(slot.key.batch_id);
+  if (!slot.batch) return false;
+  held_bytes_ += slot.batch->get_memory_bytes();
+  mean_payload_bytes_ = (7 * mean_payload_bytes_ + slot.batch->payload->size()) / 8 + 1;
+  return true;
+}
+
+void PayloadFetcher::remove_arrived_payloads() {
+  fetched_count_ += std::erase_if(
+      missing_slot_numbers_, [&](uint64_t number) { return try_hold_batch(get_slot(number)); });
+}
+
+void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
+  const MonotonicTime due_time =
+      context_.now.monotonic +
+      std::min(kMinGracePeriod + context_.peers[source_].round_trip.get_queueing_delay() / 2,
+               kMaxGracePeriod);
+  const size_t end = std::min(keys.size(), slots_.size() + kMaxNewSlotsPerCall);
+  while (slots_.size() < end && missing_slot_numbers_.size() < get_window() &&
+         held_bytes_ < context_.options.max_uncommitted_bytes / 2) {
+    Slot& slot = slots_.emplace_back(Slot{.key = keys[slots_.size()]});
+    if (try_hold_batch(slot)) continue;
+    slot.timer.reset(due_time);
+    missing_slot_numbers_.push_back(first_slot_number_ + slots_.size() - 1);
+    next_sweep_time_ = std::min(next_sweep_time_, due_time);
+  }
+}
+
+void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
+  const MonotonicTime now = context_.now.monotonic;
+  const size_t count = std::min(missing_slot_numbers_.size(), get_window());
+  const Duration transfer_time =
+      static_cast<int64_t>(count * mean_payload_bytes_) * kTransferTimePerByte;
+  const size_t keys_per_request =
+      std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerRequest);
+
+  // The source is usually the leader, whose link every commit needs.
+  if (other_holders != 0) {
+    do last_holder_ = (last_holder_ + 1) % kMaxReplicas;
+    while (!contains_replica(other_holders, last_holder_));
+  }
+  PerReplica<PayloadRequest> requests;
+  const auto send_request = [&](ReplicaIndex holder) {
+    if (requests[holder].keys.empty()) return;
+    if (holder != source_) CIDREL_PROBE("protocol.payload_requested_from_follower");
+    context_.outbox.send(PeerId{holder}, requests[holder]);
+    requests[holder].keys.clear();
+  };
+
+  next_sweep_time_ = kNever;
+  for (const uint64_t number : missing_slot_numbers_ | std::views::take(count)) {
+    Slot& slot = get_slot(number);
+    if (slot.timer.get_due_time() <= now) {
+      const ReplicaIndex holder =
+          other_holders != 0 && slot.timer.get_attempt_count() == 0 ? last_holder_ : source_;
+      slot.timer.record_attempt(now, context_.peers[holder].get_retry_timeout() + transfer_time);
+      requests[holder].keys.push_back(slot.key);
+      if (requests[holder].keys.size() == keys_per_request) send_request(holder);
+    }
+    next_sweep_time_ = std::min(next_sweep_time_, slot.timer.get_due_time());
+  }
+  for_each_replica(context_.peers.get_all(), send_request);
+}
+
+}  // namespace cidrel

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "protocol/replica_context.h"
+#include "protocol/retry_timer.h"
+
+namespace cidrel {
+
+void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
+                            const PayloadRequest& request);
+
+// Requests the missing payloads of a queue of keys. A window of them is in flight, each with its
+// own timer, so a loss delays neither the requests nor the answers for the keys behind it.
+class PayloadFetcher {
+ public:
+  explicit PayloadFetcher(ReplicaContext& context) : context_(context) {}
+
+  // Call while the payload of `keys.front()` is missing. Between calls, `keys` may only lose keys
+  // at the front and gain keys at the back. First attempts go to `other_holders`, if there are any.
+  void request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
+                       ReplicaMask other_holders = 0);
+  // Call when the queue is empty.
+  void release_batches() {
+    while (!slots_.empty()) pop_slot();
+  }
+  void note_last_reply() { next_sweep_time_ = {}; }
+
+ private:
+  // One for each of the first keys of the queue.
+  struct Slot {
+    OrderKey key;
+    BatchPointer batch;  // Held here because the late buffer may drop it during a long wait.
+    RetryTimer timer;
+  };
+
+  Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
+  size_t get_window() const;
+  void pop_slot();
+  bool try_hold_batch(Slot& slot);
+  void remove_arrived_payloads();
+  void add_slots(const std::deque<OrderKey>& keys);
+  void send_due_requests(ReplicaMask other_holders);
+
+  ReplicaContext& context_;
+  ReplicaIndex source_ = 0;
+  ReplicaIndex last_holder_ = 0;
+  std::deque<Slot> slots_;
+  uint64_t first_slot_number_ = 0;
+  std::vector<uint64_t> missing_slot_numbers_;
+  uint64_t held_bytes_ = 0;
+  uint64_t mean_payload_bytes_ = 1024;
+  uint64_t fetched_count_ = 0;
+  MonotonicTime next_sweep_time_;
+};
+
+}  // namespace cidrel
