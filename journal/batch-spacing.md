@@ -77,7 +77,7 @@ reserved core now sleeps through client events until its next batch. In three al
 40,000, 60,000 and 90,000 batches/s, the p50 of `proxies` went from 16.4, 6.4 and 28.6 ms to 6.4, 5.6 and
 6.5 ms, and the p99 from 216-482 ms to 28-36 ms (together with the cap on the hold). That is still ten
 times the target. Each batch's five replies wake the proxy up to five times, at 17 us to the replica and
-as much to the proxy. Untried: asking only the nearest quorum for prompt replies.
+as much to the proxy. `core-reservation.md` and `forwarding.md` continue from here.
 
 One flush in flight against two, at `light`: 795 against 647 to 975 us in separate runs, which decides
 nothing. `wal-write-path.md` has the measurement that chose two.

@@ -48,3 +48,28 @@ releases it.
 The hypervisor. On shared hosts the same commit gave a p50 of about 400 us when the host made the vCPUs
 wait under 1 s in a run, 0.9 to 1.8 ms at 50 s, and seconds at 400 s. Polling on 25 of 32 vCPUs is
 itself a large demand on such a host.
+
+A thread that only reads the clock, on each of 26 cores of an otherwise idle machine, lost 2 to 4% of its
+time in gaps over 20 us, and 0 to 0.6% in gaps over 1 ms, the longest 11 ms. A command crosses six
+threads, and a queue takes several times a gap's length to drain. That puts the p99 of `peak` between
+0.8 and 3 ms on this host whatever the code does.
+
+## Two faults that cost more than any tuning
+
+A thread reserved its core when it first waited. The leader's senders under 40 proxies never waited, so
+they stayed among the proxies that they woke, and were preempted by them. And a sender gave up its core
+whenever it slept, which it did after any gap of 1 ms, and then backed off for up to 2 s. We found both
+from a leader that spent 10% of its time in `futex_wake`. Fixed together, `peak` with leader ordering
+went from about 530 to 324 us, and `proxies` from 9.0 to 1.2 ms.
+
+## Pooled cores
+
+Forty proxies cannot have a core each, and a sleeping one costs the leader 17 us for each reply: at
+80,000 batches/s that saturated its sender (p50 1,425 us, against 877 at 40,000). So the proxies of a
+crowded host now share ten reserved cores, and take turns on them with `sched_yield`. `proxies` went from
+877 to 520 us with forwarding, and from 1,229 to 647 us without, each at a higher batch rate that sleeping
+proxies could not sustain.
+
+Linux schedules each session as a group, and a yield gives way only within the group. So `cluster start`
+leaves proxies in its caller's session. Where they are in separate groups anyway, they lose whole time
+slices to each other, and the back-off rule should return them to sleeping; we did not measure that.

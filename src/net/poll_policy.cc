@@ -21,6 +21,9 @@ constexpr Duration kTimerLead = 60us;
 constexpr Duration kLostCoreThreshold = 10us;
 // The other threads of a pooled core yield after each iteration, well within a time slice.
 constexpr Duration kLostPooledCoreThreshold = 1ms;
+// On a core of its own a thread yields only for kernel workers, and a yield delays the next
+// attempt.
+constexpr Duration kReservedYieldInterval = 20us;
 constexpr Duration kSampleDuration = 8ms;
 // On a reserved core, a short loss is the hypervisor's doing or an interrupt, and sleeping is no
 // cure.
@@ -66,7 +69,10 @@ void PollPolicy::record_activity(MonotonicTime now) {
 }
 
 MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
-  sched_yield();
+  if (!reservation_ || pool_index_ || now >= next_yield_time_) {
+    sched_yield();
+    next_yield_time_ = now + kReservedYieldInterval;
+  }
   const MonotonicTime end_time = read_monotonic_time();
   record_yield(now, end_time);
   return end_time;

@@ -47,6 +47,7 @@ class PollPolicy {
   uint64_t backoff_count_ = 0;
   std::unique_ptr<CoreReservation> reservation_;
   MonotonicTime next_reservation_time_;
+  MonotonicTime next_yield_time_;
 };
 
 }  // namespace cidrel

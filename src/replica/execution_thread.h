@@ -29,6 +29,8 @@ class ExecutionThread {
   // that the node has results to collect.
   bool dispatch_work(MonotonicTime now);
 
+  bool is_offloading() const { return is_offloading_; }
+
   void report_metrics(MetricSink& sink) const;
 
  private:

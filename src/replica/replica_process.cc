@@ -39,6 +39,8 @@ class ReplicaService final : public NodeService {
 
   MonotonicTime poll(ClockReading now) override {
     Result<MonotonicTime> wake_time = node_.poll(now);
+    // Syncs and acknowledgements do not wait for this thread to execute.
+    if (wake_time && !execution_thread_.is_offloading()) runtime_.flush_messages();
     if (wake_time && execution_thread_.dispatch_work(now.monotonic)) {
       wake_time = node_.poll(runtime_.read_clock());
       if (wake_time && node_.get_execution().has_work()) wake_time = now.monotonic;

@@ -108,5 +108,19 @@ TEST_F(CoreReservationTest, MovesAThreadOffTheCoreThatItInheritedButNotTheOwner)
   EXPECT_THAT(list_thread_cores(), testing::ElementsAre(get_first_reserved_core()));
 }
 
+TEST_F(CoreReservationTest, KeepsAPooledCoreReservedAfterItsFirstThreadLeaves) {
+  std::unique_ptr<CoreReservation> second;
+  {
+    const auto first = CoreReservation::join_pool(0);
+    second = CoreReservation::join_pool(0);
+    ASSERT_THAT(list_thread_cores(), testing::SizeIs(1));
+  }
+  second->renew();
+  std::thread([] {
+    avoid_reserved_cores();
+    EXPECT_THAT(list_thread_cores(), testing::SizeIs(list_usable_cores().size() - 1));
+  }).join();
+}
+
 }  // namespace
 }  // namespace cidrel

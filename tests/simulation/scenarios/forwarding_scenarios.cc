@@ -1,0 +1,79 @@
+// Leader ordering with short round trips, where the leader forwards batches to the followers.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class ForwardingScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    options_.network.delay = 10us;
+    options_.replica.durability = Durability::kMemory;
+    options_.replica.protocol.ordering = Ordering::kLeader;
+    start_cluster();
+    get_network().add_observer([this](HostIndex, HostMask destinations, const Message& message) {
+      if (!std::holds_alternative<Submit>(message)) return;
+      ++(std::has_single_bit(destinations) ? unicast_count_ : multicast_count_);
+    });
+    start_load({.mix = {.log_read_probability = 0}});
+  }
+
+  // The share of batches during the next 100 ms that proxies send to the leader alone.
+  double measure_forwarded_share() {
+    unicast_count_ = multicast_count_ = 0;
+    world_.run_for(100ms);
+    return unicast_count_ / (unicast_count_ + multicast_count_);
+  }
+
+ private:
+  double unicast_count_ = 0;
+  double multicast_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, ForwardingScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(ForwardingScenario, EndsWhileAFollowerIsFarAndThenResumes) {
+  world_.run_for(500ms);
+  EXPECT_EQ(measure_forwarded_share(), 1);
+  const RuleId delay = get_network().add_rule(
+      {.destinations = get_replica_mask(4), .action = LinkRule::Action::kDelay, .delay = 1ms});
+  world_.run_for(500ms);
+  EXPECT_EQ(measure_forwarded_share(), 0);
+  get_network().remove_rule(delay);
+  world_.run_for(500ms);
+  EXPECT_EQ(measure_forwarded_share(), 1);
+}
+
+TEST_P(ForwardingScenario, CommitsContinueWhenAnyTwoFollowersFallSilent) {
+  for (const HostMask followers : {get_replica_mask(1, 2), get_replica_mask(3, 4)}) {
+    world_.run_for(500ms);
+    const RuleId partition = get_network().isolate_hosts(followers);
+    EXPECT_LT(workload_->measure_longest_gap(100ms), 5ms);
+    EXPECT_EQ(measure_forwarded_share(), 1);
+    get_network().remove_rule(partition);
+  }
+  EXPECT_GT(count_probe_hits("protocol.sync_for_majority_only"), 0u);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(ForwardingScenario, FollowersThatSeeNoBatchStillDetectALeaderCrashQuickly) {
+  world_.run_for(500ms);
+  get_replica(0).crash();
+  EXPECT_LT(workload_->measure_longest_gap(500ms), 50ms);
+  EXPECT_EQ(measure_forwarded_share(), 1);
+}
+
+TEST_P(ForwardingScenario, NothingIsAcknowledgedWhileForwardedPayloadsReachNoMajority) {
+  world_.run_for(500ms);
+  get_network().add_rule({.destinations = get_replica_mask(2, 3, 4),
+                          .types = kMessageTypes<ForwardedBatch, PayloadReply, Submit>});
+  world_.run_for(5ms);
+  const uint64_t acknowledged_count = workload_->get_acknowledged_count();
+  world_.run_for(200ms);
+  EXPECT_EQ(workload_->get_acknowledged_count(), acknowledged_count);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
