@@ -61,6 +61,13 @@ def test_debian_package_runs_payments(user_directory, tmp_path):
     assert sorted(path.name for path in root.glob("usr/lib/systemd/system/*")) == \
         ["cidrel-proxy@.service", "cidrel-replica@.service"]
     assert (root / "usr/share/cidrel/monitoring/alerts.yml").exists()
+    assert "rmem_max" in (root / "usr/lib/sysctl.d/30-cidrel.conf").read_text()
+    if shutil.which("systemd-analyze"):
+        shutil.copytree("/lib/systemd/system", root / "etc/systemd/system", symlinks=True,
+                        ignore=shutil.ignore_patterns("cidrel-*"))
+        assert run_command("systemd-analyze", "verify", f"--root={root}",
+                           "cidrel-replica@replica-0.service",
+                           "cidrel-proxy@proxy-0.service").stderr == ""
     run_payments_without_root(root / "usr/bin/cidrel", user_directory)
     shutil.rmtree(tmp_path)
 
