@@ -183,7 +183,8 @@ inline start_view(r, members) {
         count = count + (HAS(members, i) && HAS(sent_log[AT(view[r], i)], k) &&
                          sent_normal_view[AT(view[r], i)] == sent_normal_view[AT(view[r], best)])
       }
-      chosen = chosen | ((BIT(k) > sent_synced[AT(view[r], best)] && count >= REBUILD_THRESHOLD) << k)
+      chosen = chosen | ((BIT(k) > sent_synced[AT(view[r], best)] &&
+                          count >= REBUILD_THRESHOLD + COUNT(members) - MAJORITY) << k)
     }
     assert(!HAS(started_views, view[r]));
     /* A stale view may lack what a later view has committed; it can no longer commit itself. */

@@ -34,10 +34,13 @@ class Quorums {
   ReplicaMask get_all_replicas() const { return get_mask(replica_count_) - 1; }
   uint32_t get_fault_limit() const { return replica_count_ / 2; }
   uint32_t get_majority() const { return get_fault_limit() + 1; }
-  uint32_t get_fast_quorum() const { return get_fault_limit() + get_rebuild_threshold(); }
-  // ceil(f/2)+1: the least overlap of a fast quorum and a majority. It exceeds the number of
-  // replicas outside a fast quorum, so those cannot add an entry before a fast-committed one.
-  uint32_t get_rebuild_threshold() const { return (get_fault_limit() + 1) / 2 + 1; }
+  uint32_t get_fast_quorum() const { return get_majority() + (get_fault_limit() + 1) / 2; }
+  // The least overlap of a fast quorum and `log_count` replicas: ceil(f/2)+1 for a majority, and
+  // one more for each further log. It exceeds the number of replicas outside a fast quorum, so
+  // those cannot add an entry before a fast-committed one.
+  uint32_t get_rebuild_threshold(uint32_t log_count) const {
+    return get_fast_quorum() + log_count - replica_count_;
+  }
 
   ReplicaIndex get_leader(View view) const { return view.value % replica_count_; }
   // The first view after `view` that `replica` leads.

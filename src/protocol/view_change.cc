@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kLogResendInterval = 4ms;
 // A replica that the candidate fetches from may have failed; another majority is then selected.
 constexpr Duration kRebuildTimeout = 100ms;
+// The wait for further logs is about as long as the copying that they may save, and at most 50 ms.
+constexpr Duration kLogWaitPerEntry = 10us;
+constexpr uint64_t kMaxAwaitedEntries = 5000;
 
 }  // namespace
 
@@ -149,9 +152,11 @@ void ViewChange::select_logs() {
     }
   });
   if (count_replicas(members) < context_.quorums.get_majority()) return;
+  if (should_await_further_logs(members, *logs_[best])) return;
 
   rebuild_start_time_ = context_.now.monotonic;
   Rebuild& rebuild = rebuild_.emplace(context_);
+  rebuild.threshold = context_.quorums.get_rebuild_threshold(count_replicas(members));
   for_each_replica(members, [&](ReplicaIndex replica) {
     const ViewChangeLog& log = *logs_[replica];
     if (log.last_normal_view != logs_[best]->last_normal_view) return;
@@ -173,6 +178,28 @@ void ViewChange::select_logs() {
   } else {
     rebuild.prefix_installer.emplace(context_, best, logs_[best]->sync_point);
   }
+}
+
+// Unsynced entries that only some members hold must be copied to a majority before the view can
+// commit. One more log may prove that they never committed, and then they are dropped instead.
+bool ViewChange::should_await_further_logs(ReplicaMask members, const ViewChangeLog& best) {
+  const MonotonicTime now = context_.now.monotonic;
+  const ReplicaMask expected_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(now) && peer.is_participating();
+  }) & ~members & ~unresponsive_ & ~get_mask(context_.quorums.get_leader(best.last_normal_view));
+  if (expected_peers == 0) return false;
+  LogIndex shortest = best.last_index;
+  LogIndex longest = best.last_index;
+  for_each_replica(members, [&](ReplicaIndex replica) {
+    const ViewChangeLog& log = *logs_[replica];
+    const bool is_current = log.last_normal_view == best.last_normal_view;
+    const LogIndex last_index = std::max(is_current ? log.last_index : LogIndex{}, best.sync_point);
+    shortest = std::min(shortest, last_index);
+    longest = std::max(longest, last_index);
+  });
+  if (!majority_time_) majority_time_ = now;
+  const auto entry_count = static_cast<int64_t>(std::min(longest - shortest, kMaxAwaitedEntries));
+  return !context_.is_due(*majority_time_ + entry_count * kLogWaitPerEntry);
 }
 
 ReplicaMask ViewChange::get_awaited_sources() {
@@ -213,7 +240,7 @@ void ViewChange::choose_suffix() {
   for (size_t first = 0, end = 0; first < keys.size(); first = end) {
     while (end < keys.size() && keys[end].first == keys[first].first) ++end;
     if (keys[first].first > last_prefix_key && keys[first].first.view < context_.get_view() &&
-        end - first >= context_.quorums.get_rebuild_threshold()) {
+        end - first >= rebuild_->threshold) {
       rebuild_->chosen_keys.push_back(keys[first].first);
       rebuild_->chosen_holders.push_back(keys[first].second);
     }

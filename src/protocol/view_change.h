@@ -10,9 +10,10 @@ namespace cidrel {
 
 // The change to one view, at a replica that has stopped voting and has recorded the view's number.
 //
-// Each replica describes its log to the view's candidate once both are durable. From a majority of
-// logs, the candidate keeps those with the highest last normal view, adopts the longest synced
-// prefix, and adds each later entry that enough of them hold. The other replicas then copy its log.
+// Each replica describes its log to the view's candidate once both are durable. From at least a
+// majority of logs, the candidate keeps those with the highest last normal view, adopts the longest
+// synced prefix, and adds each later entry that enough of them hold. The other replicas then copy
+// its log.
 class ViewChange {
  public:
   enum class Progress {
@@ -42,7 +43,8 @@ class ViewChange {
     explicit Rebuild(ReplicaContext& context) : payload_fetcher(context) {}
 
     PerReplica<std::optional<ViewChangeLog>> logs;  // Those with the highest last normal view.
-    std::optional<LogInstaller> prefix_installer;   // Unless the candidate's prefix is longest.
+    uint32_t threshold = 0;  // How many of `logs` must hold an unsynced entry.
+    std::optional<LogInstaller> prefix_installer;  // Unless the candidate's prefix is longest.
     PerReplica<std::unique_ptr<LogFetcher>> suffix_fetchers;
     std::vector<std::pair<OrderKey, ReplicaIndex>> suffix_keys;  // With a replica that holds each.
     std::vector<BatchPointer> own_suffix_batches;
@@ -57,6 +59,7 @@ class ViewChange {
   Progress poll_follower();
   Progress poll_candidate();
   void select_logs();
+  bool should_await_further_logs(ReplicaMask members, const ViewChangeLog& best);
   ReplicaMask get_awaited_sources();
   bool fetch_suffix_keys();
   void choose_suffix();
@@ -69,6 +72,7 @@ class ViewChange {
   std::optional<LogInstaller> installer_;
 
   PerReplica<std::optional<ViewChangeLog>> logs_;
+  std::optional<MonotonicTime> majority_time_;  // When `logs_` first had a majority.
   std::optional<Rebuild> rebuild_;
   // A replica whose log arrives may not receive requests. The next selection tries without it.
   ReplicaMask unresponsive_ = 0;

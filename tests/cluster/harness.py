@@ -165,11 +165,16 @@ class Cluster:
 
     def get_metric(self, name, metric):
         """Returns the first sample of `cidrel_<metric>` on the node `name`."""
+        return self.get_metrics(name)[metric]
+
+    def get_metrics(self, name):
+        """Returns the first sample of each metric of the node, by its name without `cidrel_`."""
         config = self.read_config()
         address, = (node["metrics_address"] for node in config["replicas"] + config["proxies"]
                     if node["name"] == name)
         with urllib.request.urlopen(f"http://{address}/metrics") as page:
-            return float(re.search(rf"^cidrel_{metric}\S* (\S+)", page.read().decode(), re.M)[1])
+            samples = re.findall(r"^cidrel_(\w+)\S* (\S+)", page.read().decode(), re.M)
+        return {metric: float(value) for metric, value in reversed(samples)}
 
     def wait_until_ready(self, *names):
         """The default is every node."""

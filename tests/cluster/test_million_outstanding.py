@@ -41,7 +41,12 @@ def encode_burst(burst_index):
 
 
 def read_burst_replies(client):
-    return b"".join(client.reader.readline() for _ in range(6 * BURST_SIZE))
+    replies = b""
+    while replies.count(b"\n") < 6 * BURST_SIZE:
+        chunk = client.reader.read1()
+        assert chunk, f"the stream ended after {replies[-200:]!r}"
+        replies += chunk
+    return replies
 
 
 class Scenario:
@@ -56,9 +61,7 @@ class Scenario:
             "ordering": ordering, "protocol.fixed_hold_us": 1_000_000,
             "protocol.leader_timeout_ms": LEADER_TIMEOUT_SECONDS * 1000,
             "protocol.max_uncommitted_bytes": 1 << 30, "protocol.max_in_flight_bytes": 1 << 30,
-            "proxy.max_queued_bytes": 2 << 30, "proxy.request_timeout_ms": 600_000,
-            # A follower whose buffer is full treats a batch as late, which ends the fast path.
-            "wal.buffer_bytes": 512 << 20}
+            "proxy.max_queued_bytes": 2 << 30, "proxy.request_timeout_ms": 600_000}
         cluster.start("--enable-faults", "--proxies", len(PROXIES),
                       *(f"--set={key}={value}" for key, value in settings.items()))
         # The probe must not wait for the long hold.
@@ -88,9 +91,17 @@ class Scenario:
             self.clients.append(self.connect_client(burst_index % LOAD_PROXY_COUNT))
             self.clients[-1].send_bytes(encode_burst(burst_index))
             if burst_index % BURSTS_PER_STEP == 0:
-                # A replica answers from its event loop, so its socket buffer does not overflow.
-                for name in self.cluster.list_node_names("replicas"):
-                    self.cluster.get_metric(name, "replica_view")
+                for name in [LEADER, *FOLLOWERS]:
+                    wait_until(lambda: self.has_room_for_step(name))
+
+    def has_room_for_step(self, name):
+        """Five replicas share one disk, and a batch that outruns a follower's disk gets no vote.
+
+        A replica answers from its event loop, so its socket buffer does not overflow either.
+        """
+        metrics = self.cluster.get_metrics(name)
+        spare_bytes = metrics["wal_allocated_bytes"] - metrics["wal_retained_bytes"]
+        return metrics["wal_unflushed_bytes"] < 8 << 20 and spare_bytes > 24 << 20
 
     def execute_without_quorum(self):
         """Replicas 1 and 2 are cut off from the leader, and 3 and 4 from every node."""

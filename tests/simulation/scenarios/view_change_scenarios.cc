@@ -171,6 +171,34 @@ TEST_P(LongLogScenario, S18_UncommittedCommandsOfACrashedLeaderTakeEffectOnce) {
   expect_each_credit_once();
 }
 
+TEST_P(LongLogScenario, FourthLogRulesOutASuffixThatTwoFollowersHold) {
+  const RuleId cut = execute_without_quorum();
+  for (const ReplicaIndex index : {1, 2}) {
+    ASSERT_GE(get_replica(index).get_status().last_index.value, 200u);
+  }
+  get_replica(0).crash();
+  get_network().add_rule({.sources = get_replica_mask(4),
+                          .types = kMessageTypes<ViewChangeLog>,
+                          .action = LinkRule::Action::kDelay,
+                          .delay = 1ms});
+  const RuleId resends = get_network().add_rule({.types = kMessageTypes<Submit>});
+  EXPECT_LT(wait_for_leader_after(View{0}).get_status().last_index.value, 10u);
+  get_network().remove_rule(resends);
+  get_network().remove_rule(cut);
+  expect_each_credit_once();
+}
+
+TEST_P(LongLogScenario, SuffixThatTwoOfThreeLogsHoldIsKept) {
+  const RuleId cut = execute_without_quorum();
+  get_replica(0).crash();
+  get_replica(4).crash();
+  const RuleId resends = get_network().add_rule({.types = kMessageTypes<Submit>});
+  EXPECT_GE(wait_for_leader_after(View{0}).get_status().last_index.value, 200u);
+  get_network().remove_rule(resends);
+  get_network().remove_rule(cut);
+  expect_each_credit_once();
+}
+
 TEST_P(LongLogScenario, S18_DeposedLeaderRollsBackWithoutARestart) {
   const RuleId cut = execute_without_quorum();
   wait_for_leader_after(View{0});

@@ -9,10 +9,12 @@ namespace {
 TEST(Quorums, FastQuorumSurvivesEveryViewChange) {
   for (const uint32_t count : {1, 3, 5, 7}) {
     const Quorums quorums(count);
-    EXPECT_EQ(quorums.get_fast_quorum() + quorums.get_majority() - count,
-              quorums.get_rebuild_threshold());
-    EXPECT_LT(count - quorums.get_fast_quorum(), quorums.get_rebuild_threshold());
+    const uint32_t threshold = quorums.get_rebuild_threshold(quorums.get_majority());
+    EXPECT_EQ(threshold, (count / 2 + 1) / 2 + 1);
+    EXPECT_LT(count - quorums.get_fast_quorum(), threshold);
+    EXPECT_EQ(quorums.get_rebuild_threshold(count), quorums.get_fast_quorum());
   }
+  EXPECT_EQ(Quorums(5).get_rebuild_threshold(4), 3);
   EXPECT_EQ(Quorums(5).get_fast_quorum(), 4);
   EXPECT_EQ(Quorums(5).get_next_view_of(2, View{7}), View{12});
   EXPECT_EQ(Quorums(5).get_next_view_of(3, View{7}), View{8});
