@@ -1,5 +1,7 @@
 #include "protocol/log_executor.h"
 
+#include <algorithm>
+
 #include "base/coverage.h"
 #include "base/logging.h"
 
@@ -8,6 +10,21 @@ namespace {
 
 // A long suffix is 1 MiB by default, which takes a few milliseconds to execute.
 constexpr uint64_t kLongSuffixDivisor = 128;
+
+// The end of the longest log that a fast quorum has, judging by the followers' lengths. A view
+// change may drop what follows it, and the new leader would then begin with a rollback.
+LogIndex find_widely_held_index(const ReplicaContext& context) {
+  PerReplica<LogIndex> last_indexes{};
+  for_each_replica(context.peers.get_all(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context.peers[replica].heartbeat;
+    if (heartbeat.last_normal_view == context.get_view())
+      last_indexes[replica] = heartbeat.last_index;
+  });
+  last_indexes[context.self] = last_indexes[context.get_leader()] = context.log.get_last_index();
+  std::ranges::sort(last_indexes, std::greater<>());
+  return std::clamp(last_indexes[context.quorums.get_fast_quorum() - 1],
+                    context.log.get_sync_point(), context.log.get_last_index());
+}
 
 }  // namespace
 
@@ -54,7 +71,7 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
   if (is_leader_silent && log.count_bytes_after(log.get_commit_point()) >
                               context_.options.max_uncommitted_bytes / kLongSuffixDivisor) {
     CIDREL_PROBE("protocol.follower_executes_ahead");
-    target = log.get_last_index();
+    target = std::max(target, find_widely_held_index(context_));
   }
   for (LogIndex index = pipeline_.get_submitted_index() + 1;
        index <= target && pipeline_.has_capacity(); ++index) {

@@ -122,6 +122,7 @@ struct Heartbeat {
   View commit_view;  // A view in which they were known to be committed.
   LogIndex checkpoint_index;
   LogIndex sync_point;
+  LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
   SubmitPolicy policy;        // From the leader, for its successor.
   IncarnationVector incarnations;
@@ -134,8 +135,9 @@ struct Heartbeat {
   std::optional<ClockEcho> echo;
   CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, is_leading,
                 suspects_leader, can_lead, is_lagging, needs_heartbeat, reachable_replicas,
-                base_index, base_hash, commit_view, checkpoint_index, sync_point, view_start_index,
-                policy, incarnations, digest, own_mark, recorded_marks, echoed_boot_nonce, echo)
+                base_index, base_hash, commit_view, checkpoint_index, sync_point, last_index,
+                view_start_index, policy, incarnations, digest, own_mark, recorded_marks,
+                echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -145,6 +145,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .commit_view = context_.commit_view,
                       .checkpoint_index = compactor_.get_checkpoint_index(),
                       .sync_point = context_.log.get_sync_point(),
+                      .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
                       .incarnations = metadata.incarnations,

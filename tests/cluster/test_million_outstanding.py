@@ -2,11 +2,15 @@
 
 The tests assert no timing. To print the durations of the view change and the rollback, run:
     python3 -m pytest -m slow -s tests/cluster/test_million_outstanding.py
+
+Every command is checked in the log, and retried. Most retries read the disk on each replica, which
+takes minutes, so CIDREL_RETRY_STRIDE=N retries only every N-th burst.
 """
 
 import contextlib
 import datetime
 import json
+import os
 import re
 import resource
 import time
@@ -25,6 +29,9 @@ BURSTS_PER_STEP = 20
 LOAD_PROXY_COUNT = 3
 LEADER_TIMEOUT_SECONDS = 30
 CREDIT_REPLY = re.compile(rb"\*4\r\n:(\d+)\r\n\$2\r\nok\r\n:1\r\n:0\r\n")
+LOG_ENTRY = re.compile(rb":(\d+)\r\n\*6\r\n\$13\r\nLEDGER.CREDIT\r\n\$36\r\n(\d+)\r\n")
+CREDIT_REPLY_END = b"$2\r\nok\r\n:1\r\n:0\r\n"
+RETRY_STRIDE = int(os.environ.get("CIDREL_RETRY_STRIDE", 1))
 LEADER = "replica-0"
 FOLLOWERS = [f"replica-{index}" for index in range(1, 5)]
 PROXIES = [f"proxy-{index}" for index in range(LOAD_PROXY_COUNT + 1)]
@@ -40,13 +47,33 @@ def encode_burst(burst_index):
                     for index in range(first_index, first_index + BURST_SIZE))
 
 
+def read_chunk(client):
+    chunk = client.reader.read1(1 << 20)
+    assert chunk, "the stream ended"
+    return chunk
+
+
 def read_burst_replies(client):
     replies = b""
     while replies.count(b"\n") < 6 * BURST_SIZE:
-        chunk = client.reader.read1()
-        assert chunk, f"the stream ended after {replies[-200:]!r}"
-        replies += chunk
+        replies += read_chunk(client)
     return replies
+
+
+def read_logged_ids(client, entry_count):
+    """Returns the numeric request ID of each burst command in the log, by its position."""
+    ids = {}
+    position = 1
+    while position <= entry_count:
+        client.send_command("LOG.READ", position, 1000)
+        page_size = int(client.reader.readline()[1:])
+        assert page_size > 0
+        page = b""
+        while page.count(CREDIT_REPLY_END) < page_size:
+            page += read_chunk(client)
+        ids.update(LOG_ENTRY.findall(page))
+        position += page_size
+    return {int(position): int(request_id) for position, request_id in ids.items()}
 
 
 class Scenario:
@@ -150,10 +177,13 @@ class Scenario:
                      for position in CREDIT_REPLY.findall(burst)]
         write_count = len(self.clients) * BURST_SIZE + 1
         assert sorted(positions + [self.probe_position]) == list(range(1, write_count + 1))
-        for burst_index in range(len(self.clients)):
+        logged_ids = read_logged_ids(self.connect_client(LOAD_PROXY_COUNT), write_count)
+        assert [logged_ids[position] for position in positions] == list(range(write_count - 1))
+        retried_indexes = range(0, len(self.clients), RETRY_STRIDE)
+        for burst_index in retried_indexes:
             self.clients[burst_index - 1].send_bytes(encode_burst(burst_index))
-        for burst_index, replies in enumerate(self.replies):
-            assert read_burst_replies(self.clients[burst_index - 1]) == replies
+        for burst_index in retried_indexes:
+            assert read_burst_replies(self.clients[burst_index - 1]) == self.replies[burst_index]
         assert self.clients[0].call_command("LOG.TAIL") == write_count
 
         def get_final_states():

@@ -218,8 +218,10 @@ void ReplicaHost::delete_file(const std::string& path) {
 void ReplicaHost::flip_bit(const std::string& path, uint64_t bit_index) {
   world_.trace("{} has a flipped bit in byte {} of {}", get_name(), bit_index / 8, path);
   disk_.flip_bit(path, bit_index);
+  // The prefix identifies the damaged file, and one of a few bytes would match intact files too.
+  const uint64_t prefix_bytes = std::max<uint64_t>(bit_index / 8 + 1, 64);
   damaged_files_.push_back(
-      {path, disk_.get_content(path).substr(0, bit_index / 8 + 1), get_start_count()});
+      {path, disk_.get_content(path).substr(0, prefix_bytes), get_start_count()});
   record_loss();
 }
 

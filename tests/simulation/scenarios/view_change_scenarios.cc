@@ -183,6 +183,7 @@ TEST_P(LongLogScenario, FourthLogRulesOutASuffixThatTwoFollowersHold) {
                           .delay = 1ms});
   const RuleId resends = get_network().add_rule({.types = kMessageTypes<Submit>});
   EXPECT_LT(wait_for_leader_after(View{0}).get_status().last_index.value, 10u);
+  EXPECT_EQ(count_probe_hits("protocol.rollback"), 0u);
   get_network().remove_rule(resends);
   get_network().remove_rule(cut);
   expect_each_credit_once();
