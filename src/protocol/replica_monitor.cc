@@ -104,8 +104,14 @@ Duration ReplicaMonitor::estimate_queueing_delay(MonotonicTime now, ReplicaIndex
 bool ReplicaMonitor::has_space(MonotonicTime now) const {
   uint32_t spacious_count = 0;
   uint32_t full_count = 0;
-  for_each_replica(get_normal_replicas(now), [&](ReplicaIndex replica) {
-    ++(replicas_[replica].has_space ? spacious_count : full_count);
+  // A replica that cannot reach a full leader stays in its view change, and is still a part of the
+  // majority that takes over once that leader stalls.
+  for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
+    const ReplicaInfo& info = replicas_[replica];
+    if (is_alive(now, replica) &&
+        (info.state == ReplicaState::kNormal || info.state == ReplicaState::kViewChange)) {
+      ++(info.has_space ? spacious_count : full_count);
+    }
   });
   return full_count == 0 || spacious_count >= quorums_.get_majority();
 }

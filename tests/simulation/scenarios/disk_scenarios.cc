@@ -191,5 +191,20 @@ TEST_P(Scenario, S13_ReplicaRejoinsAfterItsDiskWasFullThroughTwoCheckpoints) {
   EXPECT_EQ(replica.get_start_count(), 1u);
 }
 
+TEST_P(Scenario, FullLeaderDoesNotBlockAMajorityWithSpace) {
+  options_.replica.storage.disk_reserve_bytes = 256 << 10;
+  start_cluster();
+  get_replica(4).crash();
+  // Replica 3 learns of view 1 from the others, but cannot copy the log of its leader.
+  get_network().partition_hosts(get_replica_mask(1), get_replica_mask(3));
+  move_leadership_to(1);
+  get_replica(1).limit_free_space(200 << 10);
+  world_.run_for(2s);
+  ASSERT_EQ(cluster_->find_leader(), &get_replica(1));
+  ASSERT_FALSE(get_replica(1).get_node()->get_application().has_space());
+  ASSERT_EQ(get_replica(3).get_status().state, ReplicaState::kViewChange);
+  commit_credits(0, "alice", 3);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
