@@ -1,5 +1,7 @@
 #include "bench/summary.h"
 
+#include "bench/trend.h"
+
 namespace cidrel::bench {
 namespace {
 
@@ -93,7 +95,7 @@ std::string format_summary(const Json& result) {
                     get_number(check, "seconds"), check["violation_count"].dump(),
                     check["unverified"].dump()));
   }
-  return text;
+  return text + format_trend(result);
 }
 
 }  // namespace cidrel::bench
