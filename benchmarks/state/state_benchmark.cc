@@ -1,9 +1,7 @@
 // Drives one replica's storage, with real files and threads and without the protocol.
-//
-//   state_benchmark DIRECTORY [ACCOUNTS=10000000] [OPEN_HOLDS=0] [PACED_SECONDS=10]
-//
-// DIRECTORY must not exist, and is removed at the end.
+// An existing directory is reused, so a large state needs to be created only once.
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
 #include <filesystem>
@@ -20,6 +18,15 @@
 
 namespace cidrel {
 namespace {
+
+struct Settings {
+  std::string directory;
+  uint64_t account_count = 10'000'000;
+  uint64_t hold_count = 0;
+  uint32_t paced_seconds = 10;
+  bool measures_costs = false;
+  StorageOptions storage;
+};
 
 double convert_to_microseconds(Duration duration) { return convert_to_seconds(duration) * 1e6; }
 
@@ -54,8 +61,9 @@ class Workload {
     }
   }
 
-  SharedBytes take_payload() {
-    auto payload = std::make_shared<const Bytes>(builder_.finish({}));
+  SharedBytes take_payload(Position known_position) {
+    auto payload =
+        std::make_shared<const Bytes>(builder_.finish({.known_position = known_position}));
     builder_.clear();
     return payload;
   }
@@ -91,11 +99,10 @@ class Workload {
 
 class Benchmark {
  public:
-  Benchmark(std::string directory, uint64_t account_count)
-      : directory_(std::move(directory)), workload_(commands_, account_count) {}
+  explicit Benchmark(const Settings& settings)
+      : settings_(settings), workload_(commands_, settings.account_count) {}
 
   void open_storage() {
-    storage_.reset();
     const MonotonicTime start = read_monotonic_time();
     HistoryOptions history_options;
     history_options.retention_bytes = uint64_t{256} << 20;
@@ -103,15 +110,18 @@ class Benchmark {
                                          .runner_factory = runner_factory_,
                                          .peers = peers_,
                                          .state_machine = ledger_,
-                                         .directory = directory_,
+                                         .directory = settings_.directory,
                                          .cluster_id = "benchmark",
                                          .request_id_key = "0123456789abcdef",
                                          .boot_nonce = generate_random_integer()},
-                                        {}, {}, history_options);
+                                        settings_.storage, {}, history_options);
     const MonotonicTime opened = read_monotonic_time();
     index_ = storage_->get_checkpoint().point.index;
+    if (auto payload = storage_->propose_control_payload()) {
+      commit_payload(std::make_shared<const Bytes>(*std::move(payload)));
+    }
     workload_.add_payment(true);
-    commit_payload(workload_.take_payload());
+    commit_payload(take_payload());
     fmt::print("open at position {}: {:.2f} s, first commit after {:.2f} s\n",
                storage_->get_commit_position(), convert_to_seconds(opened - start),
                convert_to_seconds(read_monotonic_time() - start));
@@ -123,7 +133,7 @@ class Benchmark {
       for (int count = 0; count < 100 && number < command_count; ++count) {
         workload_.add_setup_command(number++);
       }
-      batch_times.record(commit_payload(workload_.take_payload()));
+      batch_times.record(commit_payload(take_payload()));
     }
     print_latencies("growth, batches of 100", batch_times);
   }
@@ -194,9 +204,11 @@ class Benchmark {
                convert_to_microseconds(histogram.get_maximum()));
   }
 
+  SharedBytes take_payload() { return workload_.take_payload(storage_->get_commit_position()); }
+
   SharedBytes build_payments(size_t batch_size, bool is_uniform) {
     for (size_t count = 0; count < batch_size; ++count) workload_.add_payment(is_uniform);
-    return workload_.take_payload();
+    return take_payload();
   }
 
   // Delivers task completions and polls the storage until `condition` holds.
@@ -234,7 +246,7 @@ class Benchmark {
     return execution_time + (read_monotonic_time() - start);
   }
 
-  const std::string directory_;
+  const Settings settings_;
   const Ledger ledger_;
   const CommandTable commands_{ledger_};
   Workload workload_;
@@ -249,32 +261,38 @@ class Benchmark {
   Duration blocked_time_{};
 };
 
-}  // namespace
-}  // namespace cidrel
-
-int main(int argument_count, char** arguments) {
-  if (argument_count < 2 || std::filesystem::exists(arguments[1])) {
-    fmt::print(stderr, "usage: {} NEW_DIRECTORY [ACCOUNTS] [OPEN_HOLDS] [PACED_SECONDS]\n",
-               arguments[0]);
-    return 1;
-  }
-  const auto parse_argument = [&](int index, uint64_t default_value) {
-    return index < argument_count ? std::stoull(arguments[index]) : default_value;
-  };
-  const uint64_t account_count = parse_argument(2, 10'000'000);
-  {
-    cidrel::Benchmark benchmark(arguments[1], account_count);
-    benchmark.open_storage();
-    benchmark.populate_state(account_count + parse_argument(3, 0));
+int run_benchmark(const Settings& settings) {
+  const bool is_new = !std::filesystem::exists(settings.directory);
+  Benchmark benchmark(settings);
+  benchmark.open_storage();
+  if (is_new) benchmark.populate_state(settings.account_count + settings.hold_count);
+  if (settings.measures_costs) {
     for (const bool is_uniform : {false, true}) {
       for (const size_t batch_size : {1, 16, 256}) benchmark.measure_cost(batch_size, is_uniform);
     }
     benchmark.measure_rollback(1);
     benchmark.measure_rollback(256);
-    benchmark.measure_paced_latency(std::chrono::seconds(parse_argument(4, 10)));
-    benchmark.write_checkpoint();
-    benchmark.open_storage();
   }
-  std::filesystem::remove_all(arguments[1]);
+  if (settings.paced_seconds > 0) {
+    benchmark.measure_paced_latency(std::chrono::seconds(settings.paced_seconds));
+  }
+  benchmark.write_checkpoint();
   return 0;
+}
+
+}  // namespace
+}  // namespace cidrel
+
+int main(int argument_count, char** arguments) {
+  cidrel::Settings settings;
+  CLI::App app("Storage benchmark");
+  app.add_option("--dir", settings.directory)->required();
+  app.add_option("--accounts", settings.account_count)->check(CLI::PositiveNumber);
+  app.add_option("--holds", settings.hold_count, "Open holds in a new directory");
+  app.add_option("--seconds", settings.paced_seconds, "Duration of the load of 300,000 writes/s");
+  app.add_flag("--costs", settings.measures_costs, "Also time execution and rollback");
+  app.add_option("--checkpoint-bytes", settings.storage.checkpoint_interval_bytes);
+  app.add_option("--dedup-retention", settings.storage.dedup_retention.window_commands);
+  CLI11_PARSE(app, argument_count, arguments);
+  return cidrel::run_benchmark(settings);
 }
