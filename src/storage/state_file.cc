@@ -63,6 +63,58 @@ struct StateFileCursor {
   }
 };
 
+// A binary heap of the cursors that have a current mutation: by key, and then from the oldest file.
+class CursorHeap {
+ public:
+  void insert(StateFileCursor& cursor) {
+    if (!cursor.current) return;
+    entries_.push_back({cursor.current->get_hash(), &cursor});
+    std::ranges::push_heap(entries_, is_after);
+  }
+
+  bool is_empty() const { return entries_.empty(); }
+  StateFileCursor& get_first() const { return *entries_[0].cursor; }
+
+  // Tells whether a newer file has the key of the first cursor.
+  bool is_first_overridden() const {
+    const auto has_same_key = [this](size_t index) {
+      return index < entries_.size() && entries_[index].hash == entries_[0].hash &&
+             entries_[index].cursor->current->get_key() == get_first().current->get_key();
+    };
+    return has_same_key(1) || has_same_key(2);
+  }
+
+  // Restores the order after the first cursor has advanced. Unlike pop_heap() and push_heap(), it
+  // takes two comparisons while the largest file stays first.
+  void update_first() {
+    if (get_first().current) {
+      entries_[0].hash = get_first().current->get_hash();
+    } else {
+      entries_[0] = entries_.back();
+      entries_.pop_back();
+    }
+    for (size_t parent = 0, child = 1; child < entries_.size(); child = 2 * parent + 1) {
+      if (child + 1 < entries_.size() && is_after(entries_[child], entries_[child + 1])) ++child;
+      if (!is_after(entries_[parent], entries_[child])) break;
+      std::swap(entries_[std::exchange(parent, child)], entries_[child]);
+    }
+  }
+
+ private:
+  struct Entry {
+    KeyHash hash = 0;
+    StateFileCursor* cursor = nullptr;  // In an array that starts with the oldest file.
+  };
+
+  static bool is_after(const Entry& left, const Entry& right) {
+    if (left.hash != right.hash) return left.hash > right.hash;
+    return std::pair(left.cursor->current->get_key(), left.cursor) >
+           std::pair(right.cursor->current->get_key(), right.cursor);
+  }
+
+  std::vector<Entry> entries_;
+};
+
 // Passes the newest mutation of each key to `visit`, which returns a Status, in key order.
 template <typename Visitor>
 Status visit_newest_mutations(FileSystem& file_system, const std::string& directory,
@@ -70,36 +122,17 @@ Status visit_newest_mutations(FileSystem& file_system, const std::string& direct
                               const Visitor& visit) {
   std::vector<StateFileCursor> cursors;
   cursors.reserve(files.size());
-  // The cursors' current hashes, in a dense array: for a few dozen files a linear scan beats a
-  // heap.
-  std::vector<uint64_t> hashes(files.size());
-  constexpr uint64_t kExhausted = UINT64_MAX;
-  const auto advance_cursor = [&](size_t index) {
-    Status status = cursors[index].advance();
-    hashes[index] = cursors[index].current ? cursors[index].current->get_hash() : kExhausted;
-    return status;
-  };
+  CursorHeap heap;
   for (const CheckpointFile& file : files) {
     CIDREL_ASSIGN_OR_RETURN(BlockFileReader reader,
                             open_checkpoint_file(file_system, directory, file, kStateFileFormat));
     cursors.push_back({file.name, BlockScanner(std::move(reader), pacing)});
-    CIDREL_RETURN_IF_ERROR(advance_cursor(cursors.size() - 1));
+    CIDREL_RETURN_IF_ERROR(cursors.back().advance());
+    heap.insert(cursors.back());
   }
-  while (!hashes.empty()) {
-    const uint64_t hash = std::ranges::min(hashes);
-    if (hash == kExhausted) break;
-    size_t newest = SIZE_MAX;
-    for (size_t index = 0; index < hashes.size(); ++index) {
-      if (hashes[index] != hash) continue;
-      if (newest != SIZE_MAX) {
-        const auto order = cursors[index].current->get_key() <=> cursors[newest].current->get_key();
-        if (order > 0) continue;
-        if (order == 0) CIDREL_RETURN_IF_ERROR(advance_cursor(newest));
-      }
-      newest = index;
-    }
-    CIDREL_RETURN_IF_ERROR(visit(*cursors[newest].current));
-    CIDREL_RETURN_IF_ERROR(advance_cursor(newest));
+  for (; !heap.is_empty(); heap.update_first()) {
+    if (!heap.is_first_overridden()) CIDREL_RETURN_IF_ERROR(visit(*heap.get_first().current));
+    CIDREL_RETURN_IF_ERROR(heap.get_first().advance());
   }
   return {};
 }
