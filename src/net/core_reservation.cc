@@ -50,12 +50,19 @@ void set_affinity(pid_t thread, std::span<const int> cores) {
 
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire() {
   for (const int core : list_reservable_cores()) {
-    Descriptor socket = open_core_socket(core, bind);
-    if (socket.is_open()) {
-      return std::unique_ptr<CoreReservation>(new CoreReservation(core, std::move(socket)));
-    }
+    if (auto reservation = try_acquire_core(core)) return reservation;
   }
   return nullptr;
+}
+
+std::unique_ptr<CoreReservation> CoreReservation::try_acquire_interrupt_core() {
+  return try_acquire_core(list_usable_cores().back());
+}
+
+std::unique_ptr<CoreReservation> CoreReservation::try_acquire_core(int core) {
+  Descriptor socket = open_core_socket(core, bind);
+  if (!socket.is_open()) return nullptr;
+  return std::unique_ptr<CoreReservation>(new CoreReservation(core, std::move(socket)));
 }
 
 std::unique_ptr<CoreReservation> CoreReservation::join_pool(size_t pool_index) {
@@ -84,8 +91,10 @@ CoreReservation::~CoreReservation() {
 
 void avoid_reserved_cores() {
   std::vector<int> shared_cores = list_usable_cores();
-  for (const int core : list_reservable_cores()) {
-    if (open_core_socket(core, connect).is_open()) std::erase(shared_cores, core);
+  for (const int core : list_usable_cores()) {
+    if (shared_cores.size() > 1 && open_core_socket(core, connect).is_open()) {
+      std::erase(shared_cores, core);
+    }
   }
   const size_t usable_count = list_usable_cores().size();
   if (std::exchange(last_shared_core_count, shared_cores.size()) == usable_count &&

@@ -21,6 +21,8 @@ class CoreReservation {
   // Pins the thread to a core on which other polling threads take turns with it. `pool_index`
   // counts from the end of the cores that try_acquire() reaches last.
   static std::unique_ptr<CoreReservation> join_pool(size_t pool_index);
+  // Reserves the last core, which the others never take. See interrupt_core_poller.h.
+  static std::unique_ptr<CoreReservation> try_acquire_interrupt_core();
   ~CoreReservation();
 
   // One thread of a pooled core holds its name. This takes it over if that thread has left.
@@ -28,6 +30,7 @@ class CoreReservation {
 
  private:
   CoreReservation(int core, Descriptor socket);
+  static std::unique_ptr<CoreReservation> try_acquire_core(int core);
 
   int core_;
   Descriptor socket_;

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
+#include "net/interrupt_core_poller.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
@@ -27,6 +28,11 @@ class ReplicaService final : public NodeService {
         node_(node),
         execution_thread_(execution_thread),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
+    const Config& config = runtime.get_config();
+    if (config.durability == Durability::kDisk && (config.network.poll_mode == PollMode::kAuto ||
+                                                   config.network.poll_mode == PollMode::kOn)) {
+      interrupt_core_poller_.emplace(runtime.get_task_runner_factory());
+    }
     runtime.register_admin_method("transfer_leader",
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("accept_loss",
@@ -52,7 +58,10 @@ class ReplicaService final : public NodeService {
     heap_prefaulter_.poll();
     // Only clients' batches advance the log, so this tells load from heartbeats.
     const LogIndex last_index = node_.get_replica().get_log().get_last_index();
-    if (std::exchange(last_index_, last_index) != last_index) loop_.mark_busy();
+    if (std::exchange(last_index_, last_index) != last_index) {
+      loop_.mark_busy();
+      if (interrupt_core_poller_) interrupt_core_poller_->mark_busy();
+    }
     if (handover_deadline_ != kNever) [[unlikely]] {
       stop_after_handover(now.monotonic);
     }
@@ -144,6 +153,7 @@ class ReplicaService final : public NodeService {
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
   HeapPrefaulter heap_prefaulter_;
+  std::optional<InterruptCorePoller> interrupt_core_poller_;
   LogIndex last_index_;
   MonotonicTime handover_deadline_ = kNever;
 };
