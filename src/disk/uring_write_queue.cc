@@ -77,9 +77,12 @@ class UringWriteQueue final : public DurableWriteQueue {
 Result<std::unique_ptr<DurableWriteQueue>> create_uring_write_queue(
     size_t depth, const DescriptorWatcher& watcher) {
   io_uring ring{};
-  if (const int result = io_uring_queue_init(depth, &ring, 0); result < 0) {
-    return make_system_error(-result, "io_uring is unavailable");
-  }
+  // A completion then waits for the owner's next system call or poll instead of interrupting it.
+  // A sleeping owner is still woken.
+  constexpr unsigned kFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
+  int result = io_uring_queue_init(depth, &ring, kFlags);
+  if (result == -EINVAL) result = io_uring_queue_init(depth, &ring, 0);  // Before Linux 5.19.
+  if (result < 0) return make_system_error(-result, "io_uring is unavailable");
   // A seccomp filter may allow the setup and refuse this call. No write would ever start then.
   const int entered = io_uring_get_events(&ring);
   const Status status = entered < 0 ? make_system_error(-entered, "io_uring_enter is unavailable")
