@@ -7,6 +7,8 @@
 namespace cidrel {
 namespace {
 
+constexpr uint64_t kWriteBytesPerSecond = uint64_t{24} << 20;
+
 // Keys are uniform, so a distribution by their leading bits leaves only tiny ranges to sort.
 HugePageVector<KeyedRecord> sort_records(const std::vector<RecentRange>& ranges) {
   const auto visit_all = [&](const auto& visit) {
@@ -82,9 +84,10 @@ void Sealer::start_next_seal() {
       *runner_,
       [&context = std::as_const(context_), runner = runner_.get(),
        name = context_.generate_file_name(), ranges = queue_.front().ranges,
-       is_lagging = queue_.size() > 1] {
+       backlog_count = queue_.size() - 1] {
         // Checkpoints wait for seals, and execution waits once too many are pending.
-        RunResult run = write_run(context, name, ranges, {is_lagging ? nullptr : runner});
+        RunResult run = write_run(context, name, ranges,
+                                  pace_by_backlog(*runner, kWriteBytesPerSecond, backlog_count));
         if (!run) runner->pause_for(5 * BackgroundContext::kRetryDelay);
         return run;
       },

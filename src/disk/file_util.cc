@@ -6,9 +6,8 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kTruncationStepBytes = uint64_t{16} << 20;
-// Freeing a byte costs the disk far less than writing it.
-constexpr uint64_t kFreedBytesPerPacedByte = 16;
+constexpr uint64_t kMaxTruncationBytes = uint64_t{16} << 20;
+constexpr uint64_t kTruncationsPerSecond = 128;
 
 std::string get_temporary_path(const std::string& path) {
   return path + std::string(kTemporarySuffix);
@@ -22,6 +21,12 @@ Status IoPacing::pause_after(uint64_t byte_count) const {
                                               static_cast<double>(bytes_per_second));
   if (runner->pause_for(std::chrono::duration_cast<Duration>(seconds))) return {};
   return make_system_error(ECANCELED, "background I/O was interrupted by shutdown");
+}
+
+IoPacing pace_by_backlog(TaskRunner& runner, uint64_t bytes_per_second, uint64_t backlog_count) {
+  constexpr uint64_t kMaxPacedBacklog = 3;
+  if (backlog_count > kMaxPacedBacklog) return {};
+  return {&runner, bytes_per_second << (2 * backlog_count)};
 }
 
 bool is_resource_exhaustion(const Error& error) {
@@ -77,13 +82,18 @@ Status remove_file_gradually(FileSystem& file_system, const std::string& path,
   CIDREL_RETURN_IF_ERROR(file_system.remove_file(path));
   if (!file || (*file)->has_links()) return {};
   CIDREL_ASSIGN_OR_RETURN(uint64_t size, (*file)->get_size());
-  if (size <= kTruncationStepBytes) return {};
+  const uint64_t paced_bytes =
+      round_up(pacing.bytes_per_second / kTruncationsPerSecond + 1, kIoAlignment);
+  const uint64_t step_bytes =
+      pacing.runner ? std::min(paced_bytes, kMaxTruncationBytes) : kMaxTruncationBytes;
+  if (size <= step_bytes) return {};
   // Otherwise a power loss could bring back the name with truncated content.
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(get_parent_path(path)));
-  while (size > kTruncationStepBytes) {
-    size -= kTruncationStepBytes;
+  while (size > step_bytes) {
+    // An unaligned size would make the file system read and rewrite the last block.
+    size = round_up(size, step_bytes) - step_bytes;
     CIDREL_RETURN_IF_ERROR((*file)->resize(size));
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(kTruncationStepBytes / kFreedBytesPerPacedByte));
+    CIDREL_RETURN_IF_ERROR(pacing.pause_after(step_bytes));
   }
   return {};
 }

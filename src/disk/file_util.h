@@ -25,6 +25,11 @@ struct IoPacing {
   Status pause_after(uint64_t byte_count) const;
 };
 
+// For recurring work, with `backlog_count` further jobs waiting. `bytes_per_second` should barely
+// suffice for the usual load, because a burst delays flushes more than the same bytes spread out.
+// Each waiting job quadruples the rate, and four end the pauses.
+IoPacing pace_by_backlog(TaskRunner& runner, uint64_t bytes_per_second, uint64_t backlog_count);
+
 // Tells whether `error` means a lack of disk space or of file descriptors, which may pass.
 bool is_resource_exhaustion(const Error& error);
 
@@ -40,8 +45,8 @@ Result<Bytes> read_file_range(const File& file, uint64_t offset, size_t size);
 Status replace_file_atomically(FileSystem& file_system, const std::string& path, ByteView content);
 
 // Removes `path`, then frees its extents in steps, since freeing a large file at once stalls the
-// file system's journal. A reader that still has the file open gets short reads. Succeeds if `path`
-// does not exist.
+// file system's journal or, through discards, the disk. The steps grow with the rate. A reader that
+// still has the file open gets short reads. Succeeds if `path` does not exist.
 Status remove_file_gradually(FileSystem& file_system, const std::string& path,
                              const IoPacing& pacing);
 // Removes `path` and everything below it. Succeeds if `path` does not exist.

@@ -8,6 +8,7 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kTakeoverStepsPerReplica = 10;
+constexpr uint64_t kTrimBytesPerSecond = uint64_t{64} << 20;
 
 }  // namespace
 
@@ -19,13 +20,12 @@ HistoryRetention::HistoryRetention(SegmentCatalog& catalog, std::unique_ptr<Hist
       takeover_step_count_(replica_index * kTakeoverStepsPerReplica) {}
 
 Result<bool> HistoryRetention::run_step(TaskRunner& runner) {
-  const IoPacing pacing{&runner};
-  CIDREL_ASSIGN_OR_RETURN(const bool has_trimmed, trim_oldest_segment(pacing));
+  CIDREL_ASSIGN_OR_RETURN(const bool has_trimmed, trim_oldest_segment(runner));
   if (has_trimmed || !archive_) return has_trimmed;
-  return archive_next_range(pacing);
+  return archive_next_range({&runner});
 }
 
-Result<bool> HistoryRetention::trim_oldest_segment(const IoPacing& pacing) {
+Result<bool> HistoryRetention::trim_oldest_segment(TaskRunner& runner) {
   const auto oldest = catalog_.find_at_or_after(Position{1});
   const CatalogSummary summary = catalog_.get_summary();
   if (options_.retention_bytes == 0 || !oldest ||
@@ -34,6 +34,9 @@ Result<bool> HistoryRetention::trim_oldest_segment(const IoPacing& pacing) {
     return false;
   }
   CIDREL_PROBE("history.segment_trimmed");
+  const uint64_t backlog_count =
+      (summary.file_bytes - options_.retention_bytes - oldest->file_bytes) / options_.segment_bytes;
+  const IoPacing pacing = pace_by_backlog(runner, kTrimBytesPerSecond, backlog_count);
   CIDREL_RETURN_IF_ERROR(catalog_.trim_before(oldest->range.last + 1, pacing));
   return true;
 }

@@ -27,7 +27,7 @@ class HistoryRetention {
   uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
 
  private:
-  Result<bool> trim_oldest_segment(const IoPacing& pacing);
+  Result<bool> trim_oldest_segment(TaskRunner& runner);
   Result<bool> archive_next_range(const IoPacing& pacing);
   Status compare_with_archive(const SegmentReader& archived, PositionRange range,
                               const IoPacing& pacing);

@@ -1,10 +1,19 @@
 #include "storage/checkpoint_store.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/coverage.h"
 
 namespace cidrel {
+namespace {
+
+constexpr uint64_t kMinRemovalBytesPerSecond = uint64_t{48} << 20;
+// A backlog raises the rate, so that this time would clear it.
+constexpr uint64_t kRemovalSeconds = 20;
+
+}  // namespace
 
 CheckpointStore::CheckpointStore(FileSystem& file_system, std::string directory,
                                  uint64_t unique_seed)
@@ -72,17 +81,24 @@ Status CheckpointStore::remove_all_except(const CheckpointPin& manifest) {
 
 void CheckpointStore::retire_files(const std::vector<CheckpointFile>& files) {
   const std::lock_guard lock(mutex_);
-  for (const CheckpointFile& file : files) retired_names_.insert(file.name);
+  for (const CheckpointFile& file : files) retired_sizes_[file.name] = file.digest.size;
 }
 
 void CheckpointStore::reinstate_files(const std::vector<CheckpointFile>& files) {
   const std::lock_guard lock(mutex_);
-  for (const CheckpointFile& file : files) retired_names_.erase(file.name);
+  for (const CheckpointFile& file : files) retired_sizes_.erase(file.name);
 }
 
 bool CheckpointStore::has_retired_files() const {
   const std::lock_guard lock(mutex_);
-  return !retired_names_.empty();
+  return !retired_sizes_.empty();
+}
+
+uint64_t CheckpointStore::count_retired_bytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t byte_count = 0;
+  for (const auto& [name, size] : retired_sizes_) byte_count += size;
+  return byte_count;
 }
 
 std::string CheckpointStore::take_removable_name() {
@@ -94,16 +110,20 @@ std::string CheckpointStore::take_removable_name() {
                      std::ranges::count(pin->dedup_files, name, &CheckpointFile::name) > 0);
     });
   };
-  const auto name = std::ranges::find_if_not(retired_names_, is_protected);
-  return name == retired_names_.end() ? std::string() : retired_names_.extract(name).value();
+  const auto names = std::views::keys(retired_sizes_);
+  const auto name = std::ranges::find_if_not(names, is_protected);
+  return name == names.end() ? std::string() : retired_sizes_.extract(name.base()).key();
 }
 
-Status CheckpointStore::remove_retired_files(const IoPacing& pacing) {
-  for (std::string name; !(name = take_removable_name()).empty();) {
+Status CheckpointStore::remove_retired_files(TaskRunner* runner) {
+  while (true) {
+    const IoPacing pacing{
+        runner, std::max(kMinRemovalBytesPerSecond, count_retired_bytes() / kRemovalSeconds)};
+    const std::string name = take_removable_name();
+    if (name.empty()) return {};
     CIDREL_PROBE("storage.retired_file_removed");
     CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, get_path(name), pacing));
   }
-  return {};
 }
 
 }  // namespace cidrel

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -47,10 +47,11 @@ class CheckpointStore {
   // Cancels the retirement of `files`, which have become part of the live state.
   void reinstate_files(const std::vector<CheckpointFile>& files);
   bool has_retired_files() const;
-  // Blocks. Removes the retired files that no pin protects.
-  Status remove_retired_files(const IoPacing& pacing);
+  // Blocks. Removes the retired files that no pin protects, with pauses unless `runner` is null.
+  Status remove_retired_files(TaskRunner* runner);
 
  private:
+  uint64_t count_retired_bytes() const;
   // Returns an unprotected retired name and forgets it, or returns an empty name.
   std::string take_removable_name();
 
@@ -64,7 +65,7 @@ class CheckpointStore {
   uint64_t name_count_ = 0;
   CheckpointPin published_;
   std::vector<std::weak_ptr<const Manifest>> pins_;
-  std::set<std::string> retired_names_;
+  std::map<std::string, uint64_t> retired_sizes_;  // By name.
 };
 
 }  // namespace cidrel

@@ -6,6 +6,11 @@
 #include "base/coverage.h"
 
 namespace cidrel {
+namespace {
+
+constexpr uint64_t kWriteBytesPerSecond = uint64_t{12} << 20;
+
+}  // namespace
 
 Checkpointer::Checkpointer(const Dependencies& dependencies)
     : options_(dependencies.options),
@@ -59,8 +64,9 @@ void Checkpointer::write_state_part(const std::shared_ptr<PendingCheckpoint>& ch
   submit_with_result(
       *runner_,
       [buffer = checkpoint->buffer,
-       target = StateFileTarget{store_, options_.state_block_bytes, {runner_.get()}}]()
-          -> Result<OptionalFile> {
+       target = StateFileTarget{store_, options_.state_block_bytes,
+                                pace_by_backlog(*runner_, kWriteBytesPerSecond,
+                                                pending_.size() - 1)}]() -> Result<OptionalFile> {
         if (buffer->get_size() == 0) return OptionalFile();
         CIDREL_ASSIGN_OR_RETURN(CheckpointFile file, write_state_file(*buffer, target));
         buffer->clear();

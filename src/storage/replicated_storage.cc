@@ -99,6 +99,8 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
                                                                         TaskPriority::kBackground)),
       long_task_runner_(environment.runner_factory.get().create_runner("storage-long",
                                                                        TaskPriority::kBackground)),
+      removal_runner_(environment.runner_factory.get().create_runner("storage-remove",
+                                                                     TaskPriority::kBackground)),
       space_monitor_(options_, environment.file_system, environment.directory,
                      environment.probe_memory, *short_task_runner_) {}
 
@@ -380,9 +382,9 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   if (is_removing_files_ || !store_->has_retired_files()) return;
   is_removing_files_ = true;
   submit_with_result(
-      *long_task_runner_,
-      [&store = *store_, pacing = IoPacing{long_task_runner_.get()}] {
-        return store.remove_retired_files(pacing);
+      *removal_runner_,
+      [&store = *store_, runner = removal_runner_.get()] {
+        return store.remove_retired_files(runner);
       },
       [this](const Status& status) {
         is_removing_files_ = false;

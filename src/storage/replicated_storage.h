@@ -132,7 +132,8 @@ class ReplicatedStorage final : public Application, private CommitObserver {
 
   // The runners are destroyed first, because their tasks use the members above.
   std::unique_ptr<TaskRunner> short_task_runner_;  // Measures space and touches memory.
-  std::unique_ptr<TaskRunner> long_task_runner_;   // Removes files, loads and frees tables.
+  std::unique_ptr<TaskRunner> long_task_runner_;   // Loads and frees tables.
+  std::unique_ptr<TaskRunner> removal_runner_;
   SpaceMonitor space_monitor_;
 };
 
