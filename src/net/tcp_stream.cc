@@ -61,6 +61,7 @@ struct TcpStream::RecordSession {
 void prepare_stream_context(SSL_CTX* context) {
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
                                 SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);  // The system's configuration may set it.
   // A session ticket would be a record under the traffic secret that the record layer takes over.
   SSL_CTX_set_num_tickets(context, 0);
   // This is OpenSSL's only interface to the secrets. A line is "LABEL CLIENT_RANDOM SECRET".
@@ -113,7 +114,9 @@ Transfer TcpStream::advance_handshake() {
   if (result != 1) return convert_openssl_result(result);
   TlsRecordLayer::Parameters& parameters = openssl_session_->parameters;
   parameters.cipher_suite = SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(ssl));
-  if (TlsRecordLayer::supports_cipher_suite(parameters.cipher_suite)) {
+  if (TlsRecordLayer::supports_cipher_suite(parameters.cipher_suite) &&
+      SSL_SESSION_get_max_fragment_length(SSL_get_session(ssl)) ==
+          TLSEXT_max_fragment_length_DISABLED) {
     // Without read-ahead, OpenSSL has read nothing beyond the handshake.
     record_session_ = std::make_unique<RecordSession>(parameters);
     openssl_session_.reset();

@@ -22,6 +22,8 @@ constexpr ByteView kHeaderPrefix = "\x17\x03\x03";
 
 constexpr size_t kHandshakeHeaderBytes = 4;
 constexpr size_t kMaxSessionTicketBytes = size_t{1} << 17;
+// Each costs several key derivations, and a peer needs one in millions of records.
+constexpr uint8_t kMaxKeyUpdatesPerInput = 8;
 constexpr ByteView kKeyUpdate{"\x18\0\0\x01\0", 5};
 constexpr ByteView kKeyUpdateWithRequest{"\x18\0\0\x01\x01", 5};
 constexpr ByteView kCloseNotify{"\x01\0", 2};
@@ -187,8 +189,8 @@ void TlsRecordLayer::append_close_notify(Bytes& output) {
 }
 
 Status TlsRecordLayer::decrypt_input(ByteView input, Bytes& plaintext) {
-  const bool is_buffered = !partial_record_.empty();
-  if (is_buffered) input = partial_record_.append(input);
+  key_update_count_ = 0;
+  if (!partial_record_.empty()) input = partial_record_.append(input);
   while (input.size() >= kHeaderBytes && !has_input_ended_) {
     const size_t size = decode_big_endian(input.substr(kHeaderPrefix.size(), 2));
     if (input[0] != kHeaderPrefix[0] || size <= kTagBytes || size > kMaxCiphertextBytes) {
@@ -251,6 +253,9 @@ Status TlsRecordLayer::handle_handshake_input(ByteView input) {
     const auto type = static_cast<uint8_t>(buffer[0]);
     const size_t size = kHandshakeHeaderBytes + decode_big_endian(ByteView(buffer).substr(1, 3));
     if (buffer == kKeyUpdate || buffer == kKeyUpdateWithRequest) {
+      if (++key_update_count_ > kMaxKeyUpdatesPerInput) {
+        return make_error("more than {} TLS key updates in one read", kMaxKeyUpdatesPerInput);
+      }
       is_key_update_requested_ |= buffer == kKeyUpdateWithRequest;
       update_keys(read_secret_, read_keys_);
     } else if (kKeyUpdate.starts_with(buffer)) {

@@ -73,6 +73,7 @@ class TlsRecordLayer {
   const bool is_client_;
   bool has_input_ended_ = false;
   bool is_key_update_requested_ = false;
+  uint8_t key_update_count_ = 0;  // In this call of decrypt_input().
   Bytes partial_record_;
   Bytes partial_handshake_message_;
   Bytes read_secret_;

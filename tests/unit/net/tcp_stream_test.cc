@@ -30,6 +30,8 @@ Context create_context(const std::string& cipher_suite) {
   const Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   if (cipher_suite == "TLS_1_2") {
     SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
+  } else if (cipher_suite == "SHORT_RECORDS") {
+    SSL_CTX_set_tlsext_max_fragment_length(context.get(), TLSEXT_max_fragment_length_512);
   } else {
     EXPECT_EQ(SSL_CTX_set_ciphersuites(context.get(), cipher_suite.c_str()), 1);
   }
@@ -180,13 +182,13 @@ TEST_P(TlsStreamTest, FailsOnARepeatedRecord) {
   EXPECT_EQ(last_read_.state, StreamState::kFailed);
 }
 
-// OpenSSL keeps the records of the last two.
-INSTANTIATE_TEST_SUITE_P(CipherSuites, TlsStreamTest,
-                         testing::Combine(testing::Values("TLS_AES_128_GCM_SHA256",
-                                                          "TLS_AES_256_GCM_SHA384",
-                                                          "TLS_CHACHA20_POLY1305_SHA256",
-                                                          "TLS_AES_128_CCM_SHA256", "TLS_1_2"),
-                                          testing::Bool()));
+// OpenSSL keeps the records of the last three.
+INSTANTIATE_TEST_SUITE_P(
+    CipherSuites, TlsStreamTest,
+    testing::Combine(testing::Values("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384",
+                                     "TLS_CHACHA20_POLY1305_SHA256", "TLS_AES_128_CCM_SHA256",
+                                     "TLS_1_2", "SHORT_RECORDS"),
+                     testing::Bool()));
 
 TlsRecordLayer create_record_layer(uint64_t max_records_per_key = 100) {
   return TlsRecordLayer({.cipher_suite = 0x1301,
@@ -204,6 +206,15 @@ TEST(TlsRecordLayerTest, UpdatesItsKeyAtTheRecordLimit) {
   Bytes plaintext;
   EXPECT_TRUE(layer.decrypt_input(records, plaintext));
   EXPECT_EQ(plaintext, "abcde");
+}
+
+TEST(TlsRecordLayerTest, LimitsTheKeyUpdatesInOneRead) {
+  TlsRecordLayer layer = create_record_layer(1);
+  Bytes records;
+  for (int count = 0; count < 10; ++count) layer.encrypt_output("a", records);
+  Bytes plaintext;
+  EXPECT_THAT(layer.decrypt_input(records, plaintext).get_error().message,
+              HasSubstr("key updates"));
 }
 
 TEST(TlsRecordLayerTest, RejectsEveryFlippedBit) {
