@@ -15,11 +15,10 @@ import time
 from pathlib import Path
 
 from fault_schedule import FaultSchedule, log_event
-from local_cluster import LocalCluster, RunFailure
+from local_cluster import LocalCluster, RunFailure, measure_resident_bytes
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 LOG_BYTES_PER_COMMAND = 150
-RETENTION_SECONDS = 75
 PROGRESS_TIMEOUT_SECONDS = 30
 READINESS_TIMEOUT_SECONDS = 120
 CHECK_TIMEOUT_SECONDS = 600
@@ -39,13 +38,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=20_000, help="commands per second")
     parser.add_argument("--connections", type=int, default=600)
     parser.add_argument("--pipeline", type=int, default=1)
+    parser.add_argument("--retention", type=int, default=75,
+                        help="seconds of load for which log entries and request IDs are kept")
+    parser.add_argument("--max-disk-gb", type=float, default=40,
+                        help="the run fails if its directory grows beyond this")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     return parser.parse_args()
 
 
 def list_settings(arguments: argparse.Namespace) -> list[str]:
     """The retention limits bound the disk, and leave the checker time to read the log."""
-    retained_count = arguments.rate * RETENTION_SECONDS
+    retained_count = arguments.rate * arguments.retention
     return [f"durability={arguments.durability}", "enable_faults=true",
             f"log.retention_bytes={retained_count * LOG_BYTES_PER_COMMAND}",
             f"dedup.retention_commands={retained_count}",
@@ -64,6 +67,8 @@ class FaultRun:
         self.bench: subprocess.Popen[bytes] | None = None
         self.max_progress_seconds = 0.0
         self.max_readiness_seconds = 0.0
+        self.max_disk_gb = 0.0
+        self.max_memory_gb = 0.0
 
     def start_load(self) -> None:
         arguments = self.arguments
@@ -108,6 +113,18 @@ class FaultRun:
         self.schedule.observe_ready_cluster()
         self.max_readiness_seconds = max(self.max_readiness_seconds, seconds)
         log_event(f"  ready after {seconds:.2f} s")
+
+    def check_resources(self) -> None:
+        disk_gb = self.cluster.measure_disk_bytes() / 1e9
+        node_gb = sum(map(measure_resident_bytes,
+                          (process.pid for process in self.cluster.processes.values()))) / 1e9
+        load_gb = measure_resident_bytes(self.bench.pid) / 1e9 if self.bench else 0
+        self.max_disk_gb = max(self.max_disk_gb, disk_gb)
+        self.max_memory_gb = max(self.max_memory_gb, node_gb + load_gb)
+        log_event(f"  disk {disk_gb:.1f} GB, memory of the nodes {node_gb:.1f} GB "
+                  f"and of the load {load_gb:.1f} GB")
+        if disk_gb > self.arguments.max_disk_gb:
+            raise RunFailure(f"{disk_gb:.1f} GB of disk exceed --max-disk-gb")
 
     def run_round(self, index: int) -> None:
         schedule = self.schedule
@@ -167,6 +184,7 @@ class FaultRun:
         round_count = 0
         while time.monotonic() - start_time < self.arguments.duration:
             self.run_round(round_count)
+            self.check_resources()
             round_count += 1
         seconds = time.monotonic() - start_time
         self.wait_for_readiness()
@@ -174,6 +192,8 @@ class FaultRun:
                    "faults": self.schedule.fault_counts,
                    "max_progress_seconds": round(self.max_progress_seconds, 2),
                    "max_readiness_seconds": round(self.max_readiness_seconds, 2),
+                   "max_disk_gb": round(self.max_disk_gb, 1),
+                   "max_memory_gb": round(self.max_memory_gb, 1),
                    **self.finish_load(), "state_hash": self.compare_state_hashes()}
         cluster.check_processes()
         cluster.stop_nodes(signal.SIGTERM, *cluster.proxies)

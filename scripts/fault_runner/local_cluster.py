@@ -1,6 +1,8 @@
 """A cluster on loopback whose nodes are child processes, so that every exit status is known."""
 
+import contextlib
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -15,6 +17,17 @@ EXIT_TIMEOUT_SECONDS = 60
 
 class RunFailure(Exception):
     """The cluster broke a promise, crashed, or made no progress."""
+
+
+def measure_resident_bytes(pid: int) -> int:
+    """Includes the process's descendants. A process that has ended counts as 0."""
+    try:
+        page_count = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return 0
+    return page_count * os.sysconf("SC_PAGE_SIZE") + sum(
+        measure_resident_bytes(int(child)) for child in children)
 
 
 class LocalCluster:
@@ -52,6 +65,14 @@ class LocalCluster:
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "data" / name
+
+    def measure_disk_bytes(self) -> int:
+        block_count = 0
+        for directory, _, names in os.walk(self.directory):
+            for name in names:
+                with contextlib.suppress(FileNotFoundError):
+                    block_count += os.stat(os.path.join(directory, name)).st_blocks
+        return 512 * block_count
 
     def get_log_path(self, name: str) -> Path:
         return self.directory / "logs" / f"{name}.log"
