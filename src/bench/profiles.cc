@@ -20,6 +20,15 @@ void use_pipelined_writes(BenchOptions& options) {
   options.workload.retry_share = 0;
 }
 
+// A few pipelined connections need few proxies, and a wake-up is nothing next to their latency.
+// Polling processes would only take cores from the replicas (journal/execution-cost.md).
+void use_saturating_writes(BenchOptions& options) {
+  use_pipelined_writes(options);
+  options.proxy_count = 4;
+  options.worker_count = 4;
+  options.wait_mode = "sleep";
+}
+
 void use_leader_fault(BenchOptions& options, const std::string& fault) {
   options.faults = {fault};
   options.duration_seconds = 20;
@@ -54,7 +63,7 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
          add_zones(options);
        }},
       {"throughput", [](BenchOptions& options) {
-         use_pipelined_writes(options);
+         use_saturating_writes(options);
          options.rate = 1'000'000;
          options.duration_seconds = 20;
        }},
@@ -74,7 +83,7 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
          use_leader_fault(options, "transfer-leader");
        }},
       {"overload", [](BenchOptions& options) {
-         use_pipelined_writes(options);
+         use_saturating_writes(options);
          options.overload_factor = 2;
          options.duration_seconds = 15;
          options.tolerates_unavailability = true;
