@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -64,6 +65,15 @@ inline bool are_short_bytes_equal(ByteView left, ByteView right) {
 // A growing byte buffer with the encodings of ByteWriter. An appended view must not point into it.
 class AppendBuffer {
  public:
+  AppendBuffer() = default;
+  AppendBuffer(AppendBuffer&& other) noexcept { *this = std::move(other); }
+  AppendBuffer& operator=(AppendBuffer&& other) noexcept {
+    storage_ = std::move(other.storage_);
+    size_ = std::exchange(other.size_, 0);
+    capacity_ = std::exchange(other.capacity_, 0);
+    return *this;
+  }
+
   ByteView get_view() const { return {storage_.get(), size_}; }
   char* get_data() { return storage_.get(); }
   size_t get_size() const { return size_; }

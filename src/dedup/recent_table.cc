@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/append_buffer.h"
 #include "base/assert.h"
 
 namespace cidrel {
@@ -54,7 +55,10 @@ void RecentTable::insert(const DedupKey& key, const DedupRecord& record) {
                       static_cast<uint32_t>(record.reply.size()), last_offset_};
   char* destination = reinterpret_cast<char*>(&log_[end_offset_]);
   std::memcpy(destination, &header, sizeof(header));
-  std::ranges::copy(record.reply, destination + sizeof(header));
+  copy_short_bytes(record.reply, destination + sizeof(header));
+  // A store that misses the cache holds up those after it.
+  constexpr size_t kPrefetchDistanceWords = 128;
+  prefetch_line(&log_[std::min(end_offset_ + kPrefetchDistanceWords, log_.size() - 1)]);
 
   size_t bucket = get_bucket_index(key);
   while (tags_[bucket].values.back() != 0) bucket = (bucket + 1) & bucket_mask_;

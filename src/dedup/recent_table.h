@@ -13,7 +13,8 @@ namespace cidrel {
 // A hash table of fixed capacity over an append-only log of records. It never rehashes, and its
 // constructor touches all of its memory.
 //
-// Another thread may call visit_records() for a range that the owner does not roll back.
+// Another thread may call visit_keys() and load_record() for a range that the owner does not roll
+// back.
 class RecentTable {
  public:
   // Has room for `record_capacity` small records, and for one with a reply of `reply_bytes`.
@@ -46,14 +47,22 @@ class RecentTable {
 
   // Returns the log offset of the first record after `position`, searching from the newest record.
   uint32_t find_offset_after(Position position) const;
-  // Calls `visit(key, record)` for the records at the log offsets [begin_offset, end_offset).
+  // Calls `visit(key, offset)` for the records at the log offsets [begin_offset, end_offset).
   template <typename Visitor>
-  void visit_records(uint32_t begin_offset, uint32_t end_offset, Visitor visit) const {
+  void visit_keys(uint32_t begin_offset, uint32_t end_offset, Visitor visit) const {
     for (uint32_t offset = begin_offset; offset < end_offset;) {
       const Header header = load_header(offset);
-      visit(header.key, make_record(header, offset));
+      visit(header.key, offset);
       offset += count_words(header.reply_bytes);
     }
+  }
+  void prefetch_record(uint32_t offset) const {
+    prefetch_line(&log_[offset]);
+    prefetch_line(reinterpret_cast<const char*>(&log_[offset]) + kCacheLineBytes - 8);
+  }
+  std::pair<DedupKey, DedupRecord> load_record(uint32_t offset) const {
+    const Header header = load_header(offset);
+    return {header.key, make_record(header, offset)};
   }
 
  private:

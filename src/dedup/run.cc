@@ -136,34 +136,37 @@ Status RunWriter::append(const KeyedRecord& entry) {
   }
   const auto index_prefix = static_cast<uint32_t>(get_key_prefix(entry.key, kIndexPrefixBits));
   uint64_t prefix_difference = get_key_prefix(entry.key, kMaxPrefixBits);
-  if (prefixes_.payload.empty()) {
+  if (prefixes_.payload.get_size() == 0) {
     prefixes_.first_prefix = index_prefix;
   } else {
     prefix_difference -= get_key_prefix(last_key_, kMaxPrefixBits);
   }
-  ByteWriter(prefixes_.payload).write_varint(prefix_difference);
+  prefixes_.payload.append_varint(prefix_difference);
 
-  if (records_.payload.empty()) records_.first_prefix = index_prefix;
-  ByteWriter writer(records_.payload);
-  writer.write(entry.key);
-  writer.write_varint(entry.record.position.value);
-  writer.write(entry.record.fingerprint, entry.record.reply);
+  if (records_.payload.get_size() == 0) records_.first_prefix = index_prefix;
+  records_.payload.append_value(entry.key.low);
+  records_.payload.append_value(entry.key.high);
+  records_.payload.append_varint(entry.record.position.value);
+  records_.payload.append_value(entry.record.fingerprint);
+  records_.payload.append_with_length(entry.record.reply);
 
   last_key_ = entry.key;
   if (++summary_.record_count == 1 || entry.record.position < summary_.first_position) {
     summary_.first_position = entry.record.position;
   }
   summary_.last_position = std::max(summary_.last_position, entry.record.position);
-  if (prefixes_.payload.size() >= block_bytes_ * kPrefixBlockFactor) {
+  if (prefixes_.payload.get_size() >= block_bytes_ * kPrefixBlockFactor) {
     CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));
   }
-  if (records_.payload.size() >= block_bytes_) return flush_block(records_, summary_.record_blocks);
+  if (records_.payload.get_size() >= block_bytes_)
+    return flush_block(records_, summary_.record_blocks);
   return {};
 }
 
 Status RunWriter::flush_block(OpenBlock& block, std::vector<RunBlock>& block_index) {
-  if (block.payload.empty()) return {};
-  CIDREL_ASSIGN_OR_RETURN(const BlockLocation location, output_.append_block(block.payload));
+  if (block.payload.get_size() == 0) return {};
+  CIDREL_ASSIGN_OR_RETURN(const BlockLocation location,
+                          output_.append_block(block.payload.get_view()));
   block_index.push_back({location.offset, location.size, block.first_prefix});
   block.payload.clear();
   return {};

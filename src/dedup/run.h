@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/append_buffer.h"
 #include "dedup/record.h"
 #include "disk/block_file.h"
 
@@ -107,7 +108,7 @@ class RunWriter {
 
  private:
   struct OpenBlock {
-    Bytes payload;
+    AppendBuffer payload;
     uint32_t first_prefix = 0;
   };
 

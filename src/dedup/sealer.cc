@@ -1,41 +1,72 @@
 #include "dedup/sealer.h"
 
 #include <algorithm>
-#include <bit>
-#include <numeric>
+
+#include "base/radix_sort.h"
 
 namespace cidrel {
 namespace {
 
 constexpr uint64_t kWriteBytesPerSecond = uint64_t{24} << 20;
 
-// Keys are uniform, so a distribution by their leading bits leaves only tiny ranges to sort.
-HugePageVector<KeyedRecord> sort_records(const std::vector<RecentRange>& ranges) {
-  const auto visit_all = [&](const auto& visit) {
+// The records of some ranges, in the order of their keys' first 32 bits, and then of their ages.
+class SortedRecords {
+ public:
+  explicit SortedRecords(const std::vector<RecentRange>& ranges) : ranges_(ranges) {
+    constexpr size_t kMinRecordWords = 5;
     for (const RecentRange& range : ranges) {
-      range.table->visit_records(range.begin_offset, range.end_offset, visit);
+      range_starts_.push_back(range_starts_.back() + range.end_offset - range.begin_offset);
     }
-  };
-  size_t record_count = 0;
-  visit_all([&](const DedupKey&, const DedupRecord&) { ++record_count; });
-  const uint32_t bucket_bits = std::bit_width(record_count / 8 + 1);
-  std::vector<size_t> offsets((size_t{1} << bucket_bits) + 1);
-  visit_all([&](const DedupKey& key, const DedupRecord&) {
-    ++offsets[get_key_prefix(key, bucket_bits)];
-  });
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-
-  // Buckets fill from their ends, so the later of two records with equal positions comes first.
-  HugePageVector<KeyedRecord> entries(record_count);
-  visit_all([&](const DedupKey& key, const DedupRecord& record) {
-    entries[--offsets[get_key_prefix(key, bucket_bits)]] = {key, record};
-  });
-  for (size_t bucket = 0; bucket + 1 < offsets.size(); ++bucket) {
-    std::stable_sort(entries.begin() + offsets[bucket], entries.begin() + offsets[bucket + 1],
-                     precedes_in_run);
+    CIDREL_ASSERT(range_starts_.back() <= UINT32_MAX, "a seal of {} words", range_starts_.back());
+    sort_keys_.reserve(range_starts_.back() / kMinRecordWords);
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      const RecentRange& range = ranges[index];
+      range.table->visit_keys(
+          range.begin_offset, range.end_offset, [&](const DedupKey& key, uint32_t offset) {
+            sort_keys_.push_back(get_key_prefix(key, 32) << 32 |
+                                 (range_starts_[index] + offset - range.begin_offset));
+          });
+    }
+    sort_by_high_half(sort_keys_);
   }
-  return entries;
-}
+
+  // Replaces `records` by those with the next prefix, in a run's order. Returns false at the end.
+  bool take_group(std::vector<KeyedRecord>& records) {
+    constexpr size_t kPrefetchDistance = 32;
+    if (rank_ == sort_keys_.size()) return false;
+    records.clear();
+    for (const uint64_t prefix = sort_keys_[rank_] >> 32;
+         rank_ < sort_keys_.size() && sort_keys_[rank_] >> 32 == prefix; ++rank_) {
+      const auto [later_table, later_offset] =
+          locate_record(std::min(rank_ + kPrefetchDistance, sort_keys_.size() - 1));
+      later_table->prefetch_record(later_offset);
+      const auto [table, offset] = locate_record(rank_);
+      const auto [key, record] = table->load_record(offset);
+      records.push_back({key, record});
+    }
+    if (records.size() > 1) {
+      // The later of two records with equal positions comes first.
+      std::ranges::reverse(records);
+      std::ranges::stable_sort(records, precedes_in_run);
+    }
+    return true;
+  }
+
+ private:
+  std::pair<const RecentTable*, uint32_t> locate_record(size_t rank) const {
+    const auto word = static_cast<uint32_t>(sort_keys_[rank]);
+    // There are few ranges, and a search would mispredict.
+    size_t index = 0;
+    for (size_t next = 1; next < ranges_.size(); ++next)
+      index += word >= range_starts_[next] ? 1 : 0;
+    return {ranges_[index].table.get(), word - range_starts_[index] + ranges_[index].begin_offset};
+  }
+
+  const std::vector<RecentRange>& ranges_;
+  std::vector<uint64_t> range_starts_{0};  // In the concatenation of the ranges.
+  HugePageVector<uint64_t> sort_keys_;     // A prefix above an offset in that concatenation.
+  size_t rank_ = 0;
+};
 
 RunResult write_run(const BackgroundContext& context, const std::string& name,
                     const std::vector<RecentRange>& ranges, const IoPacing& pacing) {
@@ -43,13 +74,9 @@ RunResult write_run(const BackgroundContext& context, const std::string& name,
   CIDREL_ASSIGN_OR_RETURN(
       auto writer, RunWriter::create(context.get_file_system(), context.get_directory(), name,
                                      context.get_options().block_bytes, pacing));
-  const HugePageVector<KeyedRecord> entries = sort_records(ranges);
-  for (size_t index = 0; index < entries.size(); ++index) {
-    // The replies are still in the order of their positions.
-    constexpr size_t kPrefetchDistance = 16;
-    prefetch_line(
-        entries[std::min(index + kPrefetchDistance, entries.size() - 1)].record.reply.data());
-    CIDREL_RETURN_IF_ERROR(writer.append(entries[index]));
+  SortedRecords sorted(ranges);
+  for (std::vector<KeyedRecord> records; sorted.take_group(records);) {
+    for (const KeyedRecord& record : records) CIDREL_RETURN_IF_ERROR(writer.append(record));
   }
   return writer.finish(0);
 }

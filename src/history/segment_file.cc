@@ -1,5 +1,6 @@
 #include "history/segment_file.h"
 
+#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
 #include <zstd.h>
 
 #include <algorithm>
@@ -9,9 +10,6 @@ namespace cidrel {
 namespace {
 
 constexpr BlockFormat kSegmentFormat{"history", 1};
-// See journal/history.md.
-constexpr int kCompressionLevel = 1;
-constexpr int kUrgentCompressionLevel = -5;
 constexpr size_t kPositionDigits = 20;
 constexpr uint32_t kMaxRawBlockBytes = uint32_t{16} << 20;
 
@@ -20,6 +18,17 @@ struct SegmentIndex {
   std::vector<SegmentBlock> blocks;
   CIDREL_FIELDS(first_position, blocks)
 };
+
+// Level 1 with a hash table that stays in the first-level cache, and longer steps between match
+// attempts. An urgent block also skips the entropy coding of literals. See journal/history.md.
+void set_compression_parameters(ZSTD_CCtx* compressor, bool is_urgent) {
+  ZSTD_CCtx_setParameter(compressor, ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(compressor, ZSTD_c_hashLog, 10);
+  ZSTD_CCtx_setParameter(compressor, ZSTD_c_minMatch, 7);
+  ZSTD_CCtx_setParameter(compressor, ZSTD_c_targetLength, is_urgent ? 17 : 3);
+  ZSTD_CCtx_setParameter(compressor, ZSTD_c_literalCompressionMode,
+                         is_urgent ? ZSTD_ps_disable : ZSTD_ps_enable);
+}
 
 bool is_valid_index(const SegmentIndex& index, PositionRange range) {
   Position previous = range.first - 1;
@@ -65,9 +74,9 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::
 
 Status SegmentWriter::append_block(ByteView entries, uint64_t entry_count, bool is_urgent) {
   compressed_.resize(ZSTD_compressBound(entries.size()));
-  const size_t size =
-      ZSTD_compressCCtx(compressor_.get(), compressed_.data(), compressed_.size(), entries.data(),
-                        entries.size(), is_urgent ? kUrgentCompressionLevel : kCompressionLevel);
+  set_compression_parameters(compressor_.get(), is_urgent);
+  const size_t size = ZSTD_compress2(compressor_.get(), compressed_.data(), compressed_.size(),
+                                     entries.data(), entries.size());
   if (ZSTD_isError(size) != 0) return make_error("cannot compress: {}", ZSTD_getErrorName(size));
   return append_frame(ByteView(compressed_).substr(0, size), entry_count,
                       static_cast<uint32_t>(entries.size()));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
-
 namespace cidrel {
 namespace {
 
@@ -139,64 +137,11 @@ Status visit_newest_mutations(FileSystem& file_system, const std::string& direct
 
 }  // namespace
 
-void MutationBuffer::append(ByteView mutations) {
-  constexpr size_t kChunkBytes = size_t{96} << 10;
-  if (mutations.empty()) return;
-  size_ += mutations.size();
-  for (;; ++current_index_) {
-    if (current_index_ == chunks_.size()) chunks_.emplace_back().reserve(kChunkBytes);
-    Bytes& chunk = chunks_[current_index_];
-    if (chunk.empty() || chunk.size() + mutations.size() <= chunk.capacity()) {
-      chunk.append(mutations);
-      return;
-    }
-  }
-}
-
-void MutationBuffer::clear() {
-  chunks_.resize(std::min(chunks_.size(), current_index_ + 1));
-  for (Bytes& chunk : chunks_) chunk.clear();
-  current_index_ = 0;
-  size_ = 0;
-}
-
-std::vector<Mutation> MutationBuffer::sort_newest() const {
-  // Sorting integers, the hash above the index in log order, rarely touches the mutations.
-  std::vector<Mutation> mutations;
-  std::vector<uint64_t> sort_keys;
-  for (ByteView chunk : chunks_) {
-    while (const auto mutation = Mutation::take_first(chunk)) {
-      sort_keys.push_back(uint64_t{mutation->get_hash()} << 32 | mutations.size());
-      mutations.push_back(*mutation);
-    }
-  }
-  std::ranges::sort(sort_keys, std::greater());
-
-  constexpr size_t kPrefetchDistance = 16;
-  std::vector<Mutation> newest;  // In descending key order.
-  const auto get_mutation = [&](size_t rank) -> const Mutation& {
-    return mutations[static_cast<uint32_t>(sort_keys[std::min(rank, sort_keys.size() - 1)])];
-  };
-  for (size_t rank = 0; rank < sort_keys.size(); ++rank) {
-    // Each mutation costs two dependent cache misses.
-    prefetch_line(&get_mutation(rank + 2 * kPrefetchDistance));
-    prefetch_line(get_mutation(rank + kPrefetchDistance).get_data());
-    const Mutation mutation = get_mutation(rank);
-    // Only keys with the same hash can be out of order.
-    auto successor = newest.end();
-    while (successor != newest.begin() && successor[-1].get_key() < mutation.get_key()) --successor;
-    if (successor == newest.begin() || successor[-1].get_key() != mutation.get_key()) {
-      newest.insert(successor, mutation);
-    }
-  }
-  std::ranges::reverse(newest);
-  return newest;
-}
-
 Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
                                         const StateFileTarget& target) {
   CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target));
-  for (const Mutation mutation : buffer.sort_newest()) CIDREL_RETURN_IF_ERROR(writer.add(mutation));
+  CIDREL_RETURN_IF_ERROR(
+      buffer.visit_newest([&writer](Mutation mutation) { return writer.add(mutation); }));
   return writer.finish();
 }
 

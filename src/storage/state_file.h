@@ -6,6 +6,7 @@
 
 #include "state/state_table.h"
 #include "storage/checkpoint_store.h"
+#include "storage/mutation_buffer.h"
 
 // A state file is a block file of mutations (see state/record.h), strictly sorted by TableKey. The
 // state is the result of applying a checkpoint's state files from the oldest to the newest.
@@ -15,22 +16,6 @@
 namespace cidrel {
 
 inline constexpr BlockFormat kStateFileFormat{"state", 1};
-
-// The committed mutations since the last checkpoint, in log order. Growth never moves them.
-class MutationBuffer {
- public:
-  void append(ByteView mutations);
-  // Keeps the memory, so that the next use takes no page faults.
-  void clear();
-  uint64_t get_size() const { return size_; }
-  // Returns the newest mutation of each key, in key order.
-  std::vector<Mutation> sort_newest() const;
-
- private:
-  std::vector<Bytes> chunks_;
-  size_t current_index_ = 0;
-  uint64_t size_ = 0;
-};
 
 struct StateFileTarget {
   CheckpointStore& store;
