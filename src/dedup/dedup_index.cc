@@ -103,6 +103,9 @@ class DedupIndex::Implementation {
       if (recent_record && (!is_deferrable || recent_record->position > rule.threshold)) continue;
       Candidates candidates = collect_candidates(key_matches);
       candidates.may_hold_key &= !recent_record;
+      if (auto outcome = candidates.may_hold_key ? recent.search_released(key) : std::nullopt) {
+        lookups.store_outcome(key, *std::move(outcome));
+      }
       const bool is_resolved = is_deferrable ? resolve_collision(key, std::move(candidates), rule)
                                              : !candidates.may_hold_key ||
                                                    lookups.resolve(key, std::move(candidates.runs));

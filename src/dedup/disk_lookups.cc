@@ -56,8 +56,7 @@ bool DiskLookups::resolve(const DedupKey& key, std::vector<std::shared_ptr<const
       lookups_.erase(key);
     } else {
       ++(result.matches.record ? hit_count_ : false_positive_count_);
-      found_count_ += result.matches.record.has_value();
-      lookups_[key] = {true, std::move(result.matches)};
+      store_outcome(key, std::move(result.matches));
     }
   };
   context_.submit(

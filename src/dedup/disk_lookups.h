@@ -22,6 +22,11 @@ class DiskLookups {
 
   // Returns whether the outcome for `key` is known. Starts a search of `runs` if there is none.
   bool resolve(const DedupKey& key, std::vector<std::shared_ptr<const Run>> runs);
+  // Records an outcome that is known without a search.
+  void store_outcome(const DedupKey& key, RunMatches matches) {
+    found_count_ += matches.record.has_value();
+    lookups_[key] = {true, std::move(matches)};
+  }
   // Returns the record that a finished search found.
   std::optional<DedupRecord> find(const DedupKey& key) const {
     if (found_count_ == 0) return std::nullopt;

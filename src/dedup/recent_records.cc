@@ -73,13 +73,33 @@ bool RecentRecords::release_through(Position position) {
   const size_t previous_count = tables_.size();
   while (tables_.size() > 1 && (tables_.front().records->is_empty() ||
                                 tables_.front().records->get_last_position() <= position)) {
-    context_.destroy_in_background(std::move(tables_.front().records));
+    released_tables_.push_back(std::move(tables_.front().records));
     tables_.erase(tables_.begin());
+    if (released_tables_.size() > context_.get_options().cached_table_count) {
+      context_.destroy_in_background(std::move(released_tables_.front()));
+      released_tables_.erase(released_tables_.begin());
+    }
   }
   return tables_.size() < previous_count;
 }
 
+std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key) const {
+  Position collision_position;
+  for (auto table = released_tables_.rbegin(); table != released_tables_.rend(); ++table) {
+    collision_position = std::max(collision_position, (*table)->find_collision(key));
+    if (const std::optional<DedupRecord> record = (*table)->find(key)) {
+      CIDREL_PROBE("dedup.found_in_released_table");
+      return RunMatches{
+          OwnedDedupRecord{record->position, record->fingerprint, Bytes(record->reply)},
+          collision_position};
+    }
+  }
+  return std::nullopt;
+}
+
 void RecentRecords::clear() {
+  if (!released_tables_.empty())
+    context_.destroy_in_background(std::exchange(released_tables_, {}));
   if (tables_.size() == 1 && tables_.front().records->is_empty()) return;
   context_.destroy_in_background(std::exchange(tables_, {}));
   add_table(0);
@@ -88,6 +108,7 @@ void RecentRecords::clear() {
 uint64_t RecentRecords::get_memory_bytes() const {
   uint64_t byte_count = spare_table_ == nullptr ? 0 : spare_table_->get_memory_bytes();
   for (const Table& table : tables_) byte_count += table.records->get_memory_bytes();
+  for (const auto& table : released_tables_) byte_count += table->get_memory_bytes();
   return byte_count;
 }
 

@@ -33,9 +33,12 @@ class RecentRecords {
     return std::nullopt;
   }
   bool has_collision(const DedupKey& key, Position threshold) const {
-    return std::ranges::any_of(
-        tables_, [&](const Table& table) { return table.records->has_collision(key, threshold); });
+    return std::ranges::any_of(tables_, [&](const Table& table) {
+      return table.records->find_collision(key) > threshold;
+    });
   }
+  // Searches the last released tables. If they have `key`, a search of the runs has this outcome.
+  std::optional<RunMatches> search_released(const DedupKey& key) const;
   void insert(const DedupKey& key, const DedupRecord& record) {
     if (!tables_.back().records->has_capacity(record.reply.size())) [[unlikely]] {
       add_table(record.reply.size());
@@ -46,7 +49,7 @@ class RecentRecords {
 
   // Returns the records through `position` that no earlier call returned, oldest first.
   std::vector<RecentRange> take_unsealed_ranges(Position position);
-  // Frees the full tables that have no record after `position`. Returns whether there was one.
+  // Releases the full tables that have no record after `position`. Returns whether there was one.
   bool release_through(Position position);
   void clear();
   uint64_t get_memory_bytes() const;
@@ -61,7 +64,8 @@ class RecentRecords {
   void prepare_spare_table();
 
   BackgroundContext& context_;
-  std::vector<Table> tables_;  // Oldest first. Never empty.
+  std::vector<Table> tables_;                                  // Oldest first. Never empty.
+  std::vector<std::shared_ptr<RecentTable>> released_tables_;  // Oldest first.
   std::shared_ptr<RecentTable> spare_table_;
   bool is_preparing_spare_table_ = false;
 };

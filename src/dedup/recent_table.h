@@ -37,10 +37,10 @@ class RecentTable {
   std::optional<DedupRecord> find(const DedupKey& key) const {
     return may_collide(key) ? search_buckets(key, false) : std::nullopt;
   }
-  // Whether a record after `threshold` has a key that collides with `key`.
-  bool has_collision(const DedupKey& key, Position threshold) const {
-    return may_collide(key) &&
-           search_buckets(key, true).value_or(DedupRecord()).position > threshold;
+  // Returns the position of the newest record whose key collides with `key` or equals it, or 0.
+  Position find_collision(const DedupKey& key) const {
+    return may_collide(key) ? search_buckets(key, true).value_or(DedupRecord()).position
+                            : Position{};
   }
   void insert(const DedupKey& key, const DedupRecord& record);
   void remove_last();

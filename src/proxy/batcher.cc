@@ -11,6 +11,12 @@ namespace {
 // The least that a connection may add in its turn, so that a pipeline's replies share a write.
 constexpr size_t kMinByteQuota = 4096;
 
+// A read usually ends within one commit, so the first deferrals are followed by no delay. The delay
+// then doubles. After the last deferral, the command waits for its read in the order.
+constexpr uint8_t kImmediateDeferralCount = 2;
+constexpr uint8_t kMaxDeferralCount = 12;
+constexpr Duration kFirstDeferralDelay = 500us;
+
 constexpr std::string_view kUnknownOutcome =
     "the outcome is unknown, so retry with the same request ID";
 
@@ -35,11 +41,13 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
 
 void Batcher::detach_connection(Connection& connection) {
   connection.queued_requests.clear();
+  connection.backoff_hook.unlink();
   update_readiness(connection);
 }
 
 void Batcher::update_readiness(Connection& connection) {
-  const bool is_ready = connection.submitted_count == 0 && !connection.queued_requests.empty();
+  const bool is_ready = connection.submitted_count == 0 && !connection.queued_requests.empty() &&
+                        !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
   if (is_ready) {
     ready_connections_.push_back(connection);
@@ -56,18 +64,26 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
   }
+  while (!backoff_connections_.empty() && backoff_connections_.begin()->backoff_end_time <= now_) {
+    Connection& connection = *backoff_connections_.begin();
+    connection.backoff_hook.unlink();
+    update_readiness(connection);
+  }
   return ready_count_ > 0 && submitter.get_next_submit_time() <= now_ &&
          submit_batch(now, submitter);
 }
 
 MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
   if (unanswered_requests_.empty()) return kNever;
-  return std::min(unanswered_requests_.front().arrival_time + request_timeout_,
-                  ready_count_ > 0 ? submitter.get_next_submit_time() : kNever);
+  return std::min(
+      {unanswered_requests_.front().arrival_time + request_timeout_,
+       ready_count_ > 0 ? submitter.get_next_submit_time() : kNever,
+       backoff_connections_.empty() ? kNever : backoff_connections_.begin()->backoff_end_time});
 }
 
 bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   builder_.clear();
+  known_position_ = submitter.get_known_position();
   RequestQueue requests;
   const size_t byte_quota = std::max(kMinByteQuota, kMaxPayloadBytes / ready_count_);
   while (ready_count_ > 0 && take_requests(ready_connections_.front(), byte_quota, requests)) {
@@ -79,12 +95,13 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   const uint64_t sequence =
       submitter.submit(now, builder_.finish({
                                 .kind = has_space ? BatchKind::kNormal : BatchKind::kLookupOnly,
-                                .known_position = submitter.get_known_position(),
+                                .known_position = known_position_,
                                 .wall_time_us = now.local.time_since_epoch() / 1us,
                             }));
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
-  batches_.push_back({sequence, now_, builder_.get_command_count(), std::move(requests)});
+  batches_.push_back(
+      {sequence, now_, known_position_, builder_.get_command_count(), std::move(requests)});
   return true;
 }
 
@@ -95,6 +112,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
   const size_t end_size = builder_.get_payload_size() + byte_quota;
   bool has_read = false;
   bool has_capacity = true;
+  bool is_last_deferrable = false;
   while (!connection.queued_requests.empty() && builder_.get_payload_size() < end_size) {
     Request& request = connection.queued_requests.front();
     if (request.arrival_time < oldest_arrival_time) {
@@ -109,11 +127,21 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     request.state = Request::State::kSubmitted;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     builder_.add_command(*request.spec, request.bytes);
-    queue_latency_.record(now_ - request.arrival_time);
+    is_last_deferrable =
+        request.spec->has_request_id() && request.deferral_count < kMaxDeferralCount;
+    if (request.deferral_count == 0) {
+      queue_latency_.record(now_ - request.arrival_time);
+    } else {
+      // Against a later window, the command's own earlier execution could have expired.
+      known_position_ = std::min(known_position_, request.first_known_position);
+    }
     connection.queued_requests.pop_front();
     requests.push_back(request);
     ++connection.submitted_count;
+    if (is_last_deferrable && request.deferral_count > 0) break;
   }
+  // A later command of the connection would overtake a deferred one.
+  if (is_last_deferrable) builder_.mark_deferrable();
   update_readiness(connection);
   return has_capacity;
 }
@@ -130,6 +158,12 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   if (outcome == BatchOutcome::kVoid) CIDREL_PROBE("proxy.void_batch");
   while (!batch->requests.empty()) {
     Request& request = batch->requests.front();
+    if (const auto deferral =
+            is_executed ? decode_deferral(encoded_replies_[request.batch_index]) : std::nullopt) {
+      --commit_counts_[static_cast<size_t>(path)];
+      requeue_request(request, *deferral, batch->known_position);
+      continue;
+    }
     unlink_request(request);
     if (is_executed) {
       answer_request(request, encoded_replies_[request.batch_index]);
@@ -149,6 +183,27 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     }
   }
   drop_finished_batches();
+}
+
+void Batcher::requeue_request(Request& request, Deferral deferral, Position known_position) {
+  ++deferral_count_;
+  if (request.connection == nullptr) return connections_.finish_request(request);
+  Connection& connection = *request.connection;
+  if (request.deferral_count == 0) request.first_known_position = known_position;
+  request.deferral_count = deferral == Deferral::kNewId
+                               ? kMaxDeferralCount
+                               : std::min<uint8_t>(request.deferral_count + 1, kMaxDeferralCount);
+  request.state = Request::State::kQueued;
+  request.batch_hook.unlink();
+  connection.queued_requests.push_front(request);
+  --connection.submitted_count;
+  if (deferral == Deferral::kReading && request.deferral_count > kImmediateDeferralCount) {
+    CIDREL_PROBE("proxy.deferral_backoff");
+    connection.backoff_end_time =
+        now_ + kFirstDeferralDelay * (1 << (request.deferral_count - kImmediateDeferralCount - 1));
+    backoff_connections_.insert(connection);
+  }
+  update_readiness(connection);
 }
 
 void Batcher::answer_request(Request& request, ByteView encoded_reply) {
@@ -189,6 +244,12 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
 
 void Batcher::refuse_request(Request& request) {
   unlink_request(request);
+  if (request.deferral_count > 0) {
+    return connections_.fail_request(
+        request, "TIMEOUT",
+        fmt::format("the request ID was not resolved within {} ms; {}",
+                    convert_to_milliseconds(now_ - request.arrival_time), kUnknownOutcome));
+  }
   connections_.fail_request(
       request, "OVERLOADED",
       fmt::format("the command waited {} ms and was not submitted; retry after a delay",
@@ -199,6 +260,7 @@ void Batcher::unlink_request(Request& request) {
   request.batch_hook.unlink();
   request.timeout_hook.unlink();
   if (request.connection == nullptr) return;
+  if (request.deferral_count > 0) request.connection->backoff_hook.unlink();
   if (request.state == Request::State::kSubmitted) --request.connection->submitted_count;
   update_readiness(*request.connection);
 }
@@ -219,6 +281,9 @@ void Batcher::report_metrics(MetricSink& sink) const {
                    get_commit_count(CommitPath::kFast));
   sink.add_counter({kCommitsName, kCommitsHelp, "path=\"slow\""},
                    get_commit_count(CommitPath::kSlow));
+  sink.add_counter({"proxy_deferrals_total",
+                    "Commands submitted again because their request ID needed a disk read."},
+                   deferral_count_);
   sink.add_histogram({"proxy_queue_seconds", "From parsing a command to submitting its batch."},
                      queue_latency_);
   sink.add_histogram({"proxy_commit_seconds", "From submitting a command to its commit."},

@@ -17,6 +17,9 @@ namespace cidrel {
 // Two rules keep a connection's commands in order. It has commands in at most one uncommitted
 // batch. And a batch never holds its read followed by its write, because a batch can be executed
 // twice, and the read's second execution would see the write.
+//
+// A connection's last command in a batch is deferrable: the leader may return it without effect
+// instead of stalling on a disk read, and it is then queued again (docs/deduplication.md).
 class Batcher : private CommitListener {
  public:
   // Receives a connection whose LOG.READ has learned the newest position, and must answer it.
@@ -46,12 +49,20 @@ class Batcher : private CommitListener {
   struct Batch {
     uint64_t sequence = 0;
     MonotonicTime submit_time;
+    Position known_position;
     size_t command_count = 0;
     RequestQueue requests;  // Those that have not timed out.
   };
 
+  struct BackoffOrder {
+    bool operator()(const Connection& left, const Connection& right) const {
+      return left.backoff_end_time < right.backoff_end_time;
+    }
+  };
+
   void handle_commit(uint64_t sequence, ByteView results, CommitPath path) override;
   void answer_request(Request& request, ByteView encoded_reply);
+  void requeue_request(Request& request, Deferral deferral, Position known_position);
 
   bool submit_batch(ClockReading now, Submitter& submitter);
   // Returns false if the batch is full.
@@ -76,11 +87,19 @@ class Batcher : private CommitListener {
   size_t ready_count_ = 0;
   IntrusiveList<Request, &Request::timeout_hook> unanswered_requests_;  // By arrival time.
   std::deque<Batch> batches_;                                           // By sequence.
+  boost::intrusive::multiset<
+      Connection,
+      boost::intrusive::member_hook<Connection, decltype(Connection::backoff_hook),
+                                    &Connection::backoff_hook>,
+      boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
+      backoff_connections_;
+  Position known_position_;  // Of the batch being built.
   BatchBuilder builder_;
   std::vector<ByteView> encoded_replies_;
   DecodedReply reply_;
 
   std::array<uint64_t, 2> commit_counts_{};
+  uint64_t deferral_count_ = 0;
   Histogram queue_latency_;
   Histogram commit_latency_;
   Histogram request_latency_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
+#include <boost/intrusive/set.hpp>
 #include <list>
 #include <memory>
 #include <string>
@@ -40,10 +41,13 @@ struct Request {
   State state = State::kQueued;
   RespVersion version = RespVersion::kResp2;
   bool is_write_after_read = false;  // It cannot share a batch with its predecessor.
+  // Not 0 once the leader has deferred it. An earlier copy of that batch may have executed it.
+  uint8_t deferral_count = 0;
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
   MonotonicTime arrival_time;
+  Position first_known_position;  // Once deferred: that of its first batch.
   Bytes bytes;
 
   ListHook connection_hook;
@@ -89,6 +93,10 @@ struct Connection {
   ListHook resumable_hook;
   ListHook authentication_hook;
   MonotonicTime authentication_deadline;
+  // Linked while its first queued request, which was deferred, waits for `backoff_end_time`.
+  boost::intrusive::set_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>
+      backoff_hook;
+  MonotonicTime backoff_end_time;
 
   std::shared_ptr<const User> user;
   uint64_t client_id = 0;  // Never used again, unlike `id`.

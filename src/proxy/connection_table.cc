@@ -130,6 +130,7 @@ void ConnectionTable::release_request(Request& request) {
   if (request.bytes.capacity() > kMaxReusedRequestBytes) free_buffer(request.bytes);
   request.bytes.clear();
   request.is_write_after_read = false;
+  request.deferral_count = 0;
   free_requests_.push_back(&request);
 }
 

@@ -17,7 +17,8 @@ size_t get_max_result_bytes(const CommandSpec& spec) {
 
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
-  return payload_.size() + kMaxLengthPrefixBytes + command_bytes <= max_payload_bytes &&
+  return payload_.size() + kMaxLengthPrefixBytes + command_bytes + sizeof(kDeferrableMarker) <=
+             max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }
 

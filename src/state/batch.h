@@ -14,10 +14,22 @@
 // A payload is a BatchHeader, then canonical commands, each with a varint length. The results are a
 // BatchOutcome byte, then, if the batch was executed, one encoded reply for each command, each with
 // a varint length.
+//
+// A command with a request ID may be followed by kDeferrableMarker. If its ID then collides with an
+// earlier one (DedupIndex::find_collision), it has no effect, and its reply may be a Deferral.
 
 namespace cidrel {
 
-inline constexpr uint8_t kBatchFormatVersion = 1;
+inline constexpr uint8_t kBatchFormatVersion = 2;
+
+// Never the first byte of a command's length.
+inline constexpr char kDeferrableMarker = 0;
+
+// A reply of one byte, which differs from every ReplyShape. The proxy submits the command again.
+enum class Deferral : uint8_t {
+  kReading = 0x80,  // The leader is reading the ID's record from disk.
+  kNewId,           // The ID is new, so the command takes effect once it is not deferrable.
+};
 
 enum class BatchKind : uint8_t {
   kNormal,
@@ -45,6 +57,8 @@ class BatchBuilder {
   bool has_capacity_for(const CommandSpec& spec, size_t command_bytes, size_t max_payload_bytes,
                         size_t max_result_bytes) const;
   void add_command(const CommandSpec& spec, ByteView canonical);
+  // For the last command, which has a request ID.
+  void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
   size_t get_command_count() const { return command_count_; }
   size_t get_payload_size() const { return payload_.size(); }
 
@@ -69,6 +83,13 @@ enum class BatchOutcome : uint8_t {
 
 // Replaces `replies` with views into `results`. Returns nothing if `results` is malformed.
 std::optional<BatchOutcome> decode_batch_results(ByteView results, std::vector<ByteView>& replies);
+
+inline std::optional<Deferral> decode_deferral(ByteView reply) {
+  if (reply.size() != 1) return std::nullopt;
+  const auto deferral = static_cast<Deferral>(reply.front());
+  return deferral == Deferral::kReading || deferral == Deferral::kNewId ? std::optional(deferral)
+                                                                        : std::nullopt;
+}
 
 // The bytes that a command of `spec` may add to the results of its batch.
 size_t get_max_result_bytes(const CommandSpec& spec);

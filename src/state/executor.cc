@@ -64,13 +64,14 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   BatchQueue::Entry& queued = queue_.advance_to(payload);
   const PreparedBatch& batch = queued.batch;
   const BatchOutcome outcome = classify_batch(batch);
+  const Position threshold = window_.get_threshold(batch.header.known_position);
   if (outcome == BatchOutcome::kExecuted &&
-      !index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome)) {
+      !index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
+                              {batch.is_deferrable, threshold, results != nullptr})) {
     return false;
   }
 
-  transaction_.begin_batch(window_.get_threshold(batch.header.known_position),
-                           executed_.dedup_floor, window_.may_expire_ids());
+  transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids());
   queue_.set_requests_may_be_pinned(window_.may_expire_ids());
   write_locations_.clear();
   results_.clear();
@@ -145,12 +146,23 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
       return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
     }
   }
-  if (!command.parsed.spec->is_write()) {
+  // Whether there is a collision depends on the log alone. Its kind only selects among replies.
+  const Collision collision =
+      batch.is_deferrable[request_index] == 0
+          ? Collision::kNone
+          : index_.find_collision(batch.request_keys[request_index], transaction_.get_threshold());
+  if (collision == Collision::kPending) {
+    CIDREL_PROBE("state.deferred_for_read");
+    results_.append_value(Deferral::kReading);
+  } else if (!command.parsed.spec->is_write()) {
     ReplyWriter(results_).write_null();
   } else if (batch.header.kind == BatchKind::kLookupOnly) {
     ReplyWriter(results_).write_error(
         "NOSPACE the replicas are nearly out of disk or memory, and this request ID has not "
         "committed");
+  } else if (collision == Collision::kResolved) {
+    CIDREL_PROBE("state.deferred_new_id");
+    results_.append_value(Deferral::kNewId);
   } else {
     execute_write(batch, command);
   }

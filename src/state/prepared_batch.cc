@@ -30,6 +30,7 @@ class HintCollector final : public KeyPrefetcher {
 void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& batch) {
   batch.payload = payload;
   batch.commands = {};
+  batch.is_deferrable.clear();
   batch.keys.clear();
   batch.pin_ids.clear();
   batch.pin_key_offsets.clear();
@@ -89,6 +90,9 @@ bool BatchPreparer::parse_payload(PreparedBatch& batch) {
         wildcard_indexes_.push_back(counts.requests);
       }
       ++counts.requests;
+      const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
+      reader.read_raw(is_deferrable ? sizeof(kDeferrableMarker) : 0);
+      batch.is_deferrable.push_back(is_deferrable ? 1 : 0);
       request_ids_.emplace_back(command.parsed.request_id.data(), command.parsed.request_id.size());
       request_commands_.emplace_back(canonical.data(), canonical.size());
     }

@@ -35,6 +35,7 @@ struct PreparedBatch {
 
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;
+  std::vector<uint8_t> is_deferrable;
   // 0 for REQUEST.GET and REQUEST.CANCEL, which match every command.
   std::vector<uint64_t> fingerprints;
   // The table keys that the commands will probably use.

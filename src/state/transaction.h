@@ -35,6 +35,7 @@ class Transaction final : public StateWriter {
   }
   // `key` was passed to DedupIndex::prepare_lookups(). The result is valid until the next mutation.
   std::optional<RequestRecord> find_request(const DedupKey& key);
+  Position get_threshold() const { return threshold_; }
   // Whether the batch would see an earlier record of the ID, had `record` not replaced it.
   bool hides_visible_record(const RequestRecord& record) const {
     return record.superseded_position > threshold_;

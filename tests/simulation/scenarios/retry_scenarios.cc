@@ -24,6 +24,25 @@ TEST_P(Scenario, S01_RetryAfterLostReplyAndLeaderCrashDebitsOnce) {
   EXPECT_EQ(call_command(2, {"LEDGER.BALANCE", "alice"}).balance, 70);
 }
 
+TEST_P(Scenario, OldRetryDelaysNoOtherCommandAndOnlyTheLeaderReads) {
+  options_.replica.dedup.collision_prefix_bits = options_.replica.dedup.last_tier_prefix_bits = 44;
+  start_cluster();
+  call_command(0, {"LEDGER.CREDIT", "old", "alice", "1"});
+  commit_credits(1, "bob", 300);
+  wait_for_convergence();
+
+  get_replica(0).get_disk().set_read_time_per_byte(10us);
+  const Attempt& retry = send_command(0, {"LEDGER.CREDIT", "old", "alice", "1"});
+  commit_credits(0, "bob", 3);
+  EXPECT_FALSE(retry.is_finished);
+  EXPECT_EQ(parse_reply(wait_for_reply(retry)).position, 1);
+  get_replica(0).get_disk().set_read_time_per_byte({});
+  wait_for_convergence();
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    EXPECT_EQ(replica.collect_metrics().at(R"(dedup_disk_lookups_total{result="hit"})"), replica.get_index() == 0 ? 1 : 0);
+  }
+}
+
 TEST_P(Scenario, RetriesThatWaitForSlowDiskReadsCauseNoViewChange) {
   constexpr int kRetryCount = 300;
   start_cluster();

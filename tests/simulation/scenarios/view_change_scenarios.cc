@@ -124,6 +124,9 @@ class LongLogScenario : public Scenario {
     options_.replica.protocol.fixed_hold = 1ms;
     options_.replica.protocol.leader_timeout = 4s;
     options_.proxy.request_timeout = 60s;
+    // With the tiny prefixes, some of the counted credits would be deferred.
+    options_.replica.dedup.collision_prefix_bits = DedupOptions().collision_prefix_bits;
+    options_.replica.dedup.last_tier_prefix_bits = DedupOptions().last_tier_prefix_bits;
   }
 
   // Each is a batch of its own. Odd ones go through proxy 1, and even ones through proxy 0.

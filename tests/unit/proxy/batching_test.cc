@@ -91,6 +91,47 @@ TEST_F(BatchingTest, VoidBatchYieldsTimeoutAndIsNotResubmitted) {
   EXPECT_EQ(list_batches().size(), 1u);
 }
 
+TEST_F(BatchingTest, OnlyTheLastCommandOfAConnectionIsDeferred) {
+  start_proxy();
+  const ConnectionId first = connect_client();
+  const ConnectionId second = connect_client();
+  get_application().deferral = Deferral::kNewId;
+  send_command(first, {"LOG.APPEND", "old", ""});
+  send_command(first, {"LOG.APPEND", "old", ""});
+  send_command(second, {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(first), ":1\r\n:3\r\n");
+  EXPECT_EQ(receive_bytes(second), ":2\r\n");
+  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("old", "deferred", "a"), ElementsAre("old")));
+  EXPECT_EQ(proxy_->get_status().fast_commits + proxy_->get_status().slow_commits, 3u);
+}
+
+TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
+  start_proxy();
+  const ConnectionId first = connect_client();
+  const ConnectionId second = connect_client();
+  get_application().deferral = Deferral::kReading;
+  send_command(first, {"LOG.APPEND", "old", ""});
+  EXPECT_EQ(receive_bytes(first, 50ms), "");
+  send_command(first, {"LOG.APPEND", "b", ""});
+  send_command(second, {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(second, 50ms), ":1\r\n");
+  EXPECT_EQ(receive_bytes(first, 1s), ":2\r\n:3\r\n");
+  EXPECT_EQ(list_batches().size(), 14u);
+  // A later known position could hide an execution by an earlier copy of a batch.
+  EXPECT_EQ(get_application().batches.back().header.known_position, Position{0});
+}
+
+TEST_F(BatchingTest, DeferredCommandThatExpiresHasAnUnknownOutcome) {
+  options_.request_timeout = 50ms;
+  start_proxy();
+  const ConnectionId id = connect_client();
+  get_application().deferral = Deferral::kReading;
+  send_command(id, {"LOG.APPEND", "old", ""});
+  EXPECT_THAT(receive_bytes(id, 51ms), StartsWith("-TIMEOUT "));
+  send_command(id, {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(id, 5ms), ":1\r\n");
+}
+
 TEST_F(BatchingTest, EachCommandTimesOutByItsOwnArrivalAndIsThenAbandoned) {
   start_proxy();
   const ConnectionId id = connect_client();

@@ -30,7 +30,12 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
     EXPECT_TRUE(commands_.decode_command(canonical, command));
     AppendBuffer reply;
-    if (command.spec->is_write()) {
+    const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
+    if (is_deferrable) reader.read_raw(sizeof(kDeferrableMarker));
+    if (is_deferrable && deferral && command.request_id == "old") {
+      batch.commands.emplace_back("deferred");
+      reply.append_value(*deferral);
+    } else if (command.spec->is_write()) {
       batch.commands.emplace_back(command.request_id);
       ReplyWriter(reply).write_position(++position);
       ByteWriter(history_).write(

@@ -48,6 +48,7 @@ class RecordingApplication : public Application {
   std::vector<ExecutedBatch> batches;
   bool is_space_available = true;
   BatchOutcome outcome = BatchOutcome::kExecuted;
+  std::optional<Deferral> deferral;  // The reply to the deferrable request ID "old".
   // These affect read_history() only.
   bool is_history_available = true;
   Position oldest_position{1};

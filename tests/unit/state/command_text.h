@@ -32,7 +32,7 @@ inline Result<Bytes> encode_line(const CommandTable& commands, const std::string
 }
 
 inline SharedBytes build_payload(const CommandTable& commands, const Lines& lines,
-                                 const BatchHeader& header = {}) {
+                                 const BatchHeader& header = {}, bool is_last_deferrable = false) {
   BatchBuilder builder;
   ParsedCommand command;
   for (const std::string& line : lines) {
@@ -40,11 +40,13 @@ inline SharedBytes build_payload(const CommandTable& commands, const Lines& line
     commands.decode_command(canonical, command);
     builder.add_command(*command.spec, canonical);
   }
+  if (is_last_deferrable) builder.mark_deferrable();
   return std::make_shared<const Bytes>(builder.finish(header));
 }
 
 // An error is reduced to its code.
 inline std::string format_reply(const CommandTable& commands, ByteView encoded) {
+  if (const auto deferral = decode_deferral(encoded)) return deferral == Deferral::kReading ? "reading" : "new";
   DecodedReply reply;
   if (!decode_reply(encoded, commands.get_status_names(), reply)) return "undecodable";
   if (reply.shape == ReplyShape::kNull) return "null";

@@ -71,6 +71,35 @@ TEST_F(ExecutorTest, RetryWaitsForTheDiskWithoutEffect) {
   EXPECT_GT(wait_count, 0);
 }
 
+TEST_F(ExecutorTest, DeferrableCommandNeverWaitsAndHasTheSameEffectInMemoryAndOnDisk) {
+  LedgerExecutor unsealed;
+  const auto execute_on_both = [&](const std::string& line, bool is_deferrable) {
+    const SharedBytes payload = build_payload(commands, {line}, {}, is_deferrable);
+    unsealed.execute_payload(payload);
+    wait_count = 0;
+    const std::string reply = execute_payload(payload).at(0);
+    EXPECT_TRUE(!is_deferrable || wait_count == 0) << line;
+    EXPECT_EQ(get_tail(), unsealed.get_tail()) << line;
+    scheduler.run_until_idle();
+    return reply;
+  };
+  int collision_count = 0;
+  for (int id = 0; id < 1000; ++id) {
+    const std::string line = fmt::format("LEDGER.CREDIT r{} a 1", id);
+    std::string reply = execute_on_both(line, true);
+    if (reply == "reading") reply = execute_on_both(line, true);
+    if (reply == "new") {
+      ++collision_count;
+      reply = execute_on_both(line, false);
+    }
+    ASSERT_EQ(reply, fmt::format("{0} ok {0} 0", id + 1));
+    if (id % 50 == 49) commit_and_seal();
+  }
+  EXPECT_GT(collision_count, 10);
+  EXPECT_EQ(execute_on_both("LEDGER.CREDIT r0 a 1", true), "reading");
+  EXPECT_EQ(execute_on_both("LEDGER.CREDIT r0 a 1", true), "1 ok 1 0");
+}
+
 TEST(ExecutorPropertyTest, SpeculationAndRollbackLeaveNoTrace) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(seed);
