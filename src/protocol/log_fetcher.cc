@@ -14,6 +14,24 @@ constexpr uint64_t kMaxKeysPerRound = 4096;
 constexpr int kMaxRequestsPerRound = 16;
 constexpr uint64_t kMaxQueuedKeys = 4 * kMaxKeysPerRound;
 constexpr Duration kMinLag = 50ms;
+constexpr Duration kFarLag = 1s;
+constexpr Duration kFarLagEnd = 250ms;
+// For the forwarded payloads that go with the answer to a small gap.
+constexpr size_t kMaxPayloadBytesPerAnswer = 16 << 10;
+
+// A forwarded payload travels with its key, so it has probably been lost with it.
+void send_forwarded_payloads(ReplicaContext& context, ReplicaIndex destination,
+                             LogIndex first_index, LogIndex end_index) {
+  size_t total_bytes = 0;
+  for (LogIndex index = first_index; index < end_index && index <= context.log.get_sync_point();
+       ++index) {
+    const ReplicaLog::Entry& entry = context.log.get_entry(index);
+    total_bytes += entry.get_payload().size();
+    if (!entry.is_forwarded || total_bytes > kMaxPayloadBytesPerAnswer) return;
+    context.outbox.send(PeerId{destination},
+                        ForwardedBatch{entry.key.batch_id, entry.get_payload()});
+  }
+}
 
 }  // namespace
 
@@ -43,6 +61,10 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
   const LogIndex end_index =
       std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRound),
                context.log.get_last_index() + 1);
+  if (context.state == ReplicaState::kNormal &&
+      end_index - request.first_index <= kMaxKeysPerAnswer) {
+    send_forwarded_payloads(context, source, request.first_index, end_index);
+  }
   LogIndex index = request.first_index;
   do {
     const uint64_t count = std::min(end_index - index, kMaxKeysPerAnswer);
@@ -55,6 +77,8 @@ LogFetcher::LogFetcher(ReplicaContext& context, ReplicaIndex source, LogIndex fi
     : context_(context), source_(source), next_index_(first_index), payload_fetcher_(context) {}
 
 void LogFetcher::handle_sync(const Sync& sync) {
+  source_time_ = sync.sent;
+  if (!sync.keys.empty() && sync.first_index <= awaited_index_) timer_.cancel_backoff();
   if (!previous_hash_ && sync.first_index == next_index_) previous_hash_ = sync.previous_hash;
   if (sync.first_index >= next_index_ + kMaxQueuedKeys) return;
   if (sync.first_index > get_first_missing_index()) {
@@ -146,6 +170,12 @@ void LogFetcher::update_lag() {
   // A follower whose socket has a long queue does not even know the source's newest index.
   is_lagging_ =
       (is_slow && lag_sample_) || was_last_sample_slow_ || round_trip.get_queueing_delay() > limit;
+  if (!is_lagging_) {
+    is_far_behind_ = false;
+  } else if (!keys_.empty()) {
+    is_far_behind_ =
+        source_time_ - keys_.front().deadline > (is_far_behind_ ? kFarLagEnd : kFarLag);
+  }
 }
 
 ReplicaMask LogFetcher::find_other_holders() const {

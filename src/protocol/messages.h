@@ -90,6 +90,7 @@ struct Reply {
   LogIndex commit_point;
   Position commit_position;
   bool has_space = false;
+  bool is_far_behind = false;  // It would drop batches before it got to them, so it needs none.
   // The proxy's lowest sequence that the leader has accepted and not yet answered.
   std::optional<uint64_t> first_held_sequence;
   std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.
@@ -97,10 +98,18 @@ struct Reply {
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
-                commit_position, has_space, first_held_sequence, echo, policy, votes, results)
+                commit_position, has_space, is_far_behind, first_held_sequence, echo, policy, votes,
+                results)
 };
 
 // ---- Replica to replica
+
+// Recent delays on the sender's machine.
+struct MachineDelays {
+  Duration majority_round_trip{};  // To the farthest replica of its nearest majority, or 0.
+  Duration flush_time{};
+  CIDREL_FIELDS(majority_round_trip, flush_time)
+};
 
 // Sent all to all. It drives failure detection, pre-vote, clock estimation, the detection of old
 // disks, log trimming and the comparison of state digests.
@@ -125,6 +134,7 @@ struct Heartbeat {
   LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
   SubmitPolicy policy;        // From the leader, for its successor.
+  MachineDelays delays;
   IncarnationVector incarnations;
   StateDigest digest;
   DiskMark own_mark;
@@ -136,7 +146,7 @@ struct Heartbeat {
   CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, is_leading,
                 suspects_leader, can_lead, is_lagging, needs_heartbeat, reachable_replicas,
                 base_index, base_hash, commit_view, checkpoint_index, sync_point, last_index,
-                view_start_index, policy, incarnations, digest, own_mark, recorded_marks,
+                view_start_index, policy, delays, incarnations, digest, own_mark, recorded_marks,
                 echoed_boot_nonce, echo)
 };
 

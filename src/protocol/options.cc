@@ -21,6 +21,11 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
                           "Least silence after which a follower with waiting batches suspects the "
                           "leader. It grows by itself on a machine that stalls."},
                          leader_timeout, 1ms, 1h);
+  visitor.visit_duration(
+      {"protocol.slow_leader_timeout_ms",
+       "Time under load after which a leader hands over to a follower whose round trips and "
+       "flushes are both much shorter than its own. 0 turns that off."},
+      slow_leader_timeout, 0ms, 1h);
   visitor.visit_duration({"protocol.disk_stall_timeout_ms",
                           "Time without a completed flush after which a leader steps down."},
                          disk_stall_timeout, 1ms, 1h);
@@ -39,8 +44,8 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
       {"protocol.max_in_flight_bytes", "Bound on the uncommitted batches of one proxy."},
       max_in_flight_bytes, 1 << 10, kMaxBytes);
   visitor.visit_integer({"protocol.max_batch_rate",
-                         "Batches per second above which the leader asks proxies to space them. "
-                         "A replica handles about three packets per batch."},
+                         "Batches per second above which the leader asks proxies to space them. It "
+                         "lowers the rate by itself, to no less than 8,000, while packets queue."},
                         max_batch_rate, 100, 10000000);
   visitor.visit_integer({"protocol.injected_late_percent",
                          "For benchmarks: the share of batches that a proxy stamps 200 us too "

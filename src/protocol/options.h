@@ -19,6 +19,7 @@ struct ProtocolOptions {
   Duration fixed_hold = 0us;
   Duration forwarding_round_trip = 80us;
   Duration leader_timeout = 25ms;
+  Duration slow_leader_timeout = 2s;
   Duration disk_stall_timeout = 500ms;
   uint64_t max_uncommitted_bytes = uint64_t{128} << 20;
   uint64_t log_memory_bytes = uint64_t{512} << 20;

@@ -27,6 +27,9 @@ constexpr double kQueueingAverageSampleCount = 512;
 // Below this many datagrams a second deadlines are used: they need a third of the leader's packets,
 // and a trial would have too few samples.
 constexpr double kMinTrialDatagramRate = 6000;
+// Above this rate forwarding always won. Trials miss a part of its gain, which is the proxies' time
+// for their clients.
+constexpr double kMinForwardingDatagramRate = 20000;
 constexpr uint64_t kBytesPerDatagram = 1300;
 // A stall must not pass for a low load.
 constexpr Duration kLowLoadDelay = 500ms;
@@ -40,6 +43,7 @@ OrderingController::OrderingController(const ProtocolOptions& options, Monotonic
       selector_(now, previous_policy.uses_deadlines),
       // Leader ordering that was chosen under load stays until the load is known to be low.
       last_busy_time_(previous_policy.uses_deadlines ? now - kLowLoadDelay : now),
+      last_peak_time_(last_busy_time_),
       margin_us_(previous_policy.margin_us),
       spacing_us_(previous_policy.spacing_us),
       queueing_us_(previous_policy.spacing_us),
@@ -66,10 +70,9 @@ void OrderingController::update(MonotonicTime now, FollowerHealth health) {
   if (const Duration elapsed = now - period_start_; elapsed >= kControlPeriod) {
     update_spacing(elapsed, health);
     const uint64_t datagram_count = batch_count_ + byte_count_ / kBytesPerDatagram;
-    if (static_cast<double>(datagram_count) >=
-        kMinTrialDatagramRate * convert_to_seconds(elapsed)) {
-      last_busy_time_ = now;
-    }
+    const double datagram_rate = static_cast<double>(datagram_count) / convert_to_seconds(elapsed);
+    if (datagram_rate >= kMinTrialDatagramRate) last_busy_time_ = now;
+    if (datagram_rate >= kMinForwardingDatagramRate) last_peak_time_ = now;
     period_start_ = now;
     batch_count_ = byte_count_ = 0;
   }
@@ -113,10 +116,12 @@ void OrderingController::update_spacing(Duration elapsed, FollowerHealth health)
 }
 
 void OrderingController::update_mode(MonotonicTime now, FollowerHealth health) {
-  if (health.has_fast_quorum && now - last_busy_time_ < kLowLoadDelay) {
+  if (!health.has_fast_quorum || (health.can_forward && now - last_peak_time_ < kLowLoadDelay)) {
+    selector_.set_incumbent(now, false);
+  } else if (now - last_busy_time_ < kLowLoadDelay) {
     selector_.update(now);
   } else {
-    selector_.set_incumbent(now, health.has_fast_quorum);
+    selector_.set_incumbent(now, true);
   }
   // Only misses move the margin, so it would otherwise outlast the jitter that raised it.
   if (policy_.uses_deadlines && !selector_.uses_deadlines()) margin_us_ *= 0.7;

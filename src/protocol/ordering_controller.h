@@ -39,7 +39,8 @@ class OrderingController {
   const ProtocolOptions& options_;
   SubmitPolicy policy_;
   OrderingSelector selector_;
-  MonotonicTime last_busy_time_;
+  MonotonicTime last_busy_time_;  // When the load last allowed trials.
+  MonotonicTime last_peak_time_;  // When it was last so high that forwarding needs none.
 
   double margin_us_;
   uint64_t margin_batch_count_ = 0;

@@ -22,7 +22,8 @@ constexpr size_t kMaxWindow = 1024;
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 
-// A sync can overtake the proxy's own copy of a batch, the more so the longer the queues are.
+// A sync can overtake the proxy's own copy of a batch, the more so the longer the queues are. A
+// forwarded batch has no such copy.
 constexpr Duration kMinGracePeriod = 60us;
 constexpr Duration kMaxGracePeriod = 2ms;
 
@@ -83,15 +84,20 @@ bool PayloadFetcher::try_hold_batch(Slot& slot) {
 }
 
 void PayloadFetcher::remove_arrived_payloads() {
-  fetched_count_ += std::erase_if(
+  const size_t arrived_count = std::erase_if(
       missing_slot_numbers_, [&](uint64_t number) { return try_hold_batch(get_slot(number)); });
+  fetched_count_ += arrived_count;
+  if (arrived_count == 0) return;
+  for (const uint64_t number : missing_slot_numbers_) get_slot(number).timer.cancel_backoff();
 }
 
 void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
+  const Duration queueing_delay = context_.peers[source_].round_trip.get_queueing_delay();
   const MonotonicTime due_time =
       context_.now.monotonic +
-      std::min(kMinGracePeriod + context_.peers[source_].round_trip.get_queueing_delay() / 2,
-               kMaxGracePeriod);
+      (context_.last_policy.uses_forwarding
+           ? 0ns
+           : std::min(kMinGracePeriod + queueing_delay / 2, kMaxGracePeriod));
   const size_t end = std::min(keys.size(), slots_.size() + kMaxNewSlotsPerCall);
   while (slots_.size() < end && missing_slot_numbers_.size() < get_window() &&
          held_bytes_ < context_.options.max_uncommitted_bytes / 2) {
@@ -129,7 +135,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     Slot& slot = get_slot(number);
     if (slot.timer.get_due_time() <= now) {
       const ReplicaIndex holder =
-          other_holders != 0 && slot.timer.get_attempt_count() == 0 ? last_holder_ : source_;
+          !std::exchange(slot.was_requested, true) && other_holders != 0 ? last_holder_ : source_;
       slot.timer.record_attempt(now, context_.peers[holder].get_retry_timeout() + transfer_time);
       requests[holder].keys.push_back(slot.key);
       if (requests[holder].keys.size() == keys_per_request) send_request(holder);

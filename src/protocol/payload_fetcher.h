@@ -33,6 +33,7 @@ class PayloadFetcher {
     OrderKey key;
     BatchPointer batch;  // Held here because the late buffer may drop it during a long wait.
     RetryTimer timer;
+    bool was_requested = false;
   };
 
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }

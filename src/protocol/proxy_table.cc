@@ -103,6 +103,7 @@ void ProxyTable::send_reply(Session& session) {
   reply.commit_point = context_.log.get_commit_point();
   reply.commit_position = context_.execution.get_commit_position();
   reply.has_space = context_.execution.has_space();
+  reply.is_far_behind = is_far_behind_;
   reply.first_held_sequence.reset();
   if (!session.held_sequences.empty()) reply.first_held_sequence = *session.held_sequences.begin();
   reply.policy = policy_;
@@ -127,6 +128,7 @@ void ProxyTable::reset_view() {
   }
   for (const auto& [incarnation, session] : sessions_) session->held_sequences.clear();
   durable_sync_point_ = {};
+  is_far_behind_ = false;
   policy_.reset();
 }
 

@@ -35,6 +35,7 @@ class ProxyTable {
 
   // These go into every Reply. The sync point is 0 unless the replica is normal.
   void set_durable_sync_point(LogIndex index) { durable_sync_point_ = index; }
+  void set_far_behind(bool is_far_behind) { is_far_behind_ = is_far_behind; }
   void set_policy(std::optional<SubmitPolicy> policy) { policy_ = policy; }
   // Drops all that refers to the view or role that is ending.
   void reset_view();
@@ -62,6 +63,7 @@ class ProxyTable {
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
   LogIndex durable_sync_point_;
+  bool is_far_behind_ = false;
   std::optional<SubmitPolicy> policy_;
 };
 

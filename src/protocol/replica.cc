@@ -24,6 +24,7 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       compactor_(context_),
       disk_marks_(context_),
       failure_detector_(context_),
+      slow_leader_detector_(context_),
       divergence_detector_(context_),
       recovery_responder_(context_),
       next_tick_time_(now.monotonic),
@@ -103,7 +104,9 @@ void Replica::tick() {
   compactor_.update(executor_.get_final_index());
   context_.late_buffer.drop_unneeded(now, follower_ ? follower_->is_lagging() : !leader_);
   proxies_.remove_inactive_proxies();
+  proxies_.set_far_behind(follower_ && follower_->get_fetcher().is_far_behind());
   if (leader_) leader_->tick();
+  hand_over_if_slow();
 
   const bool has_stall = is_stalled();
   if (is_participating()) {
@@ -151,6 +154,19 @@ void Replica::confirm_state() {
       [&](const Peer& peer) { return get_epoch(peer.heartbeat.view) > epoch; });
   is_state_confirmed_ = get_epoch(context_.get_view()) == epoch && later_peers == 0 &&
                         count_replicas(witnesses) >= context_.quorums.get_fault_limit();
+}
+
+void Replica::hand_over_if_slow() {
+  const std::optional<ReplicaIndex> successor =
+      slow_leader_detector_.choose_successor(leader_ && context_.now.monotonic < busy_until_);
+  if (!successor || !transfer_leadership(context_.now, successor)) return;
+  const MachineDelays own = slow_leader_detector_.get_own_delays();
+  const MachineDelays other = context_.peers[*successor].heartbeat.delays;
+  log_event(LogLevel::kWarning, "leader_slow",
+            "handing over to replica {}, whose round trip to a majority is {} us instead of {} and "
+            "whose flush takes {} us instead of {}",
+            *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
+            other.flush_time / 1us, own.flush_time / 1us);
 }
 
 bool Replica::is_stalled() {

@@ -12,6 +12,7 @@
 #include "protocol/leader.h"
 #include "protocol/log_compactor.h"
 #include "protocol/recovery.h"
+#include "protocol/slow_leader_detector.h"
 #include "protocol/view_change.h"
 
 namespace cidrel {
@@ -70,6 +71,7 @@ class Replica {
   void tick();
   void poll_role();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
+  void hand_over_if_slow();
   bool is_stalled();
   void confirm_state();
   bool is_participating() const;
@@ -96,6 +98,7 @@ class Replica {
   LogCompactor compactor_;
   DiskMarks disk_marks_;
   FailureDetector failure_detector_;
+  SlowLeaderDetector slow_leader_detector_;
   DivergenceDetector divergence_detector_;
   RecoveryResponder recovery_responder_;
 

@@ -148,6 +148,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
+                      .delays = slow_leader_detector_.get_own_delays(),
                       .incarnations = metadata.incarnations,
                       .digest = context_.execution.get_summary().digests.back(),
                       .own_mark = disk_marks_.get_own_mark(),

@@ -23,6 +23,8 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   info.state = reply.state;
   info.has_space = reply.has_space;
   info.last_receive_time = now.monotonic;
+  far_behind_replicas_ &= ~get_mask(reply.replica);
+  if (reply.is_far_behind) far_behind_replicas_ |= get_mask(reply.replica);
   if (!is_direct || !reply.echo || reply.echo->sent <= info.newest_echoed) return;
 
   const ClockEcho& echo = *reply.echo;

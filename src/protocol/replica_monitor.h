@@ -27,6 +27,8 @@ class ReplicaMonitor {
   bool is_reachable(MonotonicTime now, ReplicaIndex replica) const;
   // The normal replicas that have answered recently, directly or not.
   ReplicaMask get_normal_replicas(MonotonicTime now) const;
+  // The replicas that have asked not to be sent batches.
+  ReplicaMask get_far_behind_replicas() const { return far_behind_replicas_; }
   // The one-way delay to the nearest fast quorum that includes `leader`. A replica outside that
   // quorum does not raise it, however slow it is.
   Duration estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader) const;
@@ -58,6 +60,7 @@ class ReplicaMonitor {
   Quorums quorums_;
   Duration probe_timeout_;
   PerReplica<ReplicaInfo> replicas_;
+  ReplicaMask far_behind_replicas_ = 0;
   ClusterClock clock_;
 };
 

@@ -17,6 +17,8 @@ class RetryTimer {
     const Duration timeout = first_timeout * (1 << std::min(attempt_count_++, 10U));
     due_time_ = now + std::min(timeout, std::max(first_timeout, kMaxTimeout));
   }
+  // The peer is answering, so a timeout is a random loss and no reason to wait longer.
+  void cancel_backoff() { attempt_count_ = 0; }
   void reset(MonotonicTime due_time = {}) {
     due_time_ = due_time;
     attempt_count_ = 0;

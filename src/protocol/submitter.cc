@@ -114,6 +114,7 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
   batch.send_time = now_.monotonic;
+  destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
   const bool needs_forwarding = policy_.uses_forwarding && destinations == get_mask(get_leader());
   const ProxyHeader header{incarnation_, batch.stamp_time, relay_};

@@ -45,6 +45,8 @@ bool SyncSender::poll(const SubmitPolicy& policy, bool is_awaited) {
     if (!policy.uses_forwarding) {
       interval = std::clamp<Duration>(policy.spacing_us * 1us / 4, kPromptSyncInterval,
                                       4 * kPromptSyncInterval);
+      // A long spacing means that packets are scarce, and a sync takes one for each follower.
+      interval = std::clamp<Duration>(policy.spacing_us * 1us / 8, interval, kLazySyncInterval / 2);
     }
     if (!context_.is_due(last_sync_time_ + interval)) return false;
     if (policy.uses_forwarding && votes_before_flush && !is_sync_requested_ &&

@@ -211,7 +211,8 @@ ReplicaMask ViewChange::get_awaited_sources() {
     sources |= get_mask(rebuild_->chosen_holders.front());
   } else if (auto& installer = rebuild_->prefix_installer;
              installer &&
-             installer->get_fetcher().get_next_index() <= installer->get_target_index()) {
+             (!installer->get_fetcher().get_previous_hash() ||
+              installer->get_fetcher().get_next_index() <= installer->get_target_index())) {
     sources |= get_mask(installer->get_fetcher().get_source());
   }
   return sources & ~get_mask(context_.self);

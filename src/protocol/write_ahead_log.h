@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "base/types.h"
 
 namespace cidrel {
@@ -22,6 +23,8 @@ class WriteAheadLog {
   // Every record through this one is on stable storage, in either mode.
   virtual WalSequence get_flushed_sequence() const = 0;
   virtual WalSequence get_last_sequence() const = 0;
+  // A moving average of the duration of one flush.
+  virtual Duration get_flush_time() const = 0;
 
   // False while the disk is full or far behind. The replica then appends no payloads, and the log
   // keeps a reserve for its other records.

@@ -25,6 +25,7 @@ ProtocolOptions draw_protocol_options(Random& random) {
           .fixed_hold = random.draw_chance(0.2) ? random.draw_log_uniform(200us, 3ms) : 0us,
           .forwarding_round_trip = random.draw_choice<Duration>({0us, 300us, 1s}),
           .leader_timeout = random.draw_choice({10ms, 25ms, 25ms}),
+          .slow_leader_timeout = random.draw_choice<Duration>({20ms, 2s}),
           .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
           .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
           .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),

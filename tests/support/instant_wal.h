@@ -16,6 +16,7 @@ class InstantWal : public WriteAheadLog {
     return sequence_;
   }
   WalSequence get_durable_sequence() const override { return sequence_; }
+  Duration get_flush_time() const override { return {}; }
   WalSequence get_flushed_sequence() const override { return sequence_; }
   WalSequence get_last_sequence() const override { return sequence_; }
   bool has_capacity() const override { return true; }

@@ -14,6 +14,7 @@ class MemoryWal : public WriteAheadLog {
     return get_last_sequence();
   }
   WalSequence get_durable_sequence() const override { return get_last_sequence(); }
+  Duration get_flush_time() const override { return {}; }
   WalSequence get_flushed_sequence() const override { return get_last_sequence(); }
   WalSequence get_last_sequence() const override { return {records_.size()}; }
   bool has_capacity() const override { return true; }

@@ -1,0 +1,132 @@
+// Slow machines and lossy links cost little time and few extra packets.
+
+#include <set>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class CongestionScenario : public Scenario {
+ protected:
+  CongestionScenario() { options_.replica.protocol.log_memory_bytes = 64 << 20; }
+
+  template <typename Type>
+  void observe_messages(std::function<void(HostIndex, HostMask, const Type&)> observer) {
+    get_network().add_observer(
+        [observer](HostIndex source, HostMask destinations, const Message& message) {
+          if (const auto* content = std::get_if<Type>(&message))
+            observer(source, destinations, *content);
+        });
+  }
+  RuleId delay_messages_to(ReplicaIndex index, Duration delay) {
+    return get_network().add_rule({.destinations = get_replica_mask(index),
+                                   .action = LinkRule::Action::kDelay,
+                                   .delay = delay});
+  }
+  uint64_t get_lag(ReplicaIndex index) {
+    return get_replica(0).get_status().sync_point - get_replica(index).get_status().sync_point;
+  }
+  void start_load_without_log_reads(uint32_t client_count = 6) {
+    start_load({.client_count = client_count, .mix = {.log_read_probability = 0}});
+  }
+
+  // Observers run until the end of TearDown(), so their state lives here.
+  std::set<std::pair<uint64_t, uint64_t>> batch_ids_;
+  uint64_t first_count_ = 0;
+  uint64_t second_count_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(, CongestionScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(CongestionScenario, LeaderWithSlowNetworkAndDiskHandsOver) {
+  options_.replica.protocol.slow_leader_timeout = 200ms;
+  start_cluster();
+  start_load_without_log_reads();
+  delay_messages_to(0, 3ms);
+  get_replica(0).get_disk().set_latency(3ms, 100us);
+  EXPECT_LT(workload_->measure_longest_gap(2s), 25ms);
+  EXPECT_NE(cluster_->find_leader()->get_index(), 0u);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(CongestionScenario, LeaderStaysIfOnlyItsNetworkOrOnlyItsDiskIsSlow) {
+  options_.replica.protocol.slow_leader_timeout = 500ms;
+  start_cluster();
+  start_load_without_log_reads();
+  const RuleId delay = delay_messages_to(0, 3ms);
+  world_.run_for(1500ms);
+  get_network().remove_rule(delay);
+  get_replica(0).get_disk().set_latency(3ms, 100us);
+  world_.run_for(1500ms);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(CongestionScenario, BatchThatTheLeaderHoldsIsNotResent) {
+  // The leader refuses batches while it waits for a new segment.
+  options_.replica.wal.segment_bytes = 4 << 20;
+  start_cluster();
+  start_load_without_log_reads();
+  observe_messages<Submit>([&](HostIndex, HostMask, const Submit& submit) {
+    ++first_count_;
+    batch_ids_.emplace(submit.header.incarnation, submit.sequence);
+  });
+  // Results take far longer than the resend timeout, while probes are answered at once.
+  get_replica(0).set_scheduling_delays(1us, 10ms);
+  world_.run_for(500ms);
+  EXPECT_GT(first_count_, 100u);
+  EXPECT_EQ(first_count_, batch_ids_.size());
+}
+
+TEST_P(CongestionScenario, FollowerWithALossyLinkStaysCurrent) {
+  options_.network.delay = 2ms;
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  start_cluster();
+  start_load_without_log_reads(100);
+  get_network().add_rule({.destinations = get_replica_mask(4), .probability = 0.2});
+  for (int count = 0; count < 10; ++count) {
+    const LogIndex earlier_index = get_replica(0).get_status().sync_point;
+    world_.run_for(150ms);
+    EXPECT_GE(get_replica(4).get_status().sync_point, earlier_index);
+  }
+  EXPECT_GT(count_probe_hits("protocol.key_gap_filled"), 0u);
+}
+
+TEST_P(CongestionScenario, FarBehindFollowerFetchesFromFollowersAndIsSentNoBatches) {
+  options_.network.delay = 1ms;
+  start_cluster();
+  start_load_without_log_reads();
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  world_.run_for(1500ms);
+  get_network().remove_rule(isolation);
+  const RuleId delay = get_network().add_rule(
+      {.types = kMessageTypes<PayloadReply>, .action = LinkRule::Action::kDelay, .delay = 100ms});
+  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
+    ++(contains_replica(destinations, 4) ? first_count_ : second_count_);
+  });
+  wait_until("a batch that skips replica 4", [&] { return second_count_ > 0; }, 1s);
+  get_network().remove_rule(delay);
+  wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 1s);
+  EXPECT_GT(count_probe_hits("protocol.payload_requested_from_follower"), 0u);
+
+  world_.run_for(50ms);
+  first_count_ = second_count_ = 0;
+  world_.run_for(100ms);
+  EXPECT_GT(first_count_, 0u);
+  EXPECT_EQ(second_count_, 0u);
+}
+
+TEST_P(CongestionScenario, LaggingFollowerDoesNotBecomeTheCandidate) {
+  start_cluster();
+  start_load_without_log_reads();
+  get_network().add_rule({.destinations = get_replica_mask(1),
+                          .types = kMessageTypes<Submit, ForwardedBatch, PayloadReply>});
+  world_.run_for(500ms);
+  get_replica(0).crash();
+  EXPECT_LT(workload_->measure_longest_gap(300ms), 50ms);
+  EXPECT_EQ(cluster_->find_leader()->get_index(), 2u);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
