@@ -61,15 +61,33 @@ are in about 3,000 batches. Times count from the majority's suspicion.
 | 19 | 10 ms | 20 ms | |
 | 18, crash, `leader` ordering | 2 ms | 14 ms | |
 | 18, partition, `leader` ordering | 4 ms | 14 ms | 130 ms (up to 196 ms in three earlier runs) |
-| 18, crash, `deadline` ordering | 12 ms | 1,162 ms | |
+| 18, crash, `deadline` ordering, at first | 12 ms | 1,162 ms | |
+| The same, using every log (32 cores, loaded) | 199 ms | 319 ms | |
+| The same, also executing ahead only what a fast quorum holds (32 cores, quiet) | 5 ms | 24 ms | |
 
 Scenario 19 first took 1,546 ms, of which up to 1 s was the probe's own hold, a mistake in the test.
 The rest was the new leader executing the million commands. Followers now execute a long suffix while
 the leader is silent. Starting that after 2 ms of silence made busy followers execute and roll back
 constantly; 200 ms does not.
 
-The last row misses 250 ms. Only two followers hold the entries, so the view change keeps them, and
-nothing commits until a third replica has fetched and flushed 250 MB.
+With deadlines, two followers hold scenario 18's entries. Among three logs that may be a fast commit,
+so the view change kept them, and nothing committed until a third replica had fetched and flushed
+250 MB. Meeting 250 ms that way needs over 1 GB/s, so faster copying was not tried. But four logs
+arrive within a millisecond of each other, and a fast quorum overlaps four logs in three. The threshold
+now grows with the number of logs, and the candidate waits for further logs about as long as the
+copying would take, at most 50 ms. The Spin model verifies the rule for every set of logs.
+
+That exposed the next cost. The two followers had executed the million commands ahead, so the new
+leader began with a rollback of 185 ms. Heartbeats now carry the log's length, and a follower executes
+ahead only as far as a fast quorum's logs reach.
+
+With exactly three replicas left, two of which hold the entries, the copy is still needed, and was not
+measured again. `protocol.max_uncommitted_bytes` bounds it at 128 MiB by default.
+
+These tests once raised `wal.buffer_bytes`, because five replicas on one disk fell behind the load, and
+a follower with a full buffer casts no vote. They now pace the load by the replicas' unflushed bytes.
+Of their three minutes, over 90 s were the retries of all commands, most likely their disk reads on
+five replicas. They now also find every command in the log, so CI can retry one burst in 40.
 
 The fast path of scenario 19 broke whenever the leader paused for 15 ms, because the proxy then chose a
 relay and sent no deadline. That timeout now follows `protocol.leader_timeout_ms`.
@@ -80,15 +98,35 @@ Three runs of 100,000 seeds, on successive builds, had 8, 7 and 8 failures. The 
 commands, 11 view changes, 57 faults and 1.6 simulated seconds. Two of 85 probes never fired:
 `protocol.incarnation_superseded` and `protocol.recovery_incarnation_superseded`.
 
-The last run's failures are open. A seed's schedule changes with the code, so they may not replay.
+The last run's eight failures, all on commit 2184519:
 
-| Seeds | Failure | What the trace shows |
-|---|---|---|
-| 7090, 35352, 44550 | No commit for 20 s | The majority needs a state transfer, whose calls keep failing and which alternates between sources |
-| 28592 | The client does not finish 40 commands | The cluster commits meanwhile. Not explained |
-| 11220 | The new epoch does not begin | Every present replica is normal in the new epoch, so the simulator's own condition is suspect |
-| 33123, 75998 | Connection order | The windows are 15 and 38 commands. In a third seed like these, a batch's second copy answered a retry with another client's reuse of the expired ID |
-| 30431 | Real-time inversion | A window of 11 commands, and an ID resent after its expiry. The [same cause](independent-check.md#findings) |
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 30431, 33123, 75998 | Real-time inversion, connection order | A batch's second copy answered a retry with another client's reuse of the expired ID | [A record names the one that it replaces](dedup-window.md#what-i-got-wrong) |
+| 7090, 35352, 44550 | No commit for 20 s | One failed call changed a transfer's source, and discarded the staged files | A source is given up after three unanswered calls in a row |
+| 11220 | The new epoch does not begin | The simulator's own. It recognizes a damaged file by its content through the flipped bit, which was in byte 0, so intact files matched for ever | At least 64 bytes are compared |
+| 28592 | The clients do not finish 40 commands | The leader's execution stayed 145 entries, about 0.5 s, behind its commit point. Clients gave up sooner and sent more at once, so 17,000 commands committed and almost no reply was read | The clients back off (below) |
+
+The simulator had also been relaxed in three ways, all now undone.
+
+- **The healthy majority got fast disks.** With the drawn disks back, 1 seed in 1,500 failed like
+  28592: 1 MB of retries stood in the write-ahead log's buffer of a 1.6 MB/s disk, the commit point
+  advanced, and every reply came after its client's timeout. One 64 KiB command can take longer to
+  flush than such a client waits, so no system could pass. The wrong part was the client, which
+  retried at once for ever. In that phase its delay and timeout now grow with its wait, as the manual
+  asks of applications. The demand, 40 replies in 20 s, is the same.
+- **Two probes were required only of long runs.** More runs now accept a loss with no complete disk,
+  which took them from 2% of the seeds to 5%.
+- **The timeout of a seed was 600 s.** It is 120 s again. The slowest of 1,000 seeds takes 2 s of CPU.
+
+The two `incarnation_superseded` probes need a replica to take two incarnations that no peer stores.
+A fault now scripts that, and 3.1% and 0.6% of the seeds reach them. Its first version fired neither:
+it restarted the replica before the first incarnation was on its disk. Its second fired them in 3.6%
+and 0.2%, because other faults broke the sequence. Those now pause, once in a run. That lowered the
+median from 55 faults to 48, until the commands of the pause no longer counted toward the 1,000.
+
+A full leader that one replica of the majority with space could not reach made every write get
+`NOSPACE`: that replica stayed in its view change, and proxies counted only normal replicas.
 
 In another run, a flipped bit in a deduplication run blocked a replica's execution for good. No repair
 began, probably because no checkpoint named that file yet. It has since been fixed, with a

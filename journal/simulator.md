@@ -74,14 +74,15 @@ Several failures were the simulator breaking the assumptions:
 - Clients stayed on a cut-off proxy that kept answering `TIMEOUT`.
 
 Two were overload, and the simulator's demand was relaxed. With 4 KiB flushes, a 3 ms disk and 64 KiB
-payloads, commits took longer than the clients' timeout, so the healthy majority now gets fast disks.
+payloads, commits took longer than the clients' timeout, so the healthy majority got fast disks,
+until [the clients backed off instead](fault-testing.md#simulator).
 With 50 entries of log in memory, a recovering replica chased checkpoints for as long as the load lasted,
 so the last phase paused the load after 2,000 commands. That limit was real. It has since been
 [fixed](state-transfer.md), and the load no longer pauses.
 
 ## Seeds run
 
-The target of 100,000 passing seeds has not been reached.
+These were the first runs. The later ones are in [fault testing](fault-testing.md#simulator).
 
 | Seeds | Code | Failures |
 |---|---|---|
@@ -93,6 +94,5 @@ one in 20,000 seeds, so a longer run may find more.
 
 ## Known gaps
 
-- A stray request of an aborted recovery can send a complete replica back into recovery. Scenarios reach
-  that, and random seeds do not.
+- A stray request of an aborted recovery can send a complete replica back into recovery.
 - Random seeds miss the four seeded bugs that only scenarios catch.

@@ -116,33 +116,49 @@ TEST_F(DedupWindowTest, HoldPinsItsIdUntilAWindowAfterItCloses) {
   EXPECT_EQ(execute_line("REQUEST.GET h"), "null");
 }
 
-TEST(DedupWindowPropertyTest, SecondCopyOfABatchNeverHasAnEffect) {
+TEST(DedupWindowPropertyTest, SecondCopyOfABatchHasNoEffectAndNoOtherReply) {
   uint64_t executed_copy_count = 0;
   uint64_t void_copy_count = 0;
+  uint64_t timeout_count = 0;
   for (uint64_t seed = 1; seed <= 40; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     LedgerExecutor state;
-    std::vector<SharedBytes> batches;
+    struct FirstCopy {
+      Lines commands;
+      SharedBytes payload;
+      Lines replies;
+    };
+    std::vector<FirstCopy> batches;
     for (int step = 0; step < 400; ++step) {
       if (random.draw_chance(0.05)) {
         state.set_retention(random.draw_choice({0, 1, 5, 30}), random.draw_choice({5, 50, 500}));
       }
       if (random.draw_chance(0.05)) state.commit_and_seal();
       const Position known = state.get_tail() - random.draw_below(state.get_tail().value % 8 + 1);
-      batches.push_back(
-          build_payload(state.commands, draw_commands(random, 60), {.known_position = known}));
-      state.execute_payload(batches.back());
+      const Lines commands = draw_commands(random, 60);
+      const SharedBytes payload =
+          build_payload(state.commands, commands, {.known_position = known});
+      batches.push_back({commands, payload, state.execute_payload(payload)});
 
       const Hash128 state_hash = state.executor.get_executed().compute_state_hash();
       const size_t age = random.draw_log_uniform(1, batches.size());
-      const bool is_void = state.execute_payload(batches[batches.size() - age])[0] == "void";
+      const FirstCopy& first = batches[batches.size() - age];
+      const Lines replies = state.execute_payload(first.payload);
+      const bool is_void = replies[0] == "void";
+      for (size_t index = 0; !is_void && index < replies.size(); ++index) {
+        const std::string& command = first.commands[index];
+        if (command.starts_with("REQUEST.GET") || command.starts_with("LEDGER.BALANCE")) continue;
+        timeout_count += replies[index] == "TIMEOUT";
+        ASSERT_THAT(replies[index], testing::AnyOf(first.replies[index], "TIMEOUT")) << step;
+      }
       ++(is_void ? void_copy_count : executed_copy_count);
       ASSERT_EQ(state.executor.get_executed().compute_state_hash(), state_hash) << step;
     }
   }
   EXPECT_GT(executed_copy_count, 1000);
   EXPECT_GT(void_copy_count, 1000);
+  EXPECT_GT(timeout_count, 100);
 }
 
 }  // namespace
