@@ -68,7 +68,7 @@ class Benchmark {
     });
     const auto count = static_cast<double>(next_number_ - first_number);
     fmt::print(
-        "{:.0f} million new IDs, batches of {}: {:.0f} ns in the index per ID, {:.2f} million/s "
+        "{:.1f} million new IDs, batches of {}: {:.0f} ns in the index per ID, {:.2f} million/s "
         "overall, {:.1e} false positives per ID; per batch p99.9 {:.0f} us, maximum {:.0f} us; {} "
         "runs\n",
         count / 1e6, batch_size, static_cast<double>(index_time.count()) / count,
@@ -89,12 +89,15 @@ class Benchmark {
     const auto get_written_bytes = [&](std::string_view cause) {
       return values.at(fmt::format(R"(dedup_written_bytes_total{{cause="{}"}})", cause));
     };
+    const double recent_bytes = values.at(R"(dedup_memory_bytes{part="recent"})");
+    const auto resident_bytes = static_cast<double>(measure_resident_bytes());
     fmt::print(
-        "{} runs; bytes per ID: {:.2f} of memory for runs, {:.2f} with recent tables, {:.2f} "
-        "resident, {:.1f} of disk, {:.1f} written\n",
-        values.at("dedup_runs"), values.at(R"(dedup_memory_bytes{part="runs"})") / count,
-        index_->get_memory_bytes() / count, measure_resident_bytes() / count,
-        index_->get_disk_bytes() / count,
+        "{} runs; {:.0f} MB resident, of which {:.0f} MB are recent tables; bytes per ID: {:.2f} "
+        "of filters and block indexes, {:.2f} resident without recent tables, {:.1f} of disk, "
+        "{:.1f} written\n",
+        values.at("dedup_runs"), resident_bytes / 1e6, recent_bytes / 1e6,
+        values.at(R"(dedup_memory_bytes{part="runs"})") / count,
+        (resident_bytes - recent_bytes) / count, index_->get_disk_bytes() / count,
         (get_written_bytes("seal") + get_written_bytes("merge")) / count);
   }
 
@@ -200,6 +203,7 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count)
   CIDREL_ASSIGN_OR_RETURN(const auto loop, EventLoop::create(PollMode::kAuto));
   {
     Benchmark benchmark(directory, *loop);
+    benchmark.insert_records(200'000, 8);  // Before the first seal, as the baseline.
     for (int part = 0; part < 5; ++part) benchmark.insert_records(record_count / 5, 64);
     benchmark.report_sizes();
     benchmark.restart();

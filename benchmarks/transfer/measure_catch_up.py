@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""Measures how fast an emptied follower catches up under the `peak` load, and the cost in latency.
+
+Further arguments, such as `--check off` or `--rate 100000`, are passed to `cidrel bench`.
+"""
+
+import argparse
+import json
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+REPLICA_NAME = "replica-2"
+WARMUP_SECONDS = 2
+# About 50 ms of the log at peak. The replicas report their status at slightly different times.
+MAX_LAG_COMMANDS = 15_000
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"{condition.__name__} is still false after {timeout_seconds} s")
+        time.sleep(0.1)
+
+
+class Experiment:
+    def __init__(self, binary: str, directory: Path, bench_arguments: list[str]) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.bench_arguments = bench_arguments
+        self.config_arguments = ["--config", str(directory / "cluster.toml")]
+        self.result_path = directory / "result.json"
+
+    def run_cluster_command(self, subcommand: str, *arguments: str) -> None:
+        subprocess.run([self.binary, "cluster", subcommand, "--dir", self.directory, *arguments],
+                       check=True, stdout=subprocess.DEVNULL)
+
+    def start_bench(self, *arguments: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [self.binary, "bench", *self.config_arguments, "--quiet", "--tolerate-lag", "--json",
+             self.result_path, "--warmup", str(WARMUP_SECONDS), *self.bench_arguments, *arguments],
+            stdout=subprocess.DEVNULL)
+
+    def report_latency(self, label: str, bench: subprocess.Popen[bytes]) -> None:
+        exit_status = bench.wait()
+        result = json.loads(self.result_path.read_text())
+        latency = result["latency"]
+        violation_count = result.get("check", {}).get("violation_count", "unchecked")
+        print(f"{label}: {result['commit_rate']:.0f}/s, p50 {latency['p50_us']:.0f} us, "
+              f"p99 {latency['p99_us']:.0f} us, p99.9 {latency['p999_us']:.0f} us, "
+              f"violations: {violation_count}", flush=True)
+        if exit_status != 0:
+            raise SystemExit(f"cidrel bench exited with status {exit_status}")
+
+    def fetch_positions(self) -> dict[str, int]:
+        output = subprocess.run([self.binary, "status", "--json", *self.config_arguments],
+                                capture_output=True, check=False).stdout
+        nodes: list[dict[str, Any]] = json.loads(output)["nodes"]
+        return {status["name"]: status["commit_position"] for status in nodes
+                if status.get("state") == "normal"}
+
+    def measure_catch_up(self, timeout_seconds: float) -> None:
+        data_directory = self.directory / "data" / REPLICA_NAME
+        self.run_cluster_command("stop-node", REPLICA_NAME)
+        history_bytes = sum(path.stat().st_size for path in data_directory.glob("history/*"))
+        shutil.rmtree(data_directory)
+        idle_position = max(self.fetch_positions().values())
+
+        def has_load_started() -> bool:
+            return max(self.fetch_positions().values()) > idle_position
+
+        def has_caught_up() -> bool:
+            positions = self.fetch_positions()
+            return positions.get(REPLICA_NAME, 0) + MAX_LAG_COMMANDS > max(positions.values())
+
+        bench = self.start_bench("--duration", str(timeout_seconds))
+        try:
+            wait_until(has_load_started, 60)
+            time.sleep(WARMUP_SECONDS)
+            start_time = time.monotonic()
+            self.run_cluster_command("start-node", REPLICA_NAME)
+            wait_until(has_caught_up, timeout_seconds)
+            seconds = time.monotonic() - start_time
+        finally:
+            bench.send_signal(signal.SIGINT)
+        log = (self.directory / "logs" / f"{REPLICA_NAME}.log").read_text()
+        print(*re.findall(r".*(?:transfer_|state_transferred).*", log), sep="\n")
+        checkpoint_bytes = int(re.findall(r"fetched the checkpoint .*\((\d+) bytes\)", log)[-1])
+        print(f"caught up in {seconds:.1f} s with {checkpoint_bytes / 1e6:.0f} MB of checkpoint "
+              f"and {history_bytes / 1e6:.0f} MB of compressed history: "
+              f"{(checkpoint_bytes + history_bytes) / seconds / 1e6:.0f} MB/s")
+        self.report_latency("during the catch-up", bench)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("binary", help="the cidrel program")
+    parser.add_argument("--data-dir", default="/var/tmp", help="the parent of the cluster's files")
+    parser.add_argument("--base-port", default="7400")
+    parser.add_argument("--durability", default="disk")
+    parser.add_argument("--set", action="append", default=[], help="a setting of the cluster")
+    parser.add_argument("--preload", default="10000000", help="credits before the first run")
+    parser.add_argument("--duration", default="10", help="seconds of the first run")
+    parser.add_argument("--timeout", type=float, default=600, help="seconds for the catch-up")
+    options, bench_arguments = parser.parse_known_args()
+    with tempfile.TemporaryDirectory(dir=options.data_dir) as directory:
+        experiment = Experiment(options.binary, Path(directory), bench_arguments)
+        try:
+            experiment.run_cluster_command(
+                "start", "--base-port", options.base_port, "--durability", options.durability,
+                "--proxies", "8", *(f"--set={setting}" for setting in options.set))
+            experiment.report_latency("before", experiment.start_bench(
+                "--preload", options.preload, "--duration", options.duration))
+            experiment.measure_catch_up(options.timeout)
+        finally:
+            experiment.run_cluster_command("stop")
+
+
+if __name__ == "__main__":
+    main()
