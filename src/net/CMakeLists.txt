@@ -1,1 +1,1 @@
-cidrel_add_library(net cidrel_clock cidrel_os OpenSSL::SSL OpenSSL::Crypto)
+cidrel_add_library(net cidrel_clock cidrel_os archive::sodium OpenSSL::SSL OpenSSL::Crypto)

@@ -4,6 +4,7 @@
 #include <openssl/evp.h>
 #include <openssl/kdf.h>
 #include <openssl/ssl.h>
+#include <sodium.h>
 
 #include <algorithm>
 #include <memory>
@@ -28,6 +29,9 @@ constexpr ByteView kKeyUpdate{"\x18\0\0\x01\0", 5};
 constexpr ByteView kKeyUpdateWithRequest{"\x18\0\0\x01\x01", 5};
 constexpr ByteView kCloseNotify{"\x01\0", 2};
 
+constexpr uint16_t kAes256Suite = 0x1302;
+constexpr size_t kMaxSodiumBytes = 512;
+
 struct CipherSuite {
   uint16_t number;
   const char* cipher_name;
@@ -36,7 +40,7 @@ struct CipherSuite {
 };
 
 constexpr std::array<CipherSuite, 3> kCipherSuites{{{0x1301, "AES-128-GCM", "SHA256", 16},
-                                                    {0x1302, "AES-256-GCM", "SHA384", 32},
+                                                    {kAes256Suite, "AES-256-GCM", "SHA384", 32},
                                                     {0x1303, "ChaCha20-Poly1305", "SHA256", 32}}};
 
 size_t find_suite_index(uint16_t number) {
@@ -56,6 +60,18 @@ EVP_CIPHER_CTX* get_thread_cipher_context(size_t suite_index) {
                   take_tls_error());
   }
   return context.get();
+}
+
+// For a short record libsodium takes half of OpenSSL's time, most of which is parameter lookups by
+// name. It has only AES-256, and needs AES-NI.
+bool prefers_sodium(const CipherSuite& suite, size_t content_size) {
+  static const bool is_available = sodium_init() >= 0 && crypto_aead_aes256gcm_is_available() == 1;
+  return suite.number == kAes256Suite && content_size <= kMaxSodiumBytes && is_available;
+}
+
+uint8_t* cast_to_octets(char* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
+const uint8_t* cast_to_octets(ByteView bytes) {
+  return reinterpret_cast<const uint8_t*>(bytes.data());
 }
 
 // HKDF-Expand-Label with an empty context (RFC 8446, section 7.1).
@@ -141,11 +157,20 @@ bool TlsRecordLayer::transform_record(bool is_encrypting, ByteView header, ByteV
     nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(keys.sequence >> (8 * index));
   }
   ++keys.sequence;
+  if (prefers_sodium(kCipherSuites[suite_index_], content.size())) {
+    return (is_encrypting ? crypto_aead_aes256gcm_encrypt_detached(
+                                cast_to_octets(output), cast_to_octets(tag), nullptr,
+                                cast_to_octets(content), content.size(), cast_to_octets(header),
+                                header.size(), nullptr, nonce.data(), keys.key.data())
+                          : crypto_aead_aes256gcm_decrypt_detached(
+                                cast_to_octets(output), nullptr, cast_to_octets(content),
+                                content.size(), cast_to_octets(tag), cast_to_octets(header),
+                                header.size(), nonce.data(), keys.key.data())) == 0;
+  }
   EVP_CIPHER_CTX* context = get_thread_cipher_context(suite_index_);
   int size = 0;
   const auto update_cipher = [&](char* destination, ByteView input) {
-    return EVP_CipherUpdate(context, reinterpret_cast<uint8_t*>(destination), &size,
-                            reinterpret_cast<const uint8_t*>(input.data()),
+    return EVP_CipherUpdate(context, cast_to_octets(destination), &size, cast_to_octets(input),
                             static_cast<int>(input.size())) == 1;
   };
   CIDREL_ASSERT(EVP_CipherInit_ex(context, nullptr, nullptr, keys.key.data(), nonce.data(),
@@ -155,7 +180,7 @@ bool TlsRecordLayer::transform_record(bool is_encrypting, ByteView header, ByteV
   // These ciphers have no final block to write.
   return (is_encrypting ||
           EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1) &&
-         EVP_CipherFinal_ex(context, reinterpret_cast<uint8_t*>(tag), &size) == 1 &&
+         EVP_CipherFinal_ex(context, cast_to_octets(tag), &size) == 1 &&
          (!is_encrypting ||
           EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);
 }

@@ -32,6 +32,8 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
   // Without resumption, every new connection is checked against the current authorities.
   SSL_CTX_set_options(context,
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_IGNORE_UNEXPECTED_EOF | SSL_OP_NO_TICKET);
+  // OpenSSL's order starts with AES-256-GCM, which is the cheapest in TlsRecordLayer.
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   prepare_stream_context(context);
   // An encrypted key must fail, instead of prompting on the terminal.

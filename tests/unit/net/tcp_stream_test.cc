@@ -135,8 +135,11 @@ TEST_P(TlsStreamTest, ReadsRecordsThatAreSplitAnywhere) {
   }
 }
 
-TEST_P(TlsStreamTest, ResumesBlockedWrites) {
-  for (const size_t size : {1, 16'384, 16'385, 2'000'000}) {
+TEST_P(TlsStreamTest, WritesEverySizeAndResumesAfterBlocking) {
+  for (size_t size = 1; size < 600; ++size) {
+    ASSERT_EQ(transfer_to_peer(create_random_bytes(size)), create_random_bytes(size));
+  }
+  for (const size_t size : {16'384, 16'385, 2'000'000}) {
     const Bytes plaintext = create_random_bytes(size);
     ASSERT_EQ(transfer_to_peer(plaintext), plaintext);
   }
