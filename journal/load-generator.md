@@ -56,6 +56,17 @@ sent the reply, which is the server's. That mechanism is inferred from the figur
 Clients on other machines would run those timers themselves, so this removes an artifact of the
 single machine. It costs the worker one more packet for each reply, after the reply is timed.
 
+Against real proxies, the moment of the acknowledgement matters too. Sent right after the read, it
+delays the worker's next reply, and is processed on the proxy's socket while the proxy still writes the
+rest of its batch. Sending it when the worker is idle took 17 us off the p50 of `peak`, and waiting 1 ms
+another 10 to 20 us (`proxy-event-loop.md`). We did not separate the two causes.
+
+### The benchmark's own status calls
+
+They read every node's counters before the measurement, with two TLS handshakes for each node, and began
+only 50 ms before it. They now begin 500 ms before. With 200 proxies on one machine they still last into
+the measurement.
+
 ### Spinning and sleeping
 
 A sleeping worker used 0.5 to 0.6 cores at 20,000/s, about 28 us a command, with a median send lag of
@@ -81,5 +92,14 @@ phase, which also keeps the check of a preload out of the measurement.
 
 `deep-pipelines` first used the payment mix, and reached 69,000/s of 100,000/s over 32 connections.
 A batch never holds a connection's read followed by its write, so with 20% reads a connection commits
-about 6 commands for each round trip, however deep its pipeline. The profile now sends only writes;
-`--balance-share 0.2` shows the limit.
+about 6 commands for each round trip, however deep its pipeline. The profile now sends only writes.
+`mixed-pipelines` shows the limit: the middle command of a burst of 1,000 waits about 80 round trips, 8.8
+ms. Lifting it needs a protocol in which a batch cannot execute twice, so it stays.
+
+## What the other profiles found
+
+- `retries` had a p50 of 102 ms. A checkpoint moved the newest IDs to disk, and retries of IDs that were
+  1 s old were read back one at a time. With the last sealed tables kept in memory and disk lookups
+  deferred, it is 260 us.
+- `hot-proxy` and `idle-connections` are in `proxy-event-loop.md`.
+- `log-read` only checked the framing of each page. It now parses every entry's command too.

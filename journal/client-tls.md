@@ -1,0 +1,67 @@
+# Client TLS
+
+## Problem
+
+With TLS, `peak` had a p50 of 17 to 61 ms, and even 100,000/s had a p50 of 3.5 ms and a p90 of 45 ms.
+The target is a p50 within 15% of plaintext.
+
+## Diagnosis
+
+The 45 ms suggested a delayed acknowledgement, and the second guess was BBR's pacing. Both were wrong.
+A repeat at 100,000/s showed a p50 of 21 ms at the clients, but 0.15 ms from parsing to commit in the
+proxies, which were mostly idle. The generator's three workers were saturated. It did not look so,
+because an iteration sent up to 16 commands and read at most 8 replies: a saturated worker kept its
+schedule, and its replies waited unread. An iteration now sends 8 and reads 16, so saturation appears as
+send lag and invalidates the run.
+
+A worker handles 33,000 commands/s there, so a command cost it 30 us or more, against 18 us in plaintext.
+OpenSSL keeps about 18 KB for a connection, spread over several allocations, and a connection is used
+once in 66 ms. We infer that cache misses made the difference; the profile of that run caught only the
+handshakes. The busiest proxy is about 80% busy in plaintext, so it can afford 2 us a command, not 10.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Kernel TLS | This kernel lacks it, so it could not be tested |
+| Tuning `SSL_read` and `SSL_write` (read-ahead, released buffers) | Read-ahead was on already. Not tried further, since no setting shrinks the state |
+| A TLS 1.3 record layer of our own after OpenSSL's handshake (chosen) | 1.6 KB a connection instead of 18.8 KB. Its ciphers took 7.4% of a saturated proxy, 1.5 us a command |
+| The same, with libsodium for AES-256-GCM records of up to 512 bytes (chosen) | See below |
+
+The record layer keeps a key, a nonce and a sequence number for each direction, and sets the key of one
+cipher context per thread for every record. The proxy and the generator share it. It is checked against
+OpenSSL in both roles. Whatever it does not implement (TLS 1.2, CCM, a negotiated fragment length) stays
+in OpenSSL.
+
+Setting the key and encrypting one record, with warm caches:
+
+| Bytes | OpenSSL 3.0 | libsodium 1.0.18 |
+|---|---|---|
+| 46 | 450 to 650 ns | 230 ns |
+| 246 | 470 ns | 385 ns |
+| 16,385 | 5.5 us | 9.5 us |
+
+From this table we expected no visible gain from libsodium, and were wrong. Separate runs differ by more
+than the effect, so a temporary build opened 20,000 connections of each kind and switched every 50 ms
+(`proxy-event-loop.md` has the method):
+
+| Within one run of `peak`, memory durability | p50 | Increase |
+|---|---|---|
+| Plaintext | 327 us | |
+| Record layer with OpenSSL's cipher | 368 us | 12.5% |
+| Record layer with libsodium's | 350 us | 7% |
+
+Pairs of separate runs, plaintext and TLS: 307 and 315 us, 266 and 291 us, 266 and 348 us with OpenSSL's
+cipher; 215 and 219 us with libsodium's, on a later build.
+
+## What review added
+
+- A key update costs three derivations, so a read full of them would stall the proxy. More than 8 in one
+  read close the connection.
+- A system configuration can enable kernel TLS, which would encrypt twice. The option is cleared.
+
+## Handshakes
+
+They end before the warm-up, and never were in the measurement. They take 10 s for 20,000 connections
+here, because this machine's OpenSSL configuration prefers P-384, which OpenSSL 3.0 computes with generic
+code. The proxy follows the system's choice of groups.
