@@ -31,14 +31,22 @@ void Follower::handle_submit(const Submit& submit) {
   if (submit.deadline && !is_lagging()) {
     if (try_accept({context_.get_view(), *submit.deadline, id}, batch)) return;
     ++context_.counters.late_batches;
-    needs_sync_ = true;
-    has_near_miss_ |= *submit.deadline > context_.get_cluster_time() - kMaxMargin;
+    const bool is_near_miss = *submit.deadline > context_.get_cluster_time() - kMaxMargin;
+    has_near_miss_ |= is_near_miss;
+    if (is_near_miss || awaited_restamp_) {
+      needs_sync_ = true;
+    } else {
+      awaited_restamp_ = {id,
+                          context_.now.monotonic +
+                              context_.peers[context_.get_leader()].round_trip.get_high_quantile()};
+    }
   }
   context_.late_buffer.add(batch, context_.now.monotonic);
 }
 
 void Follower::handle_restamp(const Restamp& restamp) {
   if (is_lagging()) return;
+  if (awaited_restamp_ && awaited_restamp_->first == restamp.key.batch_id) awaited_restamp_.reset();
   const BatchPointer batch = context_.pool->find(restamp.key.batch_id);
   if (batch && batch->key == restamp.key) return;
   const bool was_accepted = batch && batch->key && batch->key->view == context_.get_view();
@@ -83,6 +91,11 @@ void Follower::poll() {
   while (log.release_next(cluster_now)) voter_.vote(log.get_last_index());
   if (const auto deadline = log.get_next_deadline()) {
     context_.wake_at(now + std::min(*deadline - cluster_now, context_.options.get_max_hold()));
+  }
+
+  if (awaited_restamp_ && context_.is_due(awaited_restamp_->second)) {
+    awaited_restamp_.reset();
+    needs_sync_ = true;
   }
 
   voter_.poll(LogIndex{UINT64_MAX});

@@ -40,6 +40,8 @@ class Follower {
   std::optional<std::pair<ClusterTime, MonotonicTime>> leader_time_;
   bool needs_sync_ = false;
   bool has_near_miss_ = false;
+  // A late batch that the leader has probably restamped, and how long to wait for the announcement.
+  std::optional<std::pair<BatchId, MonotonicTime>> awaited_restamp_;
   LogIndex reported_sync_point_;
   LogIndex awaited_index_;  // The leader needs acknowledgements through it at once.
   MonotonicTime last_ack_time_;

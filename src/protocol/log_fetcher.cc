@@ -203,7 +203,13 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
   }
   BatchPointer batch = context_.pool->find(keys_.front().batch_id);
   if (!(batch && batch->key) && !context_.wal.has_capacity()) return std::nullopt;
-  if (batch) return KeyedBatch{*pop_key(), std::move(batch)};
+  if (batch) {
+    if (const auto start = std::exchange(payload_wait_start_, std::nullopt)) {
+      context_.counters.payload_wait.record(context_.now.monotonic - *start);
+    }
+    return KeyedBatch{*pop_key(), std::move(batch)};
+  }
+  payload_wait_start_ = payload_wait_start_.value_or(context_.now.monotonic);
   payload_fetcher_.request_missing(keys_, source_, find_other_holders());
   return std::nullopt;
 }

@@ -74,6 +74,7 @@ class LogFetcher {
   bool is_far_behind_ = false;
   ClusterTime source_time_;  // Of the last Sync.
   MonotonicTime next_transfer_request_;
+  std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;
 };
 

@@ -22,10 +22,8 @@ constexpr size_t kMaxWindow = 1024;
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 
-// A sync can overtake the proxy's own copy of a batch, the more so the longer the queues are. A
-// forwarded batch has no such copy.
-constexpr Duration kMinGracePeriod = 60us;
-constexpr Duration kMaxGracePeriod = 2ms;
+// A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
+constexpr Duration kGracePeriod = 60us;
 
 }  // namespace
 
@@ -92,12 +90,7 @@ void PayloadFetcher::remove_arrived_payloads() {
 }
 
 void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
-  const Duration queueing_delay = context_.peers[source_].round_trip.get_queueing_delay();
-  const MonotonicTime due_time =
-      context_.now.monotonic +
-      (context_.last_policy.uses_forwarding
-           ? 0ns
-           : std::min(kMinGracePeriod + queueing_delay / 2, kMaxGracePeriod));
+  const MonotonicTime due_time = context_.now.monotonic + (context_.last_policy.uses_forwarding ? 0us : kGracePeriod);
   const size_t end = std::min(keys.size(), slots_.size() + kMaxNewSlotsPerCall);
   while (slots_.size() < end && missing_slot_numbers_.size() < get_window() &&
          held_bytes_ < context_.options.max_uncommitted_bytes / 2) {

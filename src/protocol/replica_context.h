@@ -31,6 +31,7 @@ struct ReplicaCounters {
   uint64_t invalid_messages = 0;
   Histogram arrival_to_deadline;
   Histogram release_to_vote;
+  Histogram payload_wait;
 };
 
 // The state that outlives a replica's roles, and that all parts of the replica share.

@@ -87,6 +87,8 @@ void Replica::report_metrics(MetricSink& sink) const {
                    counters.invalid_messages);
   sink.add_histogram({"replica_early_buffer_seconds", "From a batch's arrival to its deadline."},
                      counters.arrival_to_deadline);
+  sink.add_histogram({"replica_payload_wait_seconds", "Waits of the next entry for its payload."},
+                     counters.payload_wait);
   sink.add_histogram({"replica_vote_wait_seconds", "From a batch's release to its durable vote."},
                      counters.release_to_vote);
 }
