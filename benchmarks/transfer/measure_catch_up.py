@@ -88,10 +88,13 @@ class Experiment:
             self.run_cluster_command("start-node", REPLICA_NAME)
             wait_until(has_caught_up, timeout_seconds)
             seconds = time.monotonic() - start_time
-        finally:
             bench.send_signal(signal.SIGINT)
-        log = (self.directory / "logs" / f"{REPLICA_NAME}.log").read_text()
-        print(*re.findall(r".*(?:transfer_|state_transferred).*", log), sep="\n")
+        except BaseException:
+            bench.kill()
+            raise
+        finally:
+            log = (self.directory / "logs" / f"{REPLICA_NAME}.log").read_text()
+            print(*log.splitlines()[-20:], sep="\n", flush=True)
         checkpoint_bytes = int(re.findall(r"fetched the checkpoint .*\((\d+) bytes\)", log)[-1])
         print(f"caught up in {seconds:.1f} s with {checkpoint_bytes / 1e6:.0f} MB of checkpoint "
               f"and {history_bytes / 1e6:.0f} MB of compressed history: "
