@@ -41,6 +41,10 @@ With disk durability we expected fewer syncs to two of the followers to relieve 
 every commit then waited for the slowest of three flushes, and not for the third fastest of five. So
 where votes wait for a flush, all followers get every sync.
 
+We also let `auto` choose forwarding without trials under load, in both modes. With disk durability that
+was wrong: in three runs of 8 s, forwarding had a p50 of 1,229 to 1,655 us and deadlines 1,098 to 1,229,
+because a follower starts its flush on the batch's arrival and not on the sync. There it must win trials.
+
 ## When it is used
 
 The leader sends every payload four times, 240 MB/s at peak, and adds a hop. Across zones the hop costs

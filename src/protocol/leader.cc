@@ -189,7 +189,7 @@ void Leader::tick() {
                                      [](const Peer& peer) { return peer.heartbeat.is_lagging; }));
   const uint32_t current_count = count_replicas(followers) + 1 - lagging_count;
   controller_.update(now, {current_count >= context_.quorums.get_fast_quorum(), lagging_count,
-                           are_followers_near_});
+                           are_followers_near_, context_.wal.is_flush_awaited()});
   proxies_.set_policy(get_policy());
 
   std::vector<Duration> delays{0ns};

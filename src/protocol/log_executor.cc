@@ -29,7 +29,7 @@ LogIndex find_widely_held_index(const ReplicaContext& context) {
 }  // namespace
 
 void LogExecutor::roll_back_dropped_entries() {
-  if (const auto index = context_.log.take_truncation_index()) roll_back_to(*index);
+  if (const auto index = context_.log.take_rollback_index()) roll_back_to(*index);
 }
 
 void LogExecutor::roll_back_to(LogIndex index) {

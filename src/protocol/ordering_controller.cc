@@ -116,7 +116,8 @@ void OrderingController::update_spacing(Duration elapsed, FollowerHealth health)
 }
 
 void OrderingController::update_mode(MonotonicTime now, FollowerHealth health) {
-  if (!health.has_fast_quorum || (health.can_forward && now - last_peak_time_ < kLowLoadDelay)) {
+  if (!health.has_fast_quorum ||
+      (health.can_forward && !health.is_flush_awaited && now - last_peak_time_ < kLowLoadDelay)) {
     selector_.set_incumbent(now, false);
   } else if (now - last_busy_time_ < kLowLoadDelay) {
     selector_.update(now);

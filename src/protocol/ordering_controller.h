@@ -12,6 +12,8 @@ struct FollowerHealth {
   bool has_fast_quorum = true;  // Enough replicas are up to date for a fast commit.
   uint32_t lagging_count = 0;
   bool can_forward = false;
+  // Deadlines then let the flush overlap the hold, so forwarding has to win its trials.
+  bool is_flush_awaited = false;
 };
 
 // The leader's choice, for all proxies, of the ordering mode, the margin of the hold and the

@@ -296,7 +296,7 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
   log_event(LogLevel::kInfo, "state_transferred", "adopting a checkpoint at index {}",
             checkpoint.point.index);
   restart_role(checkpoint.view, [&] {
-    context_.log.take_truncation_index();
+    context_.log.take_rollback_index();
     context_.log.adopt_checkpoint(checkpoint.point);
   });
 }

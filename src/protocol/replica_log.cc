@@ -175,7 +175,7 @@ void ReplicaLog::truncate(LogIndex index) {
 }
 
 void ReplicaLog::note_change_after(LogIndex index) {
-  truncation_index_ = std::min(truncation_index_.value_or(index), index);
+  rollback_index_ = std::min(rollback_index_.value_or(index), index);
 }
 
 void ReplicaLog::stage(const OrderKey& key, const BatchPointer& batch) {
@@ -237,7 +237,7 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
   } else {
     CIDREL_PROBE("protocol.checkpoint_replaces_obsolete_log");
     truncate(commit_point_);
-    truncation_index_.reset();
+    rollback_index_.reset();
   }
   for (const Entry& entry : synced_) erase_key(entry);
   synced_.clear();
@@ -250,7 +250,7 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
 void ReplicaLog::clear() {
   commit_point_ = base_.index;
   truncate(base_.index);
-  truncation_index_.reset();
+  rollback_index_.reset();
   staged_.clear();
   retired_payloads_.clear();
   base_ = {};

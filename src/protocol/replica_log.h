@@ -104,7 +104,7 @@ class ReplicaLog {
   // the metadata.
   void install_staged(const Metadata& metadata);
   // Returns, once, the lowest index after which entries have been dropped or inserted.
-  std::optional<LogIndex> take_truncation_index() { return std::exchange(truncation_index_, {}); }
+  std::optional<LogIndex> take_rollback_index() { return std::exchange(rollback_index_, {}); }
   // Makes a committed prefix that is after the commit point the base, keeping what is compatible.
   void adopt_checkpoint(const LogPoint& point);
   void clear();
@@ -159,7 +159,7 @@ class ReplicaLog {
   absl::btree_map<OrderKey, EarlyEntry> early_buffer_;
   std::deque<KeyedBatch> staged_;
   Hash128 last_staged_hash_;
-  std::optional<LogIndex> truncation_index_;
+  std::optional<LogIndex> rollback_index_;
   Hash128 popped_running_hash_;
   uint64_t unsynced_bytes_ = 0;  // The early buffer included.
   LogIndex commit_point_;

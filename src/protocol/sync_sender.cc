@@ -39,9 +39,8 @@ bool SyncSender::poll(const SubmitPolicy& policy, bool is_awaited) {
   const MonotonicTime spare_time = last_full_sync_time_ + kSpareFollowerInterval;
   if (is_sync_requested_ || (has_unsent_keys && (is_awaited || now < prompt_sync_end_))) {
     // Where votes wait for a flush, the fastest two of four flushes are worth the packets.
-    const bool votes_before_flush =
-        context_.wal.get_durable_sequence() > context_.wal.get_flushed_sequence();
-    Duration interval = votes_before_flush ? kForwardingInterval : kFlushedForwardingInterval;
+    const bool is_flush_awaited = context_.wal.is_flush_awaited();
+    Duration interval = is_flush_awaited ? kFlushedForwardingInterval : kForwardingInterval;
     if (!policy.uses_forwarding) {
       interval = std::clamp<Duration>(policy.spacing_us * 1us / 4, kPromptSyncInterval,
                                       4 * kPromptSyncInterval);
@@ -49,7 +48,7 @@ bool SyncSender::poll(const SubmitPolicy& policy, bool is_awaited) {
       interval = std::clamp<Duration>(policy.spacing_us * 1us / 8, interval, kLazySyncInterval / 2);
     }
     if (!context_.is_due(last_sync_time_ + interval)) return false;
-    if (policy.uses_forwarding && votes_before_flush && !is_sync_requested_ &&
+    if (policy.uses_forwarding && !is_flush_awaited && !is_sync_requested_ &&
         !context_.is_due(spare_time)) {
       CIDREL_PROBE("protocol.sync_for_majority_only");
       send_entries(prompt_followers_, prompt_sent_index_);

@@ -23,6 +23,8 @@ class WriteAheadLog {
   // Every record through this one is on stable storage, in either mode.
   virtual WalSequence get_flushed_sequence() const = 0;
   virtual WalSequence get_last_sequence() const = 0;
+  // False with Durability::kMemory. Only latency depends on it.
+  virtual bool is_flush_awaited() const { return true; }
   // A moving average of the duration of one flush.
   virtual Duration get_flush_time() const = 0;
 

@@ -96,6 +96,7 @@ class OpenWal final : public SegmentedWal {
     return tail_ ? tail_->get_durable_sequence() : flushed_sequence_;
   }
   Duration get_flush_time() const override { return typical_flush_time_; }
+  bool is_flush_awaited() const override { return !tail_; }
   WalSequence get_flushed_sequence() const override { return flushed_sequence_; }
   WalSequence get_last_sequence() const override { return encoder_.get_last_sequence(); }
 

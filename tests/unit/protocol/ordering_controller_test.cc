@@ -84,6 +84,13 @@ TEST_F(OrderingControllerTest, ForwardsAtHighLoadWithoutTrials) {
   EXPECT_TRUE(controller_.get_policy().uses_forwarding);
 }
 
+TEST_F(OrderingControllerTest, KeepsFasterDeadlinesAtHighLoadWhileVotesWaitForFlushes) {
+  health_.can_forward = health_.is_flush_awaited = true;
+  deadline_us_ = 1500;
+  run_for(10s);
+  EXPECT_GT(run_for(30s), 0.98);
+}
+
 TEST_F(OrderingControllerTest, SpacingFollowsTheQueueingDelayBetweenTheRateBounds) {
   for (const auto& [queueing_us, expected_rate] :
        {std::pair{0u, 40'000}, {2'050u, 20'000}, {50'000u, 8'000}, {0u, 40'000}}) {

@@ -102,12 +102,12 @@ TEST_F(ReplicaLogTest, InstallIsAtomic) {
   for (const uint64_t number : {10, 20}) sync(number);
   log_.write_sync_marker();
   accept(30);
-  log_.take_truncation_index();
+  log_.take_rollback_index();
   const WalSequence before_staging = wal_.get_last_sequence();
   for (const uint64_t number : {10, 15}) stage(number);
   log_.install_staged({.view = View{1}, .last_normal_view = View{1}, .is_complete = true});
 
-  EXPECT_EQ(log_.take_truncation_index(), LogIndex{1});
+  EXPECT_EQ(log_.take_rollback_index(), LogIndex{1});
   for (WalSequence last = before_staging; last < wal_.get_last_sequence(); ++last) {
     EXPECT_THAT(list_replayed(last), ElementsAre(10, 20, 30));
     EXPECT_EQ(wal_.replay_through(last).metadata.last_normal_view, View{0});
