@@ -242,6 +242,7 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
   for (const Entry& entry : synced_) erase_key(entry);
   synced_.clear();
   retired_payloads_.clear();
+  retired_floors_.clear();
   retired_index_ = point.index;
   base_ = point;
   commit_point_ = marked_index_ = point.index;
@@ -253,6 +254,7 @@ void ReplicaLog::clear() {
   rollback_index_.reset();
   staged_.clear();
   retired_payloads_.clear();
+  retired_floors_.clear();
   base_ = {};
   commit_point_ = marked_index_ = retired_index_ = {};
   write_sync_marker();
@@ -263,6 +265,11 @@ void ReplicaLog::retire_through(LogIndex index) {
   while (retired_index_ < index) {
     Entry& entry = get_entry(++retired_index_);
     entry.retired_payload = retired_payloads_.store(*entry.batch->payload);
+    while (!retired_floors_.empty() &&
+           retired_floors_.back().first_sequence >= entry.first_sequence) {
+      retired_floors_.pop_back();
+    }
+    retired_floors_.push_back({retired_index_, entry.first_sequence});
     // A resent copy of the batch is a new entry from now on, since these results are gone.
     erase_key(entry);
     entry.batch.reset();
@@ -276,12 +283,15 @@ void ReplicaLog::trim_first_entry() {
   base_ = get_point(base_.index + 1);
   base_offset_ = synced_.front().end_offset;
   retired_payloads_.release_oldest();
+  if (retired_floors_.front().index == base_.index) retired_floors_.pop_front();
   synced_.pop_front();
 }
 
 WalSequence ReplicaLog::raise_wal_floor(LogIndex index) {
   WalSequence floor = wal_.get_last_sequence() + 1;
-  for (LogIndex next = index + 1; next <= get_last_index(); ++next) {
+  const auto retired = std::ranges::upper_bound(retired_floors_, index, {}, &RetiredFloor::index);
+  if (retired != retired_floors_.end()) floor = std::min(floor, retired->first_sequence);
+  for (LogIndex next = std::max(index, retired_index_) + 1; next <= get_last_index(); ++next) {
     floor = std::min(floor, get_keyed_batch(next).first_sequence);
   }
   for (const auto& [key, entry] : early_buffer_) floor = std::min(floor, entry.first_sequence);

@@ -128,6 +128,10 @@ class ReplicaLog {
     // hash follows from it in constant time, whatever a sync has changed before the entry.
     Hash128 running_hash;
   };
+  struct RetiredFloor {
+    LogIndex index;
+    WalSequence first_sequence;
+  };
   struct EarlyEntry : KeyedBatch {
     WalSequence accept_sequence;
   };
@@ -155,6 +159,9 @@ class ReplicaLog {
       synced_;
   LogIndex retired_index_;
   PayloadArena retired_payloads_;
+  // The retired entries whose first sequence is below that of every later one. A scan of the
+  // entries after a checkpoint would stall ordering for milliseconds.
+  std::deque<RetiredFloor> retired_floors_;
   std::deque<UnsyncedEntry> unsynced_;
   absl::btree_map<OrderKey, EarlyEntry> early_buffer_;
   std::deque<KeyedBatch> staged_;
