@@ -24,7 +24,7 @@ ExecutionPipeline::ExecutionPipeline(Application& application, std::mutex& appli
   restart_at(application.get_checkpoint().point.index);
 }
 
-bool ExecutionPipeline::execute_slice() {
+bool ExecutionPipeline::execute_slice(const std::function<void()>& announce_results) {
   const LogIndex submitted_index = get_submitted_index();
   const LogIndex first_index = get_executed_index();
   LogIndex index = first_index;
@@ -38,6 +38,7 @@ bool ExecutionPipeline::execute_slice() {
     bytes += slot.payload->size() + sizeof(Slot);
     is_urgent_ = slot.needs_results;
     executed_index_.store(++index, std::memory_order_release);
+    if (is_urgent_ && announce_results) announce_results();
   }
   if (is_blocked) {
     // The disk reads of later entries can overlap this one's.

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <vector>
 
@@ -30,7 +31,8 @@ class ExecutionPipeline {
   // ---- The execution side. The caller holds the mutex.
 
   // Executes and commits a bounded part of what was submitted. Returns whether anything advanced.
-  bool execute_slice();
+  // Calls `announce_results`, unless it is empty, as soon as an entry's results can be collected.
+  bool execute_slice(const std::function<void()>& announce_results = {});
 
   // ---- Any thread
 

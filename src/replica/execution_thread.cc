@@ -40,8 +40,11 @@ void ExecutionThread::stop() {
   thread_.join();
 }
 
-ExecutionOutcome ExecutionThread::poll_node(MonotonicTime now, bool should_wait) {
-  const ExecutionOutcome outcome = node_->poll_execution(now, should_wait);
+ExecutionOutcome ExecutionThread::poll_node(MonotonicTime now, bool is_own_thread) {
+  // Results do not wait for the rest of the slice.
+  const ExecutionOutcome outcome =
+      is_own_thread ? node_->poll_execution(now, true, [this] { ordering_loop_.wake(); })
+                    : node_->poll_execution(now, false);
   if (outcome.has_advanced) busy_nanoseconds_ += (read_monotonic_time() - now).count();
   return outcome;
 }

@@ -37,7 +37,7 @@ class ExecutionThread {
   ExecutionThread(EventLoop& ordering_loop, std::unique_ptr<EventLoop> loop);
 
   MonotonicTime run_iteration();
-  ExecutionOutcome poll_node(MonotonicTime now, bool should_wait);
+  ExecutionOutcome poll_node(MonotonicTime now, bool is_own_thread);
   void update_offload_decision(MonotonicTime now);
 
   EventLoop& ordering_loop_;

@@ -106,13 +106,14 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   return std::min(protocol_time, wal_time);
 }
 
-ExecutionOutcome ReplicaNode::poll_execution(MonotonicTime now, bool should_wait) {
+ExecutionOutcome ReplicaNode::poll_execution(MonotonicTime now, bool should_wait,
+                                             const std::function<void()>& announce_results) {
   const auto lock =
       should_wait ? lock_storage() : std::unique_lock(storage_mutex_, std::try_to_lock);
   if (!lock) return {.wake_time = now};
   if (has_storage_failed_) return {.has_failed = true, .wake_time = kNever};
   if (needs_checkpoint_.exchange(false)) storage_->request_checkpoint();
-  const bool has_advanced = execution_->execute_slice();
+  const bool has_advanced = execution_->execute_slice(announce_results);
   const Result<MonotonicTime> wake_time = storage_->poll(now);
   if (wake_time) return {.has_advanced = has_advanced, .wake_time = *wake_time};
   storage_status_ = wake_time.get_error();

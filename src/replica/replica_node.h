@@ -62,7 +62,9 @@ class ReplicaNode {
   // get_execution().has_work(), after the storage's task completions, and at the returned time;
   // poll() then collects its results. Without `should_wait`, it does nothing if another thread is
   // in the storage, and returns `now`.
-  ExecutionOutcome poll_execution(MonotonicTime now, bool should_wait = true);
+  // `announce_results` is that of ExecutionPipeline::execute_slice().
+  ExecutionOutcome poll_execution(MonotonicTime now, bool should_wait = true,
+                                  const std::function<void()>& announce_results = {});
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
