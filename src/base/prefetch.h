@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "base/bytes.h"
+
 namespace cidrel {
 
 inline constexpr size_t kCacheLineBytes = 64;
@@ -11,6 +13,12 @@ inline constexpr size_t kCacheLineBytes = 64;
 inline void prefetch_line(const void* address) {
   __builtin_prefetch(address);
   asm volatile("");
+}
+
+inline void prefetch_bytes(ByteView bytes) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineBytes) {
+    prefetch_line(bytes.data() + offset);
+  }
 }
 
 }  // namespace cidrel

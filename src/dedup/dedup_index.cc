@@ -86,7 +86,7 @@ class DedupIndex::Implementation {
   // Returns the last key that must wait for a search. A prefetch leaves out the deferrable keys.
   std::optional<DedupKey> resolve_matches(std::span<const DedupKey> keys, const DeferralRule& rule,
                                           bool is_required) {
-    for (const DedupKey& key : keys) recent.prefetch(key);
+    recent.prefetch(keys);
     matches.clear();
     runs.find_matches(keys, matches);
     std::optional<DedupKey> unresolved_key;
@@ -161,7 +161,7 @@ class DedupIndex::Implementation {
   Position sealed_position;             // Of the last call of seal().
   Position written_position;            // Of the last completed seal.
   Position expired_position;
-  std::vector<RunSet::Match> matches;
+  std::vector<RunSet::Match> matches;  // Of the last prefetch() or prepare_lookups().
   // Of the last prepare_lookups().
   boost::unordered_flat_map<DedupKey, Collision, DedupKeyHasher> disk_collisions;
 };
@@ -210,7 +210,7 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   if (!self.disk_collisions.empty()) self.disk_collisions.clear();
   // A key that was in no run is in `recent` or nowhere, until a table is released.
   if (outcome.miss_generation == self.lookups.get_generation()) {
-    for (const DedupKey& key : keys) self.recent.prefetch(key);
+    self.matches.clear();
     self.awaited_key.reset();
     return true;
   }
@@ -220,6 +220,10 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.clear();
   self.awaited_key = self.resolve_matches(keys, rule, true);
   return !self.awaited_key;
+}
+
+bool DedupIndex::may_collide(const DedupKey& key) const {
+  return !implementation_->matches.empty() || implementation_->recent.may_collide(key);
 }
 
 std::optional<DedupRecord> DedupIndex::find(const DedupKey& key) const {

@@ -50,6 +50,9 @@ class DedupIndex {
   // Returns the newest record of `key`, which was in the last prepare_lookups(). That call returned
   // true, and only find() and insert() were called since. `reply` is valid for as long.
   std::optional<DedupRecord> find(const DedupKey& key) const;
+  // A quick test, under the same conditions. If it is false, the index holds no record of `key` or
+  // of a colliding key, and find() and find_collision() may be skipped.
+  bool may_collide(const DedupKey& key) const;
   // For a deferrable key of the last prepare_lookups(), for which find() has no record after the
   // rule's `threshold`. Tells whether such a record exists for any key with the same leading
   // `collision_prefix_bits`. The filters decide that without a read, and it depends on the inserted

@@ -22,9 +22,16 @@ class RecentRecords {
  public:
   explicit RecentRecords(BackgroundContext& context);
 
-  void prefetch(const DedupKey& key) const {
-    for (const Table& table : tables_) table.records->prefetch(key);
-    tables_.back().records->prefetch_for_insert(key);
+  void prefetch(std::span<const DedupKey> keys) const {
+    for (const Table& table : tables_) {
+      for (const DedupKey& key : keys) table.records->prefetch(key);
+    }
+    for (const DedupKey& key : keys) tables_.back().records->prefetch_for_insert(key);
+  }
+  bool may_collide(const DedupKey& key) const {
+    bool is_possible = false;
+    for (const Table& table : tables_) is_possible |= table.records->may_collide(key);
+    return is_possible;
   }
   std::optional<DedupRecord> find(const DedupKey& key) const {
     for (auto table = tables_.rbegin(); table != tables_.rend(); ++table) {

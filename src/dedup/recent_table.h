@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 
@@ -33,6 +34,16 @@ class RecentTable {
   // For the table that will receive `key`.
   void prefetch_for_insert(const DedupKey& key) const {
     prefetch_line(&offsets_[get_bucket_index(key) * kBucketSlots]);
+  }
+  // False only if no record's key collides with `key` or equals it. It does not branch.
+  bool may_collide(const DedupKey& key) const {
+    using Tags = uint16_t __attribute__((vector_size(16)));
+    const BucketTags& tags = tags_[get_bucket_index(key)];
+    const auto halves = std::bit_cast<std::array<Tags, 2>>(tags);
+    const uint16_t tag = get_tag(key);
+    const auto words =
+        std::bit_cast<std::array<uint64_t, 2>>((halves[0] == tag) | (halves[1] == tag));
+    return (words[0] | words[1] | tags.values.back()) != 0;
   }
   std::optional<DedupRecord> find(const DedupKey& key) const {
     return may_collide(key) ? search_buckets(key, false) : std::nullopt;
@@ -95,10 +106,6 @@ class RecentTable {
   }
   size_t get_bucket_index(const DedupKey& key) const {
     return get_key_prefix(key, collision_bits_) & bucket_mask_;
-  }
-  bool may_collide(const DedupKey& key) const {
-    const BucketTags& tags = tags_[get_bucket_index(key)];
-    return count_tags(tags, get_tag(key)) != 0 || tags.values.back() != 0;
   }
   Header load_header(uint32_t offset) const {
     Header header;

@@ -34,13 +34,18 @@ void RunSet::find_matches(std::span<const DedupKey> keys, std::vector<Match>& ma
     size_t key_index;
     FilterShard::Bucket bucket;
   };
+  std::array<const TierFilter*, kTierCount> filters{};
+  size_t filter_count = 0;
+  for (const Tier& tier : tiers_) {
+    if (!tier.members.empty()) filters[filter_count++] = &tier.filter;
+  }
   std::array<Probe, kPipelinedKeyCount * kTierCount> storage;
   for (size_t begin = 0; begin < keys.size(); begin += kPipelinedKeyCount) {
     const size_t end = std::min(begin + kPipelinedKeyCount, keys.size());
     size_t probe_count = 0;
     for (size_t key_index = begin; key_index < end; ++key_index) {
-      for (const Tier& tier : tiers_) {
-        const FilterShard* shard = tier.filter.get_shard(keys[key_index]);
+      for (const TierFilter* filter : std::span(filters.data(), filter_count)) {
+        const FilterShard* shard = filter->get_shard(keys[key_index]);
         if (shard == nullptr) continue;
         shard->prefetch_group(keys[key_index]);
         storage[probe_count].shard = shard;

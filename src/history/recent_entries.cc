@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace cidrel {
 namespace {
 
@@ -44,6 +46,12 @@ EntryChunk::EntryChunk(std::shared_ptr<ChunkBufferPool> pool, Position first_pos
       data_(buffer_.data()) {}
 
 void EntryChunk::append(const HistoryEntry& entry) {
+  // A store that misses the cache holds up those after it.
+  constexpr size_t kPrefetchDistanceBytes = 1024;
+  constexpr size_t kTypicalEntryBytes = 256;
+  prefetch_bytes(ByteView(data_, buffer_.capacity())
+                     .substr(std::min(buffer_.size() + kPrefetchDistanceBytes, buffer_.capacity()),
+                             kTypicalEntryBytes));
   ByteWriter(buffer_).write(entry);
   ++entry_count_;
   size_.store(buffer_.size(), std::memory_order_release);

@@ -14,6 +14,10 @@ namespace {
 // Approximates what an entry takes in the write-ahead log besides its payload.
 constexpr uint64_t kEntryChargeBytes = 128;
 
+// An entry has usually left the cache by the time it commits.
+constexpr size_t kPrefetchBytes = 2048;
+constexpr size_t kTypicalCommandBytes = 256;
+
 constexpr TableKey kWindowKey{0, KeySpace::kSystem, "dedup-window"};
 
 }  // namespace
@@ -109,6 +113,10 @@ void Executor::execute_commands(const PreparedBatch& batch, Deduplication dedupl
       queue_.prefetch_from(index / BatchQueue::kGroupCommands);
     }
     const PreparedCommand& command = batch.commands[index];
+    // Later batches were prepared since this one, and have displaced it from the first-level cache.
+    const auto& later = batch.commands[std::min(index + 2, batch.commands.size() - 1)];
+    prefetch_bytes({reinterpret_cast<const char*>(&later), 3 * kCacheLineBytes});
+    prefetch_bytes({later.canonical.data(), std::min(later.canonical.size(), 2 * kCacheLineBytes)});
     transaction_.begin_command(batch, command, executed_.position + 1);
     // Room for the reply's length, which usually takes one byte.
     results_.extend(1);
@@ -147,10 +155,9 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     }
   }
   // Whether there is a collision depends on the log alone. Its kind only selects among replies.
-  const Collision collision =
-      batch.is_deferrable[request_index] == 0
-          ? Collision::kNone
-          : index_.find_collision(batch.request_keys[request_index], transaction_.get_threshold());
+  const Collision collision = batch.is_deferrable[request_index] == 0
+                                  ? Collision::kNone
+                                  : transaction_.find_collision(batch.request_keys[request_index]);
   if (collision == Collision::kPending) {
     CIDREL_PROBE("state.deferred_for_read");
     results_.append_value(Deferral::kReading);
@@ -237,9 +244,13 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
     const size_t write_count = entry.summary.position - committed_.position;
     const ByteView results = locations.substr(write_count * sizeof(WriteLocation));
     const ByteView payload = *entry.payload;
+    prefetch_bytes(payload.substr(0, kPrefetchBytes));
+    prefetch_bytes(locations.substr(0, kPrefetchBytes));
     for (size_t write_index = 0; write_index < write_count; ++write_index) {
       WriteLocation location{};
       std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));
+      const size_t ahead = std::min(location.command_offset + kPrefetchBytes, payload.size());
+      prefetch_bytes(payload.substr(ahead, kTypicalCommandBytes));
       ByteReader reply(results.substr(location.reply_offset));
       observer.handle_write(++committed_.position, entry.wall_time_us,
                             payload.substr(location.command_offset, location.command_size),

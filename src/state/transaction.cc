@@ -20,7 +20,8 @@ void Transaction::begin_batch(Position threshold, Position floor, bool may_expir
 }
 
 std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
-  const auto record = index_.find(key);
+  may_collide_ = index_.may_collide(key);
+  const auto record = may_collide_ ? index_.find(key) : std::nullopt;
   if (record && record->position > threshold_) return decode_index_record(*record);
   if (record && record->position > floor_) superseded_position_ = record->position;
   // Under a threshold of 0, the index has every ID.

@@ -31,11 +31,15 @@ class Transaction final : public StateWriter {
     command_ = &command;
     position_ = position;
     superseded_position_ = {};
+    may_collide_ = true;
     has_pinned_value_ = false;
   }
   // `key` was passed to DedupIndex::prepare_lookups(). The result is valid until the next mutation.
   std::optional<RequestRecord> find_request(const DedupKey& key);
-  Position get_threshold() const { return threshold_; }
+  // Follows the command's find_request(), with the same `key`.
+  Collision find_collision(const DedupKey& key) const {
+    return may_collide_ ? index_.find_collision(key, threshold_) : Collision::kNone;
+  }
   // Whether the batch would see an earlier record of the ID, had `record` not replaced it.
   bool hides_visible_record(const RequestRecord& record) const {
     return record.superseded_position > threshold_;
@@ -71,6 +75,7 @@ class Transaction final : public StateWriter {
   const PreparedCommand* command_ = nullptr;
   Position position_;
   Position superseded_position_;
+  bool may_collide_ = true;
   bool has_pinned_value_ = false;
   AppendBuffer pinned_value_;
   AppendBuffer scratch_;
