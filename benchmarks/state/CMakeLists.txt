@@ -1,5 +1,5 @@
 add_executable(state_benchmark state_benchmark.cc)
-target_link_libraries(state_benchmark PRIVATE cidrel_ledger cidrel_net cidrel_storage)
+target_link_libraries(state_benchmark PRIVATE cidrel_ledger cidrel_node cidrel_storage)
 
 add_executable(table_benchmark table_benchmark.cc)
 target_link_libraries(table_benchmark PRIVATE cidrel_state)

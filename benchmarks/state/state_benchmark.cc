@@ -11,7 +11,9 @@
 #include "cpu_time.h"
 #include "disk/posix_file_system.h"
 #include "ledger/ledger.h"
+#include "net/core_reservation.h"
 #include "net/thread_task_runner.h"
+#include "node/heap_prefaulter.h"
 #include "os/entropy.h"
 #include "storage/offline_peers.h"
 #include "storage/replicated_storage.h"
@@ -29,6 +31,21 @@ struct Settings {
 };
 
 double convert_to_microseconds(Duration duration) { return convert_to_seconds(duration) * 1e6; }
+
+// Shows which background work a measurement has included.
+struct BackgroundWork : MetricSink {
+  void add_counter(const MetricName& name, uint64_t value) override {
+    if (name.name == "checkpoints_total" || name.name.ends_with("_bytes_total")) {
+      text += fmt::format(" {} {}", name.name, value);
+    }
+  }
+  void add_gauge(const MetricName& name, double value) override {
+    if (name.name == "state_files") text += fmt::format(" {} {}", name.name, value);
+  }
+  void add_histogram(const MetricName& /*name*/, const Histogram& /*histogram*/) override {}
+
+  std::string text;
+};
 
 class Workload {
  public:
@@ -173,18 +190,27 @@ class Benchmark {
   // The latency counts from each batch's scheduled time, so it includes every stall.
   void measure_paced_latency(Duration duration) {
     constexpr Duration kInterval = 10us;
+    constexpr Duration kWarmup = 3s;
     Histogram latencies;
     Histogram cpu_times;
+    // As in a replica, the polling thread has a core of its own.
+    const auto reservation = CoreReservation::try_acquire();
+    avoid_reserved_cores();
     const MonotonicTime start = read_monotonic_time();
-    for (MonotonicTime due = start; due < start + duration; due += kInterval) {
+    for (MonotonicTime due = start; due < start + kWarmup + duration; due += kInterval) {
       const SharedBytes payload = build_payments(3, false);
       run_until([due] { return read_monotonic_time() >= due; });
       const Duration cpu_start = read_cpu_time();
       commit_payload(payload);
+      // Recycled buffers replace new ones after the first checkpoints.
+      if (due < start + kWarmup) continue;
       latencies.record(read_monotonic_time() - due);
       cpu_times.record(read_cpu_time() - cpu_start);
     }
     print_latencies("300,000 writes/s, batches of 3", latencies);
+    BackgroundWork work;
+    storage_->report_metrics(work);
+    fmt::print("since the start:{}\n", work.text);
     print_latencies("the same, CPU time of a batch", cpu_times);
   }
 
@@ -284,6 +310,7 @@ int run_benchmark(const Settings& settings) {
 }  // namespace cidrel
 
 int main(int argument_count, char** arguments) {
+  cidrel::configure_malloc();
   cidrel::Settings settings;
   CLI::App app("Storage benchmark");
   app.add_option("--dir", settings.directory)->required();

@@ -17,8 +17,9 @@ std::string get_temporary_path(const std::string& path) {
 
 Status IoPacing::pause_after(uint64_t byte_count) const {
   if (runner == nullptr) return {};
+  const uint64_t rate = bytes_per_second * (rate_factor != nullptr ? rate_factor->load() : 1);
   const std::chrono::duration<double> seconds(static_cast<double>(byte_count) /
-                                              static_cast<double>(bytes_per_second));
+                                              static_cast<double>(rate));
   if (runner->pause_for(std::chrono::duration_cast<Duration>(seconds))) return {};
   return make_system_error(ECANCELED, "background I/O was interrupted by shutdown");
 }

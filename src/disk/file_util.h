@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <string_view>
 
@@ -20,6 +21,7 @@ struct IoPacing {
   TaskRunner* runner = nullptr;  // The runner that executes the I/O. Null disables pauses.
   uint64_t bytes_per_second = uint64_t{400} << 20;
   size_t chunk_bytes = size_t{128} << 10;  // The size of one write. A multiple of kIoAlignment.
+  const std::atomic<uint64_t>* rate_factor = nullptr;  // If set, it multiplies the rate.
 
   // Pauses in proportion to `byte_count`. Fails with ECANCELED if the runner is being destroyed.
   Status pause_after(uint64_t byte_count) const;

@@ -49,6 +49,15 @@ void MemoryChunk::touch_pages() {
   }
 }
 
+void MemoryChunk::populate_pages() {
+  constexpr size_t kStepBytes = size_t{2} << 20;
+  madvise(data_, kBytes, MADV_HUGEPAGE);
+  // A failure only leaves the faults to the user of the chunk.
+  for (size_t offset = 0; offset < kBytes; offset += kStepBytes) {
+    madvise(data_ + offset, kStepBytes, MADV_POPULATE_WRITE);
+  }
+}
+
 Arena::Reference Arena::allocate(size_t size) {
   CIDREL_ASSERT(size > 0 && size <= kMaxBlockBytes, "block size {}", size);
   const size_t size_class = get_size_class(size);

@@ -20,6 +20,8 @@ class MemoryChunk {
   char* get_data() const { return data_; }
   // Takes every page fault now. It lasts milliseconds, so it belongs in the background.
   void touch_pages();
+  // The same, but it keeps the content, so another thread may already use the chunk.
+  void populate_pages();
 
  private:
   char* data_;

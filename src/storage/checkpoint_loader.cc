@@ -41,7 +41,8 @@ Status check_dedup_files(FileSystem& file_system, const std::string& directory,
 
 Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::string& directory,
                                          const std::optional<StateIdentity>& identity,
-                                         uint64_t max_dedup_content_bytes) {
+                                         uint64_t max_dedup_content_bytes,
+                                         TaskRunnerFactory* runner_factory) {
   Result<Manifest> manifest = read_manifest(file_system, directory);
   if (!manifest && manifest.get_error().error_number == ENOENT) {
     return LoadedCheckpoint{std::nullopt, std::make_unique<StateTable>()};
@@ -50,8 +51,8 @@ Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::str
   if (identity) CIDREL_RETURN_IF_ERROR(identity->check_manifest(*manifest));
   CIDREL_RETURN_IF_ERROR(
       check_dedup_files(file_system, directory, *manifest, max_dedup_content_bytes));
-  CIDREL_ASSIGN_OR_RETURN(auto table,
-                          load_state_table(file_system, directory, *manifest, make_load_pacing()));
+  CIDREL_ASSIGN_OR_RETURN(auto table, load_state_table(file_system, directory, *manifest,
+                                                       make_load_pacing(), runner_factory));
   return LoadedCheckpoint{*std::move(manifest), std::move(table)};
 }
 

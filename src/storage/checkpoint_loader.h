@@ -36,7 +36,8 @@ struct LoadedCheckpoint {
 // See indicates_damage() for the meaning of an error. Without `identity`, any manifest is accepted.
 Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::string& directory,
                                          const std::optional<StateIdentity>& identity,
-                                         uint64_t max_dedup_content_bytes);
+                                         uint64_t max_dedup_content_bytes,
+                                         TaskRunnerFactory* runner_factory = nullptr);
 
 // Reads in large chunks, without pauses unless `runner` is being destroyed.
 IoPacing make_load_pacing(TaskRunner* runner = nullptr);

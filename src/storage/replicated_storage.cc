@@ -17,7 +17,7 @@ Result<LoadedCheckpoint> load_or_abandon_checkpoint(const StorageEnvironment& en
   Result<LoadedCheckpoint> loaded = load_checkpoint(
       environment.file_system, directory,
       StateIdentity::create(environment.state_machine, KeyHasher(environment.request_id_key)),
-      kDedupBytesCheckedAtOpen);
+      kDedupBytesCheckedAtOpen, &environment.runner_factory.get());
   if (loaded || !indicates_damage(loaded.get_error())) return loaded;
   if (environment.replica_count == 1) {
     return make_error(

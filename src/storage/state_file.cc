@@ -161,18 +161,27 @@ Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs,
 Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
-                                                     const IoPacing& pacing) {
+                                                     const IoPacing& pacing,
+                                                     TaskRunnerFactory* runner_factory) {
+  std::optional<ChunkSupply> supply;
+  if (runner_factory != nullptr && sum_file_sizes(manifest.state_files) > MemoryChunk::kBytes) {
+    supply.emplace(*runner_factory);
+  }
   return update_state_table(std::make_unique<StateTable>(), 0, file_system, directory, manifest,
-                            pacing);
+                            pacing, supply ? &*supply : nullptr);
 }
 
 Result<std::unique_ptr<StateTable>> update_state_table(
     std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
-    const std::string& directory, const Manifest& manifest, const IoPacing& pacing) {
+    const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
+    ChunkSupply* supply) {
   // In hash order, the table is filled one segment at a time, within the cache.
   CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
       file_system, directory, std::span(manifest.state_files).subspan(applied_file_count), pacing,
-      [&table](Mutation mutation) {
+      [&](Mutation mutation) {
+        if (supply != nullptr && table->get_arena().needs_spare_chunk()) {
+          table->get_arena().set_spare_chunk(supply->take_chunk());
+        }
         table->apply(mutation, nullptr);
         return Status();
       }));
@@ -181,6 +190,12 @@ Result<std::unique_ptr<StateTable>> update_state_table(
                              directory);
   }
   return table;
+}
+
+uint64_t sum_file_sizes(std::span<const CheckpointFile> files) {
+  uint64_t size = 0;
+  for (const CheckpointFile& file : files) size += file.digest.size;
+  return size;
 }
 
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

@@ -6,6 +6,7 @@
 
 #include "state/state_table.h"
 #include "storage/checkpoint_store.h"
+#include "storage/chunk_supply.h"
 #include "storage/mutation_buffer.h"
 
 // A state file is a block file of mutations (see state/record.h), strictly sorted by TableKey. The
@@ -31,16 +32,21 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
                                          const StateFileTarget& target);
 
-// Fails with EBADMSG unless the result has the manifest's table hash.
+// Fails with EBADMSG unless the result has the manifest's table hash. With `runner_factory`, which
+// only its owner's thread may pass, a large table loads faster.
 Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
-                                                     const IoPacing& pacing);
+                                                     const IoPacing& pacing,
+                                                     TaskRunnerFactory* runner_factory = nullptr);
 // The same from `table`, which is the state at any index from the end of the manifest's first
 // `applied_file_count` state files to the manifest's own. Reads only the other files.
 Result<std::unique_ptr<StateTable>> update_state_table(
     std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
-    const std::string& directory, const Manifest& manifest, const IoPacing& pacing);
+    const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
+    ChunkSupply* supply = nullptr);
+
+uint64_t sum_file_sizes(std::span<const CheckpointFile> files);
 
 // Opens a file of a checkpoint, and fails with EBADMSG unless its trailer has the expected digest.
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

@@ -12,16 +12,10 @@ constexpr size_t kMaxMergeInputs = 32;
 // The merge rate is multiplied once for every so many files.
 constexpr size_t kFilesPerRateStep = 8;
 
-uint64_t sum_sizes(std::span<const CheckpointFile> files) {
-  uint64_t size = 0;
-  for (const CheckpointFile& file : files) size += file.digest.size;
-  return size;
-}
-
 }  // namespace
 
 MergePlan plan_merge(std::span<const CheckpointFile> files) {
-  uint64_t newer_bytes = sum_sizes(files);
+  uint64_t newer_bytes = sum_file_sizes(files);
   for (size_t index = 0; index + 1 < files.size(); ++index) {
     newer_bytes -= files[index].digest.size;
     if (newer_bytes < files[index].digest.size * (index == 0 ? 1 : 3)) continue;
@@ -47,18 +41,29 @@ void StateFileSet::reset(std::vector<CheckpointFile> files) {
   ++generation_;
 }
 
+void StateFileSet::add_file(CheckpointFile file) {
+  files_.push_back(std::move(file));
+  update_rate_factor();
+}
+
+void StateFileSet::update_rate_factor() { rate_factor_ = 1 + files_.size() / kFilesPerRateStep; }
+
 void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
   if (is_merging_ || has_damaged_file_) return;
   const MergePlan plan = plan_merge(files_);
   const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
-  if (inputs.empty() || sum_sizes(inputs) > usable_disk_bytes) return;
+  if (inputs.empty() || sum_file_sizes(inputs) > usable_disk_bytes) return;
   is_merging_ = true;
-  const uint64_t rate = options_.merge_bytes_per_second * (1 + files_.size() / kFilesPerRateStep);
+  update_rate_factor();
   submit_with_result(
       *runner_,
       [pin = store_.pin_manifest({.state_files = {inputs.begin(), inputs.end()}}),
        is_base = plan.begin == 0,
-       target = StateFileTarget{store_, options_.state_block_bytes, {runner_.get(), rate}}] {
+       target = StateFileTarget{store_,
+                                options_.state_block_bytes,
+                                {.runner = runner_.get(),
+                                 .bytes_per_second = options_.merge_bytes_per_second,
+                                 .rate_factor = &rate_factor_}}] {
         return merge_state_files(pin->state_files, is_base, target);
       },
       [this, plan, generation = generation_](const Result<CheckpointFile>& output) {
@@ -90,7 +95,7 @@ void StateFileSet::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"state_files", "State files of the live state."},
                  static_cast<double>(files_.size()));
   sink.add_gauge({"state_disk_bytes", "Size of the state files of the live state."},
-                 static_cast<double>(sum_sizes(files_)));
+                 static_cast<double>(sum_file_sizes(files_)));
   sink.add_counter({"state_merge_bytes_total", "Bytes written by merges of state files."},
                    merged_bytes_);
 }

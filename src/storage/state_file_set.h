@@ -31,7 +31,7 @@ class StateFileSet {
 
   // Oldest first.
   const std::vector<CheckpointFile>& get_files() const { return files_; }
-  void add_file(CheckpointFile file) { files_.push_back(std::move(file)); }
+  void add_file(CheckpointFile file);
   // Retires the current files.
   void reset(std::vector<CheckpointFile> files);
 
@@ -43,6 +43,7 @@ class StateFileSet {
   void report_metrics(MetricSink& sink) const;
 
  private:
+  void update_rate_factor();
   void finish_merge(MergePlan plan, const Result<CheckpointFile>& output);
 
   const StorageOptions& options_;
@@ -53,6 +54,8 @@ class StateFileSet {
   bool is_merging_ = false;
   bool has_damaged_file_ = false;
   uint64_t merged_bytes_ = 0;
+  // The running merge reads it, so a long one speeds up as files accumulate behind it.
+  std::atomic<uint64_t> rate_factor_ = 1;
   std::unique_ptr<TaskRunner> runner_;
 };
 
