@@ -177,7 +177,10 @@ Transfer TcpStream::read_records(std::span<char> buffer) {
     if (transfer.state != StreamState::kOpen) return transfer;
     Bytes& scratch = get_scratch_buffer();
     const Status status = session.records.decrypt_input({buffer.data(), transfer.size}, scratch);
-    if (!status) return {StreamState::kFailed, 0, status.get_error()};
+    if (!status) {
+      send_final_alert();
+      return {StreamState::kFailed, 0, status.get_error()};
+    }
     plaintext = scratch;
   }
   const size_t size = plaintext.copy(buffer.data(), buffer.size());
@@ -214,11 +217,17 @@ Transfer TcpStream::write_records(ByteView bytes) {
   return ciphertext.empty() ? Transfer{StreamState::kOpen, size} : transfer;
 }
 
+void TcpStream::send_final_alert() {
+  // The peer could not parse an alert inside an incomplete record.
+  if (!record_session_->unsent_ciphertext.empty()) return;
+  Bytes& record = get_scratch_buffer();
+  record_session_->records.append_final_alert(record);
+  write_socket(record);
+}
+
 void TcpStream::shut_down() {
-  if (record_session_ && record_session_->unsent_ciphertext.empty()) {
-    Bytes& record = get_scratch_buffer();
-    record_session_->records.append_close_notify(record);
-    write_socket(record);
+  if (record_session_) {
+    send_final_alert();
   } else if (openssl_session_) {
     SSL_shutdown(openssl_session_->ssl);
     ERR_clear_error();

@@ -61,6 +61,7 @@ class TcpStream {
   Transfer write_socket(ByteView bytes);
   Transfer read_records(std::span<char> buffer);
   Transfer write_records(ByteView bytes);
+  void send_final_alert();
   // Returns the state kOpen once the handshake is complete.
   Transfer advance_handshake();
   Transfer convert_openssl_result(int result);

@@ -27,7 +27,6 @@ constexpr size_t kMaxSessionTicketBytes = size_t{1} << 17;
 constexpr uint8_t kMaxKeyUpdatesPerInput = 8;
 constexpr ByteView kKeyUpdate{"\x18\0\0\x01\0", 5};
 constexpr ByteView kKeyUpdateWithRequest{"\x18\0\0\x01\x01", 5};
-constexpr ByteView kCloseNotify{"\x01\0", 2};
 
 constexpr uint16_t kAes256Suite = 0x1302;
 constexpr size_t kMaxSodiumBytes = 512;
@@ -114,6 +113,7 @@ TlsRecordLayer::TlsRecordLayer(const Parameters& parameters)
     : max_records_per_key_(parameters.max_records_per_key),
       suite_index_(static_cast<uint8_t>(find_suite_index(parameters.cipher_suite))),
       is_client_(parameters.is_client),
+      final_alert_(SSL_AD_CLOSE_NOTIFY),
       read_secret_(parameters.read_secret),
       write_secret_(parameters.write_secret) {
   CIDREL_ASSERT(supports_cipher_suite(parameters.cipher_suite) && !read_secret_.empty() &&
@@ -209,8 +209,16 @@ void TlsRecordLayer::encrypt_output(ByteView plaintext, Bytes& output) {
   }
 }
 
-void TlsRecordLayer::append_close_notify(Bytes& output) {
-  append_record(ContentType::kAlert, kCloseNotify, output);
+void TlsRecordLayer::append_final_alert(Bytes& output) {
+  if (!final_alert_) return;
+  const char level = *final_alert_ == SSL_AD_CLOSE_NOTIFY ? SSL3_AL_WARNING : SSL3_AL_FATAL;
+  append_record(ContentType::kAlert, Bytes{level, static_cast<char>(*final_alert_)}, output);
+  final_alert_.reset();
+}
+
+Error TlsRecordLayer::reject_input(uint8_t alert, Error error) {
+  final_alert_ = alert;
+  return error;
 }
 
 Status TlsRecordLayer::decrypt_input(ByteView input, Bytes& plaintext) {
@@ -219,8 +227,11 @@ Status TlsRecordLayer::decrypt_input(ByteView input, Bytes& plaintext) {
   while (input.size() >= kHeaderBytes && !has_input_ended_) {
     const size_t size = decode_big_endian(input.substr(kHeaderPrefix.size(), 2));
     if (input[0] != kHeaderPrefix[0] || size <= kTagBytes || size > kMaxCiphertextBytes) {
-      return make_error("invalid TLS record of type {} and {} bytes",
-                        static_cast<uint8_t>(input[0]), size);
+      return reject_input(input[0] != kHeaderPrefix[0] ? SSL_AD_UNEXPECTED_MESSAGE
+                          : size <= kTagBytes          ? SSL_AD_BAD_RECORD_MAC
+                                                       : SSL_AD_RECORD_OVERFLOW,
+                          make_error("invalid TLS record of type {} and {} bytes",
+                                     static_cast<uint8_t>(input[0]), size));
     }
     if (input.size() < kHeaderBytes + size) break;
     CIDREL_RETURN_IF_ERROR(decrypt_record(input.substr(0, kHeaderBytes + size), plaintext));
@@ -244,8 +255,11 @@ Status TlsRecordLayer::decrypt_record(ByteView record, Bytes& plaintext) {
   const size_t content_size = ByteView(plaintext).substr(offset).find_last_not_of('\0');
   if (!is_authentic || content_size == ByteView::npos || ciphertext.size() > kMaxContentBytes + 1) {
     plaintext.resize(offset);
-    return make_error("a TLS record of {} bytes {}", record.size(),
-                      is_authentic ? "has invalid content" : "failed authentication");
+    return reject_input(!is_authentic                    ? SSL_AD_BAD_RECORD_MAC
+                        : content_size == ByteView::npos ? SSL_AD_UNEXPECTED_MESSAGE
+                                                         : SSL_AD_RECORD_OVERFLOW,
+                        make_error("a TLS record of {} bytes {}", record.size(),
+                                   is_authentic ? "has invalid content" : "failed authentication"));
   }
   const auto type = static_cast<ContentType>(plaintext[offset + content_size]);
   const bool is_expected = partial_handshake_message_.empty() || type == ContentType::kHandshake;
@@ -255,17 +269,22 @@ Status TlsRecordLayer::decrypt_record(ByteView record, Bytes& plaintext) {
   }
   const Bytes content = plaintext.substr(offset, content_size);
   plaintext.resize(offset);
-  if (is_expected && type == ContentType::kAlert) return handle_alert(content);
+  if (!content.empty() && is_expected && type == ContentType::kAlert) return handle_alert(content);
   if (!content.empty() && type == ContentType::kHandshake) return handle_handshake_input(content);
-  return make_error("unexpected TLS record of type {}", static_cast<int>(type));
+  return reject_input(SSL_AD_UNEXPECTED_MESSAGE,
+                      make_error("unexpected TLS record of type {}", static_cast<int>(type)));
 }
 
 Status TlsRecordLayer::handle_alert(ByteView alert) {
-  if (alert.size() != 2) return make_error("a TLS alert has {} bytes; expected 2", alert.size());
+  if (alert.size() != 2) {
+    return reject_input(SSL_AD_DECODE_ERROR,
+                        make_error("a TLS alert has {} bytes; expected 2", alert.size()));
+  }
   const auto description = static_cast<uint8_t>(alert[1]);
   has_input_ended_ = description == SSL_AD_CLOSE_NOTIFY;
   // Some clients send user_canceled before close_notify.
   if (has_input_ended_ || description == SSL_AD_USER_CANCELLED) return {};
+  final_alert_.reset();
   return make_error("the peer sent TLS alert {} ({})", description,
                     description == SSL_AD_CERTIFICATE_REQUIRED
                         ? "certificate required"
@@ -279,7 +298,9 @@ Status TlsRecordLayer::handle_handshake_input(ByteView input) {
     const size_t size = kHandshakeHeaderBytes + decode_big_endian(ByteView(buffer).substr(1, 3));
     if (buffer == kKeyUpdate || buffer == kKeyUpdateWithRequest) {
       if (++key_update_count_ > kMaxKeyUpdatesPerInput) {
-        return make_error("more than {} TLS key updates in one read", kMaxKeyUpdatesPerInput);
+        return reject_input(
+            SSL_AD_UNEXPECTED_MESSAGE,
+            make_error("more than {} TLS key updates in one read", kMaxKeyUpdatesPerInput));
       }
       is_key_update_requested_ |= buffer == kKeyUpdateWithRequest;
       update_keys(read_secret_, read_keys_);
@@ -287,7 +308,12 @@ Status TlsRecordLayer::handle_handshake_input(ByteView input) {
       break;
     } else if (!is_client_ || type != SSL3_MT_NEWSESSION_TICKET || size > kMaxSessionTicketBytes) {
       // This includes a KeyUpdate that does not end its record.
-      return make_error("unexpected TLS handshake message of type {} and {} bytes", type, size);
+      const bool has_invalid_request =
+          buffer.size() == kKeyUpdate.size() &&
+          buffer.starts_with(kKeyUpdate.substr(0, kHandshakeHeaderBytes));
+      return reject_input(
+          has_invalid_request ? SSL_AD_ILLEGAL_PARAMETER : SSL_AD_UNEXPECTED_MESSAGE,
+          make_error("unexpected TLS handshake message of type {} and {} bytes", type, size));
     }
     if (buffer.size() < size) break;
     buffer.erase(0, size);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -39,9 +40,11 @@ class TlsRecordLayer {
   // True after the peer's close_notify. Later input is ignored.
   bool has_input_ended() const { return has_input_ended_; }
 
-  // Both append records to `output`.
+  // Appends records to `output`.
   void encrypt_output(ByteView plaintext, Bytes& output);
-  void append_close_notify(Bytes& output);
+  // Appends the connection's last record: the fatal alert for an error of decrypt_input(), or else
+  // close_notify. Appends nothing after a fatal alert of the peer, or when it is called again.
+  void append_final_alert(Bytes& output);
 
   // Starts loading what decrypt_input() and encrypt_output() will read.
   void prefetch_keys() const;
@@ -62,6 +65,8 @@ class TlsRecordLayer {
   bool transform_record(bool is_encrypting, ByteView header, ByteView content, char* output,
                         char* tag);
   void append_record(ContentType type, ByteView content, Bytes& output);
+  // Makes `alert` the final alert, and returns `error`.
+  Error reject_input(uint8_t alert, Error error);
   Status decrypt_record(ByteView record, Bytes& plaintext);
   Status handle_alert(ByteView alert);
   Status handle_handshake_input(ByteView input);
@@ -74,6 +79,7 @@ class TlsRecordLayer {
   bool has_input_ended_ = false;
   bool is_key_update_requested_ = false;
   uint8_t key_update_count_ = 0;  // In this call of decrypt_input().
+  std::optional<uint8_t> final_alert_;
   Bytes partial_record_;
   Bytes partial_handshake_message_;
   Bytes read_secret_;

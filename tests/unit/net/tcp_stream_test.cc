@@ -3,6 +3,7 @@
 #include "net/tcp_stream.h"
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -114,6 +115,14 @@ class TlsStreamTest : public testing::TestWithParam<std::tuple<std::string, bool
     return received;
   }
 
+  // Returns OpenSSL's reason for the failure of the peer's next read.
+  int read_peer_failure() {
+    ERR_clear_error();
+    char byte = 0;
+    EXPECT_LE(SSL_read(peer_.get(), &byte, 1), 0);
+    return ERR_GET_REASON(ERR_get_error());
+  }
+
   TcpStream stream_;
   Descriptor peer_socket_;
   std::shared_ptr<SSL> peer_;
@@ -176,6 +185,12 @@ TEST_P(TlsStreamTest, FailsOnAModifiedRecord) {
   records[records.size() - 20] ^= 1;
   EXPECT_EQ(deliver_records(records), "");
   EXPECT_EQ(last_read_.state, StreamState::kFailed);
+  EXPECT_EQ(read_peer_failure(), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
+TEST_P(TlsStreamTest, AnswersAnOversizedRecordWithAnAlert) {
+  EXPECT_EQ(deliver_records("\x17\x03\x03\x7f\xff"), "");
+  EXPECT_EQ(read_peer_failure(), SSL_R_TLSV1_ALERT_RECORD_OVERFLOW);
 }
 
 TEST_P(TlsStreamTest, FailsOnARepeatedRecord) {
@@ -218,6 +233,21 @@ TEST(TlsRecordLayerTest, LimitsTheKeyUpdatesInOneRead) {
   Bytes plaintext;
   EXPECT_THAT(layer.decrypt_input(records, plaintext).get_error().message,
               HasSubstr("key updates"));
+}
+
+TEST(TlsRecordLayerTest, SendsNothingAfterAFatalAlert) {
+  TlsRecordLayer sender = create_record_layer();
+  TlsRecordLayer receiver = create_record_layer();
+  Bytes plaintext;
+  ASSERT_FALSE(sender.decrypt_input("PING\r\n", plaintext));
+  Bytes alert;
+  sender.append_final_alert(alert);
+  EXPECT_THAT(receiver.decrypt_input(alert, plaintext).get_error().message, HasSubstr("alert 10"));
+  for (TlsRecordLayer* layer : {&sender, &receiver}) {
+    Bytes output;
+    layer->append_final_alert(output);
+    EXPECT_EQ(output, "");
+  }
 }
 
 TEST(TlsRecordLayerTest, RejectsEveryFlippedBit) {
