@@ -147,12 +147,14 @@ void ClientServer::accept_client() {
 
 void ClientServer::refuse_client(const Descriptor& socket) {
   ++refused_count_;
-  const std::string message =
-      fmt::format("max number of clients reached: {} connections, with an open-file limit of {}",
-                  max_client_count_, runtime_.get_open_file_limit());
-  if (should_log_refusal()) log_event(LogLevel::kWarning, "client_refused", "{}", message);
-  const std::string reply = fmt::format("-ERR {}\r\n", message);
-  ::send(socket.get(), reply.data(), reply.size(), MSG_NOSIGNAL);
+  if (should_log_refusal()) {
+    log_event(LogLevel::kWarning, "client_refused",
+              "max number of clients reached: {} connections, with an open-file limit of {}",
+              max_client_count_, runtime_.get_open_file_limit());
+  }
+  // redis-py reconnects only after exactly this text.
+  constexpr ByteView kReply = "-ERR max number of clients reached\r\n";
+  ::send(socket.get(), kReply.data(), kReply.size(), MSG_NOSIGNAL);
 }
 
 void ClientServer::handle_events(Client& client, uint32_t events) {

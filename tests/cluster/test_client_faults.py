@@ -8,6 +8,7 @@ import struct
 import threading
 
 import pytest
+import redis
 from harness import BINARY, is_process_running, wait_until
 from resp_client import RespClient, assert_error, create_id, encode_command
 
@@ -117,8 +118,14 @@ def test_connections_beyond_the_open_file_limit_are_refused(create_cluster):
     cluster.start("--replicas", 1, "--proxies", 1)
     with contextlib.ExitStack() as stack:
         clients = [stack.enter_context(RespClient(cluster.get_client_port())) for _ in range(400)]
-        assert_error(clients[-1].read_reply(), "ERR", "max number of clients", "limit of 300")
+        assert_error(clients[-1].read_reply(), "ERR", "max number of clients")
         assert clients[-1].has_ended()
+        # redis-py retries only after this exception.
+        connection = redis.Connection("127.0.0.1", cluster.get_client_port())
+        with pytest.raises(redis.ConnectionError, match="^max number of clients reached$"):
+            connection.connect()
+            connection.read_response()
+        wait_until(lambda: "limit of 300" in cluster.read_log("proxy-0"))
         reply = clients[150].call_command("LOG.APPEND", create_id(), "x")
         assert clients[0].call_command("LOG.READ", reply[0], 1)[0][2] == reply
         assert cluster.get_node_status("proxy-0")["ready"]
