@@ -393,7 +393,8 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
     CIDREL_ASSIGN_OR_RETURN(
         completed.archive_store,
         create_object_store(environment.file_system, options.archive,
-                            fmt::format("replica-{}", environment.replica_index)));
+                            fmt::format("replica-{}", environment.replica_index),
+                            join_path(environment.directory, "archive-directory")));
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);

@@ -43,7 +43,10 @@ class HttpExchange {
     asio::ssl::stream<asio::ip::tcp::socket&> stream(socket_, tls_context);
     stream.set_verify_mode(asio::ssl::verify_peer);
     stream.set_verify_callback(asio::ssl::host_name_verification(endpoint.host));
-    SSL_set_tlsext_host_name(stream.native_handle(), endpoint.host.c_str());
+    // RFC 6066 does not permit an IP address as the server name.
+    error_code address_error;
+    asio::ip::make_address(endpoint.host, address_error);
+    if (address_error) SSL_set_tlsext_host_name(stream.native_handle(), endpoint.host.c_str());
     await_operation([&](auto handler) { stream.async_handshake(stream.client, handler); });
     return exchange_messages(stream, request);
   }

@@ -1,5 +1,8 @@
 #include "history/object_store.h"
 
+#include <mutex>
+#include <tuple>
+
 #include "history/s3_store.h"
 
 namespace cidrel {
@@ -7,10 +10,12 @@ namespace {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(FileSystem& file_system, std::string directory, std::string writer_name)
+  DirectoryStore(FileSystem& file_system, std::string directory, std::string writer_name,
+                 std::string marker_path)
       : file_system_(file_system),
         directory_(std::move(directory)),
-        writer_name_(std::move(writer_name)) {}
+        writer_name_(std::move(writer_name)),
+        marker_path_(std::move(marker_path)) {}
 
   std::string get_location() const override { return directory_; }
 
@@ -32,6 +37,11 @@ class DirectoryStore final : public ObjectStore {
     if (!writer_name_.empty()) {
       CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
     }
+    if (!marker_path_.empty() && !has_marker()) {
+      const std::scoped_lock lock(marker_mutex_);
+      // A full disk must not stop trimming. The next read tries again.
+      std::ignore = replace_file_atomically(file_system_, marker_path_, directory_);
+    }
     return content;
   }
 
@@ -40,10 +50,22 @@ class DirectoryStore final : public ObjectStore {
                                              size_t max_count) override {
     std::vector<std::string> keys;
     CIDREL_RETURN_IF_ERROR(collect_keys(prefix, start_after, max_count, keys));
+    if (keys.empty() && !marker_path_.empty() && has_marker()) {
+      if (const auto names = file_system_.list_directory(join_path(directory_, prefix)); !names) {
+        return make_error(
+            "{}; mount log.archive_dir, or create that directory to start an empty archive",
+            names.get_error().message);
+      }
+    }
     return keys;
   }
 
  private:
+  bool has_marker() const {
+    const Result<Bytes> content = read_whole_file(file_system_, marker_path_);
+    return content && *content == directory_;
+  }
+
   Status collect_keys(const std::string& prefix, const std::string& start_after, size_t max_count,
                       std::vector<std::string>& keys) {
     const auto names = file_system_.list_directory(join_path(directory_, prefix));
@@ -65,25 +87,29 @@ class DirectoryStore final : public ObjectStore {
   FileSystem& file_system_;
   const std::string directory_;
   const std::string writer_name_;
+  const std::string marker_path_;
+  std::mutex marker_mutex_;
 };
 
 }  // namespace
 
 std::shared_ptr<ObjectStore> create_directory_store(FileSystem& file_system, std::string directory,
-                                                    std::string writer_name) {
-  return std::make_shared<DirectoryStore>(file_system, std::move(directory),
-                                          std::move(writer_name));
+                                                    std::string writer_name,
+                                                    std::string marker_path) {
+  return std::make_shared<DirectoryStore>(file_system, std::move(directory), std::move(writer_name),
+                                          std::move(marker_path));
 }
 
 Result<std::shared_ptr<ObjectStore>> create_object_store(FileSystem& file_system,
                                                          const ArchiveOptions& options,
-                                                         const std::string& writer_name) {
+                                                         const std::string& writer_name,
+                                                         const std::string& marker_path) {
   if (!options.directory.empty() && !options.s3_url.empty()) {
     return make_error("log.archive_dir and log.archive_s3_url are both set; set only one");
   }
   if (!options.s3_url.empty()) return create_s3_store(file_system, options);
   if (options.directory.empty()) return nullptr;
-  return create_directory_store(file_system, options.directory, writer_name);
+  return create_directory_store(file_system, options.directory, writer_name, marker_path);
 }
 
 }  // namespace cidrel

@@ -29,12 +29,18 @@ class ObjectStore {
 
 // `writer_name` distinguishes the temporary files of processes that share the directory.
 // It is empty for a store that only reads.
+//
+// An unmounted directory looks like a new one. So with a `marker_path`, on the caller's own disk,
+// the store records there that it has read from `directory`. From then on, listing a missing prefix
+// is an error.
 std::shared_ptr<ObjectStore> create_directory_store(FileSystem& file_system, std::string directory,
-                                                    std::string writer_name);
+                                                    std::string writer_name,
+                                                    std::string marker_path = {});
 
 // Returns the store that `options` names, or null if they name none. It makes no connection.
 Result<std::shared_ptr<ObjectStore>> create_object_store(FileSystem& file_system,
                                                          const ArchiveOptions& options,
-                                                         const std::string& writer_name);
+                                                         const std::string& writer_name,
+                                                         const std::string& marker_path = {});
 
 }  // namespace cidrel

@@ -1,12 +1,15 @@
 #include "history/s3_signature.h"
 
 #include <fmt/ranges.h>
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
+#include <openssl/md5.h>
 #include <openssl/sha.h>
 
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
+#include <optional>
 #include <sstream>
 #include <vector>
 
@@ -27,6 +30,16 @@ std::string compute_sha256_hex(ByteView bytes) {
   Digest digest;
   SHA256(get_data(bytes), bytes.size(), digest.data());
   return format_hex(digest);
+}
+
+// Returns the digest in Base64, or nothing if OpenSSL's configuration disables MD5.
+std::optional<std::string> compute_md5_base64(ByteView bytes) {
+  std::array<unsigned char, MD5_DIGEST_LENGTH> digest{};
+  if (EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, EVP_md5(), nullptr) != 1)
+    return std::nullopt;
+  std::array<unsigned char, 2 * MD5_DIGEST_LENGTH> text{};
+  const int size = EVP_EncodeBlock(text.data(), digest.data(), digest.size());
+  return std::string(text.begin(), text.begin() + size);
 }
 
 template <typename Key>
@@ -91,6 +104,11 @@ void sign_s3_request(S3Request& request, const S3Credentials& credentials, std::
   const std::string body_hash = compute_sha256_hex(request.body);
   request.headers["x-amz-content-sha256"] = body_hash;
   request.headers["x-amz-date"] = timestamp;
+  // A bucket with an Object Lock retention period refuses an upload without this header.
+  if (const auto digest =
+          request.method == "PUT" ? compute_md5_base64(request.body) : std::nullopt) {
+    request.headers["content-md5"] = *digest;
+  }
   if (!credentials.session_token.empty()) {
     request.headers["x-amz-security-token"] = credentials.session_token;
   }

@@ -74,6 +74,26 @@ TEST_F(RetentionTest, OutageDelaysOnlyTrimming) {
   EXPECT_FALSE(get_source(0)({Position{1}}));
 }
 
+TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
+  options.archive.directory = "/archive";
+  simulation::SimulatedFileSystem& disk = replicas[0].disk;
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 1000) && wait_for_trim(0, 500));
+  run_for(200ms);
+  ASSERT_TRUE(remove_recursively(disk, "/archive/cluster") && disk.sync_directory("/archive"));
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000));
+  run_for(200ms);
+  EXPECT_THAT(*disk.list_directory("/archive"), testing::IsEmpty());
+  EXPECT_LE(get_first_local_position(0), 1001);
+  EXPECT_THAT(get_source(0)({Position{1}}).get_error().message,
+              testing::HasSubstr("mount log.archive_dir"));
+
+  ASSERT_TRUE(disk.create_directories("/archive/cluster"));
+  EXPECT_TRUE(wait_for_trim(0, 2000));
+
+  options.archive.directory = "/new-archive";
+  EXPECT_TRUE(open_replica(0) && commit_checkpoint(0, 5000) && wait_for_trim(0, 4000));
+}
+
 TEST_F(RetentionTest, DamagedUploadIsReplacedBeforeTrim) {
   options.retention_bytes = 0;
   enable_archive();

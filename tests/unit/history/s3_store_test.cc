@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <future>
 
 #include "unit/history/history_harness.h"
 
@@ -18,6 +19,21 @@ class S3StoreTest : public testing::Test {
                                                     ByteView credentials = kCredentials) {
     EXPECT_TRUE(replace_file_atomically(disk_, "/credentials", credentials));
     return create_object_store(disk_, {.s3_url = url, .s3_credentials_file = "/credentials"}, "");
+  }
+
+  // Returns the first bytes of an upload of "abc" to a server that then closes the connection.
+  Bytes capture_upload(const std::string& scheme, const std::string& host) {
+    boost::asio::io_context context;
+    boost::asio::ip::tcp::acceptor server(context, {boost::asio::ip::address_v4::loopback(), 0});
+    const auto store = *create_store(
+        fmt::format("{}://{}:{}/bucket", scheme, host, server.local_endpoint().port()));
+    auto received = std::async(std::launch::async, [&server] {
+      Bytes bytes(4096, '\0');
+      bytes.resize(server.accept().read_some(boost::asio::buffer(bytes)));
+      return bytes;
+    });
+    EXPECT_FALSE(store->put_object("key", "abc", {}));
+    return received.get();
   }
 
   static constexpr ByteView kCredentials =
@@ -42,6 +58,17 @@ TEST_F(S3StoreTest, RefusesIncompleteOrAmbiguousCredentials) {
               HasSubstr("/credentials: aws_access_key_id or aws_secret_access_key is missing"));
   EXPECT_THAT(create_store(url, Bytes(kCredentials).append(kCredentials)).get_error().message,
               HasSubstr("exactly one profile"));
+}
+
+TEST_F(S3StoreTest, UploadHasTheDigestThatObjectLockRequires) {
+  EXPECT_THAT(capture_upload("http", "127.0.0.1"),
+              testing::AllOf(HasSubstr("content-md5: kAFQmDzST7DWlj99KOF/cg==\r\n"),
+                             HasSubstr("SignedHeaders=content-md5;host;")));
+}
+
+TEST_F(S3StoreTest, SendsOnlyAHostNameAsTheTlsServerName) {
+  EXPECT_THAT(capture_upload("https", "localhost"), HasSubstr("localhost"));
+  EXPECT_THAT(capture_upload("https", "127.0.0.1"), Not(HasSubstr("127.0.0.1")));
 }
 
 TEST_F(S3StoreTest, ShutdownInterruptsRequestToSilentServer) {
