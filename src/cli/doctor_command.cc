@@ -57,7 +57,7 @@ void check_sysctl(Report& report, const std::string& name, uint64_t minimum) {
 }
 
 void check_limits(Report& report) {
-  const size_t core_count = list_usable_cores().size();
+  const size_t core_count = count_available_cores();
   report.add_finding("cores", fmt::to_string(core_count), core_count < 4,
                      "with fewer than 4, background work delays commits");
   rlimit open_files{};

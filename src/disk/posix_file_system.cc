@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -16,12 +17,14 @@
 #include "disk/file_util.h"
 #include "disk/threaded_write_queue.h"
 #include "disk/uring_write_queue.h"
+#include "os/descriptor.h"
 
 namespace cidrel {
 namespace {
 
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
+constexpr uint64_t kQuotaBlockBytes = 1024;
 
 class PosixFile final : public File {
  public:
@@ -92,6 +95,14 @@ class PosixFile final : public File {
   std::string path_;
 };
 
+// Returns the alignment of direct I/O on `file`, or 0 if it is unknown, as before Linux 6.1. Only
+// later kernels support a sector larger than a page.
+uint32_t get_direct_alignment(const PosixFile& file) {
+  struct statx status{};
+  ::statx(file.get_descriptor(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  return status.stx_dio_offset_align;
+}
+
 // RWF_DSYNC is O_DSYNC for one write. It lets the device use force unit access.
 Status write_durably(File& file, uint64_t offset, ByteView data) {
   const iovec vector{const_cast<char*>(data.data()), data.size()};
@@ -128,7 +139,9 @@ class PosixFileSystem final : public FileSystem {
                       (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
     CIDREL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path, flags));
     // A file system without direct I/O refuses the flag, and the file stays buffered.
-    if (caching == Caching::kDirect) ::fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
+    if (caching == Caching::kDirect && get_direct_alignment(*file) <= kIoAlignment) {
+      ::fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
+    }
     // For wait_for_orphaned_writes(). The kernel keeps the lock while a write refers to the file.
     if (mode == OpenMode::kUpdate && caching == Caching::kDirect &&
         ::flock(file->get_descriptor(), LOCK_SH | LOCK_NB) != 0) {
@@ -183,7 +196,18 @@ class PosixFileSystem final : public FileSystem {
     if (::statvfs(path.c_str(), &status) != 0) {
       return make_system_error(errno, "cannot get the free space of {}", path);
     }
-    return DiskSpace{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+    DiskSpace space{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+    // statvfs() reflects only project quotas. This call fails without quotas, and before
+    // Linux 5.14.
+    const Descriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
+    for (const auto& [type, id] : {std::pair{USRQUOTA, ::geteuid()}, {GRPQUOTA, ::getegid()}}) {
+      dqblk quota{};
+      if (::syscall(SYS_quotactl_fd, directory.get(), QCMD(unsigned{Q_GETQUOTA}, type), id,
+                    &quota) == 0) {
+        space = limit_space_to_quota(space, quota);
+      }
+    }
+    return space;
   }
 
   std::unique_ptr<DurableWriteQueue> create_write_queue(size_t depth,
@@ -236,6 +260,17 @@ std::unique_ptr<FileSystem> create_posix_file_system(std::optional<DescriptorWat
 
 int get_posix_descriptor(const File& file) {
   return static_cast<const PosixFile&>(file).get_descriptor();
+}
+
+DiskSpace limit_space_to_quota(DiskSpace space, const dqblk& quota) {
+  // A soft limit is enforced after its grace period.
+  for (const uint64_t block_count : {quota.dqb_bhardlimit, quota.dqb_bsoftlimit}) {
+    if (block_count == 0) continue;
+    const uint64_t limit = block_count * kQuotaBlockBytes;
+    space = {std::min(space.available_bytes, limit - std::min<uint64_t>(limit, quota.dqb_curspace)),
+             std::min(space.total_bytes, limit)};
+  }
+  return space;
 }
 
 Status check_durable_write(const File& file, uint64_t offset, size_t size, int64_t result) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/quota.h>
+
 #include <memory>
 #include <string>
 
@@ -19,6 +21,9 @@ struct DescriptorWatcher {
 // `wake_owner`. Otherwise they use writer threads: a flush then takes longer, but starting it costs
 // the owner less. See journal/wal-write-path.md.
 std::unique_ptr<FileSystem> create_posix_file_system(std::optional<DescriptorWatcher> watcher = {});
+
+// Returns the part of `space` that a user's or a group's disk quota allows.
+DiskSpace limit_space_to_quota(DiskSpace space, const dqblk& quota);
 
 // For write queues. `file` was opened by the real file system, and `result` is the number of bytes
 // written or a negated errno value.

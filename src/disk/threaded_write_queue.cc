@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kMinCoresForPolling = 8;
 
 Duration choose_poll_duration() {
-  return list_usable_cores().size() >= kMinCoresForPolling ? 200us : 0us;
+  return count_available_cores() >= kMinCoresForPolling ? 200us : 0us;
 }
 
 class WriterThread {

@@ -17,7 +17,7 @@ constexpr Duration kMaxMarkInterval = 1ms;
 }  // namespace
 
 InterruptCorePoller::InterruptCorePoller(TaskRunnerFactory& runner_factory) {
-  if (list_usable_cores().size() < kMinCoreCount) return;
+  if (count_available_cores() < kMinCoreCount) return;
   runner_ = runner_factory.create_runner("interrupt-core", TaskPriority::kLatencySensitive);
   runner_->submit([this, runner = runner_.get()] { poll_while_busy(*runner); }, {});
 }

@@ -38,7 +38,7 @@ constexpr uint32_t kMinCoresForPolling = 3;
 
 PollPolicy::PollPolicy(PollMode mode, std::optional<size_t> pool_index)
     : mode_(mode), pool_index_(pool_index) {
-  const bool has_few_cores = list_usable_cores().size() < kMinCoresForPolling;
+  const bool has_few_cores = count_available_cores() < kMinCoresForPolling;
   if (mode == PollMode::kOff || (mode != PollMode::kOn && has_few_cores)) {
     backoff_end_time_ = kNever;
   }

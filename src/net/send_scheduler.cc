@@ -21,7 +21,7 @@ constexpr uint32_t kMinCoresForOffload = 8;
 SendScheduler::SendScheduler(const NetworkOptions& options, UdpSocket& socket, bool is_replica)
     : lanes_{Lane(socket, options.datagram_bytes), Lane(socket, options.datagram_bytes)},
       is_automatic_(options.send_offload == SendOffload::kAuto && is_replica &&
-                    list_usable_cores().size() >= kMinCoresForOffload) {
+                    count_available_cores() >= kMinCoresForOffload) {
   for (Lane& lane : lanes_) {
     lane.is_offloading = options.send_offload == SendOffload::kOn;
     if (is_automatic_ || lane.is_offloading) {

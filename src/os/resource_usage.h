@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 namespace cidrel {
 
@@ -19,8 +20,14 @@ struct MemorySpace {
   uint64_t total_bytes = UINT64_MAX;
 };
 
+// The functions below read /proc and /sys under `root_directory`. They cover the process's control
+// groups, of version 1 and 2, and their ancestors.
+
 // Returns the memory that this process could still use: the lesser of the machine's and the control
-// group's headroom.
-MemorySpace measure_process_memory_space();
+// groups' headroom.
+MemorySpace measure_process_memory_space(const std::string& root_directory = "");
+
+// Returns the lowest CPU quota in whole cores, at least 1, or SIZE_MAX if there is none.
+size_t read_cpu_quota_cores(const std::string& root_directory = "");
 
 }  // namespace cidrel

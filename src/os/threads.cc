@@ -3,7 +3,10 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <string>
+
+#include "os/resource_usage.h"
 
 namespace cidrel {
 
@@ -18,6 +21,11 @@ const std::vector<int>& list_usable_cores() {
     return allowed_cores;
   }();
   return cores;
+}
+
+size_t count_available_cores() {
+  static const size_t core_count = std::min(list_usable_cores().size(), read_cpu_quota_cores());
+  return core_count;
 }
 
 void set_thread_name(std::string_view name) {

@@ -25,7 +25,7 @@ ExecutionThread::ExecutionThread(EventLoop& ordering_loop, std::unique_ptr<Event
     : ordering_loop_(ordering_loop),
       loop_(std::move(loop)),
       runner_factory_(*loop_),
-      has_enough_cores_(list_usable_cores().size() >= kMinCoresForOffload) {}
+      has_enough_cores_(count_available_cores() >= kMinCoresForOffload) {}
 
 void ExecutionThread::start(ReplicaNode& node) {
   node_ = &node;

@@ -40,6 +40,18 @@ TEST_P(PosixFileSystemTest, ReplacesAndReadsFileOfUnalignedSize) {
   EXPECT_EQ(file_system_->list_directory(get_path("a")).get_error().error_number, ENOENT);
 }
 
+TEST(DiskQuotaTest, LowestLimitBoundsTheSpace) {
+  const auto compute_space = [](const dqblk& quota) {
+    const DiskSpace space = limit_space_to_quota({50'000, 100'000}, quota);
+    return std::pair<int, int>(space.available_bytes, space.total_bytes);
+  };
+  EXPECT_EQ(compute_space({.dqb_curspace = 240}), std::pair(50'000, 100'000));
+  EXPECT_EQ(compute_space({.dqb_bhardlimit = 1000}), std::pair(50'000, 100'000));
+  EXPECT_EQ(compute_space({.dqb_bhardlimit = 10, .dqb_curspace = 240}), std::pair(10'000, 10'240));
+  EXPECT_EQ(compute_space({.dqb_bhardlimit = 10, .dqb_bsoftlimit = 1, .dqb_curspace = 2000}),
+            std::pair(0, 1024));
+}
+
 TEST_P(PosixFileSystemTest, GradualRemovalShortensOpenFile) {
   const auto file = *file_system_->open_file(get_path("f"), OpenMode::kCreate, Caching::kBuffered);
   ASSERT_TRUE(file->resize(uint64_t{100} << 20));

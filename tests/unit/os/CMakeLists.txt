@@ -1,0 +1,1 @@
+cidrel_add_test(os cidrel_os)
