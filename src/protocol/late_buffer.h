@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "protocol/batch_pool.h"
@@ -17,16 +18,32 @@ class LateBuffer {
     if (std::exchange(batch->is_in_late_buffer, true)) return;
     bytes_ += batch->get_memory_bytes();
     batches_.emplace_back(std::move(batch), now);
-    drop_unneeded(now, true);
+    drop_unneeded(now);
   }
 
-  // A replica that is behind keeps batches longer, or it would have to fetch them all.
-  void drop_unneeded(MonotonicTime now, bool is_behind) {
-    while (!batches_.empty()) {
+  // A replica that is behind keeps this many bytes of any age, so that it need only fetch what it
+  // has missed. 0 ends that.
+  void set_backlog_bytes(uint64_t backlog_bytes) {
+    backlog_bytes_ = backlog_bytes;
+    is_backlog_full_ = backlog_bytes > 0 && bytes_ > backlog_bytes / 8 * (is_backlog_full_ ? 4 : 7);
+  }
+  // Further batches would displace the ones that are needed first.
+  bool is_backlog_full() const { return is_backlog_full_; }
+
+  // After a state transfer that outlasted the backlog, the checkpoint covers most of it.
+  void abandon_full_backlog(MonotonicTime now) {
+    if (is_backlog_full_) backlog_start_time_ = now;
+  }
+
+  void drop_unneeded(MonotonicTime now) {
+    for (size_t count = 0; !batches_.empty(); ++count) {
       const auto& [batch, arrival] = batches_.front();
-      if (!batch->was_synced && bytes_ <= max_bytes_ &&
-          now - arrival < (is_behind ? kMaxAgeWhileBehind : kMaxAge))
-        return;
+      const bool has_capacity = bytes_ <= std::max(max_bytes_, backlog_bytes_);
+      const bool is_expected =
+          now - arrival < kMaxAge ||
+          (bytes_ <= backlog_bytes_ && arrival >= backlog_start_time_ && !is_first_overtaken());
+      // Freeing a whole backlog at once would stall the ordering thread.
+      if ((has_capacity && !batch->was_synced && is_expected) || count == kMaxDropsPerCall) return;
       batch->is_in_late_buffer = false;
       bytes_ -= batch->get_memory_bytes();
       batches_.pop_front();
@@ -35,9 +52,18 @@ class LateBuffer {
 
  private:
   static constexpr Duration kMaxAge = 500ms;
-  static constexpr Duration kMaxAgeWhileBehind = 2s;
+  static constexpr size_t kMaxDropsPerCall = 1024;
+  static constexpr size_t kMaxReorderDistance = 4096;
+
+  // The leader has ordered a much later arrival, so it will probably never order the first.
+  bool is_first_overtaken() const {
+    return batches_[std::min(kMaxReorderDistance, batches_.size() - 1)].first->was_synced;
+  }
 
   uint64_t max_bytes_;
+  uint64_t backlog_bytes_ = 0;
+  MonotonicTime backlog_start_time_;
+  bool is_backlog_full_ = false;
   uint64_t bytes_ = 0;
   std::deque<std::pair<BatchPointer, MonotonicTime>> batches_;
 };

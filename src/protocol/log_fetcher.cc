@@ -14,8 +14,6 @@ constexpr uint64_t kMaxKeysPerRound = 4096;
 constexpr int kMaxRequestsPerRound = 16;
 constexpr uint64_t kMaxQueuedKeys = 4 * kMaxKeysPerRound;
 constexpr Duration kMinLag = 50ms;
-constexpr Duration kFarLag = 1s;
-constexpr Duration kFarLagEnd = 250ms;
 // For the forwarded payloads that go with the answer to a small gap.
 constexpr size_t kMaxPayloadBytesPerAnswer = 16 << 10;
 
@@ -77,7 +75,6 @@ LogFetcher::LogFetcher(ReplicaContext& context, ReplicaIndex source, LogIndex fi
     : context_(context), source_(source), next_index_(first_index), payload_fetcher_(context) {}
 
 void LogFetcher::handle_sync(const Sync& sync) {
-  source_time_ = sync.sent;
   if (!sync.keys.empty() && sync.first_index <= awaited_index_) timer_.cancel_backoff();
   if (!previous_hash_ && sync.first_index == next_index_) previous_hash_ = sync.previous_hash;
   if (sync.first_index >= next_index_ + kMaxQueuedKeys) return;
@@ -170,22 +167,18 @@ void LogFetcher::update_lag() {
   // A follower whose socket has a long queue does not even know the source's newest index.
   is_lagging_ =
       (is_slow && lag_sample_) || was_last_sample_slow_ || round_trip.get_queueing_delay() > limit;
-  if (!is_lagging_) {
-    is_far_behind_ = false;
-  } else if (!keys_.empty()) {
-    is_far_behind_ =
-        source_time_ - keys_.front().deadline > (is_far_behind_ ? kFarLagEnd : kFarLag);
-  }
 }
 
 ReplicaMask LogFetcher::find_other_holders() const {
   if (!is_lagging_) return 0;
-  return ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
+  const ReplicaMask holders = ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
     const Heartbeat& heartbeat = peer.heartbeat;
     return peer.is_alive(context_.now.monotonic) && heartbeat.state == ReplicaState::kNormal &&
            heartbeat.view == context_.get_view() && !heartbeat.is_lagging &&
            heartbeat.base_index < next_index_ && heartbeat.sync_point >= next_index_;
   });
+  // A single other follower is in every commit's majority too, so it shares the load.
+  return count_replicas(holders) == 1 ? holders | get_mask(source_) : holders;
 }
 
 std::optional<OrderKey> LogFetcher::pop_key() {

@@ -36,10 +36,6 @@ class LogFetcher {
   // Whether entries wait for longer than a few losses can explain, as of the last poll.
   bool is_lagging() const { return is_lagging_; }
 
-  // Whether the late buffer would drop a batch that arrives now before its turn comes. Such a batch
-  // only takes bandwidth from the fetch.
-  bool is_far_behind() const { return is_far_behind_; }
-
   std::optional<OrderKey> pop_key();
   // Returns the next entry if its payload is here and the write-ahead log has room for it, and
   // otherwise asks for the payload.
@@ -71,8 +67,6 @@ class LogFetcher {
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;
   bool is_lagging_ = false;
-  bool is_far_behind_ = false;
-  ClusterTime source_time_;  // Of the last Sync.
   MonotonicTime next_transfer_request_;
   std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;

@@ -90,7 +90,7 @@ struct Reply {
   LogIndex commit_point;
   Position commit_position;
   bool has_space = false;
-  bool is_far_behind = false;  // It would drop batches before it got to them, so it needs none.
+  bool is_far_behind = false;  // It has no room for further batches, and will fetch them.
   // The proxy's lowest sequence that the leader has accepted and not yet answered.
   std::optional<uint64_t> first_held_sequence;
   std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.

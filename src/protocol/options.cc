@@ -32,10 +32,11 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_integer({"protocol.max_uncommitted_bytes",
                          "Bound on the batches that a replica holds beyond its commit point."},
                         max_uncommitted_bytes, 1 << 20, kMaxBytes);
-  visitor.visit_integer({"protocol.log_memory_bytes",
-                         "Committed batches kept in memory for followers that lag. A follower "
-                         "that lags further needs a state transfer."},
-                        log_memory_bytes, 1 << 10, kMaxBytes);
+  visitor.visit_integer(
+      {"protocol.log_memory_bytes",
+       "Committed batches kept in memory for followers that lag. A follower "
+       "that lags further needs a state transfer. While it lags, it keeps as many new batches."},
+      log_memory_bytes, 1 << 10, kMaxBytes);
   visitor.visit_integer({"protocol.catch_up_memory_bytes",
                          "Further batches that the leader keeps in memory while a replica catches "
                          "up by state transfer."},

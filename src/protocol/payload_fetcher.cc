@@ -16,6 +16,9 @@ constexpr size_t kMaxBytesPerAnswer = 128 << 10;
 // The answers in flight must fit the receiver's socket buffer. The window starts small, because the
 // sizes of the payloads are unknown at first.
 constexpr size_t kWindowBytes = 1 << 20;
+// Answers delay the holder's votes, so the window shrinks to a quarter as its queues grow.
+constexpr Duration kTolerableQueueingDelay = 2ms;
+constexpr size_t kMinWindow = 2;
 constexpr size_t kInitialWindow = 2 * kMaxKeysPerRequest;
 constexpr size_t kMaxWindow = 1024;
 // 100 MB/s: the time that a full window may take on top of the round trip.
@@ -63,8 +66,12 @@ void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIn
 }
 
 size_t PayloadFetcher::get_window() const {
-  return std::min(
-      {kWindowBytes / mean_payload_bytes_, kInitialWindow + fetched_count_, kMaxWindow});
+  const Duration queueing_delay =
+      std::clamp(context_.peers[last_holder_].round_trip.get_queueing_delay(),
+                 kTolerableQueueingDelay, 4 * kTolerableQueueingDelay);
+  const size_t window_bytes = kWindowBytes * kTolerableQueueingDelay / queueing_delay;
+  return std::clamp<size_t>(window_bytes / mean_payload_bytes_, kMinWindow,
+                            std::min(kInitialWindow + fetched_count_, kMaxWindow));
 }
 
 void PayloadFetcher::pop_slot() {
@@ -90,7 +97,8 @@ void PayloadFetcher::remove_arrived_payloads() {
 }
 
 void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
-  const MonotonicTime due_time = context_.now.monotonic + (context_.last_policy.uses_forwarding ? 0us : kGracePeriod);
+  const MonotonicTime due_time =
+      context_.now.monotonic + (context_.last_policy.uses_forwarding ? 0us : kGracePeriod);
   const size_t end = std::min(keys.size(), slots_.size() + kMaxNewSlotsPerCall);
   while (slots_.size() < end && missing_slot_numbers_.size() < get_window() &&
          held_bytes_ < context_.options.max_uncommitted_bytes / 2) {
@@ -111,7 +119,9 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerRequest);
 
   // The source is usually the leader, whose link every commit needs.
-  if (other_holders != 0) {
+  if (other_holders == 0) {
+    last_holder_ = source_;
+  } else {
     do last_holder_ = (last_holder_ + 1) % kMaxReplicas;
     while (!contains_replica(other_holders, last_holder_));
   }
@@ -127,8 +137,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   for (const uint64_t number : missing_slot_numbers_ | std::views::take(count)) {
     Slot& slot = get_slot(number);
     if (slot.timer.get_due_time() <= now) {
-      const ReplicaIndex holder =
-          !std::exchange(slot.was_requested, true) && other_holders != 0 ? last_holder_ : source_;
+      const ReplicaIndex holder = std::exchange(slot.was_requested, true) ? source_ : last_holder_;
       slot.timer.record_attempt(now, context_.peers[holder].get_retry_timeout() + transfer_time);
       requests[holder].keys.push_back(slot.key);
       if (requests[holder].keys.size() == keys_per_request) send_request(holder);

@@ -102,9 +102,8 @@ void Replica::tick() {
   if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
   confirm_state();
   compactor_.update(executor_.get_final_index());
-  context_.late_buffer.drop_unneeded(now, follower_ ? follower_->is_lagging() : !leader_);
+  update_buffers();
   proxies_.remove_inactive_proxies();
-  proxies_.set_far_behind(follower_ && follower_->get_fetcher().is_far_behind());
   if (leader_) leader_->tick();
   hand_over_if_slow();
 
@@ -154,6 +153,14 @@ void Replica::confirm_state() {
       [&](const Peer& peer) { return get_epoch(peer.heartbeat.view) > epoch; });
   is_state_confirmed_ = get_epoch(context_.get_view()) == epoch && later_peers == 0 &&
                         count_replicas(witnesses) >= context_.quorums.get_fault_limit();
+}
+
+void Replica::update_buffers() {
+  const bool is_behind = follower_ ? follower_->is_lagging() : !leader_;
+  context_.late_buffer.set_backlog_bytes(is_behind ? context_.options.log_memory_bytes : 0);
+  context_.late_buffer.drop_unneeded(context_.now.monotonic);
+  context_.fetched_buffer.drop_unneeded(context_.now.monotonic);
+  proxies_.set_far_behind(context_.late_buffer.is_backlog_full());
 }
 
 void Replica::hand_over_if_slow() {
@@ -295,6 +302,7 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
   CIDREL_PROBE("protocol.checkpoint_adopted");
   log_event(LogLevel::kInfo, "state_transferred", "adopting a checkpoint at index {}",
             checkpoint.point.index);
+  context_.late_buffer.abandon_full_backlog(context_.now.monotonic);
   restart_role(checkpoint.view, [&] {
     context_.log.take_rollback_index();
     context_.log.adopt_checkpoint(checkpoint.point);

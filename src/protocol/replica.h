@@ -71,6 +71,7 @@ class Replica {
   void tick();
   void poll_role();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
+  void update_buffers();
   void hand_over_if_slow();
   bool is_stalled();
   void confirm_state();

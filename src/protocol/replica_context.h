@@ -47,8 +47,9 @@ struct ReplicaContext {
         wal(write_ahead_log),
         execution(execution_pipeline),
         pool(std::move(restored.pool)),
-        // A smaller buffer could drop a fetched payload before the next poll uses it.
+        // A smaller buffer could drop a payload before the next poll uses it.
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
+        fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
         metadata(wal, self, restored.metadata),
         peers(quorums.get_all_replicas() & ~get_mask(self)),
@@ -77,6 +78,7 @@ struct ReplicaContext {
   ExecutionPipeline& execution;
   std::unique_ptr<BatchPool> pool;
   LateBuffer late_buffer;
+  LateBuffer fetched_buffer;  // Apart, or fetched payloads would stay behind a backlog.
   ReplicaLog log;
   MetadataStore metadata;
   PeerTable peers;

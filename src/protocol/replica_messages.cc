@@ -198,8 +198,8 @@ void Replica::handle_from_replica(ReplicaIndex source, const PayloadRequest& req
 void Replica::handle_from_replica(ReplicaIndex, const PayloadReply& reply) {
   if (leader_ || reply.payload.size() > kMaxPayloadBytes) return;
   ++context_.counters.fetched_payloads;
-  context_.late_buffer.add(context_.pool->intern(reply.batch_id, reply.payload),
-                           context_.now.monotonic);
+  context_.fetched_buffer.add(context_.pool->intern(reply.batch_id, reply.payload),
+                              context_.now.monotonic);
   if (!reply.is_last) return;
   if (follower_) follower_->get_fetcher().note_last_payload_reply();
   if (view_change_) view_change_->note_last_payload_reply();

@@ -21,6 +21,8 @@ constexpr Duration kResendRoundInterval = 250us;
 constexpr Duration kResendPausePerByte = 40ns;
 // Followers fetch what they lack from the leader, so only lost votes call for another copy.
 constexpr Duration kVoteTimeout = 40ms;
+// 250 KB/s. If commits wait for a follower that catches up, more would take its bandwidth.
+constexpr Duration kVoteTimeoutPerByte = 4us;
 // Beyond this many batches in flight, the cluster is stalled or far away, and the spacing grows so
 // that the backlog consists of few large batches.
 constexpr size_t kUnpacedBatchCount = 32;
@@ -284,7 +286,9 @@ void Submitter::resend_overdue_batches() {
     // Commits that are merely slow must not make every batch travel again, which would keep them
     // slow. Followers fetch a missing payload from the leader.
     const bool lacks_votes =
-        sequence == pending_.begin()->first && now - batch.send_time > hold_ + kVoteTimeout;
+        sequence == pending_.begin()->first &&
+        now - batch.send_time >
+            hold_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
     const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
     if ((is_lost || relay_) && (!has_result || lacks_votes)) {
       if (is_lost && !has_result) shrink_window(batch);

@@ -33,8 +33,8 @@ class CongestionScenario : public Scenario {
 
   // Observers run until the end of TearDown(), so their state lives here.
   std::set<std::pair<uint64_t, uint64_t>> batch_ids_;
-  uint64_t first_count_ = 0;
-  uint64_t second_count_ = 0;
+  uint64_t submit_count_ = 0;
+  uint64_t skipping_submit_count_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(, CongestionScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
@@ -68,14 +68,14 @@ TEST_P(CongestionScenario, BatchThatTheLeaderHoldsIsNotResent) {
   start_cluster();
   start_load_without_log_reads();
   observe_messages<Submit>([&](HostIndex, HostMask, const Submit& submit) {
-    ++first_count_;
+    ++submit_count_;
     batch_ids_.emplace(submit.header.incarnation, submit.sequence);
   });
   // Results take far longer than the resend timeout, while probes are answered at once.
   get_replica(0).set_scheduling_delays(1us, 10ms);
   world_.run_for(500ms);
-  EXPECT_GT(first_count_, 100u);
-  EXPECT_EQ(first_count_, batch_ids_.size());
+  EXPECT_GT(submit_count_, 100u);
+  EXPECT_EQ(submit_count_, batch_ids_.size());
 }
 
 TEST_P(CongestionScenario, FollowerWithALossyLinkStaysCurrent) {
@@ -92,28 +92,46 @@ TEST_P(CongestionScenario, FollowerWithALossyLinkStaysCurrent) {
   EXPECT_GT(count_probe_hits("protocol.key_gap_filled"), 0u);
 }
 
-TEST_P(CongestionScenario, FarBehindFollowerFetchesFromFollowersAndIsSentNoBatches) {
-  options_.network.delay = 1ms;
+TEST_P(CongestionScenario, LaggingFollowerFetchesOnlyWhatItMissedAndFromFollowers) {
   start_cluster();
   start_load_without_log_reads();
   const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
-  world_.run_for(1500ms);
+  world_.run_for(100ms);
+  const uint64_t missed_count = get_lag(4);
+  const RuleId loss = get_network().add_rule({.types = kMessageTypes<PayloadReply>});
   get_network().remove_rule(isolation);
-  const RuleId delay = get_network().add_rule(
-      {.types = kMessageTypes<PayloadReply>, .action = LinkRule::Action::kDelay, .delay = 100ms});
-  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
-    ++(contains_replica(destinations, 4) ? first_count_ : second_count_);
-  });
-  wait_until("a batch that skips replica 4", [&] { return second_count_ > 0; }, 1s);
-  get_network().remove_rule(delay);
-  wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 1s);
+  world_.run_for(1500ms);
+  ASSERT_GT(get_lag(4), 10 * missed_count);
+  get_network().remove_rule(loss);
+  wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 200ms);
+  EXPECT_LT(get_replica(4).collect_metrics().at("replica_fetched_payloads_total"),
+            missed_count * 3 / 2);
   EXPECT_GT(count_probe_hits("protocol.payload_requested_from_follower"), 0u);
+}
+
+TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatchesUntilItCatchesUp) {
+  options_.replica.protocol.log_memory_bytes = 256 << 10;
+  // Without a checkpoint the leader keeps its whole log.
+  options_.replica.storage.checkpoint_interval_bytes = 64 << 20;
+  start_cluster();
+  start_load_without_log_reads();
+  const RuleId loss = get_network().add_rule(
+      {.destinations = get_replica_mask(4), .types = kMessageTypes<PayloadReply>});
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  world_.run_for(10ms);
+  get_network().remove_rule(isolation);
+  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
+    ++(contains_replica(destinations, 4) ? submit_count_ : skipping_submit_count_);
+  });
+  wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, 1s);
+  get_network().remove_rule(loss);
+  wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 1s);
 
   world_.run_for(50ms);
-  first_count_ = second_count_ = 0;
+  submit_count_ = skipping_submit_count_ = 0;
   world_.run_for(100ms);
-  EXPECT_GT(first_count_, 0u);
-  EXPECT_EQ(second_count_, 0u);
+  EXPECT_GT(submit_count_, 0u);
+  EXPECT_EQ(skipping_submit_count_, 0u);
 }
 
 TEST_P(CongestionScenario, LaggingFollowerDoesNotBecomeTheCandidate) {
