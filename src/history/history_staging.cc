@@ -10,8 +10,10 @@ namespace {
 
 constexpr BlockFormat kEpochFormat{"epoch", 1};
 constexpr std::string_view kEpochName = "epoch";
-// The caller limits the rate. These pauses only separate the writes.
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{2} << 30;
+// The caller limits the rate, so the pauses only notice a shutdown. The replica casts no votes
+// that large writes could delay.
+constexpr uint64_t kWriteBytesPerSecond = uint64_t{1} << 60;
+constexpr size_t kWriteBytes = 512 << 10;
 
 }  // namespace
 
@@ -89,7 +91,7 @@ Result<bool> HistoryStaging::fetch_next_segment(PositionRange range, uint64_t ep
     }
     return page;
   };
-  const IoPacing pacing{&runner, kWriteBytesPerSecond};
+  const IoPacing pacing{&runner, kWriteBytesPerSecond, kWriteBytes};
   auto segment = repair_.copy_blocks(missing->range, staged_.get_directory(), pacing);
   // Reading entries tries every peer, and finds those that are trimmed or in no segment yet.
   if (!segment) {

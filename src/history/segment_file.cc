@@ -131,6 +131,9 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
 
 Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
                                                             size_t max_bytes) const {
+  // Each read queues behind the flushes of a busy disk, so one for each block would be too slow.
+  constexpr size_t kCopyReadBytes = 256 << 10;
+  std::optional<BlockScanner> scanner;
   std::vector<CopiedBlock> copies;
   auto block = std::ranges::lower_bound(blocks_, range.first, {}, &SegmentBlock::last_position);
   for (size_t byte_count = 0;
@@ -139,8 +142,14 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
     const auto count =
         static_cast<uint32_t>(std::min(block->last_position, range.last) - range.first + 1);
     if (count == block->last_position - first + 1) {
-      CIDREL_ASSIGN_OR_RETURN(Bytes frame, input_.read_block(block->location));
-      copies.push_back({count, block->raw_bytes, std::move(frame)});
+      if (!scanner || scanner->get_offset() != block->location.offset) {
+        scanner.emplace(input_, IoPacing{.chunk_bytes = kCopyReadBytes}, block->location.offset);
+      }
+      CIDREL_ASSIGN_OR_RETURN(const std::optional<ByteView> frame, scanner->read_next());
+      if (!frame)
+        return Error{fmt::format("{} has no block at offset {}", name_, block->location.offset),
+                     EBADMSG};
+      copies.push_back({count, block->raw_bytes, Bytes(*frame)});
     } else {
       CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read({range.first, count}));
       copies.push_back({page.entry_count, std::nullopt, std::move(page.entries)});

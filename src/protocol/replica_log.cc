@@ -67,8 +67,13 @@ std::optional<LogIndex> ReplicaLog::find_index(const OrderKey& key) const {
 }
 
 std::optional<ByteView> ReplicaLog::find_payload(const OrderKey& key) const {
-  const std::optional<LogIndex> index = find_index(key);
+  // A replica that catches up asks for consecutive entries, and a search misses the cache often.
+  const LogIndex next_index = last_payload_index_ + 1;
+  const bool is_next = next_index > base_.index && next_index <= get_last_index() &&
+                       get_keyed_batch(next_index).key == key;
+  const std::optional<LogIndex> index = is_next ? next_index : find_index(key);
   if (!index) return std::nullopt;
+  last_payload_index_ = *index;
   const KeyedBatch& entry = get_keyed_batch(*index);
   return entry.batch ? ByteView(*entry.batch->payload)
                      : static_cast<const Entry&>(entry).retired_payload;

@@ -158,6 +158,7 @@ class ReplicaLog {
                           boost::container::deque_options_t<boost::container::block_size<256>>>
       synced_;
   LogIndex retired_index_;
+  mutable LogIndex last_payload_index_;  // A hint for find_payload().
   PayloadArena retired_payloads_;
   // The retired entries whose first sequence is below that of every later one. A scan of the
   // entries after a checkpoint would stall ordering for milliseconds.

@@ -30,6 +30,7 @@ void StateTransfer::request(TransferRequest request) {
     log_event(LogLevel::kInfo, "transfer_started", "fetching a checkpoint at or after index {}",
               request.minimum_index);
     downloaded_index_ = {};
+    last_round_time_ = Duration::max();
     progress_ = {};
   }
   // The plan may reuse a file that has turned out to be damaged.
@@ -102,6 +103,7 @@ MonotonicTime StateTransfer::poll(MonotonicTime now) {
   if (has_busy_worker()) return kNever;
   if (std::exchange(has_failed_, false)) next_round_time_ = now + environment_.options.retry_delay;
   if (now < next_round_time_) return next_round_time_;
+  round_start_time_ = now;
   start_round();
   return kNever;
 }
@@ -170,14 +172,18 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
           if (is_complete) worker.download.reset();
         });
   }
-  if (*has_history && !has_busy_worker()) finish_round();
+  if (*has_history && !has_busy_worker()) finish_round(now);
   return plan_ ? kNever : now;
 }
 
-void StateTransfer::finish_round() {
+void StateTransfer::finish_round(MonotonicTime now) {
   ++progress_.finished_round_count;
   downloaded_index_ = plan_->manifest->get_index();
-  if (downloaded_index_ < request_->minimum_index) {
+  // A round covers the log of its predecessor's duration several times faster than a replay would.
+  const Duration round_time = now - round_start_time_;
+  const bool is_shrinking = round_time < std::exchange(last_round_time_, round_time) / 2;
+  if (downloaded_index_ < request_->minimum_index ||
+      (is_shrinking && round_time > environment_.options.max_last_round_time)) {
     CIDREL_PROBE("transfer.round_repeated");
     abandon_round();
     return;

@@ -33,7 +33,8 @@ struct FetchedCheckpoint {
 //
 // A round pins a checkpoint and downloads the files and the history that are not here yet. A long
 // round ends with a checkpoint that is too old, so rounds repeat until one ends at or after the
-// latest minimum index. Every failure leads to a new round, with another source if there is one.
+// latest minimum index, and further while they are long and shrinking. Every failure leads to a new
+// round, with another source if there is one.
 class StateTransfer {
  public:
   StateTransfer(DownloadEnvironment environment, History& history,
@@ -75,7 +76,7 @@ class StateTransfer {
   void handle_round_error(const Error& error);
   void start_round();
   MonotonicTime start_download_steps(MonotonicTime now);
-  void finish_round();
+  void finish_round(MonotonicTime now);
   void abandon_round();
 
   const DownloadEnvironment environment_;
@@ -86,6 +87,8 @@ class StateTransfer {
   uint64_t round_number_ = 0;
   LogIndex downloaded_index_;
   bool has_failed_ = false;
+  MonotonicTime round_start_time_;
+  Duration last_round_time_ = Duration::max();  // Of the last finished round.
   MonotonicTime next_round_time_;
   MonotonicTime next_chunk_time_;
   std::optional<FetchedCheckpoint> fetched_;

@@ -20,6 +20,7 @@ TransferOptions TransferOptions::make_tiny() {
           .chunk_bytes = 4096,
           .sync_interval_bytes = 8192,
           .retry_delay = 2ms,
+          .max_last_round_time = 20ms,
           .lease_timeout = 2s};
 }
 

@@ -16,6 +16,7 @@ struct TransferOptions {
   uint32_t chunk_bytes = 4 << 20;                     // Of one call. A multiple of kIoAlignment.
   uint64_t sync_interval_bytes = uint64_t{64} << 20;  // A multiple of `chunk_bytes`.
   Duration retry_delay = 50ms;
+  Duration max_last_round_time = 1s;  // Rounds that shrink repeat until one is this short.
   Duration lease_timeout = 60s;
 
   void visit_options(OptionVisitor& visitor);
