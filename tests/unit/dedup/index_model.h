@@ -106,6 +106,7 @@ class IndexModel {
         has_collision |= record.position > threshold;
         if (entry->first == key && record.position > threshold) expected = record;
       }
+      CIDREL_ASSERT(index->may_collide(key) || !has_collision);
       if (const auto actual = index->find(key); actual && actual->position > threshold) {
         CIDREL_ASSERT(actual == expected);
         continue;

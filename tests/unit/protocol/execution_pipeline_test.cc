@@ -130,6 +130,20 @@ TEST_F(ExecutionPipelineTest, CommitsThroughTheLowerOfCommitPointAndExecutedInde
   EXPECT_EQ(application_.commit_view, View{5});
 }
 
+TEST_F(ExecutionPipelineTest, AnnouncesEachResultBeforeItCommits) {
+  submit_entry("a");
+  submit_entry("b", false);
+  submit_entry("c");
+  pipeline_.set_commit_point({3}, {});
+  std::vector<uint64_t> announced_indexes;
+  const std::lock_guard lock(mutex_);
+  pipeline_.execute_slice([&] {
+    announced_indexes.push_back(pipeline_.get_executed_index().value);
+    EXPECT_EQ(application_.committed_index, LogIndex{0});
+  });
+  EXPECT_THAT(announced_indexes, ElementsAre(1, 3));
+}
+
 TEST_F(ExecutionPipelineTest, BoundsTheBytesOfOneSlice) {
   submit_entries({Bytes(1 << 20, 'a'), Bytes(1 << 20, 'b')});
   execute_slice();

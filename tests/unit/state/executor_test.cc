@@ -139,5 +139,16 @@ TEST(ExecutorPropertyTest, SpeculationAndRollbackLeaveNoTrace) {
   }
 }
 
+TEST(ExecutorReplyTest, ReplyWithATwoByteLengthKeepsItsNeighborsIntact) {
+  LedgerExecutor node;
+  const std::string account(128, 'a');
+  const Lines replies = node.execute_payload(
+      node.build_batch({"LEDGER.CREDIT r1 " + account + " 9", "LEDGER.HOLD r2 " + account + " 4",
+                        "LEDGER.GETHOLD r2", "LEDGER.RELEASE r3 r2"}));
+  EXPECT_EQ(replies, (Lines{"1 ok 9 0", "2 ok 9 4", "2 ok " + account + " 4", "3 ok 9 0"}));
+  node.commit_and_seal();
+  EXPECT_EQ(node.history.back(), "3: LEDGER.RELEASE r3 r2 -> 3 ok 9 0");
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support
