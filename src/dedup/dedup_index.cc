@@ -222,6 +222,10 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   return !self.awaited_key;
 }
 
+void DedupIndex::prefetch_recent(const DedupKey& key) const {
+  implementation_->recent.prefetch({&key, 1});
+}
+
 bool DedupIndex::may_collide(const DedupKey& key) const {
   return !implementation_->matches.empty() || implementation_->recent.may_collide(key);
 }

@@ -53,6 +53,9 @@ class DedupIndex {
   // A quick test, under the same conditions. If it is false, the index holds no record of `key` or
   // of a colliding key, and find() and find_collision() may be skipped.
   bool may_collide(const DedupKey& key) const;
+  // A hint that `key` is a few lookups away. The lines that prefetch() requested for a large batch
+  // are often not in the cache by then.
+  void prefetch_recent(const DedupKey& key) const;
   // For a deferrable key of the last prepare_lookups(), for which find() has no record after the
   // rule's `threshold`. Tells whether such a record exists for any key with the same leading
   // `collision_prefix_bits`. The filters decide that without a read, and it depends on the inserted

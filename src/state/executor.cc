@@ -149,6 +149,9 @@ void Executor::check_reply_size(const CommandSpec& spec) const {
 void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                                Deduplication deduplication) {
   const size_t request_index = command.begin.requests;
+  if (constexpr size_t kDistance = 4; request_index + kDistance < batch.request_keys.size()) {
+    index_.prefetch_recent(batch.request_keys[request_index + kDistance]);
+  }
   if (deduplication == Deduplication::kEnabled) {
     if (const auto record = transaction_.find_request(batch.request_keys[request_index])) {
       return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
