@@ -9,6 +9,8 @@ namespace cidrel::simulation {
 namespace {
 
 constexpr uint64_t kCommandsUnderFaults = 1000;
+// Makes transfers take several rounds. The heaviest loads write this much in less than any round.
+constexpr uint64_t kTinyCatchUpBytes = 16 << 10;
 
 NetworkConditions draw_network_conditions(Random& random) {
   return {.delay = random.draw_log_uniform(10us, 300us),
@@ -29,7 +31,7 @@ ProtocolOptions draw_protocol_options(Random& random) {
           .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
           .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
           .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),
-          .catch_up_memory_bytes = random.draw_choice<uint64_t>({16 << 10, 1 << 30}),
+          .catch_up_memory_bytes = random.draw_choice<uint64_t>({kTinyCatchUpBytes, 1 << 30}),
           .max_in_flight_bytes = random.draw_choice<uint64_t>({2 << 10, 1 << 20, 1 << 20})};
 }
 
@@ -188,11 +190,18 @@ void require_full_recovery(Cluster& cluster, Workload& workload) {
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
   for (ReplicaHost& replica : cluster.get_replicas()) replica.get_disk().set_latency(80us, 5us);
   for (Host* host : cluster.get_hosts()) host->set_scheduling_delays(1us, 20us);
-  cluster.require("every replica to be normal", [&] {
+  const auto are_replicas_normal = [&] {
     return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal);
-  });
-  workload.require_progress(20);
+  };
   const ClusterOptions& options = cluster.get_options();
+  // Catching up under load is promised only if the leader can keep the log of one transfer round.
+  if (options.replica.protocol.catch_up_memory_bytes == kTinyCatchUpBytes &&
+      !cluster.get_world().wait_until(are_replicas_normal, 500ms)) {
+    workload.stop();
+  }
+  cluster.require("every replica to be normal", are_replicas_normal);
+  workload.start();
+  workload.require_progress(20);
   if (options.replica.protocol.ordering == Ordering::kDeadline && options.replica_count > 1) {
     const uint64_t target = cluster.count_fast_commits() + 20;
     cluster.require("the fast path", [&] { return cluster.count_fast_commits() >= target; }, 5s);

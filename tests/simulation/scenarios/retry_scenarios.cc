@@ -39,7 +39,8 @@ TEST_P(Scenario, OldRetryDelaysNoOtherCommandAndOnlyTheLeaderReads) {
   get_replica(0).get_disk().set_read_time_per_byte({});
   wait_for_convergence();
   for (ReplicaHost& replica : cluster_->get_replicas()) {
-    EXPECT_EQ(replica.collect_metrics().at(R"(dedup_disk_lookups_total{result="hit"})"), replica.get_index() == 0 ? 1 : 0);
+    EXPECT_EQ(replica.collect_metrics().at(R"(dedup_disk_lookups_total{result="hit"})"),
+              replica.get_index() == 0 ? 1 : 0);
   }
 }
 
@@ -104,6 +105,34 @@ TEST_P(Scenario, S03_FollowerThatMissedTheDedupWindowLeadsWithTheSameState) {
   move_leadership_to(1);
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 7);
   EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "7"}).position, 202);
+}
+
+TEST_P(Scenario, SecondCopyOfABatchDoesNotAnswerWithAReusedId) {
+  options_.replica.storage.dedup_retention = {5, 100};
+  options_.replica.dedup.collision_prefix_bits = options_.replica.dedup.last_tier_prefix_bits = 44;
+  start_cluster();
+  call_command(0, {"LEDGER.CREDIT", "old", "alice", "1"});
+  commit_credits(0, "bob", 4);
+  world_.run_for(300ms);
+
+  // The batch commits with the last window that holds "old", and its proxy does not learn of that.
+  const RuleId replies = get_network().add_rule({.destinations = get_proxy_mask(0)});
+  ProxyHost& proxy = cluster_->get_proxy(0);
+  const auto connection = cluster_->open_connection(proxy);
+  const auto send_credit = [&](ByteView id) -> const Attempt& {
+    return cluster_->send_command(proxy, *connection,
+                                  check::encode_command({"LEDGER.CREDIT", id, "alice", "1"}));
+  };
+  const Attempt& retry = send_credit("old");
+  const Attempt& new_write = send_credit("new");
+  world_.run_for(300ms);
+  ASSERT_EQ(call_command(1, {"LEDGER.CREDIT", "old", "alice", "1"}).position, 7);
+
+  move_leadership_to(1);
+  get_network().remove_rule(replies);
+  EXPECT_EQ(check::get_error_code(wait_for_reply(retry).reply), "TIMEOUT");
+  EXPECT_EQ(parse_reply(wait_for_reply(new_write)).position, 6);
+  EXPECT_GT(count_probe_hits("state.ambiguous_record"), 0u);
 }
 
 TEST_P(Scenario, S04_RefusedCommandsHaveNoEffectWhileLeadersCrash) {
