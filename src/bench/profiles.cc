@@ -136,7 +136,9 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
       {"demo", use_demo_load},
       {"soak", [](BenchOptions& options) {
          options.duration_seconds = 1'800;
-         options.settings = {"log.retention_bytes=4000000000", "dedup.retention_commands=50000000"};
+         options.settings = {"log.retention_bytes=1500000000", "dedup.retention_commands=10000000"};
+         // Otherwise new accounts would enlarge the state throughout the run.
+         options.workload.preload_count = options.workload.account_count;
        }},
   };
   // clang-format on

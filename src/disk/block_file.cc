@@ -61,8 +61,10 @@ BlockFileWriter::BlockFileWriter(std::unique_ptr<SequentialFileWriter> output,
 }
 
 Result<BlockFileWriter> BlockFileWriter::create(FileSystem& file_system, const std::string& path,
-                                                const BlockFormat& format, const IoPacing& pacing) {
-  CIDREL_ASSIGN_OR_RETURN(auto output, SequentialFileWriter::create(file_system, path, pacing));
+                                                const BlockFormat& format, const IoPacing& pacing,
+                                                const std::string& reused_path) {
+  CIDREL_ASSIGN_OR_RETURN(auto output,
+                          SequentialFileWriter::create(file_system, path, pacing, reused_path));
   return BlockFileWriter(std::move(output), format);
 }
 

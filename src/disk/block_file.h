@@ -47,7 +47,8 @@ struct BlockFileDigest {
 class BlockFileWriter {
  public:
   static Result<BlockFileWriter> create(FileSystem& file_system, const std::string& path,
-                                        const BlockFormat& format, const IoPacing& pacing);
+                                        const BlockFormat& format, const IoPacing& pacing,
+                                        const std::string& reused_path = {});
 
   // `payload` is smaller than 4 GiB.
   Result<BlockLocation> append_block(ByteView payload);

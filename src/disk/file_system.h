@@ -39,9 +39,8 @@ class File {
   // Truncates the file, or extends it with zeros.
   virtual Status resize(uint64_t size) = 0;
   virtual Result<uint64_t> get_size() const = 0;
-  // For a removed file: whether another name, such as an operator's hard link, may still refer to
-  // it.
-  virtual bool has_links() const { return false; }
+  // Tells whether more than `name_count` names, such as an operator's hard link, may refer to it.
+  virtual bool has_more_links_than(uint64_t /*name_count*/) const { return false; }
 };
 
 enum class OpenMode {

@@ -8,9 +8,28 @@ namespace {
 
 constexpr uint64_t kMaxTruncationBytes = uint64_t{16} << 20;
 constexpr uint64_t kTruncationsPerSecond = 128;
+constexpr uint64_t kSurplusBytesPerSecond = uint64_t{128} << 20;  // Of a reused file.
 
 std::string get_temporary_path(const std::string& path) {
   return path + std::string(kTemporarySuffix);
+}
+
+uint64_t get_truncation_step_bytes(const IoPacing& pacing) {
+  if (pacing.runner == nullptr) return kMaxTruncationBytes;
+  return std::min(round_up(pacing.bytes_per_second / kTruncationsPerSecond + 1, kIoAlignment),
+                  kMaxTruncationBytes);
+}
+
+Status truncate_gradually(File& file, uint64_t final_size, const IoPacing& pacing) {
+  const uint64_t step_bytes = get_truncation_step_bytes(pacing);
+  CIDREL_ASSIGN_OR_RETURN(uint64_t size, file.get_size());
+  while (size > final_size) {
+    // An unaligned size would make the file system read and rewrite the last block.
+    size = std::max(round_up(size, step_bytes) - step_bytes, final_size);
+    CIDREL_RETURN_IF_ERROR(file.resize(size));
+    if (size > final_size) CIDREL_RETURN_IF_ERROR(pacing.pause_after(step_bytes));
+  }
+  return {};
 }
 
 }  // namespace
@@ -81,22 +100,13 @@ Status remove_file_gradually(FileSystem& file_system, const std::string& path,
                              const IoPacing& pacing) {
   auto file = file_system.open_file(path, OpenMode::kUpdate, Caching::kBuffered);
   CIDREL_RETURN_IF_ERROR(file_system.remove_file(path));
-  if (!file || (*file)->has_links()) return {};
-  CIDREL_ASSIGN_OR_RETURN(uint64_t size, (*file)->get_size());
-  const uint64_t paced_bytes =
-      round_up(pacing.bytes_per_second / kTruncationsPerSecond + 1, kIoAlignment);
-  const uint64_t step_bytes =
-      pacing.runner ? std::min(paced_bytes, kMaxTruncationBytes) : kMaxTruncationBytes;
+  if (!file || (*file)->has_more_links_than(0)) return {};
+  CIDREL_ASSIGN_OR_RETURN(const uint64_t size, (*file)->get_size());
+  const uint64_t step_bytes = get_truncation_step_bytes(pacing);
   if (size <= step_bytes) return {};
   // Otherwise a power loss could bring back the name with truncated content.
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(get_parent_path(path)));
-  while (size > step_bytes) {
-    // An unaligned size would make the file system read and rewrite the last block.
-    size = round_up(size, step_bytes) - step_bytes;
-    CIDREL_RETURN_IF_ERROR((*file)->resize(size));
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(step_bytes));
-  }
-  return {};
+  return truncate_gradually(**file, step_bytes, pacing);
 }
 
 Status remove_recursively(FileSystem& file_system, const std::string& path) {
@@ -118,11 +128,16 @@ Status remove_temporary_files(FileSystem& file_system, const std::string& direct
   return {};
 }
 
-Result<std::unique_ptr<SequentialFileWriter>> SequentialFileWriter::create(FileSystem& file_system,
-                                                                           const std::string& path,
-                                                                           const IoPacing& pacing) {
-  CIDREL_ASSIGN_OR_RETURN(auto file, file_system.open_file(get_temporary_path(path),
-                                                           OpenMode::kCreate, Caching::kDirect));
+Result<std::unique_ptr<SequentialFileWriter>> SequentialFileWriter::create(
+    FileSystem& file_system, const std::string& path, const IoPacing& pacing,
+    const std::string& reused_path) {
+  const std::string temporary_path = get_temporary_path(path);
+  const bool is_reused =
+      !reused_path.empty() && file_system.rename_file(reused_path, temporary_path);
+  CIDREL_ASSIGN_OR_RETURN(
+      auto file,
+      file_system.open_file(temporary_path, is_reused ? OpenMode::kUpdate : OpenMode::kCreate,
+                            Caching::kDirect));
   return std::make_unique<SequentialFileWriter>(file_system, path, std::move(file), pacing);
 }
 
@@ -163,10 +178,9 @@ Status SequentialFileWriter::write_buffer() {
 }
 
 Status SequentialFileWriter::finish(const std::string& path) {
-  if (buffered_bytes_ > 0) {
-    CIDREL_RETURN_IF_ERROR(write_buffer());
-    CIDREL_RETURN_IF_ERROR(file_->resize(written_bytes_));
-  }
+  if (buffered_bytes_ > 0) CIDREL_RETURN_IF_ERROR(write_buffer());
+  CIDREL_RETURN_IF_ERROR(
+      truncate_gradually(*file_, written_bytes_, {pacing_.runner, kSurplusBytesPerSecond}));
   CIDREL_RETURN_IF_ERROR(file_->sync());
   CIDREL_RETURN_IF_ERROR(
       file_system_.rename_file(get_temporary_path(path_), path.empty() ? path_ : path));

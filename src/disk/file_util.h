@@ -60,9 +60,12 @@ Status remove_temporary_files(FileSystem& file_system, const std::string& direct
 // unfinished writer removes its temporary file when it is destroyed.
 class SequentialFileWriter {
  public:
+  // `reused_path` may name an obsolete file in the same directory, which nothing reads. The writer
+  // then overwrites that file instead of allocating new blocks.
   static Result<std::unique_ptr<SequentialFileWriter>> create(FileSystem& file_system,
                                                               const std::string& path,
-                                                              const IoPacing& pacing);
+                                                              const IoPacing& pacing,
+                                                              const std::string& reused_path = {});
   SequentialFileWriter(FileSystem& file_system, std::string path, std::unique_ptr<File> file,
                        const IoPacing& pacing);
   ~SequentialFileWriter();

@@ -85,9 +85,9 @@ class PosixFile final : public File {
     return status.st_size;
   }
 
-  bool has_links() const override {
+  bool has_more_links_than(uint64_t name_count) const override {
     struct stat status{};
-    return ::fstat(descriptor_, &status) != 0 || status.st_nlink > 0;
+    return ::fstat(descriptor_, &status) != 0 || status.st_nlink > name_count;
   }
 
  private:

@@ -278,7 +278,8 @@ class OpenHistory final : public History {
     if (!writer_) {
       CIDREL_ASSIGN_OR_RETURN(
           writer_, SegmentWriter::create(catalog_.get_file_system(), catalog_.get_directory(),
-                                         chunks.front()->get_first_position(), pacing));
+                                         chunks.front()->get_first_position(), pacing,
+                                         catalog_.take_spare_path()));
     }
     for (const auto& chunk : chunks) {
       recent_.get_pool().refill_buffers();

@@ -103,6 +103,7 @@ Status SegmentCatalog::clear(const IoPacing& pacing) {
   {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
+    spare_path_.clear();
     bounds_ = {.archive_location = bounds_.archive_location};
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
@@ -166,11 +167,55 @@ Status SegmentCatalog::remove_segment(PositionRange range, const IoPacing& pacin
   return !status && status.get_error().error_number == ENOENT ? Status{} : status;
 }
 
-Result<SegmentReader> SegmentCatalog::open_segment(PositionRange range) const {
+Result<SegmentReader> SegmentCatalog::open_segment(PositionRange range) {
+  struct RegisteredFile {
+    SegmentCatalog& catalog;
+    std::multiset<Position>::iterator entry;
+    std::unique_ptr<File> file;
+
+    ~RegisteredFile() {
+      const std::scoped_lock lock(catalog.mutex_);
+      catalog.open_segments_.erase(entry);
+    }
+  };
+  // The registration precedes the open, so retire_file() sees every reader that found the name.
+  std::unique_lock lock(mutex_);
+  const auto entry = open_segments_.insert(range.last);
+  lock.unlock();
+  const std::shared_ptr<RegisteredFile> holder(new RegisteredFile{*this, entry});
   const std::string path = get_path(range);
-  CIDREL_ASSIGN_OR_RETURN(auto file,
+  CIDREL_ASSIGN_OR_RETURN(holder->file,
                           file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
-  return SegmentReader::open(std::move(file), path, range);
+  return SegmentReader::open({holder, holder->file.get()}, path, range);
+}
+
+Status SegmentCatalog::retire_file(PositionRange range, const IoPacing& pacing) {
+  const std::string path = get_path(range);
+  const std::string spare_path = path + std::string(kTemporarySuffix);
+  std::unique_lock lock(mutex_);
+  const bool has_spare = !spare_path_.empty();
+  lock.unlock();
+  if (has_spare || !file_system_.rename_file(path, spare_path)) {
+    return remove_file_gradually(file_system_, path, pacing);
+  }
+  // Otherwise a power loss could bring back the name with other content.
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  const auto file = file_system_.open_file(spare_path, OpenMode::kRead, Caching::kBuffered);
+  const bool is_reusable = file && !(*file)->has_more_links_than(1);
+  lock.lock();
+  // A reader could take a block of the next content for one of its own segment.
+  if (is_reusable && !open_segments_.contains(range.last)) {
+    CIDREL_PROBE("history.segment_recycled");
+    spare_path_ = spare_path;
+    return {};
+  }
+  lock.unlock();
+  return remove_file_gradually(file_system_, spare_path, pacing);
+}
+
+std::string SegmentCatalog::take_spare_path() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(spare_path_, {});
 }
 
 Result<HistoryPage> SegmentCatalog::read(const HistoryReadRequest& request) {
@@ -228,7 +273,8 @@ Status SegmentCatalog::trim_before(Position first_position, const IoPacing& paci
   Status stored = store_bounds();
   if (!stored && !is_resource_exhaustion(stored.get_error())) return stored;
   for (const PositionRange range : ranges) {
-    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, get_path(range), pacing));
+    CIDREL_RETURN_IF_ERROR(stored ? retire_file(range, pacing)
+                                  : remove_file_gradually(file_system_, get_path(range), pacing));
   }
   return stored ? stored : store_bounds();
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "history/segment_file.h"
@@ -73,12 +74,16 @@ class SegmentCatalog {
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes);
   Status verify_segment(PositionRange range, const IoPacing& pacing);
 
-  // Deletes the segments before `first_position`, which is not inside a segment.
+  // Deletes the segments before `first_position`, which is not inside a segment. It may keep one
+  // file as a spare, because overwriting costs the disk far less than freeing and allocating.
   Status trim_before(Position first_position, const IoPacing& pacing);
+  // Returns the path of the spare file, which the caller must reuse, or an empty string.
+  std::string take_spare_path();
   Status set_archived_position(Position position);
 
  private:
-  Result<SegmentReader> open_segment(PositionRange range) const;
+  Result<SegmentReader> open_segment(PositionRange range);
+  Status retire_file(PositionRange range, const IoPacing& pacing);
   void record_failure(PositionRange range, const Error& error);
   void insert_entry(const CatalogEntry& entry);
   void erase_entry(Position last_position);
@@ -92,6 +97,8 @@ class SegmentCatalog {
   std::map<Position, CatalogEntry> segments_;  // By last position. The ranges are disjoint.
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;
+  std::multiset<Position> open_segments_;  // The last position of each reader's segment.
+  std::string spare_path_;
 };
 
 }  // namespace cidrel

@@ -65,10 +65,11 @@ SegmentWriter::SegmentWriter(BlockFileWriter output, std::string directory, Posi
       compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}
 
 Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::string& directory,
-                                            Position first_position, const IoPacing& pacing) {
+                                            Position first_position, const IoPacing& pacing,
+                                            const std::string& reused_path) {
   const std::string path = join_path(directory, fmt::format("from-{}", first_position));
-  CIDREL_ASSIGN_OR_RETURN(auto output,
-                          BlockFileWriter::create(file_system, path, kSegmentFormat, pacing));
+  CIDREL_ASSIGN_OR_RETURN(
+      auto output, BlockFileWriter::create(file_system, path, kSegmentFormat, pacing, reused_path));
   return SegmentWriter(std::move(output), directory, first_position);
 }
 

@@ -43,7 +43,8 @@ struct CopiedBlock {
 class SegmentWriter {
  public:
   static Result<SegmentWriter> create(FileSystem& file_system, const std::string& directory,
-                                      Position first_position, const IoPacing& pacing);
+                                      Position first_position, const IoPacing& pacing,
+                                      const std::string& reused_path = {});
 
   // `is_urgent` trades size for speed.
   Status append_block(ByteView entries, uint64_t entry_count, bool is_urgent = false);
