@@ -128,7 +128,9 @@ void Replica::tick() {
 
   const bool is_urgent = context_.state == ReplicaState::kViewChange ||
                          (is_participating() && failure_detector_.suspects_leader());
-  const bool is_busy = is_urgent || now < busy_until_;
+  // With a full backlog no batch arrives to show the load, and a transferred checkpoint must still
+  // be adopted before the leader trims the entries after it.
+  const bool is_busy = is_urgent || now < busy_until_ || context_.late_buffer.is_backlog_full();
   const Duration heartbeat_interval = is_urgent ? kUrgentHeartbeatInterval
                                       : is_busy ? kBusyHeartbeatInterval
                                                 : kIdleHeartbeatInterval;
