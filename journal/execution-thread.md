@@ -56,4 +56,4 @@ runs it, and skips execution at random.
   memory durability, leaves first, and each batch costs a second packet.
 
 Not tried: parsing and hashing commands on the ordering thread, which is idle in `throughput` runs.
-That is about a quarter of the execution cost.
+That is about a quarter of the execution cost. See `execution-cost.md`.

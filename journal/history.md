@@ -47,6 +47,18 @@ Level 1 is as small as the higher ones, and takes 10% to 20% of a core at 60 MB/
 with 2 million entries/s, so a writer that is two segments behind uses level -5 and no pauses. With
 random memos it then sustains 1.4 to 1.7 million entries/s, which is still short of that.
 
+Later, on blocks of the benchmark's own history and of synthetic entries with JSON memos, on a loaded
+machine (size, and ns for 210 bytes):
+
+| Parameters | Random memos | JSON memos |
+|---|---|---|
+| Level 1 | 70%, 736 | 25%, 582 |
+| Level 1, a hash table of 2^10, matches of 7 bytes | 71%, 602 | 25%, 451 |
+| The same with `targetLength` 3 and Huffman literals: **the default now** | 72%, 485 | 27%, 392 |
+| The same with `targetLength` 9 | 74%, 407 | 33%, 348 |
+| Level -5 | 88%, 275 | 47%, 318 |
+| `targetLength` 17 and raw literals: **a writer that is behind, now** | 94%, 119 | 62%, 214 |
+
 ## The archive
 
 Replicas end segments at their own checkpoints, so their files differ. Making the boundaries

@@ -8,6 +8,8 @@ execution and commit was 0.4 us. The table must reach 200 million records withou
 **The goal is not met in any run so far.** All runs were on a machine with a load average of 24 to 82
 on 32 cores, where repeats differ by up to a factor of two. `state_benchmark` repeats them.
 
+`execution-cost.md` continues this, and replaces linear probing by buckets of one cache line.
+
 ## The table
 
 Extendible hashing, with segments of 4,096 slots. A slot is 32 bits of hash and a 32-bit reference
