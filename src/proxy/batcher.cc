@@ -12,10 +12,14 @@ namespace {
 constexpr size_t kMinByteQuota = 4096;
 
 // A read usually ends within one commit, so the first deferrals are followed by no delay. The delay
-// then doubles. After the last deferral, the command waits for its read in the order.
+// then doubles, up to 32 ms.
 constexpr uint8_t kImmediateDeferralCount = 2;
-constexpr uint8_t kMaxDeferralCount = 12;
+constexpr uint8_t kMaxDeferralCount = 9;
 constexpr Duration kFirstDeferralDelay = 500us;
+// Commands that queued up during a stall would share a batch and stall it again, because only the
+// last is deferrable. So for this long after a deferral, short queues are submitted one by one.
+constexpr Duration kSeparationPeriod = 250ms;
+constexpr uint32_t kMaxSeparatedRequestCount = 32;
 
 constexpr std::string_view kUnknownOutcome =
     "the outcome is unknown, so retry with the same request ID";
@@ -127,8 +131,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     request.state = Request::State::kSubmitted;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     builder_.add_command(*request.spec, request.bytes);
-    is_last_deferrable =
-        request.spec->has_request_id() && request.deferral_count < kMaxDeferralCount;
+    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id;
     if (request.deferral_count == 0) {
       queue_latency_.record(now_ - request.arrival_time);
     } else {
@@ -138,12 +141,20 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     connection.queued_requests.pop_front();
     requests.push_back(request);
     ++connection.submitted_count;
-    if (is_last_deferrable && request.deferral_count > 0) break;
+    if (is_last_deferrable && (request.deferral_count > 0 || should_separate(request))) break;
   }
   // A later command of the connection would overtake a deferred one.
   if (is_last_deferrable) builder_.mark_deferrable();
   update_readiness(connection);
   return has_capacity;
+}
+
+// Commands that arrived together are a pipeline, and stay together.
+bool Batcher::should_separate(const Request& request) const {
+  const Connection& connection = *request.connection;
+  return now_ < separation_end_time_ && connection.request_count <= kMaxSeparatedRequestCount &&
+         !connection.queued_requests.empty() &&
+         connection.queued_requests.front().arrival_time > request.arrival_time;
 }
 
 void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path) {
@@ -190,9 +201,9 @@ void Batcher::requeue_request(Request& request, Deferral deferral, Position know
   if (request.connection == nullptr) return connections_.finish_request(request);
   Connection& connection = *request.connection;
   if (request.deferral_count == 0) request.first_known_position = known_position;
-  request.deferral_count = deferral == Deferral::kNewId
-                               ? kMaxDeferralCount
-                               : std::min<uint8_t>(request.deferral_count + 1, kMaxDeferralCount);
+  request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kMaxDeferralCount);
+  request.is_new_id = deferral == Deferral::kNewId;
+  if (deferral == Deferral::kReading) separation_end_time_ = now_ + kSeparationPeriod;
   request.state = Request::State::kQueued;
   request.batch_hook.unlink();
   connection.queued_requests.push_front(request);

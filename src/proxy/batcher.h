@@ -67,6 +67,8 @@ class Batcher : private CommitListener {
   bool submit_batch(ClockReading now, Submitter& submitter);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests);
+  // Whether `request`, which was just taken, should be the last of its connection in the batch.
+  bool should_separate(const Request& request) const;
   void expire_request(Request& request, Submitter& submitter);
   void refuse_request(Request& request);
 
@@ -93,6 +95,7 @@ class Batcher : private CommitListener {
                                     &Connection::backoff_hook>,
       boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
       backoff_connections_;
+  MonotonicTime separation_end_time_;
   Position known_position_;  // Of the batch being built.
   BatchBuilder builder_;
   std::vector<ByteView> encoded_replies_;

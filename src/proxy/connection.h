@@ -43,6 +43,7 @@ struct Request {
   bool is_write_after_read = false;  // It cannot share a batch with its predecessor.
   // Not 0 once the leader has deferred it. An earlier copy of that batch may have executed it.
   uint8_t deferral_count = 0;
+  bool is_new_id = false;  // The last deferral said so, and it is no longer deferrable.
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;

@@ -131,6 +131,7 @@ void ConnectionTable::release_request(Request& request) {
   request.bytes.clear();
   request.is_write_after_read = false;
   request.deferral_count = 0;
+  request.is_new_id = false;
   free_requests_.push_back(&request);
 }
 

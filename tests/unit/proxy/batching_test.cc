@@ -115,10 +115,29 @@ TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
   send_command(first, {"LOG.APPEND", "b", ""});
   send_command(second, {"LOG.APPEND", "a", ""});
   EXPECT_EQ(receive_bytes(second, 50ms), ":1\r\n");
-  EXPECT_EQ(receive_bytes(first, 1s), ":2\r\n:3\r\n");
-  EXPECT_EQ(list_batches().size(), 14u);
+  EXPECT_EQ(receive_bytes(first, 1s), "");
+  EXPECT_LT(list_batches().size(), 50u);
+  get_application().deferral.reset();
+  EXPECT_EQ(receive_bytes(first), ":2\r\n:3\r\n");
   // A later known position could hide an execution by an earlier copy of a batch.
-  EXPECT_EQ(get_application().batches.back().header.known_position, Position{0});
+  EXPECT_EQ(get_application().batches.end()[-2].header.known_position, Position{0});
+}
+
+TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareABatch) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  get_application().deferral = Deferral::kReading;
+  send_command(id, {"LOG.APPEND", "old", ""});
+  scheduler_.run_for(10ms);
+  send_command(id, {"LOG.APPEND", "a", ""});
+  scheduler_.run_for(1ms);
+  send_command(id, {"LOG.APPEND", "b", ""});
+  send_command(id, {"LOG.APPEND", "c", ""});
+  get_application().deferral.reset();
+  EXPECT_EQ(receive_bytes(id), ":1\r\n:2\r\n:3\r\n:4\r\n");
+  const auto batches = list_batches();
+  EXPECT_THAT(batches.end()[-2], ElementsAre("a"));
+  EXPECT_THAT(batches.back(), ElementsAre("b", "c"));
 }
 
 TEST_F(BatchingTest, DeferredCommandThatExpiresHasAnUnknownOutcome) {
