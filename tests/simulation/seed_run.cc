@@ -214,12 +214,15 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   World world(seed, trace_level);
   Random& random = world.get_random();
   const ClusterOptions options = draw_cluster_options(random);
-  world.trace("seed {}: {} replicas, {} proxies, durability {}, ordering {}, dedup window {}", seed,
-              options.replica_count, options.proxy_count,
-              options.replica.durability == Durability::kDisk ? "disk" : "memory",
-              std::array{"auto", "deadline", "leader"}.at(
-                  static_cast<size_t>(options.replica.protocol.ordering)),
-              options.replica.storage.dedup_retention.window_commands);
+  world.trace(
+      "seed {}: {} replicas, {} proxies, durability {}, ordering {}, dedup window {}, "
+      "catch-up memory {}",
+      seed, options.replica_count, options.proxy_count,
+      options.replica.durability == Durability::kDisk ? "disk" : "memory",
+      std::array{"auto", "deadline", "leader"}.at(
+          static_cast<size_t>(options.replica.protocol.ordering)),
+      options.replica.storage.dedup_retention.window_commands,
+      options.replica.protocol.catch_up_memory_bytes);
   Cluster cluster(world, options);
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random));
