@@ -70,6 +70,10 @@ crowded host now share ten reserved cores, and take turns on them with `sched_yi
 877 to 520 us with forwarding, and from 1,229 to 647 us without, each at a higher batch rate that sleeping
 proxies could not sustain.
 
+With 200 proxies, 20 to a core, the pool lost: p50 5 to 13 ms and p99 500 to 980 ms in six runs, against
+5.0 and 178 ms in one run with sleeping proxies. A higher threshold for backing off did not rescue it (8.8
+and 208 ms, and a view change). So a pooled core takes at most six proxies, a bound that we did not sweep.
+
 Linux schedules each session as a group, and a yield gives way only within the group. So `cluster start`
 leaves proxies in its caller's session. Where they are in separate groups anyway, they lose whole time
 slices to each other, and the back-off rule should return them to sleeping; we did not measure that.

@@ -40,6 +40,8 @@ TEST(LoopPlacementTest, ManyProxiesSpreadEvenlyOverThePool) {
 TEST(LoopPlacementTest, ProxiesSleepOnAHostTooSmallForAPool) {
   const Config config = make_local_config(40);
   EXPECT_EQ(choose_loop_placement(config, config.proxies[0], 16).poll_mode, PollMode::kOff);
+  const Config crowded = make_local_config(200);
+  EXPECT_EQ(choose_loop_placement(crowded, crowded.proxies[0], 32).poll_mode, PollMode::kOff);
 }
 
 TEST(LoopPlacementTest, ProxiesOfOtherHostsDoNotCount) {
