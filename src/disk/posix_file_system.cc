@@ -87,6 +87,8 @@ class PosixFile final : public File {
 
   bool has_more_links_than(uint64_t name_count) const override {
     struct stat status{};
+    // The target of a symbolic link has a name of its own, which the link count does not show.
+    if (::lstat(path_.c_str(), &status) == 0 && S_ISLNK(status.st_mode)) return true;
     return ::fstat(descriptor_, &status) != 0 || status.st_nlink > name_count;
   }
 

@@ -40,6 +40,15 @@ TEST_P(PosixFileSystemTest, ReplacesAndReadsFileOfUnalignedSize) {
   EXPECT_EQ(file_system_->list_directory(get_path("a")).get_error().error_number, ENOENT);
 }
 
+TEST_P(PosixFileSystemTest, SymbolicLinkCountsAsAnotherName) {
+  ASSERT_TRUE(replace_file_atomically(*file_system_, get_path("target"), "x"));
+  std::filesystem::create_symlink(get_path("target"), get_path("link"));
+  for (const std::string_view name : {"target", "link"}) {
+    const auto file = *file_system_->open_file(get_path(name), OpenMode::kRead, Caching::kBuffered);
+    EXPECT_EQ(file->has_more_links_than(1), name == "link");
+  }
+}
+
 TEST(DiskQuotaTest, LowestLimitBoundsTheSpace) {
   const auto compute_space = [](const dqblk& quota) {
     const DiskSpace space = limit_space_to_quota({50'000, 100'000}, quota);
