@@ -1,12 +1,100 @@
 # Assumptions about clients, the kernel and libraries
 
-A reading of `src/{disk,wal,net,node,proxy,history,storage,ledger}` and `packaging/` by a model that
-wrote none of it. Each claim below says whether it was run or only read. The sources at hand were the
-installed redis-py and liburing, Lettuce's handshake, the end of StackExchange.Redis's, and liburing's
-issues. The other clients, the kernel, OpenSSL, systemd and S3 were checked from the model's memory,
-not against their manuals.
+Two readings by models that wrote none of the code. The first worked largely from memory. The second
+used the texts below. Most of its findings concern hosts that differ from the one used for development.
 
-## Faults that were reproduced
+## Texts
+
+| Name below | What was read |
+|---|---|
+| TLS | KeyUpdate, the record protocol and the closure alerts in the working group's source of RFC 9846, the revision of RFC 8446 |
+| OpenSSL | Parts of the source of 3.0.21. The build links 3.0.22 |
+| Linux | Parts of Debian 12's 6.1 source and documentation |
+| man | `open(2)`, `fsync(2)`, `quotactl(2)`, `setpgid(2)`, `network_namespaces(7)`, `io_uring_setup(2)`, `io_uring_prep_write(3)` |
+| RESP3 | The specification's sections on `HELLO`, errors and numbers |
+| Clients | The handshakes of redis-py, node-redis, ioredis, go-redis, Jedis and Lettuce, as of August 2026 |
+| S3 | The API descriptions and the signer in botocore 1.29 |
+
+## Mismatches
+
+| Assumption | What the text says | Change | Evidence |
+|---|---|---|---|
+| After a bad record it is enough to close | TLS: the receiver must send `bad_record_mac`, `record_overflow` and so on | The record layer sends the fatal alert, and nothing after one | Unit tests, with OpenSSL as the peer |
+| `statvfs` shows the usable space | Linux, `ext4_statfs`: it reflects only project quotas | Also read the user's and group's quota | Virtual machine; unit test of the arithmetic |
+| Memory limits are in cgroup version 2's `memory.max` | Linux: version 1 has other files, and `memory.high` throttles without a kill | Read all three | Virtual machine for version 1; unit tests on fake files |
+| A process may use every core of its affinity | Linux, `sched-bwc`: a group over its quota is stopped until the next period, 100 ms by default. Polling spends that quota | A quota counts as that many cores | Virtual machine, through `cidrel doctor`; unit tests. The stalls were not measured |
+| A missing `archive_dir` is a new archive | An unmounted directory looks the same. The replica archived to its own disk, and trimmed | See below | Unit test |
+| Direct I/O aligned to 4 KiB works wherever the flag is accepted | man: the alignment is the logical block size, which `statx` reports | A file that needs more stays buffered | None: no such device was tried |
+| A file with one link has no other name | A segment may be a symbolic link, whose target recycling would overwrite | It is not recycled | Unit test of the check |
+| The SHA-256 in the signature suffices for an upload | S3: with an Object Lock retention period, `Content-MD5` is required | Sent with every upload | Unit test of the header. No S3 server was run after the change |
+| Any host can be the TLS server name | RFC 6066, read only in quotations: not an IP address | Omitted for addresses | Unit test |
+| Details may follow Redis's error text | redis-py compares `max number of clients reached` whole before it treats it as a connection failure | The exact text; the values are in the log | Cluster test with redis-py |
+
+### Limits, on Debian 12's kernel
+
+The development kernel has no quota format, so this ran in QEMU on Linux 6.1, with ext4, one replica,
+and a CPU model without AVX. A large file took most of each resource.
+
+| Situation | Before | After |
+|---|---|---|
+| 23 MB left of a 400 MiB user quota | Write accepted, no warning | `NOSPACE`; writes resumed once space was freed |
+| 60 MB left of a version 1 limit of 1,000 MiB | Write accepted, no warning | `NOSPACE`; writes resumed once memory was freed |
+| A quota of 2 cores on 4 | 4 cores | 2 cores |
+
+The same run shows that the binary starts and commits without AVX-512. User-mode Linux was tried first,
+and its init process crashed.
+
+### The unmounted archive
+
+| Option | Result |
+|---|---|
+| Require that `archive_dir` exists | A mount point exists while it is unmounted. |
+| Refuse an empty archive once `archived_position` is above 0 | Trimming without an archive also raises that position, and a lifecycle rule may empty a bucket. |
+| Refuse it while an untrimmed segment is known to be archived | Trimming continues during the outage, and ends that condition. |
+| A marker file on the replica's disk, written at its first read from that directory | Chosen. A new or wiped replica still cannot tell. |
+
+## Checked without a finding
+
+| Assumption | Checked against |
+|---|---|
+| Nonces, additional data, padding, both length limits, empty records, a KeyUpdate at the end of its record, no interleaving, one answer to several requests, `user_canceled`, half-close, 2^24 records for each key | TLS |
+| Sequence numbers start at 0, because no ticket is sent | OpenSSL, `ossl_statem_server13_write_transition` |
+| OpenSSL has read nothing beyond the handshake | OpenSSL, `ssl3_read_n` and the assignments of `read_ahead` |
+| The key derivation copies its input; the key log's line is erased; an absent `max_fragment_length` reads as disabled | OpenSSL, `hkdf.c`, `nss_keylog_int`, `t1_lib.c` |
+| Other TLS libraries accept the record layer | Run by hand: Java 17 with all three cipher suites, key updates in both directions and a half-close; GnuTLS with a key update; node-redis 4.5 |
+| `COOP_TASKRUN` needs Linux 5.19, wakes a sleeping owner, and is safe with a peek | man; Linux, `__set_notify_signal`; liburing 2.3, `cq_ring_needs_flush` |
+| A short io_uring write means an error | Linux, `io_write`, which continues a partial write by itself |
+| `RWF_DSYNC` on a direct write uses FUA or a flush | Linux, `iomap/direct-io.c` |
+| `F_SETFL` refuses `O_DIRECT` where it is unsupported | Linux, `setfl` |
+| A new name needs a sync of its directory | man |
+| Segmentation offload fails with `EIO` without checksum offload, and allows 64 segments | Linux, `udp_send_skb` |
+| The orphaned process group of a local proxy gets at most `SIGHUP`, which reloads | man |
+| `HELLO`'s fields and `NOPROTO`; no line break inside an error | RESP3 |
+| `CLIENT MAINT_NOTIFICATIONS` may fail; `HELLO 3 AUTH default`; `INFO` with `loading:0` | Clients, with their default options |
+| The canonical request; listings are sorted, and a 200 response may hold invalid XML | S3 |
+
+## Not checked against a text
+
+- The eight-lane SipHash was not compared with the paper or Intel's manual. Its test compares it with
+  libsodium on random inputs, and only on a CPU with AVX-512.
+- Edge-triggered `epoll`, short TCP reads, `flock` and orphaned writes, `sched_yield` and scheduling groups.
+- Kernels 5.11 to 6.0, XFS, Btrfs, ZFS, NFS, and systemd.
+- Client certificates and the pre-shared key handshake, which are OpenSSL's.
+- ioredis, go-redis, Jedis and Lettuce were read but not run. Nothing ran against Amazon's S3.
+
+## Left as they are
+
+- Core reservations are abstract socket names, which belong to one network namespace. Containers that
+  share cores therefore all reserve the same one. The manual gives the two remedies.
+- Before Linux 5.14, and on NFS, user and group quotas are not seen. Inode quotas never are.
+- A change of the CPU quota takes effect at the next start.
+- A thread's cipher context keeps the last record's key until the next record.
+- Reads of a stalled S3 archive share eight threads with state transfer.
+
+## The first reading
+
+It covered `src/{disk,wal,net,node,proxy,history,storage,ledger}` and `packaging/`, and compared the
+proxy and the ledger with the public interface.
 
 ### An io_uring write outlives its process
 
@@ -48,7 +136,7 @@ edge-triggered events in `epoll_pwait2`. A ten-line program got 0 events there, 
 second thread or without the sanitizer. The disassembly of the interceptor has two calls of the real
 function. The load generator already avoids such forks; see [load-generator.md](load-generator.md).
 
-## Faults found by reading
+### Faults found by reading
 
 | Assumption | What really happens | Change | Test |
 |---|---|---|---|
@@ -62,31 +150,10 @@ function. The load generator already avoids such forks; see [load-generator.md](
 | `/dev/shm` outlives the process | Not in a container, nor under `RemoveIPC`. The loss is detected | Documented | |
 | Clients find the role in `HELLO` | Some read it from `INFO` | Added | No |
 
-## Weaknesses that were removed
+### Weaknesses that were removed
 
 - A connection that does not authenticate is closed after 30 s.
 - A `LOG.READ` leaves a replica that misses probes after 50 ms, instead of after the call's 3 s. Only
   once: lost probes must not restart a slow read of the archive forever.
 - A replica that replays its log answers calls at once, with the reason. `status` still reports it as
   unreachable, because a reachable replica must have a view and a commit position.
-
-## Read without a finding
-
-- The proxy and the ledger against the public interface: statuses and their precedence, limits, canonical
-  forms, connection order, and each path that answers `ERR`, `OVERLOADED`, `NOSPACE` or `IDCONFLICT`.
-- Edge-triggered reads and writes with and without TLS, half-close, and descriptor reuse.
-- Datagram nonces across restarts, key changes and epochs; the pre-shared key handshake; GSO and GRO.
-- The order of sync, rename and directory sync; the log's manifest and memory tail.
-- S3 signatures, listings, certificate and host name verification, and error text.
-
-Jedis, Lettuce, go-redis, ioredis and StackExchange.Redis were not run.
-
-## Left as they are
-
-- The refusal at the connection limit appends the values to Redis's text. redis-py compares the whole
-  text, so it raises `ResponseError` instead of `ConnectionError`.
-- Free space comes from `statvfs`, and memory limits from cgroup version 2. Under a user quota or a
-  version 1 limit, a replica exits or is killed instead of answering `NOSPACE`.
-- A short io_uring write is fatal.
-- If `log.archive_dir` is an unmounted mount point, each replica archives to its own disk.
-- Reads of a stalled S3 archive share eight threads with state transfer.
