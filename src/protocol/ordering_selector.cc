@@ -30,6 +30,8 @@ constexpr double kClearDisadvantage = -0.25;
 
 constexpr Duration kMinTrialInterval = 125ms;
 constexpr Duration kMaxTrialInterval = 8s;
+// A new leader first has the backlog of the view change to commit.
+constexpr Duration kFirstDeadlineTrialDelay = 1s;
 
 double compute_log_latency(Duration latency) { return std::log(convert_to_seconds(latency + 1us)); }
 
@@ -37,6 +39,7 @@ double compute_log_latency(Duration latency) { return std::log(convert_to_second
 
 OrderingSelector::OrderingSelector(MonotonicTime now, bool uses_deadlines) {
   set_incumbent(now, uses_deadlines);
+  if (!uses_deadlines) next_trial_time_ = now + kFirstDeadlineTrialDelay;
 }
 
 void OrderingSelector::add_sample(MonotonicTime now, const CommitSample& sample,
