@@ -56,6 +56,7 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
       request.first_index > context.log.get_last_index() + 1) {
     return;
   }
+  context.last_key_request_time = context.now.monotonic;
   const LogIndex end_index =
       std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRound),
                context.log.get_last_index() + 1);

@@ -83,7 +83,8 @@ struct ReplicaContext {
   MetadataStore metadata;
   PeerTable peers;
   ClusterClock clock;
-  SubmitPolicy last_policy;  // The newest that any leader has announced.
+  SubmitPolicy last_policy;                            // The newest that any leader has announced.
+  std::optional<MonotonicTime> last_key_request_time;  // A sign of lost or delayed syncs.
   ReplicaState state = ReplicaState::kRestarting;
   View commit_view;  // A view in which the commit point was known to be committed.
   ClockReading now;  // Of the message or the poll being handled.

@@ -17,6 +17,7 @@ constexpr Duration kPromptSyncInterval = 30us;
 constexpr Duration kForwardingInterval = 20us;
 constexpr Duration kFlushedForwardingInterval = 40us;
 constexpr Duration kSpareFollowerInterval = 400us;
+constexpr Duration kGapPeriod = 10ms;
 constexpr uint64_t kMaxKeysPerSync = 256;
 
 }  // namespace
@@ -102,7 +103,10 @@ void SyncSender::choose_prompt_followers() {
   const auto get_rank = [&](ReplicaIndex replica) {
     return std::pair(acknowledged_indexes_[replica], contains_replica(previous, replica));
   };
-  for (uint32_t count = 0; count < context_.quorums.get_fault_limit(); ++count) {
+  // One more follower lets commits go on while another repairs a gap (journal/loss-and-lag.md).
+  const bool has_gaps = context_.last_key_request_time > context_.now.monotonic - kGapPeriod;
+  const uint32_t prompt_count = context_.quorums.get_fault_limit() + (has_gaps ? 1 : 0);
+  for (uint32_t count = 0; count < prompt_count; ++count) {
     std::optional<ReplicaIndex> best;
     for_each_replica(context_.peers.get_all() & ~prompt_followers_, [&](ReplicaIndex replica) {
       if (!best || get_rank(replica) > get_rank(*best)) best = replica;
