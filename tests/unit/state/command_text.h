@@ -46,7 +46,8 @@ inline SharedBytes build_payload(const CommandTable& commands, const Lines& line
 
 // An error is reduced to its code.
 inline std::string format_reply(const CommandTable& commands, ByteView encoded) {
-  if (const auto deferral = decode_deferral(encoded)) return deferral == Deferral::kReading ? "reading" : "new";
+  if (const auto deferral = decode_deferral(encoded))
+    return deferral == Deferral::kReading ? "reading" : "new";
   DecodedReply reply;
   if (!decode_reply(encoded, commands.get_status_names(), reply)) return "undecodable";
   if (reply.shape == ReplyShape::kNull) return "null";
