@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/coverage.h"
 #include "simulation/fault_injector.h"
 
 namespace cidrel::simulation {
@@ -184,24 +185,40 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
   workload.restrict_proxies(kAllProxies);
 }
 
+// Catching up under load is promised only if the leader can keep the log of one transfer round. So
+// with kTinyCatchUpBytes, the load pauses once nearly all rounds of a period have ended too late.
+void require_normal_replicas(Cluster& cluster, Workload& workload) {
+  constexpr Duration kPeriod = 500ms;
+  const auto are_replicas_normal = [&] {
+    return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal);
+  };
+  Duration timeout = 20s;
+  bool may_pause =
+      cluster.get_options().replica.protocol.catch_up_memory_bytes == kTinyCatchUpBytes;
+  for (; may_pause && timeout > 10s; timeout -= kPeriod) {
+    const auto earlier_counts = get_probe_hit_counts();
+    if (cluster.get_world().wait_until(are_replicas_normal, kPeriod)) return;
+    const auto count_hits = [&](const std::string& name) {
+      return get_probe_hit_counts().at(name) - earlier_counts.at(name);
+    };
+    if (count_hits("transfer.round_repeated") > 3 * (count_hits("storage.transfer_adopted") + 1)) {
+      workload.stop();
+      may_pause = false;
+    }
+  }
+  cluster.require("every replica to be normal", are_replicas_normal, timeout);
+  workload.start();
+}
+
 void require_full_recovery(Cluster& cluster, Workload& workload) {
   cluster.heal();
   // A constant offset stays: cluster time must absorb it.
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
   for (ReplicaHost& replica : cluster.get_replicas()) replica.get_disk().set_latency(80us, 5us);
   for (Host* host : cluster.get_hosts()) host->set_scheduling_delays(1us, 20us);
-  const auto are_replicas_normal = [&] {
-    return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal);
-  };
-  const ClusterOptions& options = cluster.get_options();
-  // Catching up under load is promised only if the leader can keep the log of one transfer round.
-  if (options.replica.protocol.catch_up_memory_bytes == kTinyCatchUpBytes &&
-      !cluster.get_world().wait_until(are_replicas_normal, 500ms)) {
-    workload.stop();
-  }
-  cluster.require("every replica to be normal", are_replicas_normal);
-  workload.start();
+  require_normal_replicas(cluster, workload);
   workload.require_progress(20);
+  const ClusterOptions& options = cluster.get_options();
   if (options.replica.protocol.ordering == Ordering::kDeadline && options.replica_count > 1) {
     const uint64_t target = cluster.count_fast_commits() + 20;
     cluster.require("the fast path", [&] { return cluster.count_fast_commits() >= target; }, 5s);
