@@ -42,3 +42,28 @@ and holds back payloads instead. `test_no_space.py` now passes 2 GiB of retries 
 The natural choice, a checkpoint at index 0 with a position above 0, is unsafe: a replica that later
 loses its disk is also at index 0, so it would replay the new log onto an empty state instead of
 fetching the restored one. `test_backup.py` wipes a replica after a restore for this reason.
+
+## 200 million records, and restarts
+
+The first run with 100 million accounts and 100 million open holds showed waits of 10.6 s, at a load
+average of 70 to 180. On a machine without other work, the longest wait in 20 s was 6.9 ms, with a
+checkpoint a second and a merge. So those waits were probably lack of CPU time. The run did show two
+faults:
+
+- A merge kept the rate that it started with, so the files behind a long merge were unbounded. The rate now
+  follows their count while it runs.
+- Merging scanned every file's cursor for each record, and that state had 71 files. A heap replaced the scan.
+
+In a profile of a restart with 10 million accounts, clearing new pages was the largest item, at about 1.6 s
+of CPU time. Four threads now populate the table's chunks ahead of the loader. With the heap and those
+threads, the large state opens in 54 s, against 120 s on the loaded machine; I have no figure for either
+change by itself. A follower killed at `peak` with 10 million accounts answered after 3.2 s, had executed
+its own log after 4.3 s, and had caught up with the load after 8.3 s.
+
+I did not load the table in the background while the replica votes, as a state transfer does. It would hide
+the load, but damage would then be found after the replica had voted, and an election could choose a leader
+that cannot execute for a minute.
+
+The effect of checkpoints on p99.9 is not established. The control, a checkpoint interval longer than the
+run, makes the write-ahead log and the buffers grow instead of being recycled, and both control runs met a
+contended host: their p99.9 was 18 and 23 ms, against 6.0 and 2.4 ms with checkpoints.

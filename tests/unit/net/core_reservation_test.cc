@@ -96,6 +96,18 @@ TEST_F(CoreReservationTest, GivesConcurrentThreadsDistinctCoresAndLeavesSomeShar
   EXPECT_EQ(list_thread_cores(), shared_cores);
 }
 
+TEST_F(CoreReservationTest, TheInterruptCoreHasOneOwnerAndOtherThreadsAvoidIt) {
+  const int last_core = list_usable_cores().back();
+  const auto reservation = CoreReservation::try_acquire_interrupt_core();
+  ASSERT_NE(reservation, nullptr);
+  EXPECT_THAT(list_thread_cores(), testing::ElementsAre(last_core));
+  std::thread([&] {
+    EXPECT_EQ(CoreReservation::try_acquire_interrupt_core(), nullptr);
+    avoid_reserved_cores();
+    EXPECT_THAT(list_thread_cores(), testing::Not(testing::Contains(last_core)));
+  }).join();
+}
+
 TEST_F(CoreReservationTest, MovesAThreadOffTheCoreThatItInheritedButNotTheOwner) {
   const auto reservation = CoreReservation::try_acquire();
   ASSERT_NE(reservation, nullptr);
