@@ -79,5 +79,82 @@ commands/s with 50 million IDs, in two runs on tmpfs, the index delayed new IDs 
 without retries, and by 680 and 2,850 us with 10,000 old retries a second. Ordering those retries
 500 us later did not help on this machine (811 and 2,654 us); 5 ms later did (81 and 95 us). On the
 shared disk, one run had 89 us without retries and 13 ms with them. So the index alone cannot keep
-retries from moving the p99 of others: the protocol has to order such a batch later. `prefetch`
-reports `is_reading` for that purpose, and a true hit reads on every replica alike.
+retries from moving the p99 of others. In a whole cluster it was far worse: with `oldest-retries` in
+memory mode, on a quiet machine, the median of all commands went from 0.45 ms to 797 ms. Five replicas
+each made 10,000 direct reads a second on one disk, in the order of execution.
+
+I first meant to order such a batch later. The options, all but the last on paper:
+
+| Option | Why not |
+|---|---|
+| The leader orders a batch later while one of its keys is read | At 40,000 batches a second, a quarter of them hold an old retry, so a fifth of all other commands wait too. |
+| The leader refuses the batch, and the proxy splits it | The same batches pay a round trip, and the ordering thread has to probe the filters. |
+| Assume that a filter match is a retry, go on, and roll back if not | Later results contain positions, so none can be released before the read ends. |
+| The leader records in the log which commands it skipped | A fast commit does not cover that record. A new leader would execute a false positive, and shift acknowledged positions. |
+| Faster reads | Every replica still reads, and the disk's tail is milliseconds. |
+| Collisions with a prefix length that grows with the record's age | Fewer deferrals at 26 billion IDs, but runs straddle the age limits, and each such match needs a read. |
+| **Define a collision of 44 bits as part of execution** | Chosen. |
+
+The obstacle was determinism: a filter match is almost surely a retry, which has no effect, but
+replicas must agree on the rare false positive. The filters store exact prefixes, though. If all of
+them, and the recent tables, can be queried at one length, then "some ID has this prefix" depends on the
+log alone. A false positive becomes a rule, which every replica evaluates without a read. The reply
+to a command without effect may differ between replicas, so only the leader reads.
+
+Three details came from reasoning about a batch's second copy and about pipelines:
+
+- A deferred command may have been executed by an earlier copy of its batch. So it expires with
+  `TIMEOUT`, never `OVERLOADED`, and its later batches carry its first batch's known position.
+- Only a connection's last command in a batch is deferrable. Skipping the rest of a pipeline after a
+  collision would be deterministic too, but would cost a round for every recent retry. Not built.
+- My first version let a resubmitted command be followed by its connection's next one. It then lost
+  its mark. That, I believe, is why a follower made 650 reads in a run that should have had none.
+
+The prefix was 40, 43 and 45 bits in the first three tiers, and is now 44 in all of them. That saves a
+bit per ID at 500 million and costs one at 50 million (3.18 to 3.31 bytes).
+
+The first version passed one run and collapsed in the next two, with a p99 of 1.6 and 2.2 s. Latency
+grew steadily from one moment on, and a follower made 17,000 and 34,000 reads. I saw two feedback
+loops, and removed both at once, so I do not know which one started it:
+
+- After any hiccup, commands queue on a connection and share a batch. All but the last can stall
+  execution, which queues more. Short queues are now separated for 250 ms after a deferral.
+- After 12 deferrals a command gave up its mark, for liveness. On a slow disk that made all five
+  replicas read. It now stays deferrable until its read ends or it times out.
+
+| Version, memory mode | p50 of other writes | p99 | Reads on a follower |
+|---|---|---|---|
+| Reads in the order of execution | 814 ms | 2,986 ms | 53,302 |
+| Deferral, and cached tables | 211 us | 10.6 ms | 650 |
+| A resubmitted command keeps its mark; longer runs | 438 us, 524 ms | 1,560 ms, 2,248 ms | 17,099, 33,588 |
+| Without the two feedback loops | 223 us, 219 us | 6.5 ms, 0.6 ms | 33, 31 |
+| No old retries | 195 to 274 us | 0.5 to 18 ms | 0 |
+
+In disk mode p99 went from 11.9 to 14.8 ms, in one run each, against a target of 20%. The reads are
+12 KiB after alignment, so they add 120 MB/s and 10,000 operations a second to a disk that is
+saturated already. Aligned blocks of 4 KiB would cut the bytes to a third, for 0.08 bytes of memory per ID;
+that was not tried.
+
+## Resident memory
+
+At 500 million IDs the filters and block indexes take 2.85 bytes per ID, and the process 3.22 without
+its recent tables; before, it was 3.50 with smaller ones. The excess of 185 MB is 106 MB at 50 million
+IDs too, so it is largely fixed. Up to 64 MB of it is the cache of freed mappings. A 43-bit prefix would
+save another 0.125 bytes, but defer 0.3% of new IDs at 26 billion, which is visible at p99.9.
+
+With the background threads starved, at a load average of 100 and an offered rate without limit, the
+index had up to 167 runs and at one point 1.8 GB resident for about 300 million IDs. Nothing slows
+execution while filter updates lag, so recent tables can pile up. That has not been seen at peak.
+
+## Retries of recent IDs
+
+A seal freed its table at once, so in the `retries` profile IDs of one second's age were read from disk,
+and the median reached 600 ms. That is the realistic retry, after a failover. The last four tables
+(85 MB) now stay. They are searched only after a filter match, so a new ID pays nothing for them.
+
+## Write amplification
+
+At peak a replica writes 44 bytes per ID and tier: 21 MB/s in the first minutes, and 42 MB/s once all
+four tiers are in use. On paper, a fan-in of 64 saves one tier, but each seal would rebuild a filter
+four times as large, and filter updates already lag first when cores are short. Delta-coding the keys
+would save 2 or 3 bytes. Neither was built. The pacing of seals and merges was changed instead.

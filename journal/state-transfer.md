@@ -15,8 +15,8 @@ only what the newer manifest adds. That led to the other choices:
   showed that this could delete a file that the live state shared, so only new files are retired.
 - The rate limit uses the owner's clock. A pause proportional to the bytes adds to the time of the
   work, so it would have delivered well under the configured rate.
-- A copy is verified by reading it again. Verifying while streaming saves that read, but not after a
-  resume, so it would be a second path.
+- A copy was at first verified by reading it again, since streaming verification does not cover a
+  resume. That changed later; see below.
 
 Measured on real processes: 3 replicas on one shared disk, at a load average of about 55 from other
 work, with one follower wiped.
@@ -100,9 +100,68 @@ A simulator seed flipped a bit in a merge's output before the next checkpoint. T
 only published files, and execution, which waited for that block, never reached another checkpoint.
 The scrubber now also takes reports about files of the live state.
 
-## Known gap
+## A lossy link
 
-Over a link on which many calls time out, a transfer may never end: 3 of 100,000 simulator seeds. In the
-one that I read, every failed `checkpoint.read` changed the source, and the replica received 1.3 MB
-without completing a checkpoint. Presumably each source's files differ, so a change loses the progress.
-Keeping the source while its rounds receive data should fix it, and has not been tried.
+Every failed `checkpoint.read` changed the source, whose files could all differ, so 3 of 100,000
+simulator seeds never ended a transfer. See [fault testing](fault-testing.md) for the fix.
+
+## A state that loads for longer than the log lasts
+
+The limit of "40 s of log" was described as one on the transfer. That was wrong: rounds already made
+the copy's length irrelevant. The limit was the load. Adopting a checkpoint discarded the table and
+all filters, and a day of IDs takes minutes to load. Meanwhile the replica filled its write-ahead
+log, fell behind the leader's, transferred again, and began the same load again, forever.
+
+| Option | Why not |
+|---|---|
+| The leader serves its old log from disk | A second log format and reader, and disk traffic on the busiest replica. The replay of minutes of log also converges slowly. Not built. |
+| Replay the history up to a later checkpoint | It has no log hashes, and the files would still have to be adopted. Not built. |
+| Load the state while the rounds go on | The same incremental update is needed, plus a second table and index. Not built. |
+| **Make adoption incremental** | Chosen. The index keeps the runs that the new manifest names, and the committed table receives the state files after the shared ones. If its hash then differs, a full load follows. |
+
+In the simulator scenario, a state of 2.6 MB takes 8 s to copy and 5 s to load, against about 1 s of log:
+
+| Version | Outcome after 40 simulated seconds |
+|---|---|
+| Only the index is incremental | 6 adoptions, one in 5.4 s, and never current |
+| Only the table is incremental | 27 adoptions, one in 0.8 s, and never current |
+| Both | Current after 3 adoptions and 19 s |
+
+This is shown in the simulator only; no real state of that relative size was transferred.
+
+Verifying a copy by reading it again had a fault at scale too, found by reasoning: three workers that
+each reread 50 GB make no call for minutes, and the source's lease expires. A copy is now verified as
+it arrives. My first version also verified a resumed file in steps, from its start. Every round error
+would have restarted that, so a resumed file is still read again once, at its end.
+
+## The run that reported lost writes
+
+The guess was that the cluster had been stopped during the check, and that the checker had reconnected
+to another cluster on the same port. `test_check_refuses_another_cluster_on_the_same_ports` does exactly
+that, and the old binary then reported violations against the wrong log. So the mechanism exists. The
+original run's output was not kept, so it cannot be matched line by line. The checker now compares
+`cluster_id` on every connection, and fails with that error instead. A catch-up at 300,000 commands/s
+with that check had 0 violations.
+
+## Speed at peak
+
+Five replicas in memory mode on one disk of a quiet machine, with 4 million preloaded credits. The time
+runs from the start of the process until it has executed the whole log.
+
+| Version | Transfer | Afterwards | Total |
+|---|---|---|---|
+| Before | 7.0 s for one round, of which the checkpoint took under 3 s | Copied 147,000 entries a second against 85,000 new ones | Over 10 s; over 30 s with 10 million credits |
+| After | 5.6 s for all rounds | 0.6 s for the log, 3 s for the load and the execution | 9.2 s |
+
+The changes were measured only together, and along with others' work on fetching the log: rounds repeat
+while they are long and shrinking; history is read in 256 KiB and written in 512 KiB instead of by block
+and in 128 KiB; and the payload after the last one served is found without a binary search.
+
+The target of 200 MB/s is missed: 152 to 157 MB/s for the transfer, and 93 to 101 MB/s in all. The
+checkpoint's three workers reach about their limit of 268 MB/s. The history has one worker, which alternates
+between a call and a write. In a profile it ran for 20% of the time and waited for a core for 11%, and no
+function stood out, so it is bound by latency, at about 80 MB/s. The roofline is the disk: 1,400 MB/s,
+which a copy crosses twice. Three segments in parallel should therefore pass 200 MB/s. That needs more
+runners in `HistoryStaging`, and was not built. Until then the history, which grows by about 35 MB/s
+compressed at peak, converges by a factor of only about two in each round.
+
