@@ -14,7 +14,10 @@ constexpr size_t kMinByteQuota = 4096;
 // A read usually ends within one commit, so the first deferrals are followed by no delay. The delay
 // then doubles, up to 32 ms.
 constexpr uint8_t kImmediateDeferralCount = 2;
-constexpr uint8_t kMaxDeferralCount = 9;
+constexpr int kMaxDeferralDoublings = 6;
+// With more deferred commands than the leader caches lookups, each outcome can be evicted before
+// its command returns. So after about 2 s, a command waits for its read in the order.
+constexpr uint8_t kMaxDeferralCount = 64;
 constexpr Duration kFirstDeferralDelay = 500us;
 // Commands that queued up during a stall would share a batch and stall it again, because only the
 // last is deferrable. So for this long after a deferral, short queues are submitted one by one.
@@ -131,7 +134,8 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     request.state = Request::State::kSubmitted;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     builder_.add_command(*request.spec, request.bytes);
-    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id;
+    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id &&
+                         request.deferral_count < kMaxDeferralCount;
     if (request.deferral_count == 0) {
       queue_latency_.record(now_ - request.arrival_time);
     } else {
@@ -211,7 +215,9 @@ void Batcher::requeue_request(Request& request, Deferral deferral, Position know
   if (deferral == Deferral::kReading && request.deferral_count > kImmediateDeferralCount) {
     CIDREL_PROBE("proxy.deferral_backoff");
     connection.backoff_end_time =
-        now_ + kFirstDeferralDelay * (1 << (request.deferral_count - kImmediateDeferralCount - 1));
+        now_ +
+        kFirstDeferralDelay * (1 << std::min(request.deferral_count - kImmediateDeferralCount - 1,
+                                             kMaxDeferralDoublings));
     backoff_connections_.insert(connection);
   }
   update_readiness(connection);
