@@ -186,7 +186,8 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
 }
 
 // Catching up under load is promised only if the leader can keep the log of one transfer round. So
-// with kTinyCatchUpBytes, the load pauses once nearly all rounds of a period have ended too late.
+// with kTinyCatchUpBytes, the load pauses once nearly all rounds of a period have ended too late,
+// or adopting a checkpoint every 20 ms has not been fast enough.
 void require_normal_replicas(Cluster& cluster, Workload& workload) {
   constexpr Duration kPeriod = 500ms;
   const auto are_replicas_normal = [&] {
@@ -201,7 +202,9 @@ void require_normal_replicas(Cluster& cluster, Workload& workload) {
     const auto count_hits = [&](const std::string& name) {
       return get_probe_hit_counts().at(name) - earlier_counts.at(name);
     };
-    if (count_hits("transfer.round_repeated") > 3 * (count_hits("storage.transfer_adopted") + 1)) {
+    const uint64_t adoption_count = count_hits("storage.transfer_adopted");
+    if (count_hits("transfer.round_repeated") > 3 * (adoption_count + 1) ||
+        adoption_count > kPeriod / 20ms) {
       workload.stop();
       may_pause = false;
     }
