@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinRoundTripGain = 1ms;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
+// A successor may trail the best follower by this much, which it can fetch in a view change.
+constexpr uint64_t kMaxLagBytes = 4 << 20;
 // Each handover doubles this replica's timeout, in case the choice was wrong.
 constexpr int kMaxTimeoutDoublings = 6;
 
@@ -38,13 +40,27 @@ std::optional<ReplicaIndex> SlowLeaderDetector::choose_successor(bool is_leading
     credits_ = {};
     return std::nullopt;
   }
-  const MachineDelays own_delays = get_own_delays();
+  // Heartbeat::is_lagging would not do: a leader with a long queue makes every follower lag.
+  const ReplicaLog& log = context_.log;
+  PerReplica<uint64_t> lag_bytes;
+  lag_bytes.fill(UINT64_MAX);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     const Heartbeat& heartbeat = peer.heartbeat;
-    const bool is_better = peer.is_alive(now) && heartbeat.state == ReplicaState::kNormal &&
-                           heartbeat.view == context_.get_view() && heartbeat.can_lead &&
-                           !heartbeat.is_lagging && is_much_faster(heartbeat.delays, own_delays);
+    if (peer.is_alive(now) && heartbeat.state == ReplicaState::kNormal &&
+        heartbeat.view == context_.get_view() && heartbeat.can_lead &&
+        heartbeat.sync_point >= log.get_base_index()) {
+      lag_bytes[replica] =
+          log.count_bytes_after(std::min(heartbeat.sync_point, log.get_sync_point()));
+    }
+  });
+  const uint64_t least_lag_bytes = std::ranges::min(lag_bytes);
+
+  const MachineDelays own_delays = get_own_delays();
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    const bool is_better = lag_bytes[replica] != UINT64_MAX &&
+                           lag_bytes[replica] - least_lag_bytes <= kMaxLagBytes &&
+                           is_much_faster(context_.peers[replica].heartbeat.delays, own_delays);
     credits_[replica] = std::max(credits_[replica] + (is_better ? step : -step), 0ns);
   });
   const auto best = std::ranges::max_element(credits_);

@@ -50,6 +50,16 @@ TEST_P(CongestionScenario, LeaderWithSlowNetworkAndDiskHandsOver) {
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
+TEST_P(CongestionScenario, LeaderHandsOverAlthoughItsQueueMakesEveryFollowerLag) {
+  options_.replica.protocol.slow_leader_timeout = 500ms;
+  start_cluster();
+  start_load_without_log_reads();
+  delay_messages_to(0, 80ms);
+  get_replica(0).get_disk().set_latency(3ms, 100us);
+  world_.run_for(2s);
+  EXPECT_NE(cluster_->find_leader()->get_index(), 0u);
+}
+
 TEST_P(CongestionScenario, LeaderStaysIfOnlyItsNetworkOrOnlyItsDiskIsSlow) {
   options_.replica.protocol.slow_leader_timeout = 500ms;
   start_cluster();
