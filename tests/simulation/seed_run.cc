@@ -204,7 +204,7 @@ void require_normal_replicas(Cluster& cluster, Workload& workload) {
     };
     const uint64_t adoption_count = count_hits("storage.transfer_adopted");
     if (count_hits("transfer.round_repeated") > 3 * (adoption_count + 1) ||
-        adoption_count > kPeriod / 20ms) {
+        adoption_count > uint64_t{kPeriod / 20ms}) {
       workload.stop();
       may_pause = false;
     }
