@@ -128,6 +128,26 @@ median from 55 faults to 48, until the commands of the pause no longer counted t
 A full leader that one replica of the majority with space could not reach made every write get
 `NOSPACE`: that replica stayed in its view change, and proxies counted only normal replicas.
 
+Seeds 11220 and 28592 pass on their own commit with only these two changes to the simulator. Further
+runs, while the protocol was being optimized, found the following.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| 2 seeds in 10,000 never ended | A new draw gave the leader 16 KiB of catch-up memory, a few milliseconds of the heaviest loads, and every transfer round ended behind its log | No bounded log can allow that. In those runs the load pauses, see below |
+| Three of five replicas recovering, and no progress | A stray request superseded a replica just after its recovery, and the simulator had meanwhile replaced two more disks | The replica now counts as failed until it has the highest incarnation that it ever took, and [the guarantees](../docs/guarantees.md#what-is-not-promised) say so. Adopting the higher number without a recovery looks safe, but gives up a defense against old disks, and was not tried |
+| 4 of 1,500 retries answered in 20 s, in a scenario | A command could be deferred without limit, and the cache of lookups was cleared before any of them returned | After 64 deferrals, about 2 s, it waits for its read in the order |
+
+My first pause of the load came after 0.5 s in every run with 16 KiB. That was too loose: a recovering
+replica that had fallen back to 50 ms ticks, and so adopted each checkpoint too late, failed in the same
+runs, and the pause would have hidden it. Now the load pauses only if three rounds in four end too
+late, or if an adoption every 20 ms is not enough.
+
+The seeded bug `second-copy-answers-reused-id` survived 1,000 seeds, as its rate of 3 in 100,000
+predicts, and needed a scenario.
+
+A seed costs about 0.2 CPU-seconds on a saturated machine, and the profile is flat. The allocator is
+14% of it: preloading mimalloc saved 13%, tcmalloc 11%, and a larger glibc thread cache nothing.
+
 In another run, a flipped bit in a deduplication run blocked a replica's execution for good. No repair
 began, probably because no checkpoint named that file yet. It has since been fixed, with a
 test: such a run is now repaired too.
