@@ -120,7 +120,9 @@ loops, and removed both at once, so I do not know which one started it:
 - After any hiccup, commands queue on a connection and share a batch. All but the last can stall
   execution, which queues more. Short queues are now separated for 250 ms after a deferral.
 - After 12 deferrals a command gave up its mark, for liveness. On a slow disk that made all five
-  replicas read. It now stays deferrable until its read ends or it times out.
+  replicas read. I removed the limit, which was wrong: with more deferred commands than the cache has
+  entries, each outcome was evicted before its command returned, and a scenario made no progress. The
+  limit is now 64, about 2 s. Evicting consumed outcomes first would be better, and was not built.
 
 | Version, memory mode | p50 of other writes | p99 | Reads on a follower |
 |---|---|---|---|
