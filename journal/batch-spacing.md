@@ -63,6 +63,8 @@ that it saves (about 30 us). `auto` finds that by its trials, and then orders at
 time. We expected the fast path to win on latency at light load; on loopback it only ties, and wins on
 packets.
 
+[ordering-selection.md](ordering-selection.md) describes what replaced these trials.
+
 `auto` at first ran trials from 1,500 batches/s. One sequential client reaches that, and it then left
 deadlines over differences that were noise. Trials now need 12,000.
 

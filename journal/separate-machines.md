@@ -20,7 +20,7 @@ ran on its own machine at 20,000/s over 3,000 connections. A power loss drops un
 | `memory` | Power loss on the leader and on its zone; that zone cut off | 2,166,685 | No violation. Longest gap 75 ms |
 | `memory` | Power loss on all five | 380,061 | Every replica refused and said why. After `accept-loss` it served again; this time the best log had every acknowledged write |
 
-## 40 proxies and 20,000 connections
+## 40 proxies and 20,000 connections, at first
 
 5 replicas on 8-core machines, `disk` durability. 20 machines of 4 cores each ran two proxies and a
 generator of 1,000 connections, so latency starts next to the proxy. The leader lost power in the
@@ -57,9 +57,69 @@ The first runs collapsed at 100,000/s. Loopback had hidden each cause.
 Wrong guess: that the batch rate alone was too high. With `max_batch_rate = 15000` the collapse was
 the same, because resends made most of the packets.
 
-## What still limits the defaults
+## What limited the defaults then
 
 - `auto` stayed with deadlines, though 2% of the commits were fast and 17% of the batches late.
-- Nothing slows the proxies for a follower outside the commit majority. Two followers fell seconds
-  behind, where they must fetch every payload, and did not catch up. After the leader's loss the
-  majority needed one of them, which took a state transfer of 21 s in the run that was followed.
+- Two followers fell seconds behind, where they had to fetch every payload, and did not catch up. After
+  the leader's loss the majority needed one of them, which took a state transfer of 21 s in the run that
+  was followed.
+
+[ordering-selection.md](ordering-selection.md), [loss-and-lag.md](loss-and-lag.md) and
+[slow-leader.md](slow-leader.md) describe the fixes. The rest of this file is about spacing and latency.
+
+## Spacing by queueing delay
+
+All runs below are at 300,000/s, 6 to 30 s long. The same binary gave a p50 of 12.6 ms on one set of
+machines and 22 ms on another, so only rows on the same machines compare, and small gains are invisible.
+
+| Binary and settings | Batches/s | Datagrams/s into the leader | Resends/s | p50 | p99 |
+|---|---|---|---|---|---|
+| Old, defaults | 37,000 | 80,000 | 4,685 | 85 ms | 369 ms |
+| Old, `leader`, limit 30,000 | 30,000 | 62,000 | 455 | 21 ms | 222 ms |
+| Old, `leader`, limit 20,000 | 20,000 | 54,000 | 244 | 21 ms | 64 ms |
+| Old, `leader`, limit 12,000 | 12,000 | 50,000 | 0 | 12.6 ms | 27 ms |
+| Other machines: old, defaults | 39,000 | 78,000 | 4,051 | 51 ms | 327 ms |
+| Other machines: new, defaults | 22,000 | 52,000 | 0 | 8.3 ms | 18 ms |
+
+So the mode and the rate were worth most of the gain by themselves, and the task was to find them without
+an operator. Signals considered:
+
+| Signal | Verdict |
+|---|---|
+| Loss | Too late: the tunnel queues for tens of milliseconds before anything is dropped. Not built. |
+| Commit latency (a fixed number of batches in flight) | It would also space batches for distance and for flushes, which spacing does not shorten. Not built. |
+| Median minus minimum round trip | Chosen. It is about 0 on an idle long link, and it includes socket queues and a busy loop. |
+
+The spacing equals that delay. A command waits half the spacing and passes three queues, so the rule
+costs at most a third of the delay that it can remove. It chose 13,000 to 22,000 batches/s with a healthy
+leader, and the lower bound of 8,000 with a slow one. Below that bound nothing is left to save: the
+payloads alone fill 43,000 datagrams/s. We did not tune the factor, for the noise.
+
+## The latency target is missed
+
+The target is 1.5 round trips plus a flush: 6.3 ms at the loaded round trip of 3.75 ms, or 4.0 ms at the
+idle one of 2.25 ms. The run with these round trips had 8.3 ms, of which 1.0 ms is half the spacing, 4.7
+ms pass until the leader's result, and 2.6 ms more until the commit (medians from coarse buckets).
+
+Leader ordering takes three hops, which is the whole 1.5 round trips, plus 1.3 flushes, plus half the
+spacing: 7.5 ms. The measured figure is 10% above that. Only the fast path could be below it, and it needs
+jitter well under one hop; here the 90th percentile of a round trip is 1.6 to 2 times its median. Forced
+deadlines had 26% fast commits and a p50 of 11.9 ms, against 8.8 ms with `leader`.
+
+| Tried | Result |
+|---|---|
+| Syncs every eighth of the spacing, up to 500 us, instead of every 120 us | 11.0 against 11.8 ms, within the noise. The leader sent 2.1 datagrams a batch instead of 2.3. Kept. |
+| `durability = "memory"` | 8.9 ms, against 10.0 to 13.1 ms with `disk` in the adjacent runs |
+| 4 flushes in flight | 10.0 ms in the same series; not separable from the noise |
+| `network.polling = "off"` | 8.5 ms, against 7.8 to 8.5 ms. A proxy takes 0.22 cores instead of 0.92. |
+| 8,900-byte datagrams | 9.2 against 11.9 ms, with 23,000 datagrams/s instead of 49,000 |
+| 10,000 commands/s | 5.5 ms at a round trip of 2.5 ms: the ratio is 2.2 without any load |
+
+The leader's profile is flat: no function has 6%. The tunnel's two processes take 0.5 to 0.8 of a core
+each, and the ordering thread 84% of one at 30,000 batches/s.
+
+## Unexplained
+
+In two fault-free runs, and in both runs with a leader limited to 400 disk operations/s and 400 Mbit/s,
+the leader fell silent about 1.2 s into the load and lost its view. That is the time of the first
+checkpoint, and also of a scrape of its metrics.

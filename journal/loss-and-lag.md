@@ -1,0 +1,63 @@
+# Loss, resends and lagging followers
+
+## Resends
+
+A proxy resent a batch once the leader had answered a later one. With deadlines and restamps, a later
+batch is often answered first: on separate machines that made 4,000 to 4,700 needless resends a second.
+Each reply now names the first sequence that the leader holds unanswered, and resends there are under 10 a
+second.
+
+Two more changes came from reading the counters of a collapse, with batches of 256 KiB and a full socket
+buffer at the leader. They were not measured by themselves.
+
+- A resent batch had a new timestamp, and so a new content hash: its 200 fragments could not fill the holes
+  of the first copy. Copies are now identical.
+- Forty proxies could have 40 MiB in flight towards a buffer of 16 MiB. A loss now halves a proxy's window.
+
+## Gaps at a follower
+
+The first fetcher dropped every sync after a gap, asked for payloads one round at a time, and lost a
+whole answer of keys with any of its 50 datagrams. With a round trip of 300 ms through its own full socket,
+one follower synced 2,300 entries/s of 40,000. Now detached ranges are kept, an answer is a series of
+one-datagram syncs, and each missing payload has its own timer in a sliding window.
+
+| Tried | Result |
+|---|---|
+| A grace period before a fetch that grows with the queueing delay, up to 2 ms | Followers waited for payloads 4 to 35% of the time, against 4 to 17% with a fixed 60 us, and fetched no less. Removed. |
+| Exponential backoff for each payload | At 20% loss in the simulator, a follower fell over 150 ms behind. The backoff is now cancelled while other answers arrive. |
+| With forwarding, send the payloads with the answer to a gap, and skip the grace period | `late` 397 to 373 us, `lossy` 533 to 512 us: within the noise. Kept, since it saves a round trip. |
+| With forwarding, one more prompt follower while there are gaps | `late` 332 to 256 us, and 315 us with all four (one run each). Kept. Later runs gave 315 and 324 us. `lossy` did not change. |
+
+`lossy` has a p99 of 1.5 to 1.6 ms, within its target of 3 ms, and `zone-down` had 1.9 ms in one run. Most
+of the earlier 11 to 19 ms was not the protocol: it also went away with the changes to core reservation.
+
+`late` misses its target: 315 us is 1.44 times the 219 us of `peak`, against 1.2. The leader's CPU is the
+same. A tenth of the commands meet a spike on their own two hops, which moves the median by little. The rest
+is head-of-line blocking: a follower gets about 35,000 datagrams/s, a twentieth of them leave a gap, and a
+repair takes about 100 us. By that estimate each follower is blocked a fifth of the time. Repeating each
+sync in the next datagram would close most gaps at twice the bytes; that is untried.
+
+## A follower that is seconds behind
+
+Followers were paused for 3 s at 300,000/s on separate machines. A machine there sends about 40,000
+datagrams/s beside its normal load, and the commands alone fill 43,000.
+
+| Design | One follower | Two followers | Gap if the leader is killed while two lag |
+|---|---|---|---|
+| Keep new batches for 2 s, fetch the rest | Never caught up (on a slow host) | | |
+| After 1 s of lag, proxies skip it, and it fetches everything from other followers | 7 s | Never; the cluster's p50 doubled | 6.9 s |
+| Keep up to `log_memory_bytes` of new batches, and fetch only the gap | 5 s | 4 s | 2.5 s |
+
+The second design looked best on paper, because the follower receives each byte once. But it moves the load
+from forty proxies' idle links to those of the two followers that every commit needs. In its last column
+the proxies also resent their oldest batch, of up to 256 KiB, every 40 ms. That interval now grows with the
+size, and the fetch window shrinks with the holder's queueing delay; both are part of the third row.
+
+Proxies still skip a follower whose backlog is full, as during a long state transfer. That exposed a bug in
+the simulator: without batches the replica thought itself idle, ticked every 50 ms, and adopted each
+checkpoint after a small log had moved on.
+
+With one lagging follower a failover took 63 ms, as without it: it is the last choice of candidate, and the
+three others form a majority. With two, one must catch up, since acknowledgements cover a prefix. Throttling
+commands would bound that lag, but then a zone that returns after an outage would stop the cluster. We only
+lower the batch rate.
