@@ -17,7 +17,7 @@ buffer at the leader. They were not measured by themselves.
 ## Gaps at a follower
 
 The first fetcher dropped every sync after a gap, asked for payloads one round at a time, and lost a
-whole answer of keys with any of its 50 datagrams. With a round trip of 300 ms through its own full socket,
+whole answer of keys with any of its 50 datagrams. With a round trip of over 200 ms through its own full socket,
 one follower synced 2,300 entries/s of 40,000. Now detached ranges are kept, an answer is a series of
 one-datagram syncs, and each missing payload has its own timer in a sliding window.
 
@@ -29,7 +29,8 @@ one-datagram syncs, and each missing payload has its own timer in a sliding wind
 | With forwarding, one more prompt follower while there are gaps | `late` 332 to 256 us, and 315 us with all four (one run each). Kept. Later runs gave 315 and 324 us. `lossy` did not change. |
 
 `lossy` has a p99 of 1.5 to 1.6 ms, within its target of 3 ms, and `zone-down` had 1.9 ms in one run. Most
-of the earlier 11 to 19 ms was not the protocol: it also went away with the changes to core reservation.
+of the gain from the earlier 11 to 19 ms is not from this work: forwarding and the changes to core reservation
+had already given 2.2 ms. After `failover` the p50 was back within 1.2 times in 95, 95 and 412 ms.
 
 `late` misses its target: 315 us is 1.44 times the 219 us of `peak`, against 1.2. The leader's CPU is the
 same. A tenth of the commands meet a spike on their own two hops, which moves the median by little. The rest

@@ -122,4 +122,5 @@ each, and the ordering thread 84% of one at 30,000 batches/s.
 
 In two fault-free runs, and in both runs with a leader limited to 400 disk operations/s and 400 Mbit/s,
 the leader fell silent about 1.2 s into the load and lost its view. That is the time of the first
-checkpoint, and also of a scrape of its metrics.
+checkpoint, and also of a scrape of its metrics, which takes the storage lock on the ordering thread.
+Two other runs had a view change whose cause we did not examine, with a leader on a slow host.

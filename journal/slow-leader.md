@@ -20,7 +20,8 @@ replica's timeout.
 
 ## Results
 
-Five handovers happened by themselves. Two fell into measured periods, and had gaps of 23 and 28 ms. Two of
+Five handovers happened by themselves. Two measured runs with one had longest gaps of 23 and 28 ms,
+against 22 ms in a run without. Two of
 the five were marginal, with flushes about twice as long and round trips of 5 ms against 2 ms.
 
 In one run the leader lost 2.6 cores and could not keep up, yet handed over only after about 15 s. Its own
