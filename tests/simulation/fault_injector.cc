@@ -118,8 +118,8 @@ void FaultInjector::schedule_start(Host& host) {
   schedule_end([&host] { host.start(); });
 }
 
-void FaultInjector::schedule_when(std::function<bool()> condition, MonotonicTime deadline,
-                                  std::function<void()> action) {
+void FaultInjector::schedule_when(const std::function<bool()>& condition, MonotonicTime deadline,
+                                  const std::function<void()>& action) {
   world_.get_scheduler().schedule_after(200us, [=, this] {
     if (!is_running_) return;
     if (condition() || world_.get_time() >= deadline) return action();

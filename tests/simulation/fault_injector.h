@@ -34,8 +34,8 @@ class FaultInjector {
   void schedule_end(std::function<void()> end_fault);
   void schedule_start(Host& host);
   // Calls `action` once `condition` holds, or at `deadline`, unless the injector has stopped.
-  void schedule_when(std::function<bool()> condition, MonotonicTime deadline,
-                     std::function<void()> action);
+  void schedule_when(const std::function<bool()>& condition, MonotonicTime deadline,
+                     const std::function<void()>& action);
   void add_temporary_rule(LinkRule rule);
   Duration draw_duration();
   HostMask draw_hosts(HostMask candidates, double probability);
