@@ -12,7 +12,7 @@ class CongestionScenario : public Scenario {
   CongestionScenario() { options_.replica.protocol.log_memory_bytes = 64 << 20; }
 
   template <typename Type>
-  void observe_messages(std::function<void(HostIndex, HostMask, const Type&)> observer) {
+  void observe_messages(const std::function<void(HostIndex, HostMask, const Type&)>& observer) {
     get_network().add_observer(
         [observer](HostIndex source, HostMask destinations, const Message& message) {
           if (const auto* content = std::get_if<Type>(&message))

@@ -96,7 +96,7 @@ TEST_F(OrderingControllerTest, SpacingFollowsTheQueueingDelayBetweenTheRateBound
        {std::pair{0u, 40'000}, {2'050u, 20'000}, {50'000u, 8'000}, {0u, 40'000}}) {
     queueing_us_ = queueing_us;
     run_for(1s);
-    EXPECT_NEAR(get_batch_rate(), expected_rate, expected_rate / 10) << queueing_us;
+    EXPECT_NEAR(get_batch_rate(), expected_rate, expected_rate * 0.1) << queueing_us;
   }
   command_rate_ = 5000;
   queueing_us_ = 50'000;
@@ -108,7 +108,7 @@ TEST_F(OrderingControllerTest, SlowsDownForTwoLaggingFollowersButNotForOne) {
   for (const auto& [lagging_count, expected_rate] : {std::pair{1u, 40'000}, {2u, 8'000}}) {
     health_.lagging_count = lagging_count;
     run_for(1s);
-    EXPECT_NEAR(get_batch_rate(), expected_rate, expected_rate / 10) << lagging_count;
+    EXPECT_NEAR(get_batch_rate(), expected_rate, expected_rate * 0.1) << lagging_count;
   }
 }
 
