@@ -47,7 +47,10 @@ Result<check::Attempt> BlockingClient::call(ByteView command) {
 }
 
 void BlockingClient::send_ahead(ByteView command) {
-  command_sent_ahead_ = command;
+  if (command_sent_ahead_ == command) return;
+  // The reply to an earlier command would be taken for this one's.
+  if (!std::exchange(command_sent_ahead_, Bytes(command)).empty()) stream_ = {};
+  if (!stream_.is_open()) return;
   output_.append(command);
   if (!stream_.write_some(output_)) stream_ = {};
 }

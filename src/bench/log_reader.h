@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "bench/blocking_client.h"
 
 namespace cidrel::bench {
@@ -7,18 +9,19 @@ namespace cidrel::bench {
 // Reads a cluster's log with LOG.READ. It requests the next entries while the caller works.
 class LogReader {
  public:
-  // Reading begins after `start_position`.
-  LogReader(Endpoints endpoints, Position start_position)
-      : client_(std::move(endpoints)), last_position_(start_position) {}
+  // Reading begins after `start_position`. Each page waits for a commit, so a reader that must keep
+  // up with a saturated cluster needs several connections. They request consecutive pages.
+  LogReader(const Endpoints& endpoints, Position start_position, size_t connection_count = 1);
 
   // Has the contract of check::LogSource.
   Result<ByteView> read_entries();
   Position get_last_position() const { return last_position_; }
 
  private:
-  Bytes encode_next_request() const;
+  void request_next_pages(bool was_page_full);
 
-  BlockingClient client_;
+  std::deque<BlockingClient> clients_;
+  size_t client_index_ = 0;  // Of the client that reads the next page.
   Position last_position_;
   bool has_sent_ahead_ = false;
 };

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSealInterval = 50ms;
 constexpr size_t kMaxQueuedBytes = size_t{12} << 30;
 constexpr size_t kSampleSize = 500;
+// Enough for 300,000 entries a second at a commit latency of 0.5 s.
+constexpr size_t kLogConnectionCount = 16;
 constexpr uint64_t kFirstSampleConnection = uint64_t{1} << 62;
 
 }  // namespace
@@ -33,7 +35,7 @@ Result<std::unique_ptr<Verifier>> Verifier::create(const Endpoints& endpoints,
 
 Verifier::Verifier(const Endpoints& endpoints, const check::CheckOptions& options)
     : options_(options),
-      log_reader_(endpoints, options.start_position),
+      log_reader_(endpoints, options.start_position, kLogConnectionCount),
       checker_(options),
       feeder_(checker_, [this] { return read_log_entries(); }) {}
 
