@@ -46,6 +46,10 @@ ViewChangeLog ViewChange::describe_log() const {
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }
 
+bool ViewChange::is_in_epoch() const {
+  return get_epoch(context_.metadata.get().last_normal_view) == get_epoch(context_.get_view());
+}
+
 void ViewChange::handle_log(ReplicaIndex source, const ViewChangeLog& log) {
   if (log.sync_point > log.last_index) return;
   if (!logs_[source]) note_progress();
@@ -82,7 +86,9 @@ ViewChange::Progress ViewChange::poll() {
 ViewChange::Progress ViewChange::poll_follower() {
   const ReplicaIndex leader = context_.get_leader();
   const Heartbeat& heartbeat = context_.peers[leader].heartbeat;
-  if (!installer_ && heartbeat.is_leading && heartbeat.view == context_.get_view()) {
+  // The installer may discard the state of an earlier epoch, and a restart must then know why.
+  const bool may_install = is_in_epoch() || is_log_durable();
+  if (!installer_ && may_install && heartbeat.is_leading && heartbeat.view == context_.get_view()) {
     installer_.emplace(context_, leader, heartbeat.view_start_index);
   }
   if (!installer_) {
@@ -111,9 +117,7 @@ ViewChange::Progress ViewChange::poll_candidate() {
   // A log from before an accepted loss counts toward the majority, since its replica has vouched
   // for nothing in this epoch. It is never chosen, because the candidate's last normal view is
   // higher.
-  const bool is_in_epoch =
-      get_epoch(context_.metadata.get().last_normal_view) == get_epoch(context_.get_view());
-  if (!is_installed_ && !rebuild_ && is_log_durable() && is_in_epoch) select_logs();
+  if (!is_installed_ && !rebuild_ && is_log_durable() && is_in_epoch()) select_logs();
   if (rebuild_) {
     const bool has_suffix_keys = fetch_suffix_keys();
     if (!rebuild_->has_chosen_suffix) {

@@ -56,6 +56,8 @@ class ViewChange {
 
   ViewChangeLog describe_log() const;
   bool is_log_durable() const;
+  // Whether the replica has been normal since the last accepted loss.
+  bool is_in_epoch() const;
   Progress poll_follower();
   Progress poll_candidate();
   void select_logs();

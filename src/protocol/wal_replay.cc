@@ -142,7 +142,11 @@ Result<RestoredReplica> WalReplay::finish() {
     log_event(LogLevel::kError, "log_incomplete",
               "the write-ahead log does not continue the checkpoint at index {}",
               checkpoint_.point.index);
-    metadata_.is_complete = false;
+    // A replica that has never been normal in its epoch has vouched for nothing in it. It may have
+    // stopped between discarding an abandoned checkpoint and flushing the records that say so.
+    if (get_epoch(metadata_.last_normal_view) == get_epoch(metadata_.view)) {
+      metadata_.is_complete = false;
+    }
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
   metadata_.view = std::max(metadata_.view, checkpoint_.view);

@@ -61,6 +61,22 @@ TEST_P(LossScenario, ReplicaWithAnAbandonedCheckpointBeforeTheTrimmedLogRejoins)
   expect_abandoned_replica_to_rejoin(800);
 }
 
+TEST_P(LossScenario, PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskComplete) {
+  abandon_credits(400);
+  commit_credits(1, "new", 5);
+  ReplicaHost& replica = get_replica(0);
+  replica.start();
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  replica.get_disk().lose_power(0);
+  replica.crash();
+  replica.start();
+  ASSERT_EQ(count_probe_hits("protocol.replay_inconsistent"), 1u);
+
+  // No recovery can end without these two.
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
+}
+
 TEST_P(LossScenario, FlushedCommandsSurvivePowerLossOnAllWithMemoryDurability) {
   options_.replica.durability = Durability::kMemory;
   start_cluster();
