@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 1;
+inline constexpr uint8_t kMessageVersion = 2;
 
 // ---- Proxy to replica
 

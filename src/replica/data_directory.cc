@@ -12,7 +12,9 @@
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kIdentityFormat{"identity", 1};
+// This version covers the whole directory. Raise it with kBatchFormatVersion: a replay would treat
+// the acknowledged batches of an older write-ahead log as malformed, and skip them.
+constexpr BlockFormat kIdentityFormat{"identity", 2};
 constexpr std::string_view kIdentityFileName = "identity";
 // The root of a freshly made ext4 file system has it.
 constexpr std::string_view kLostAndFoundName = "lost+found";

@@ -169,5 +169,15 @@ TEST_F(BackupTest, DataDirectoryBelongsToOneReplicaOfOneCluster) {
   }
 }
 
+TEST_F(BackupTest, DirectoryOfAnOlderFormatIsRefused) {
+  const DirectoryIdentity identity{"a", 0, 3};
+  ASSERT_TRUE(format_replica_directory(file_system, "/old", identity, options.wal, 1));
+  ASSERT_TRUE(
+      write_metadata_file(file_system, "/old/identity", {"identity", 1}, encode_values(identity)));
+  const Status status = claim_data_directory(file_system, "/old", identity);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("'identity' version 1"));
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support
