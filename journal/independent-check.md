@@ -119,3 +119,37 @@ Wrong guesses:
 
 An empty replica took up to 55 s to become ready under heavy load on the oversubscribed machine. That
 was before transfers sent history as compressed blocks.
+
+## Review of the changes to the tests
+
+A model that wrote none of commits e3e5cad to d9bef78 read every change to existing tests, the fault
+runner, the formal model, CI and the benchmark profiles in that range. The counts are from simulator
+seeds run with added output: 3,000 seeds, all of which passed.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| Clients back off while only a majority is healthy (5d8e736) | **Loosened** | Seed 28592 had failed with fast disks, so "no system could pass" did not apply to it, and its remedy was another workload. Slow disks came back, but no seed demanded progress from a bare majority whose clients retry at once. The 3,000 seeds ran in that earlier form. |
+| The load pauses after 0.5 s of catch-up (344d28e) | **Loosened**, and replaced | It would have hidden the late adoption that 8025993 fixed. |
+| The load pauses when transfer rounds are outrun (cf3fe9b, 5dbdc70) | As strict as e3e5cad | Only seeds with the new 16 KiB of catch-up memory may pause, and 2 of the 3,000 did. The other half keeps the old demand. The trigger is the product's own probes, though, so in the first half a bug that delays rounds excuses itself. The count of adoptions was also summed over all replicas. |
+| A replica below its highest incarnation counts as incomplete (2c35360) | **A narrower promise** | The failing run obeyed promise 1 as written, and ended in an outage that needs `cidrel accept-loss`. No safety check changed, and 1 of the 3,000 seeds ended with a replica still counted so. It is a known fault, listed in the guarantees. |
+| `LongLogScenario` uses the default collision prefix | As strict | That keeps its precondition, an exact count of outstanding writes. Random seeds keep the short prefixes. |
+| The million-command tests pace their load instead of raising `wal.buffer_bytes` | Stricter | They use the default, find every command in the log, and run in CI. As before, they avoid a full buffer. |
+| The seed timeout, probe exemptions, aborted recoveries, the prefix of a damaged file, unit tests, the fault runner, the formal model, CI | As strict, or stricter | No assertion was lost. No seeded bug affects only the threshold for more than a majority of logs. |
+| `throughput` and `overload` use 4 proxies and sleeping workers | Same load | The rate, the commands and the nodes' settings are unchanged. |
+| `soak` keeps 10 million IDs instead of 50 million, and creates its accounts first | Easier | It is no fault test, but its results do not compare with earlier ones. |
+
+The same review read six mechanisms for safety, without running them:
+
+| Mechanism | Why it holds |
+|---|---|
+| The rebuild threshold grows with the logs | At most n minus a fast quorum of any set of logs lack a fast-committed entry, as the rule for a majority already assumed. |
+| Withheld results of forwarded batches | The poll that finds an entry committed and executed sends its result before it retires entries. The end of a role clears the rest. |
+| Deferred retries | A collision depends only on the log and the batch's threshold, so it also holds for a second copy. Only a connection's last command is deferred, and it keeps its first known position. |
+| The position of a replaced record | Every replica resolves that record before it executes the write, and keeps it while it is above the floor. |
+| Incremental adoption | The table's hash is compared with the manifest's, and a retained run has the manifest's digest. |
+| Recycled history segments | The old name is durably gone before the first write, and the new one appears after truncation and a sync. A file with a reader or another link is not reused. |
+
+It found one fault, by reading. The batch format had become version 2 and the data directory's version
+had not changed. A directory of the earlier build with no deduplication run would have been opened, and
+the acknowledged batches in its write-ahead log skipped as malformed. The identity file is now version
+2, and so are the messages, whose fields had changed too.

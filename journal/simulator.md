@@ -78,7 +78,8 @@ payloads, commits took longer than the clients' timeout, so the healthy majority
 until [the clients backed off instead](fault-testing.md#simulator).
 With 50 entries of log in memory, a recovering replica chased checkpoints for as long as the load lasted,
 so the last phase paused the load after 2,000 commands. That limit was real. It has since been
-[fixed](state-transfer.md), and the load no longer pauses.
+[fixed](state-transfer.md), and the load now pauses only
+[with 16 KiB of catch-up memory](fault-testing.md#simulator).
 
 ## Seeds run
 
