@@ -21,6 +21,7 @@ inline constexpr std::string_view kRareProbes[] = {
     "scrubber.execution_paused",
     "scrubber.file_repaired",
     "scrubber.manifest_rewritten",
+    "simulation.load_paused",
     "storage.checkpoint_replaced_in_place",
     "transfer.damaged_copy",
     "transfer.lagging_source_replaced",

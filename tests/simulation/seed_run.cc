@@ -157,12 +157,16 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
   ProxyHost& proxy = random.draw_element(cluster.get_proxies());
+  // Clients that retry at once can exceed the bandwidth of a slow disk forever, so a run has
+  // either.
+  const bool has_fast_disks = random.draw_chance(0.5);
   HostMask core = 0;
   while (count_replicas(core) < Quorums(cluster.get_options().replica_count).get_majority()) {
     ReplicaHost& replica = random.draw_element(cluster.get_replicas());
     if (replica.may_be_incomplete()) continue;
     core |= replica.get_host_mask();
     replica.repair_hardware();
+    if (has_fast_disks) replica.get_disk().set_latency(80us, 40us);
     replica.start();
   }
   core |= proxy.get_host_mask();
@@ -179,7 +183,7 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     cluster.get_network().add_rule({draw_hosts() & kAllHosts, outsider->get_host_mask()});
   }
   workload.restrict_proxies(proxy.get_host_mask());
-  workload.set_backoff(true);
+  workload.set_backoff(!has_fast_disks);
   workload.require_progress(40);
   workload.set_backoff(false);
   workload.restrict_proxies(kAllProxies);
@@ -203,8 +207,11 @@ void require_normal_replicas(Cluster& cluster, Workload& workload) {
       return get_probe_hit_counts().at(name) - earlier_counts.at(name);
     };
     const uint64_t adoption_count = count_hits("storage.transfer_adopted");
+    const uint64_t lagging_count =
+        std::ranges::count(cluster.get_replicas(), false, &ReplicaHost::is_normal);
     if (count_hits("transfer.round_repeated") > 3 * (adoption_count + 1) ||
-        adoption_count > uint64_t{kPeriod / 20ms}) {
+        adoption_count > lagging_count * (kPeriod / 20ms)) {
+      CIDREL_PROBE("simulation.load_paused");
       workload.stop();
       may_pause = false;
     }
