@@ -138,6 +138,12 @@ seeds run with added output: 3,000 seeds, all of which passed.
 | `throughput` and `overload` use 4 proxies and sleeping workers | Same load | The rate, the commands and the nodes' settings are unchanged. |
 | `soak` keeps 10 million IDs instead of 50 million, and creates its accounts first | Easier | It is no fault test, but its results do not compare with earlier ones. |
 
+Commit d39659f answered these findings, and was reviewed too. Half of the seeds again have fast disks
+and no backoff, adoptions are counted for each lagging replica, a run with `--require-coverage` fails if
+over 1% of its seeds pause their load, and a seeded bug raises the threshold only beyond a majority. The
+simulator is therefore as strict as at e3e5cad, apart from the narrower promise. The overload of seed
+28592 has no fix in the product.
+
 The same review read six mechanisms for safety, without running them:
 
 | Mechanism | Why it holds |
