@@ -51,6 +51,10 @@ log took up to 114 s. That was a looser test, and was reverted. The three rows b
 used it. The last row has the strict limit, and a replica took up to 80 s to be ready. No 30-minute run
 has been made with all the fixes.
 
+A later run at 150,000/s ended with `TRIMMED` after two minutes. The likely
+cause: each `LOG.READ` waits for a commit, latency was 0.4 to 2 s on the saturated machine, and one
+connection read 25,000 entries a second. The checker now keeps 16 pages in flight.
+
 ## One million outstanding commands
 
 `tests/cluster/test_million_outstanding.py`, on an 8-core virtual machine, one run each. The commands
@@ -81,6 +85,9 @@ That exposed the next cost. The two followers had executed the million commands 
 leader began with a rollback of 185 ms. Heartbeats now carry the log's length, and a follower executes
 ahead only as far as a fast quorum's logs reach.
 
+On a saturated machine, with two of these tests at once, that row took 280 ms, and the others 29 to
+103 ms.
+
 With exactly three replicas left, two of which hold the entries, the copy is still needed, and was not
 measured again. `protocol.max_uncommitted_bytes` bounds it at 128 MiB by default.
 
@@ -105,16 +112,18 @@ The last run's eight failures, all on commit 2184519:
 | 30431, 33123, 75998 | Real-time inversion, connection order | A batch's second copy answered a retry with another client's reuse of the expired ID | [A record names the one that it replaces](dedup-window.md#what-i-got-wrong) |
 | 7090, 35352, 44550 | No commit for 20 s | One failed call changed a transfer's source, and discarded the staged files | A source is given up after three unanswered calls in a row |
 | 11220 | The new epoch does not begin | The simulator's own. It recognizes a damaged file by its content through the flipped bit, which was in byte 0, so intact files matched for ever | At least 64 bytes are compared |
-| 28592 | The clients do not finish 40 commands | The leader's execution stayed 145 entries, about 0.5 s, behind its commit point. Clients gave up sooner and sent more at once, so 17,000 commands committed and almost no reply was read | The clients back off (below) |
+| 28592 | The clients do not finish 40 commands | The leader's execution stayed 145 entries, about 0.5 s, behind its commit point. Clients gave up sooner and sent more at once, so 17,000 commands committed and almost no reply was read | Not fixed in the product: the leader bounds its queue in bytes, not in time. It passes if the clients back off |
 
-The simulator had also been relaxed in three ways, all now undone.
+The simulator had also been relaxed in three ways.
 
 - **The healthy majority got fast disks.** With the drawn disks back, 1 seed in 1,500 failed like
   28592: 1 MB of retries stood in the write-ahead log's buffer of a 1.6 MB/s disk, the commit point
   advanced, and every reply came after its client's timeout. One 64 KiB command can take longer to
   flush than such a client waits, so no system could pass. The wrong part was the client, which
   retried at once for ever. In that phase its delay and timeout now grow with its wait, as the manual
-  asks of applications. The demand, 40 replies in 20 s, is the same.
+  asks of applications. The demand, 40 replies in 20 s, is the same. Backoff in every seed was
+  looser in another way, as a review pointed out: 28592 had failed with fast disks. So half of the
+  seeds have the drawn disks with backoff, and half fast disks without.
 - **Two probes were required only of long runs.** More runs now accept a loss with no complete disk,
   which took them from 2% of the seeds to 5%.
 - **The timeout of a seed was 600 s.** It is 120 s again. The slowest of 1,000 seeds takes 2 s of CPU.
@@ -135,12 +144,14 @@ runs, while the protocol was being optimized, found the following.
 |---|---|---|
 | 2 seeds in 10,000 never ended | A new draw gave the leader 16 KiB of catch-up memory, a few milliseconds of the heaviest loads, and every transfer round ended behind its log | No bounded log can allow that. In those runs the load pauses, see below |
 | Three of five replicas recovering, and no progress | A stray request superseded a replica just after its recovery, and the simulator had meanwhile replaced two more disks | The replica now counts as failed until it has the highest incarnation that it ever took, and [the guarantees](../docs/guarantees.md#what-is-not-promised) say so. Adopting the higher number without a recovery looks safe, but gives up a defense against old disks, and was not tried |
+| 1 seed in about 50,000 had three of five replicas recovering | After an accepted loss, a replica removed its abandoned checkpoint and lost power before its write-ahead log recorded that | It stays complete, since it has vouched for nothing in the new epoch |
 | 4 of 1,500 retries answered in 20 s, in a scenario | A command could be deferred without limit, and the cache of lookups was cleared before any of them returned | After 64 deferrals, about 2 s, it waits for its read in the order |
 
 My first pause of the load came after 0.5 s in every run with 16 KiB. That was too loose: a recovering
 replica that had fallen back to 50 ms ticks, and so adopted each checkpoint too late, failed in the same
 runs, and the pause would have hidden it. Now the load pauses only if three rounds in four end too
-late, or if an adoption every 20 ms is not enough.
+late, or if an adoption every 20 ms by each lagging replica is not enough. The second condition was added
+for two failing seeds. A run fails if more than 1% of its seeds pause.
 
 The seeded bug `second-copy-answers-reused-id` survived 1,000 seeds, as its rate of 3 in 100,000
 predicts, and needed a scenario.
