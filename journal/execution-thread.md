@@ -57,3 +57,11 @@ runs it, and skips execution at random.
 
 Not tried: parsing and hashing commands on the ordering thread, which is idle in `throughput` runs.
 That is about a quarter of the execution cost. See `execution-cost.md`.
+
+## The storage mutex starved the ordering thread
+
+On separate machines a leader sometimes went silent for over 35 ms during a metrics scrape, and lost its
+view. A scrape takes the storage mutex on the ordering thread. The execution thread releases that mutex
+between slices and takes it again within a microsecond, long before a sleeping waiter has woken, so with a
+backlog it kept it until its ring was empty. `HandoffMutex` makes it queue behind the waiter. We found this
+by reading, and did not reproduce the silence, so it may not be the only cause.

@@ -149,7 +149,7 @@ class Benchmark {
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create(PollMode::kOff);
   ThreadTaskRunnerFactory runner_factory_{*loop_};
   std::unique_ptr<ReplicatedStorage> storage_;
-  std::mutex mutex_;
+  HandoffMutex mutex_;
   ExecutionPipeline pipeline_{*storage_, mutex_};
   Histogram slice_times_;
 };

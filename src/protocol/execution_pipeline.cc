@@ -19,7 +19,7 @@ constexpr size_t kMaxDigestCount = 64;
 
 }  // namespace
 
-ExecutionPipeline::ExecutionPipeline(Application& application, std::mutex& application_mutex)
+ExecutionPipeline::ExecutionPipeline(Application& application, HandoffMutex& application_mutex)
     : application_(application), application_mutex_(application_mutex), slots_(kSlotCount) {
   restart_at(application.get_checkpoint().point.index);
 }

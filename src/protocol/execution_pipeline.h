@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/handoff_mutex.h"
 #include "base/prefetch.h"
 #include "protocol/application.h"
 
@@ -26,7 +27,7 @@ class ExecutionPipeline {
   };
 
   // `application_mutex` also guards the owner's other uses of the application.
-  ExecutionPipeline(Application& application, std::mutex& application_mutex);
+  ExecutionPipeline(Application& application, HandoffMutex& application_mutex);
 
   // ---- The execution side. The caller holds the mutex.
 
@@ -87,7 +88,7 @@ class ExecutionPipeline {
   void publish_state();
 
   Application& application_;
-  std::mutex& application_mutex_;
+  HandoffMutex& application_mutex_;
   std::vector<Slot> slots_;
 
   // Written by the ordering side.

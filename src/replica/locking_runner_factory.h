@@ -4,6 +4,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/handoff_mutex.h"
 #include "base/task_runner.h"
 
 namespace cidrel {
@@ -11,7 +12,7 @@ namespace cidrel {
 // Runs the completions of another factory's runners under a mutex.
 class LockingRunnerFactory : public TaskRunnerFactory {
  public:
-  LockingRunnerFactory(TaskRunnerFactory& factory, std::mutex& mutex)
+  LockingRunnerFactory(TaskRunnerFactory& factory, HandoffMutex& mutex)
       : factory_(factory), mutex_(mutex) {}
 
   std::unique_ptr<TaskRunner> create_runner(std::string_view name, TaskPriority priority) override {
@@ -21,7 +22,7 @@ class LockingRunnerFactory : public TaskRunnerFactory {
  private:
   class Runner : public TaskRunner {
    public:
-    Runner(std::unique_ptr<TaskRunner> runner, std::mutex& mutex)
+    Runner(std::unique_ptr<TaskRunner> runner, HandoffMutex& mutex)
         : runner_(*runner), owner_(std::move(runner)), mutex_(mutex) {}
 
     void submit(std::function<void()> work, std::function<void()> completion) override {
@@ -38,11 +39,11 @@ class LockingRunnerFactory : public TaskRunnerFactory {
    private:
     TaskRunner& runner_;  // A task may still call pause_for() while `owner_` is being destroyed.
     std::unique_ptr<TaskRunner> owner_;
-    std::mutex& mutex_;
+    HandoffMutex& mutex_;
   };
 
   TaskRunnerFactory& factory_;
-  std::mutex& mutex_;
+  HandoffMutex& mutex_;
 };
 
 }  // namespace cidrel

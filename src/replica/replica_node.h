@@ -74,7 +74,7 @@ class ReplicaNode {
   Replica& get_replica() const { return *replica_; }
   const ExecutionPipeline& get_execution() const { return *execution_; }
   // With several threads, hold this lock to use get_application() or get_history().
-  std::unique_lock<std::mutex> lock_storage() const { return std::unique_lock(storage_mutex_); }
+  std::unique_lock<HandoffMutex> lock_storage() const { return std::unique_lock(storage_mutex_); }
   ReplicatedStorage& get_application() const { return *storage_; }
   SegmentedWal& get_wal() const { return *wal_; }
   History& get_history() const { return storage_->get_history(); }
@@ -86,7 +86,7 @@ class ReplicaNode {
   uint64_t max_retained_wal_bytes_ = 0;
   Status fatal_status_;
   std::atomic<bool> is_state_confirmed_ = false;
-  mutable std::mutex storage_mutex_;
+  mutable HandoffMutex storage_mutex_;
   Status storage_status_;  // Constant once `has_storage_failed_` is set.
   std::atomic<bool> has_storage_failed_ = false;
   std::atomic<bool> needs_checkpoint_ = false;

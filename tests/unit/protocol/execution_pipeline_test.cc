@@ -87,7 +87,7 @@ class ExecutionPipelineTest : public testing::Test {
   }
 
   RecordingApplication application_;
-  std::mutex mutex_;
+  HandoffMutex mutex_;
   ExecutionPipeline pipeline_{application_, mutex_};
 };
 
