@@ -53,7 +53,9 @@ has been made with all the fixes.
 
 A later run at 150,000/s ended with `TRIMMED` after two minutes. The likely
 cause: each `LOG.READ` waits for a commit, latency was 0.4 to 2 s on the saturated machine, and one
-connection read 25,000 entries a second. The checker now keeps 16 pages in flight.
+connection read 25,000 entries a second. The checker now keeps 16 pages in flight. The next
+run, beside several builds, checked 45 of 54 million entries without a violation, and then ended the
+same way.
 
 ## One million outstanding commands
 
@@ -153,8 +155,8 @@ runs, and the pause would have hidden it. Now the load pauses only if three roun
 late, or if an adoption every 20 ms by each lagging replica is not enough. The second condition was added
 for two failing seeds. A run fails if more than 1% of its seeds pause.
 
-The seeded bug `second-copy-answers-reused-id` survived 1,000 seeds, as its rate of 3 in 100,000
-predicts, and needed a scenario.
+The seeded bug `second-copy-answers-reused-id` survived the first 1,000 seeds of one build, and failed
+seed 780 of the next, so it has a scenario too.
 
 A seed costs about 0.2 CPU-seconds on a saturated machine, and the profile is flat. The allocator is
 14% of it: preloading mimalloc saved 13%, tcmalloc 11%, and a larger glibc thread cache nothing.
@@ -162,3 +164,17 @@ A seed costs about 0.2 CPU-seconds on a saturated machine, and the profile is fl
 In another run, a flipped bit in a deduplication run blocked a replica's execution for good. No repair
 began, probably because no checkpoint named that file yet. It has since been fixed, with a
 test: such a run is now repaired too.
+
+### The latest run
+
+Seeds 60,001 to 160,000 on commit d39659f, in 23 minutes with 28 jobs and a timeout of 400 s: 99,996
+passed. All 100 probes fired, the rarest in 33 seeds. The medians were 1,211 commands, 11 view changes
+and 57 faults, and the slowest passing seed took 26 s of CPU time.
+
+Seeds 60466, 76566, 85713 and 153906 do not end, and are open. Each has 16 KiB of catch-up memory, and
+a replica whose transfer rounds repeat under load. The rounds are too slow to trigger the pause: in
+60466 each takes about 300 ms, against 65 ms of retained log and 18 MB/s of writes. The likely cause is
+that the history is staged one tiny segment at a time, no faster than it grows. The rule for the pause
+was not widened a second time.
+
+All 28 seeded bugs were caught: 27 on commit 0a53896, and `rebuild-threshold-grows-too-fast` on d39659f.
