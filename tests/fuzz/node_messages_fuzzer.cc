@@ -97,7 +97,7 @@ struct ReplicaFixture {
   QueueSender sender;
   InstantWal wal{WalSequence{1}};
   IndexApplication application;
-  std::mutex application_mutex;
+  HandoffMutex application_mutex;
   std::optional<ExecutionPipeline> execution;
   std::optional<Replica> replica;
   uint64_t start_count = 0;

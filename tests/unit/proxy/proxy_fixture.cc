@@ -93,7 +93,7 @@ class ProxyFixture::Sender : public MessageSender {
 struct ProxyFixture::Node {
   Sender sender;
   RecordingApplication application;
-  std::mutex application_mutex;
+  HandoffMutex application_mutex;
   ExecutionPipeline execution{application, application_mutex};
   InstantWal log;
   std::unique_ptr<Replica> replica;
