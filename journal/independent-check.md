@@ -159,3 +159,77 @@ It found one fault, by reading. The batch format had become version 2 and the da
 had not changed. A directory of the earlier build with no deduplication run would have been opened, and
 the acknowledged batches in its write-ahead log skipped as malformed. The identity file is now version
 2, and so are the messages, whose fields had changed too.
+
+## The check repeated at full load, on separate machines
+
+A model that wrote none of the product or the audit ran `python3 -m tests.audit remote`, unchanged,
+against commit 3e387b0. There were 26 virtual machines in three zones, like those of
+[separate-machines.md](separate-machines.md): 5 replicas, 20 machines with two proxies and a
+`cidrel bench` of 1,000 connections each, and one with the audit's 48 clients. That one reached every
+proxy, also those of a zone that was cut off. Each run had a new cluster, and is a single run.
+
+The rates are the generators' commands per second, of which about 80% are writes. They are averages that
+include the outages, since a generator sends its backlog afterwards. "Two" is the leader and the other
+replica of its zone. A power loss also cleared `/dev/shm`, and the replica was started 1 to 4 s later.
+
+| Run | Settings | Faults | Seconds | Offered | Committed | Attempts | Log entries | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Defaults | Power loss on a follower, on two, and on all five | 42 | 300,000 | 299,875 | 334,375 | 10,084,202 | 0 |
+| 2 | Defaults | Power loss on the leader; the leader's zone cut off for 14 s; the next leader's zone cut off in one direction for 3 s | 52 | 300,000 | 279,318 | 217,962 | 12,384,558 | 0 |
+| 3 | Defaults | The leader's machine destroyed and replaced; after the load, power loss on the leader | 85 | 300,000 | 300,028 | 670,181 | 20,488,429 | 0 |
+| 4 | Defaults | The leader's machine destroyed and replaced; the replacement leads during a power loss on two followers; power loss on all five | 108 | 100,000 | 99,992 | 1,011,418 | 8,980,271 | 0 |
+| 5 | A window of 200,000 IDs, `log.retention_bytes` of 1.5 GB | Power loss on the leader, on two, and on all five | Last 32 of 76 | 300,000 | 298,108 | 206,753 | 7,703,178 | 0, see below |
+| 6 | `memory` | `SIGKILL` for all five; power loss on the leader and on two; the leader's zone cut off for 5 s | 60 | 300,000 | 300,042 | 511,638 | 14,437,099 | 0 |
+| 7 | `memory` | Power loss on all five, then `accept-loss` | 24 | 300,000 | 299,829 | 113,701 | 5,728,043 | 0 |
+| 8 | Forced forwarding, a window of 100,000 IDs | Power loss on the leader, on two, and on all five; the leader's zone cut off for 6 s | 48 | 60,000 | 60,013 | 446,385 | 2,490,787 | 0 |
+| 9 | Forced forwarding, `memory`, 32 MiB of log memory | As in run 6 | 58 | 60,000 | 60,032 | 543,641 | 2,978,742 | 0 |
+| 10 | `ordering = "deadline"`; 20% of the commits were fast | At random: 13 zone cuts of 1 s, and power loss 9 times on a zone's two replicas and twice on all five | 110 | 30,000 | 29,992 | 820,914 | 2,945,842 | 0 |
+
+Forced forwarding is `ordering = "leader"` with `protocol.forwarding_round_trip_us = 100000`. After every
+run, all replicas were `normal`, with one position and one state hash.
+
+The audit itself failed run 5, with 150 reports. It does not support trimming, and its clients read
+random old positions. All 150 were `TRIMMED` replies to a `LOG.READ` of a position from before the
+record's start. Without those attempts, the same checker found nothing.
+
+| Promise in [guarantees.md](../docs/guarantees.md) | Evidence |
+|---|---|
+| 1, 3, 4, 5, 6 | Every record |
+| 2 | Runs 6 and 9, for the replicas' processes. No proxy was killed |
+| 7 | The replicas' commit positions, sampled every second; see finding 5. With a zone cut off, the other zones' share of the load went on committing |
+| 8 | Runs 1, 4, 5, 8 and 10. The longest gaps were 2.6 to 4.2 s, of which about 1 s passed before the restart |
+| 9 | Run 7: every replica refused and said why, and nothing committed until `accept-loss`. Loss was permitted, but the record shows none |
+| 10 | The runs without a limit: the log was dense, and a retry after 20 million writes got its original reply |
+| 11, 12 | Not checked |
+
+| Mechanism | Evidence that the runs reached it |
+|---|---|
+| Forwarding | In runs 8 and 9 the leader sent five times the bytes that it received |
+| Retries of old IDs | 157,185 replies to writes named a position over 1.5 million entries back. The proxies counted 33,651 deferrals, none of them in the two runs with a window |
+| Reuse of expired IDs | 51,592 IDs have several entries, in runs 5 and 8. The second copy of finding 3 is not known to have occurred |
+| Handover from a slow leader | 5 happened by themselves. One made the first fault of run 1 miss the leader |
+| State transfer | 9 adoptions, in runs 2, 3, 4, 5 and 9. The logs do not say whether one was incremental |
+| Segment recycling | Three replicas had a spare segment after run 5, whose trimming began before the record |
+| The view-change rule | Over 40 views were started, but only 6 in run 10, the only one with many fast commits. The simulator remains the evidence |
+
+Further findings, neither a violation:
+
+4. **A replacement did not catch up during 37 s at 300,000/s.** In run 3 it started 11.7 million entries
+   behind and took 82 s, the last 45 of them beside the audit's reading of the log and one power loss
+   instead of the load. Its first checkpoint took 11 s, at 67 MB/s; one idle TCP connection carried
+   104 MB/s there. The history grew by 37 MB/s. For the remaining 27 s of samples,
+   `transfer_missing_bytes` was 0, and `transfer_received_bytes_total` and `history_bytes` did not move,
+   so these metrics do not show that phase's progress. At 100,000/s, in run 4, a transfer of 4 million
+   entries took 17 s.
+5. **A second zone failure 13 s after the first had ended stopped the commits.** In run 2, the two
+   replicas that had been cut off for 14 s were still catching up when another zone was cut off, and
+   nothing committed until that ended 3 s later. They adopted a checkpoint 37 and 50 s after their own
+   zone's return. The guarantees exclude a short failover with lagging followers.
+
+Not checked:
+
+- The generators' own replies. The audit reads the whole log for density, but models only its own entries.
+- Torn writes and a disk's volatile cache. This power loss drops unsynced buffered writes, but keeps
+  direct writes and whole blocks, so it says little about a missing flush of the write-ahead log.
+- Forwarding above 60,000/s, a proxy's crash, clock errors, added delay between zones, an archive, TLS,
+  full or damaged disks, and any run over two minutes.
