@@ -217,10 +217,10 @@ Further findings, neither a violation:
 4. **A replacement did not catch up during 37 s at 300,000/s.** In run 3 it started 11.7 million entries
    behind and took 82 s, the last 45 of them beside the audit's reading of the log and one power loss
    instead of the load. Its first checkpoint took 11 s, at 67 MB/s; one idle TCP connection carried
-   104 MB/s there. The history grew by 37 MB/s. For the remaining 27 s of samples,
-   `transfer_missing_bytes` was 0, and `transfer_received_bytes_total` and `history_bytes` did not move,
-   so these metrics do not show that phase's progress. At 100,000/s, in run 4, a transfer of 4 million
-   entries took 17 s.
+   104 MB/s there. The history then came at 37 MB/s, over 22 sampled seconds, which is also the rate at
+   which it grew. So on this network the transfer might never have ended under that load. In that phase
+   `transfer_missing_bytes` is 0 and `history_staged_bytes` shows the progress; the runbook now says so.
+   At 100,000/s, in run 4, a transfer of 4 million entries took 17 s.
 5. **A second zone failure 13 s after the first had ended stopped the commits.** In run 2, the two
    replicas that had been cut off for 14 s were still catching up when another zone was cut off, and
    nothing committed until that ended 3 s later. They adopted a checkpoint 37 and 50 s after their own
