@@ -17,7 +17,35 @@ replies at once. Against a server that does nothing, the later generator had a p
 The invalid runs exposed a generator worker on the core of the disk's interrupts
 (`core-reservation.md`). `docs/performance.md` has the figures after that fix.
 
-## Where the remaining time goes
+## After forwarding and the work on the disk
+
+`baseline` (10 s) and `3e387b0d09e1` (60 s) alternately, three times each, with every reply checked and no
+violation. The host withheld 0.7 to 3.2% of the CPU time in the later commit's runs, and 1.2 to 4.7% in the
+baseline's.
+
+| Durability | Commit | p50 | p99 |
+|---|---|---|---|
+| `memory` | `baseline` | 41 (generator fell behind), 54, 28 ms | 136, 195, 129 ms |
+| | `3e387b0` | 446, 479, 315 us | 14 ms, 6.9 s, 1.2 ms |
+| `disk` | `baseline` | 41, 60, 141 ms, all invalid | 157, 237, 331 ms |
+| | `3e387b0` | 3.8, 2.0, 2.6 ms | over 1% failed, 10, 12 ms |
+
+Two of the six runs of `3e387b0` collapsed, one with 30 view changes, and we did not keep their logs. Seven
+runs of 60 s without the check did not. The check runs after the load, so the suspects are the host and the
+gigabytes of fresh memory that hold the attempts until then.
+All our tuning had used runs of 3 to 8 s without the check, which could show neither this nor that the p99 of
+`disk` is three times as high over 60 s.
+
+The streaming checker is itself too slow for `peak`. On an idle machine it had read 21.5 of about 30 million
+entries, about 200,000 a second against 240,000 writes, when the log was trimmed past it 91 s into `soak`.
+That profile's 10 million preloaded credits also start it far behind. It also ended three attempts at thirty minutes of
+random faults at 150,000/s, after 2, 8 and 7 minutes; we had blamed those on the builds that ran beside them.
+
+`auto` and `ordering = "leader"` both forward at `peak` with `memory`, yet `auto` had the higher p50 in all six
+pairs, by 3 to 35%, whichever ran first. We do not know why. It begins with deadlines, so its threads may
+reserve other cores.
+
+## Where the time went at `96fcede`
 
 - **`disk`.** The device was 98% busy at 24,500 writes and 5,400 cache flushes a second, 547 MB/s
   written and 60 MB/s read, with 33 MB/s of discards from deleted files. A flush then takes 600 to 700 us
@@ -26,4 +54,5 @@ The invalid runs exposed a generator worker on the core of the disk's interrupts
 - **`memory`.** The proxy sees about 230 us of a client's 400 to 550 us. The rest is spent before it
   reads the command and after it has the result. `batch-spacing.md` has the roofline.
 - **Client TLS.** At 100,000/s, p50 was 3.5 ms and p90 45 ms, although the generator kept up. That is
-  too slow for the cost of encryption, and close to TCP's 40 ms acknowledgement delay. Not investigated.
+  too slow for the cost of encryption, and close to TCP's 40 ms acknowledgement delay. That guess was
+  wrong (`client-tls.md`).
