@@ -65,3 +65,14 @@ cipher; 215 and 219 us with libsodium's, on a later build.
 They end before the warm-up, and never were in the measurement. They take 10 s for 20,000 connections
 here, because this machine's OpenSSL configuration prefers P-384, which OpenSSL 3.0 computes with generic
 code. The proxy follows the system's choice of groups.
+
+## On another quiet host
+
+Pairs of 5 s runs at `peak`, plaintext first, on two commits that differ in no TLS code:
+
+| Commit | `memory`, TLS against plaintext | `disk` |
+|---|---|---|
+| `48cfdc1` | +18, +19, +37% | 0, -2 (both runs invalid), +6% |
+| `6576172` | +6, +13, +14% | 0, +3, +18% |
+
+So the cost is 20 to 90 us, around the target of 15% with `memory` and mostly within it with `disk`.
