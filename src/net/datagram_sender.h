@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "net/datagram_format.h"
 #include "net/network_options.h"
 #include "net/udp_socket.h"
@@ -58,7 +59,6 @@ class SenderThread {
 
  private:
   static constexpr size_t kSlotCount = 256;
-  static constexpr size_t kCacheLineBytes = 64;
 
   struct alignas(kCacheLineBytes) Slot {
     Bytes frames;

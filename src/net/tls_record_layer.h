@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 
 namespace cidrel {
@@ -71,7 +72,7 @@ class TlsRecordLayer {
   Status handle_alert(ByteView alert);
   Status handle_handshake_input(ByteView input);
 
-  alignas(64) TrafficKeys read_keys_;
+  alignas(kCacheLineBytes) TrafficKeys read_keys_;
   TrafficKeys write_keys_;
   const uint64_t max_records_per_key_;
   const uint8_t suite_index_;

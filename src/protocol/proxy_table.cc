@@ -47,8 +47,12 @@ ProxyTable::Session* ProxyTable::find_and_queue(uint64_t incarnation) {
   const auto found = sessions_.find(incarnation);
   if (found == sessions_.end()) return nullptr;
   Session* session = found->second.get();
-  if (!std::exchange(session->is_queued, true)) queued_sessions_.push_back(session);
+  queue_session(*session);
   return session;
+}
+
+void ProxyTable::queue_session(Session& session) {
+  if (!std::exchange(session.is_queued, true)) queued_sessions_.push_back(&session);
 }
 
 void ProxyTable::note_held_batch(BatchId batch_id) {
@@ -59,7 +63,7 @@ void ProxyTable::note_held_batch(BatchId batch_id) {
 void ProxyTable::queue_reply(uint64_t incarnation) { find_and_queue(incarnation); }
 
 void ProxyTable::queue_reply_to_all() {
-  for (const auto& [incarnation, session] : sessions_) queue_reply(incarnation);
+  for (const auto& [incarnation, session] : sessions_) queue_session(*session);
 }
 
 void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
@@ -74,7 +78,7 @@ void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
   const auto found = sessions_.find(entry.key.batch_id.proxy_incarnation);
   if (found == sessions_.end()) return;
   Session* session = found->second.get();
-  if (!entry.is_forwarded) queue_reply(found->first);
+  if (!entry.is_forwarded) queue_session(*session);
   const size_t size = entry.results.size() + sizeof(BatchResult);
   if (session->result_bytes > 0 && session->result_bytes + size > kMaxQueuedResultBytes) {
     send_reply(*session);
@@ -125,8 +129,8 @@ void ProxyTable::reset_view() {
     session->reply.votes.clear();
     session->reply.results.clear();
     session->result_bytes = 0;
+    session->held_sequences.clear();
   }
-  for (const auto& [incarnation, session] : sessions_) session->held_sequences.clear();
   durable_sync_point_ = {};
   is_far_behind_ = false;
   policy_.reset();

@@ -57,6 +57,7 @@ class ProxyTable {
   };
 
   Session* find_and_queue(uint64_t incarnation);
+  void queue_session(Session& session);
   void send_reply(Session& session);
 
   ReplicaContext& context_;
