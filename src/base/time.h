@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <ctime>
 
 namespace cidrel {
 
@@ -16,6 +17,10 @@ using LocalTime = std::chrono::time_point<struct LocalClockTag, Duration>;
 using ClusterTime = std::chrono::time_point<struct ClusterClockTag, Duration>;
 
 inline constexpr MonotonicTime kNever = MonotonicTime::max();
+
+inline timespec convert_to_timespec(Duration duration) {
+  return {duration / 1s, (duration % 1s).count()};
+}
 
 // Both clocks of a node at one instant. Deterministic code receives time only in this form.
 struct ClockReading {

@@ -92,7 +92,7 @@ void ConnectionPool::flush() {
 bool ConnectionPool::poll(Duration timeout) {
   while (!plan_.spins && acknowledge_oldest_input()) continue;
   std::array<epoll_event, kMaxEvents> events;
-  const timespec wait{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const timespec wait = convert_to_timespec(timeout);
   const int count = ::epoll_pwait2(epoll_.get(), events.data(), kMaxEvents, &wait, nullptr);
   for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
     const Status status = handle_event(connections_[event.data.u32], event.events);

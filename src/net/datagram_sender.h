@@ -1,9 +1,9 @@
 #pragma once
 
+#include <semaphore.h>
+
 #include <array>
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -44,38 +44,54 @@ class DatagramSender {
 
 // A DatagramSender on its own thread, fed by one producer through a lock-free ring. The thread
 // polls while it is busy, by the same policy as the event loop (journal/sender-threads.md).
+//
+// The thread may have to wait for a core. The producer never waits for it: it takes the jobs back.
 class SenderThread {
  public:
   SenderThread(UdpSocket& socket, size_t datagram_size, PollMode poll_mode);
   // Sends what is queued.
   ~SenderThread();
 
-  // Copies the arguments. Returns false if the ring is full.
+  // Copies the arguments. Returns false if the ring is full or the thread has stalled.
   bool enqueue_frames(const SendEnvelope& envelope, ByteView frames);
-  uint64_t count_queued_jobs() const { return write_index_ - read_index_; }
-  // True once everything enqueued has been sent.
-  bool is_drained() const { return read_index_.load(std::memory_order_acquire) == write_index_; }
+  // If the thread has stopped making progress, sends the jobs that it has not begun through
+  // `sender`, and returns true. Call it often while jobs are queued.
+  bool take_over_if_stalled(MonotonicTime now, DatagramSender& sender);
+  // Jobs that were taken back do not count.
+  uint64_t count_queued_jobs() const {
+    return write_index_ - std::max(read_index_.load(), takeover_end_index_);
+  }
   Duration get_send_time() const { return sender_.get_send_time(); }
 
  private:
   static constexpr size_t kSlotCount = 256;
 
   struct alignas(kCacheLineBytes) Slot {
+    void send_unless_claimed(DatagramSender& sender) {
+      if (!is_claimed.exchange(true)) sender.send_frames(envelope, frames);
+    }
+
     Bytes frames;
     SendEnvelope envelope;
+    std::atomic<bool> is_claimed = false;
   };
 
   void run_jobs(PollMode poll_mode);
   void wake_thread();
+  void update_read_index();
 
   DatagramSender sender_;
   alignas(kCacheLineBytes) std::vector<Slot> slots_{kSlotCount};
   alignas(kCacheLineBytes) std::atomic<uint64_t> write_index_ = 0;
   alignas(kCacheLineBytes) std::atomic<uint64_t> read_index_ = 0;
-  alignas(kCacheLineBytes) uint64_t cached_read_index_ = 0;  // The producer's.
+  // The producer's.
+  alignas(kCacheLineBytes) uint64_t cached_read_index_ = 0;
+  uint64_t takeover_end_index_ = 0;
+  MonotonicTime waiting_since_ = kNever;  // For the job at `cached_read_index_`.
+
   alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
-  std::mutex wake_mutex_;
-  std::condition_variable wake_condition_;
+  // A condition variable would make the producer wait for a lock that the thread holds.
+  sem_t wake_semaphore_{};
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

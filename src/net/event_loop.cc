@@ -16,8 +16,6 @@ namespace {
 constexpr Duration kMinDeferral = 60us;
 constexpr Duration kMaxDeferral = 1ms;
 
-timespec convert_to_timespec(Duration duration) { return {duration / 1s, (duration % 1s).count()}; }
-
 }  // namespace
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,

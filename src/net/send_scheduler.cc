@@ -35,13 +35,20 @@ void SendScheduler::send_frames(MonotonicTime now, SendLane lane_id, const SendE
                                 ByteView frames) {
   if (is_automatic_ && now - sample_start_time_ >= kSampleDuration) update_offload_decision(now);
   Lane& lane = lanes_[static_cast<size_t>(lane_id)];
-  if (lane.thread && (lane.is_offloading || !lane.thread->is_drained()) &&
+  if (lane.thread && (lane.is_offloading || lane.thread->count_queued_jobs() > 0) &&
       lane.thread->enqueue_frames(envelope, frames)) {
     offloaded_send_count_ += envelope.destination_count;
     return;
   }
   lane.inline_sender.send_frames(envelope, frames);
   inline_send_count_ += envelope.destination_count;
+}
+
+void SendScheduler::take_over_stalled_sends(MonotonicTime now) {
+  for (Lane& lane : lanes_) {
+    if (lane.thread && lane.thread->take_over_if_stalled(now, lane.inline_sender))
+      ++takeover_count_;
+  }
 }
 
 bool SendScheduler::is_backlogged() const {
@@ -71,6 +78,9 @@ void SendScheduler::report_metrics(MetricSink& sink) const {
   constexpr std::string_view kHelp = "Sends of one or more datagrams to one destination.";
   sink.add_counter({kName, kHelp, R"(thread="loop")"}, inline_send_count_);
   sink.add_counter({kName, kHelp, R"(thread="sender")"}, offloaded_send_count_);
+  sink.add_counter({"network_send_takeovers_total",
+                    "Times that the event loop took over the sends of a stalled sender thread."},
+                   takeover_count_);
 }
 
 }  // namespace cidrel

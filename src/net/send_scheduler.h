@@ -13,7 +13,7 @@ namespace cidrel {
 enum class SendLane : uint8_t { kReplicas, kProxies };
 
 // Chooses the thread that encrypts and sends: the caller's, or the lane's SenderThread. Datagrams
-// of one lane keep their order unless its thread is a whole ring behind.
+// of one lane keep their order unless its thread stalls or is a whole ring behind.
 class SendScheduler {
  public:
   // SendOffload::kAuto applies only to a replica: a cluster can have more proxies instead.
@@ -21,6 +21,8 @@ class SendScheduler {
 
   void send_frames(MonotonicTime now, SendLane lane_id, const SendEnvelope& envelope,
                    ByteView frames);
+  // Sends the queued datagrams of a sender thread that has stalled. Call it in each iteration.
+  void take_over_stalled_sends(MonotonicTime now);
   // Whether a sender thread has so much queued that a further send would only wait there.
   bool is_backlogged() const;
   void report_metrics(MetricSink& sink) const;
@@ -43,6 +45,7 @@ class SendScheduler {
   MonotonicTime sample_start_time_{};
   uint64_t inline_send_count_ = 0;
   uint64_t offloaded_send_count_ = 0;
+  uint64_t takeover_count_ = 0;
 };
 
 }  // namespace cidrel

@@ -102,7 +102,8 @@ void UdpTransport::flush_messages() {
   outbox_count_ = 0;
 }
 
-bool UdpTransport::try_flush_messages() {
+bool UdpTransport::try_flush_messages(MonotonicTime now) {
+  send_scheduler_.take_over_stalled_sends(now);
   if (outbox_count_ > 0 && send_scheduler_.is_backlogged()) return false;
   flush_messages();
   return true;

@@ -41,8 +41,9 @@ class UdpTransport final : public MessageSender {
   // same share one encryption.
   void flush_messages();
   // Like flush_messages(), unless the sender threads are behind. The messages then wait where later
-  // ones can share their datagrams, and the result is false: call it again soon.
-  bool try_flush_messages();
+  // ones can share their datagrams, and the result is false: call it again soon. Call it in each
+  // iteration, since it also sends what a stalled sender thread has left.
+  bool try_flush_messages(MonotonicTime now);
 
   // Passes on the messages whose injected delay has ended. Call it in each iteration, and no later
   // than get_next_delivery_time().

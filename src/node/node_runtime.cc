@@ -110,9 +110,11 @@ class NodeRuntime::Implementation {
               getpid());
     loop_->run([this] {
       transport_->deliver_delayed_messages();
-      const MonotonicTime wake_time = service_->poll(clock_.read());
-      const MonotonicTime flush_time =
-          transport_->try_flush_messages() ? kNever : read_monotonic_time() + kFlushRetryDelay;
+      const ClockReading now = clock_.read();
+      const MonotonicTime wake_time = service_->poll(now);
+      const MonotonicTime flush_time = transport_->try_flush_messages(now.monotonic)
+                                           ? kNever
+                                           : read_monotonic_time() + kFlushRetryDelay;
       return std::min({wake_time, flush_time, transport_->get_next_delivery_time()});
     });
     transport_->flush_messages();
