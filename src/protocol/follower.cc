@@ -118,19 +118,12 @@ void Follower::apply_synced_entries() {
   while (const std::optional<KeyedBatch> entry = fetcher_.pop_entry()) {
     has_contradiction_ = entry->key <= log.get_point(log.get_sync_point()).key;
     if (has_contradiction_) break;
+    ReplicaLog::SyncOutcome outcome = log.append_synced(entry->key, entry->batch);
+    is_repaired |= outcome.is_repair;
+    context_.counters.repaired_entries += outcome.is_repair;
     // The leader has probably restamped the entries that this sync drops. Without their payloads,
     // each of the syncs that follow would wait for a round trip.
-    while (log.release_next(entry->key.deadline - 1ns)) continue;
-    std::vector<BatchPointer> dropped_batches;
-    for (LogIndex index = log.get_sync_point() + 1;
-         index <= log.get_last_index() && log.get_keyed_batch(index).key < entry->key; ++index) {
-      dropped_batches.push_back(log.get_keyed_batch(index).batch);
-    }
-    if (log.append_synced(entry->key, entry->batch)) {
-      is_repaired = true;
-      ++context_.counters.repaired_entries;
-    }
-    for (BatchPointer& batch : dropped_batches) {
+    for (BatchPointer& batch : outcome.dropped_batches) {
       context_.late_buffer.add(std::move(batch), context_.now.monotonic);
     }
     if (++count == kMaxSyncedEntriesPerPoll) {

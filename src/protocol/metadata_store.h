@@ -28,7 +28,7 @@ class MetadataStore {
   }
   bool is_durable() const { return !is_dirty_ && wal_.get_durable_sequence() >= sequence_; }
 
-  // Merges every incarnation but this replica's own, which only take_new_incarnation() changes.
+  // Merges every incarnation but this replica's own, which only the functions below change.
   void merge_incarnations(IncarnationVector other) {
     highest_reported_incarnation_ = std::max(highest_reported_incarnation_, other.values[self_]);
     other.values[self_] = 0;
@@ -42,15 +42,16 @@ class MetadataStore {
   bool is_incarnation_superseded() const {
     return highest_reported_incarnation_ > get_incarnation();
   }
+  // For an incomplete disk only: the replica must not vote before take_new_incarnation().
+  void adopt_reported_incarnation() {
+    if (is_incarnation_superseded()) set_incarnation(highest_reported_incarnation_);
+  }
   // After an accepted loss, only an absent replica may remember this one's incarnations. So each
-  // epoch has its own range of them. `epoch` is needed only until a peer has entered that range.
-  void take_new_incarnation(uint64_t epoch = 0) {
+  // epoch has its own range of them.
+  void take_new_incarnation(uint64_t epoch) {
     constexpr int kRangeBits = 20;
-    const uint32_t range = std::max(static_cast<uint32_t>(epoch),
-                                    std::ranges::max(metadata_.incarnations.values) >> kRangeBits);
-    modify().incarnations.values[self_] =
-        std::max({highest_reported_incarnation_, get_incarnation(), range << kRangeBits}) + 1;
-    refresh_vector_hash();
+    const auto range_start = static_cast<uint32_t>(epoch << kRangeBits);
+    set_incarnation(std::max({highest_reported_incarnation_, get_incarnation(), range_start}) + 1);
   }
 
   // Votes match only between replicas that agree on every incarnation, so a vote from before a disk
@@ -58,6 +59,10 @@ class MetadataStore {
   Hash128 compute_vote_hash(Hash128 log_hash) const { return log_hash + vector_hash_; }
 
  private:
+  void set_incarnation(uint32_t incarnation) {
+    modify().incarnations.values[self_] = incarnation;
+    refresh_vector_hash();
+  }
   void refresh_vector_hash() { vector_hash_ = metadata_.incarnations.compute_hash(); }
 
   WriteAheadLog& wal_;

@@ -23,7 +23,8 @@ ReplicaMask Recovery::get_complete_peers() const {
   });
 }
 
-void Recovery::restart_recording() {
+void Recovery::start_phase(Phase phase) {
+  phase_ = phase;
   ++nonce_;
   replies_ = {};
   installer_.reset();
@@ -31,26 +32,25 @@ void Recovery::restart_recording() {
 }
 
 void Recovery::handle_reply(ReplicaIndex source, const RecoveryReply& reply) {
-  if (!has_incarnation_ || installer_ || reply.nonce != nonce_) return;
+  if (phase_ == Phase::kWaitingForPeers || installer_ || reply.nonce != nonce_) return;
   context_.metadata.merge_incarnations(reply.incarnations);
   if (!replies_[source] || replies_[source]->view <= reply.view) replies_[source] = reply;
 }
 
 LogInstaller::Progress Recovery::poll() {
   MetadataStore& metadata = context_.metadata;
-  if (has_incarnation_ && metadata.is_incarnation_superseded()) {
-    CIDREL_PROBE("protocol.recovery_incarnation_superseded");
-    has_incarnation_ = false;
-    restart_recording();
-  }
-  if (!has_incarnation_) {
+  if (phase_ == Phase::kWaitingForPeers) {
     metadata.persist();
     if (!metadata.is_durable() ||
         count_replicas(get_complete_peers()) < context_.quorums.get_majority()) {
       return LogInstaller::Progress::kFetching;
     }
-    metadata.take_new_incarnation();
-    has_incarnation_ = true;
+    metadata.adopt_reported_incarnation();
+    start_phase(Phase::kRecordingPrevious);
+  } else if (metadata.is_incarnation_superseded()) {
+    CIDREL_PROBE("protocol.recovery_incarnation_superseded");
+    metadata.adopt_reported_incarnation();
+    start_phase(Phase::kRecordingPrevious);
   }
 
   if (installer_) {
@@ -61,10 +61,15 @@ LogInstaller::Progress Recovery::poll() {
     });
     if (later_peers != 0) {
       CIDREL_PROBE("protocol.recovery_restarted_by_view_change");
-      restart_recording();
+      start_phase(Phase::kRecordingNew);
     }
-  } else {
-    start_copy_if_recorded();
+  } else if (const std::optional<View> view = find_recorded_view()) {
+    if (phase_ == Phase::kRecordingNew) {
+      start_copy_if_leader_replied(*view);
+    } else {
+      metadata.take_new_incarnation(get_epoch(*view));
+      start_phase(Phase::kRecordingNew);
+    }
   }
   if (!installer_) {
     if (context_.is_due(timer_.get_due_time())) {
@@ -80,7 +85,7 @@ LogInstaller::Progress Recovery::poll() {
   return progress;
 }
 
-void Recovery::start_copy_if_recorded() {
+std::optional<View> Recovery::find_recorded_view() {
   uint32_t reply_count = 0;
   View view;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
@@ -93,13 +98,15 @@ void Recovery::start_copy_if_recorded() {
     ++reply_count;
     view = std::max(view, reply->view);
   });
+  if (reply_count < context_.quorums.get_majority()) return std::nullopt;
+  return view;
+}
+
+void Recovery::start_copy_if_leader_replied(View view) {
   const ReplicaIndex leader = context_.quorums.get_leader(view);
   const std::optional<RecoveryReply>& reply = replies_[leader];
   // A view below the one of the commit point would have a leader that lacks committed entries.
-  if (reply_count < context_.quorums.get_majority() || !reply || reply->view != view ||
-      !reply->is_leading || view < context_.commit_view) {
-    return;
-  }
+  if (!reply || reply->view != view || !reply->is_leading || view < context_.commit_view) return;
   context_.metadata.modify().view = view;
   installer_.emplace(context_, leader, reply->last_index);
 }

@@ -9,11 +9,14 @@ namespace cidrel {
 
 // Rejoins a replica whose disk is empty or incomplete. It has forgotten what it vouched for, so:
 //
-// 1. It takes an incarnation above all that f+1 other replicas report.
-// 2. f+1 other normal replicas durably record it. The leader of their highest view is among them.
+// 1. f+1 other normal replicas durably record the highest incarnation that any of them reports.
+// 2. It takes the next one, and f+1 record that too. The leader of their highest view is among
+// them.
 // 3. It copies that leader's whole log as of the recording.
 //
-// Whatever its earlier incarnations sent is then either reflected in that log, or rejected.
+// Whatever its earlier incarnations sent is then either reflected in that log, or rejected. Because
+// of step 1, incarnation n+1 exists only once every later recovery will learn of n. So no aborted
+// recovery leaves a higher incarnation behind, and one that a peer reports proves an old disk.
 class Recovery {
  public:
   // `attempt` differs for each Recovery of one process.
@@ -28,12 +31,17 @@ class Recovery {
   std::string describe_progress() const;
 
  private:
+  enum class Phase { kWaitingForPeers, kRecordingPrevious, kRecordingNew };
+
   ReplicaMask get_complete_peers() const;
-  void restart_recording();
-  void start_copy_if_recorded();
+  // Requests new replies, and ignores those to earlier requests.
+  void start_phase(Phase phase);
+  // Returns the highest view among the replies, once f+1 of them are from current incarnations.
+  std::optional<View> find_recorded_view();
+  void start_copy_if_leader_replied(View view);
 
   ReplicaContext& context_;
-  bool has_incarnation_ = false;
+  Phase phase_ = Phase::kWaitingForPeers;
   uint64_t nonce_;
   RetryTimer timer_;
   PerReplica<std::optional<RecoveryReply>> replies_;

@@ -74,9 +74,8 @@ std::optional<ByteView> ReplicaLog::find_payload(const OrderKey& key) const {
   const std::optional<LogIndex> index = is_next ? next_index : find_index(key);
   if (!index) return std::nullopt;
   last_payload_index_ = *index;
-  const KeyedBatch& entry = get_keyed_batch(*index);
-  return entry.batch ? ByteView(*entry.batch->payload)
-                     : static_cast<const Entry&>(entry).retired_payload;
+  if (*index <= get_sync_point()) return synced_[*index - base_.index - 1].get_payload();
+  return *get_keyed_batch(*index).batch->payload;
 }
 
 uint64_t ReplicaLog::count_bytes_after(LogIndex index) const {
@@ -115,8 +114,9 @@ bool ReplicaLog::release_next(ClusterTime now) {
   return true;
 }
 
-bool ReplicaLog::append_synced(const OrderKey& key, const BatchPointer& batch) {
-  bool is_repair = drop_unsynced_before(key);
+ReplicaLog::SyncOutcome ReplicaLog::append_synced(const OrderKey& key, const BatchPointer& batch) {
+  std::vector<BatchPointer> dropped_batches = drop_unsynced_before(key);
+  bool is_repair = !dropped_batches.empty();
   if (unsynced_.empty() && !early_buffer_.empty() && early_buffer_.begin()->first == key) {
     release_next(key.deadline);
   }
@@ -128,7 +128,7 @@ bool ReplicaLog::append_synced(const OrderKey& key, const BatchPointer& batch) {
   }
   has_unmarked_repair_ |= is_repair;
   if (is_repair) note_change_after(get_sync_point() - 1);
-  return is_repair;
+  return {is_repair, std::move(dropped_batches)};
 }
 
 template <typename MakeRecord>
@@ -340,15 +340,16 @@ void ReplicaLog::erase_key(const KeyedBatch& entry) {
   if (entry.batch && entry.batch->key == entry.key) entry.batch->key.reset();
 }
 
-bool ReplicaLog::drop_unsynced_before(const OrderKey& key) {
-  bool has_dropped = false;
+std::vector<BatchPointer> ReplicaLog::drop_unsynced_before(const OrderKey& key) {
+  std::vector<BatchPointer> dropped_batches;
   while (true) {
     if (unsynced_.empty() && !early_buffer_.empty() && early_buffer_.begin()->first < key) {
       release_next(ClusterTime::max());
     }
-    if (unsynced_.empty() || unsynced_.front().key >= key) return has_dropped;
-    erase_key(pop_unsynced());
-    has_dropped = true;
+    if (unsynced_.empty() || unsynced_.front().key >= key) return dropped_batches;
+    KeyedBatch entry = pop_unsynced();
+    erase_key(entry);
+    dropped_batches.push_back(std::move(entry.batch));
   }
 }
 

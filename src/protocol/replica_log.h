@@ -5,6 +5,7 @@
 #include <boost/container/deque.hpp>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "protocol/batch_pool.h"
 #include "protocol/payload_arena.h"
@@ -49,6 +50,11 @@ class ReplicaLog {
     ByteView get_payload() const { return batch ? ByteView(*batch->payload) : retired_payload; }
   };
 
+  struct SyncOutcome {
+    bool is_repair = false;  // The log hash of the kept entries has changed.
+    std::vector<BatchPointer> dropped_batches;
+  };
+
   ReplicaLog(WriteAheadLog& wal, RestoredLog restored);
 
   LogIndex get_base_index() const { return base_.index; }
@@ -81,9 +87,9 @@ class ReplicaLog {
   // ---- Sync
 
   // The sync rule. Appends the leader's next entry to the synced prefix, drops the unsynced entries
-  // with smaller keys and keeps those with greater ones. Returns whether the log hash of the kept
-  // entries changed. A follower must call write_sync_marker() before its next vote.
-  bool append_synced(const OrderKey& key, const BatchPointer& batch);
+  // with smaller keys and keeps those with greater ones. A follower must call write_sync_marker()
+  // before its next vote.
+  SyncOutcome append_synced(const OrderKey& key, const BatchPointer& batch);
   // Records the sync point, and returns the record that a sync acknowledgement must wait for.
   WalSequence write_sync_marker();
   void advance_commit_point(LogIndex index);
@@ -144,8 +150,8 @@ class ReplicaLog {
   void push_synced(KeyedBatch entry);
   void push_unsynced(KeyedBatch entry);
   void erase_key(const KeyedBatch& entry);
-  // Drops the unsynced and early entries before `key`, and returns whether there were any.
-  bool drop_unsynced_before(const OrderKey& key);
+  // Drops the unsynced and early entries before `key`, and returns their batches.
+  std::vector<BatchPointer> drop_unsynced_before(const OrderKey& key);
   KeyedBatch pop_unsynced();
   template <typename MakeRecord>
   WalSequence write_key_ranges(LogIndex first_index, MakeRecord make_record);

@@ -1,6 +1,5 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
-#include "base/coverage.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
@@ -30,7 +29,6 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
   };
   if (!decoded || !std::visit(dispatch, *decoded)) ++context_.counters.invalid_messages;
   if (is_participating() && context_.metadata.is_incarnation_superseded()) {
-    CIDREL_PROBE("protocol.incarnation_superseded");
     start_recovery("another replica knows a later incarnation of this one");
   }
 }

@@ -338,8 +338,8 @@ void FaultInjector::restore_old_disk(ReplicaHost& target) {
   }
 }
 
-// The target takes two incarnations and loses its disk again, and the others crash before they have
-// stored either. Its delayed requests then carry a higher incarnation than its next recovery takes.
+// The target takes two incarnations and loses its disk again, and the others crash and forget what
+// they have not stored. Its delayed requests then arrive during or after its next recovery.
 void FaultInjector::abort_recoveries(ReplicaHost& target) {
   if (!may_lose_data(target)) return;
   // Once in a run, since other faults would break the sequence and so must pause.

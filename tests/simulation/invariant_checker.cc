@@ -30,10 +30,15 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
                           record.status.state == ReplicaState::kViewChange)) {
     votes_.check_replica(host, record.status, views_.rbegin()->first);
   }
+  record.highest_incarnation = std::max(record.highest_incarnation, record.status.incarnation);
   // Until it is normal, a replica may still hold the log of an earlier epoch.
   if (record.status.state != ReplicaState::kNormal) {
     record.checked_index = {};
     return;
+  }
+  if (record.status.incarnation < record.highest_incarnation) {
+    world_.report_violation("{} is normal with incarnation {} after it had taken {}",
+                            host.get_name(), record.status.incarnation, record.highest_incarnation);
   }
   check_committed_prefix(host, record);
   check_digest(host, record);

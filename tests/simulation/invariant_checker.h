@@ -14,7 +14,8 @@ class InvariantChecker {
   InvariantChecker(World& world, uint32_t replica_count)
       : world_(world), fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1) {}
 
-  // Committed prefixes and state digests agree on all replicas and never change.
+  // Committed prefixes and state digests agree on all replicas and never change. A normal replica
+  // has the highest incarnation that it ever took, so no stray message can make it recover.
   void check_replica(const ReplicaHost& host);
   // One process leads each view, with one log. A replica keeps the views that it has promised.
   void check_message(const ReplicaHost& source, const Message& message);
@@ -30,6 +31,7 @@ class InvariantChecker {
     LogIndex checked_index;
     StateDigest checked_digest;
     View promised_view;
+    uint64_t highest_incarnation = 0;
   };
   struct ViewRecord {
     uint64_t start_count = 0;

@@ -118,14 +118,9 @@ MonotonicTime ReplicaHost::poll_process() {
     return kNever;
   }
   // A replica is normal as soon as it has caught up, and complete once that is on its disk.
-  // Below the incarnation of an aborted recovery, a stray message can still make it recover again.
-  if (has_unrepaired_loss_ && recovery_end_sequence_ == kUnrecovered) {
-    const ReplicaStatus status = get_status();
-    highest_incarnation_ = std::max(highest_incarnation_, status.incarnation);
-    if (is_normal() && get_epoch(status.view) == environment_.epoch &&
-        status.incarnation == highest_incarnation_) {
-      recovery_end_sequence_ = node_->get_wal().get_last_sequence();
-    }
+  if (has_unrepaired_loss_ && recovery_end_sequence_ == kUnrecovered && is_normal() &&
+      get_epoch(get_status().view) == environment_.epoch) {
+    recovery_end_sequence_ = node_->get_wal().get_last_sequence();
   }
   for (const auto& observer : poll_observers_) observer();
   return *wake_time;

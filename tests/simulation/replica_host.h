@@ -88,7 +88,6 @@ class ReplicaHost final : public Host {
   bool was_space_limited_ = false;  // Since the start of the process.
   bool is_power_loss_armed_ = false;
   bool has_unrepaired_loss_ = false;
-  uint64_t highest_incarnation_ = 0;
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;

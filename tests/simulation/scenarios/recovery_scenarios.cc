@@ -17,29 +17,27 @@ class RecoveryScenario : public Scenario {
     wait_until("replica 3 to recover", [&] { return get_subject().is_normal(); });
   }
 
-  // Replica 3 takes incarnations 1 and 2, which nobody stores, and loses its disk again. Returns
-  // the rule that holds its requests.
-  RuleId hold_requests_of_aborted_recoveries() {
+  // Replica 3 takes incarnation 1, which nobody hears of, restarts while its peers can store
+  // nothing, and loses its disk again. Returns the rule that holds its messages.
+  RuleId hold_messages_of_aborted_recoveries() {
     start_cluster();
     commit_credits(0, "alice", 3);
-    const RuleId concealment =
-        get_network().add_rule({.sources = get_replica_mask(3),
-                                .types = kMessageTypes<Heartbeat>,
-                                .predicate = [](const Message& heartbeat) {
-                                  return std::get<Heartbeat>(heartbeat).incarnations.values[3] > 0;
-                                }});
     const RuleId strays = get_network().add_rule(
-        {.types = kMessageTypes<RecoveryRequest>,
+        {.sources = get_replica_mask(3),
+         .types = kMessageTypes<Heartbeat, RecoveryRequest>,
          .action = LinkRule::Action::kHoldUntilRemoval,
-         .predicate = [this](const Message&) { return get_subject().get_loss_count() == 1; }});
+         .predicate = [this](const Message&) {
+           return get_subject().get_loss_count() == 1 &&
+                  get_subject().get_status().incarnation + 1 >= get_subject().get_start_count();
+         }});
     wipe_and_start();
     world_.run_for(300ms);
+    EXPECT_EQ(get_subject().get_status().incarnation, 1u);
     get_subject().crash();
-    get_network().remove_rule(concealment);
     for (const ReplicaIndex index : {0, 1, 2, 4})
       get_replica(index).get_disk().stall_until(world_.get_time() + 1h);
     get_subject().start();
-    wait_until("incarnation 2", [&] { return get_subject().get_status().incarnation == 2; });
+    world_.run_for(100ms);
     get_subject().wipe_disk();
     for (ReplicaHost& replica : cluster_->get_replicas()) {
       replica.get_disk().lose_power(0);
@@ -117,26 +115,39 @@ TEST_P(RecoveryScenario, RepliesToAnEarlierRecoveryAreIgnored) {
   EXPECT_EQ(get_subject().get_status().state, ReplicaState::kRecovering);
 }
 
-TEST_P(RecoveryScenario, HigherIncarnationOfAnAbortedRecoveryRestartsTheRecovery) {
-  const RuleId strays = hold_requests_of_aborted_recoveries();
+TEST_P(RecoveryScenario, IncarnationOfAnAbortedRecoveryRestartsTheRecovery) {
+  const RuleId strays = hold_messages_of_aborted_recoveries();
   const RuleId replies = get_network().add_rule({.types = kMessageTypes<RecoveryReply>});
   wait_until("the replies", [&] { return get_network().get_match_count(replies) >= 4; });
-  ASSERT_EQ(get_subject().get_status().incarnation, 1u);
+  ASSERT_EQ(get_subject().get_status().incarnation, 0u);
   get_network().remove_rule(strays);
   world_.run_for(100ms);
   get_network().remove_rule(replies);
   wait_for_recovery();
-  EXPECT_EQ(get_subject().get_status().incarnation, 3u);
+  EXPECT_EQ(get_subject().get_status().incarnation, 2u);
   EXPECT_EQ(count_probe_hits("protocol.recovery_incarnation_superseded"), 1u);
 }
 
-TEST_P(RecoveryScenario, HigherIncarnationOfAnAbortedRecoveryMakesANormalReplicaRecover) {
-  const RuleId strays = hold_requests_of_aborted_recoveries();
-  wait_for_recovery();
-  ASSERT_EQ(get_subject().get_status().incarnation, 1u);
+TEST_P(RecoveryScenario, StrayMessagesOfAbortedRecoveriesLeaveTheDiskComplete) {
+  const RuleId strays = hold_messages_of_aborted_recoveries();
+  wait_until("a complete disk", [&] { return !get_subject().may_be_incomplete(); });
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).wipe_disk();
+  ASSERT_GT(get_network().get_match_count(strays), 0u);
   get_network().remove_rule(strays);
-  wait_until("incarnation 3", [&] { return get_subject().get_status().incarnation == 3; });
-  EXPECT_EQ(count_probe_hits("protocol.incarnation_superseded"), 1u);
+  world_.run_for(500ms);
+  EXPECT_TRUE(get_subject().is_normal());
+  commit_credits(0, "alice", 3);
+}
+
+// The restart's check misses an old disk only if further replicas have old disks too.
+TEST_P(RecoveryScenario, NormalReplicaRecoversOnceAPeerKnowsALaterIncarnation) {
+  start_cluster();
+  commit_credits(0, "alice", 3);
+  Bytes buffer;
+  const RecoveryRequest request{.incarnations = {{0, 0, 0, 5}}};
+  get_network().send(PeerId{3}, PeerId{0},
+                     encode_tagged<Message>(kMessageVersion, request, buffer));
+  wait_until("incarnation 6", [&] { return get_subject().get_status().incarnation == 6; });
 }
 
 }  // namespace

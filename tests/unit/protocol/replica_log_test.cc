@@ -33,7 +33,9 @@ class ReplicaLogTest : public ::testing::Test {
     return pool_.intern({1, number}, std::to_string(number));
   }
   void accept(uint64_t number) { log_.accept(make_key(number), get_batch(number)); }
-  bool sync(uint64_t number) { return log_.append_synced(make_key(number), get_batch(number)); }
+  bool sync(uint64_t number) {
+    return log_.append_synced(make_key(number), get_batch(number)).is_repair;
+  }
   void stage(uint64_t number) { log_.stage(make_key(number), get_batch(number)); }
   void release_through(uint64_t number) {
     while (log_.release_next(make_key(number).deadline)) continue;

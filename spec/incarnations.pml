@@ -1,0 +1,120 @@
+/* How a recovering replica chooses its incarnation, with any number of aborted recoveries. See
+ * README.md. */
+
+#define MAJORITY (REPLICAS / 2 + 1)
+#define BIT(i) (1 << (i))
+#define HAS(set, i) (((set) >> (i)) & 1)
+#define COUNT(s) (HAS(s, 0) + HAS(s, 1) + HAS(s, 2) + HAS(s, 3) + HAS(s, 4))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* Only replicas 0 and 1 lose their disks, so a vector has two elements. */
+#define SUBJECTS 2
+#define AT(r, subject) ((r) * SUBJECTS + (subject))
+#define OWN(r) vector[AT(r, r)]
+#define OTHER(r) (1 - (r))
+#define FAULT_LIMIT(r) ((r) == 0 -> FAULTS_0 : FAULTS_1)
+
+mtype = { NORMAL, RECORDING_PREVIOUS, RECORDING_NEW }
+
+mtype phase[REPLICAS] = NORMAL;
+byte vector[AT(REPLICAS, 0)];
+byte reply_senders[SUBJECTS];     /* The replies to the current nonce. */
+byte reply_incarnation[SUBJECTS]; /* Of the other subject, when it replied. */
+
+byte highest_taken[SUBJECTS], highest_completed[SUBJECTS], fault_count[SUBJECTS];
+hidden byte i;
+
+inline start_phase(r, next) {
+  phase[r] = next;
+  reply_senders[r] = 0;
+  reply_incarnation[r] = 0
+}
+
+/* A recovering replica adopts a higher incarnation of its own, and starts again. */
+inline learn(r, subject, incarnation) {
+  if
+  :: incarnation > vector[AT(r, subject)] ->
+    vector[AT(r, subject)] = incarnation;
+    if
+    :: r == subject -> start_phase(r, RECORDING_PREVIOUS)
+    :: else
+    fi
+  :: else
+  fi
+}
+
+#ifdef BUG_STRAY_RECOVERY_REPLY
+#define VALID_SENDERS(r) reply_senders[r]
+#else
+#define VALID_SENDERS(r) \
+  (reply_senders[r] & ~((vector[AT(r, OTHER(r))] > reply_incarnation[r]) << OTHER(r)))
+#endif
+
+proctype Replica(byte r) {
+  byte subject, choice;
+end:
+  do
+  /* Any incarnation that was ever taken may arrive, by a heartbeat or a stray request. */
+  :: atomic {
+    select (subject : 0 .. SUBJECTS - 1);
+    select (choice : 0 .. highest_taken[subject]);
+    d_step { learn(r, subject, choice); subject = 0; choice = 0 }
+  }
+  /* Record a request and answer it. The requester may use the reply arbitrarily late. */
+  :: atomic {
+    phase[r] == NORMAL ->
+    select (subject : 0 .. SUBJECTS - 1);
+    d_step {
+      if
+      :: phase[subject] != NORMAL ->
+#ifdef BUG_PREVIOUS_NOT_RECORDED
+        learn(r, subject, (phase[subject] == RECORDING_NEW -> OWN(subject) : 0));
+#else
+        learn(r, subject, OWN(subject));
+#endif
+        reply_senders[subject] = reply_senders[subject] | BIT(r);
+        reply_incarnation[subject] = (r < SUBJECTS -> OWN(r) : reply_incarnation[subject]);
+        for (i : 0 .. SUBJECTS - 1) { learn(subject, i, vector[AT(r, i)]) }
+      :: else
+      fi;
+      subject = 0
+    }
+  }
+  :: d_step {
+    phase[r] == RECORDING_PREVIOUS && COUNT(VALID_SENDERS(r)) >= MAJORITY &&
+    OWN(r) < LAST_INCARNATION ->
+    OWN(r)++;
+    highest_taken[r] = MAX(highest_taken[r], OWN(r));
+    start_phase(r, RECORDING_NEW)
+  }
+  :: d_step {
+    phase[r] == RECORDING_NEW && COUNT(VALID_SENDERS(r)) >= MAJORITY ->
+    /* Whatever the replica sent from an earlier disk is superseded. */
+    assert(OWN(r) > highest_completed[r]);
+    /* No message can make the complete replica recover again. */
+    assert(OWN(r) == highest_taken[r]);
+    highest_completed[r] = OWN(r);
+    start_phase(r, NORMAL)
+  }
+  /* Restart during a recovery. */
+  :: d_step {
+    phase[r] == RECORDING_NEW && fault_count[r] < FAULT_LIMIT(r) ->
+    fault_count[r]++;
+    start_phase(r, RECORDING_PREVIOUS)
+  }
+  /* Lose the disk, in any phase. */
+  :: d_step {
+    r < SUBJECTS && fault_count[r] < FAULT_LIMIT(r) ->
+    fault_count[r]++;
+    for (i : 0 .. SUBJECTS - 1) { vector[AT(r, i)] = 0 }
+    start_phase(r, RECORDING_PREVIOUS)
+  }
+  od
+}
+
+init {
+  byte r;
+  atomic {
+    for (r : 0 .. REPLICAS - 1) { run Replica(r) }
+  }
+}
