@@ -31,24 +31,20 @@ inline start_phase(r, next) {
 }
 
 /* A recovering replica adopts a higher incarnation of its own, and starts again. */
-inline learn(r, subject, incarnation) {
+inline learn(r, owner, incarnation) {
   if
-  :: incarnation > vector[AT(r, subject)] ->
-    vector[AT(r, subject)] = incarnation;
+  :: incarnation > vector[AT(r, owner)] ->
+    vector[AT(r, owner)] = incarnation;
     if
-    :: r == subject -> start_phase(r, RECORDING_PREVIOUS)
+    :: r == owner -> start_phase(r, RECORDING_PREVIOUS)
     :: else
     fi
   :: else
   fi
 }
 
-#ifdef BUG_STRAY_RECOVERY_REPLY
-#define VALID_SENDERS(r) reply_senders[r]
-#else
 #define VALID_SENDERS(r) \
   (reply_senders[r] & ~((vector[AT(r, OTHER(r))] > reply_incarnation[r]) << OTHER(r)))
-#endif
 
 proctype Replica(byte r) {
   byte subject, choice;
@@ -68,16 +64,18 @@ end:
       if
       :: phase[subject] != NORMAL ->
 #ifdef BUG_PREVIOUS_NOT_RECORDED
-        learn(r, subject, (phase[subject] == RECORDING_NEW -> OWN(subject) : 0));
+        choice = (phase[subject] == RECORDING_NEW -> OWN(subject) : 0);
 #else
-        learn(r, subject, OWN(subject));
+        choice = OWN(subject);
 #endif
+        learn(r, subject, choice);
         reply_senders[subject] = reply_senders[subject] | BIT(r);
         reply_incarnation[subject] = (r < SUBJECTS -> OWN(r) : reply_incarnation[subject]);
         for (i : 0 .. SUBJECTS - 1) { learn(subject, i, vector[AT(r, i)]) }
       :: else
       fi;
-      subject = 0
+      subject = 0;
+      choice = 0
     }
   }
   :: d_step {
