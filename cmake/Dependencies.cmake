@@ -10,7 +10,8 @@ function(cidrel_import_archive name)
   set_target_properties(archive::${name} PROPERTIES IMPORTED_LOCATION ${CIDREL_${name}_ARCHIVE})
 endfunction()
 
-foreach(name absl_raw_logging_internal absl_throw_delegate nghttp2 sodium uring zstd)
+foreach(name absl_raw_hash_set absl_raw_logging_internal absl_throw_delegate nghttp2 sodium uring
+             zstd)
   cidrel_import_archive(${name})
 endforeach()
 # Under AddressSanitizer, Abseil's B-tree checks its iterators and logs through this archive.

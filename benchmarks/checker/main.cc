@@ -3,12 +3,13 @@
 
 #include <sys/resource.h>
 
-#include "base/metrics.h"
+#include <ctime>
+#include <functional>
+
 #include "bench/workload.h"
 #include "check/checker.h"
 #include "check/ledger_model.h"
 #include "check/resp.h"
-#include "clock/software_clock.h"
 
 namespace cidrel::bench {
 namespace {
@@ -21,22 +22,23 @@ constexpr uint64_t kConnectionCount = 20'000;
 class HistoryGenerator {
  public:
   struct Exchange {
-    Bytes command;
+    Request request;
     Bytes reply;
   };
 
   Exchange generate_exchange(Bytes& log) {
     const Request request = workload_.draw_request().request;
-    Exchange exchange;
-    encoder_.append_request(exchange.command, request);
-    const check::Command command = check::parse_command(exchange.command);
+    Exchange exchange{request};
+    Bytes encoding;
+    encoder_.append_request(encoding, request);
+    const check::Command command = check::parse_command(encoding);
     if (!is_write(command.kind)) {
       exchange.reply = model_.evaluate_read(tail_, command.kind, compute_hash128(command.key));
       return exchange;
     }
     exchange.reply = model_.apply_write(++tail_, command);
     workload_.record_reply(request, exchange.reply);
-    log += fmt::format("*3\r\n:{}\r\n{}{}", tail_, exchange.command, exchange.reply);
+    log += fmt::format("*3\r\n:{}\r\n{}{}", tail_, encoding, exchange.reply);
     return exchange;
   }
 
@@ -49,30 +51,58 @@ class HistoryGenerator {
   Position tail_;
 };
 
+Duration measure_cpu_time(const std::function<void()>& work) {
+  const std::clock_t start = std::clock();
+  work();
+  return std::chrono::microseconds(std::clock() - start);
+}
+
 bool time_checker(uint64_t command_count, uint64_t id_window) {
   HistoryGenerator generator;
   check::HistoryChecker checker({.id_window = id_window});
-  Duration elapsed{};
+  RequestEncoder encoder;
+  check::EntryParser parser;
+  check::ParsedAttempts attempts;
+  Bytes command;
+  Bytes log;
+  std::vector<HistoryGenerator::Exchange> exchanges(kCommandsPerSeal);
+  std::vector<check::ParsedEntry> entries;
+  Duration attempt_time{};
+  Duration parse_time{};
+  Duration join_time{};
   MonotonicTime time;
   for (uint64_t index = 0; index < command_count;) {
-    Bytes log;
-    std::vector<HistoryGenerator::Exchange> exchanges(kCommandsPerSeal);
+    log.clear();
     for (auto& exchange : exchanges) exchange = generator.generate_exchange(log);
-    const MonotonicTime start = read_monotonic_time();
-    for (const auto& [command, reply] : exchanges) {
-      checker.add_attempt({index++ % kConnectionCount, time, time + 1us, command, reply});
-      time += 3us;
-    }
-    checker.seal(time);
-    checker.add_log_entries(log);
-    elapsed += read_monotonic_time() - start;
+    attempt_time += measure_cpu_time([&] {
+      for (const auto& [request, reply] : exchanges) {
+        command.clear();
+        encoder.append_request(command, request);
+        attempts.add_attempt({index++ % kConnectionCount, time, time + 1us, command, reply});
+        time += 3us;
+      }
+    });
+    parse_time += measure_cpu_time([&] {
+      entries.clear();
+      for (check::RespReader reader(log); const auto entry = parser.parse_entry(reader);) {
+        entries.push_back(*entry);
+      }
+    });
+    join_time += measure_cpu_time([&] {
+      checker.add_attempts(attempts);
+      checker.seal(time);
+      checker.add_log_entries(entries);
+    });
   }
   const check::CheckReport report = checker.finish();
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
-  fmt::print("{} attempts in {:.1f} s, {} ns each, {} violations, peak memory {} MiB\n",
-             report.attempt_count, convert_to_seconds(elapsed),
-             elapsed.count() / report.attempt_count, report.violation_count, usage.ru_maxrss >> 10);
+  fmt::print("{} attempts, {} entries, {} violations, peak memory {} MiB\n", report.attempt_count,
+             report.log_entry_count, report.violation_count, usage.ru_maxrss >> 10);
+  fmt::print("CPU for each entry: join {} ns; on other threads, attempts {} ns and log {} ns\n",
+             join_time.count() / report.log_entry_count,
+             attempt_time.count() / report.log_entry_count,
+             parse_time.count() / report.log_entry_count);
   return report.violation_count == 0;
 }
 

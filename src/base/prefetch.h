@@ -21,4 +21,9 @@ inline void prefetch_bytes(ByteView bytes) {
   }
 }
 
+template <typename T>
+void prefetch_object(const T& object) {
+  prefetch_bytes({reinterpret_cast<const char*>(&object), sizeof(object)});
+}
+
 }  // namespace cidrel

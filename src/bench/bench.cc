@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "bench/floor_server.h"
+#include "bench/log_reader.h"
 #include "bench/phase.h"
 #include "bench/resource_monitor.h"
 #include "bench/scratch_cluster.h"
@@ -47,7 +48,7 @@ Json convert_options_to_json(const BenchOptions& options) {
           {"faults", options.faults},
           {"zone_round_trip_us", options.zone_round_trip_us},
           {"settings", options.settings},
-          {"cores", list_usable_cores().size()}};
+          {"cores", count_available_cores()}};
 }
 
 class Benchmark {
@@ -219,6 +220,7 @@ class Benchmark {
     result_.update(statistics.to_json());
     result_.update(monitor->finish_measurement());
     failure_count_ = statistics.get_failure_count();
+    max_check_lag_ = phase.get_max_check_lag();
     return {};
   }
 
@@ -277,6 +279,9 @@ class Benchmark {
                         {"violation_count", report.violation_count},
                         {"violations", report.violations},
                         {"seconds", convert_to_seconds(read_monotonic_time() - start_time)}};
+    if (options_.check_mode == "stream") {
+      result_["check"]["max_lag_seconds"] = convert_to_seconds(max_check_lag_);
+    }
     return check::convert_to_status(report);
   }
 
@@ -316,6 +321,7 @@ class Benchmark {
   uint32_t phase_count_ = 0;
   std::unique_ptr<Verifier> verifier_;
   uint64_t failure_count_ = 0;
+  Duration max_check_lag_{};
   Json result_;
 };
 

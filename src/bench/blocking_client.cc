@@ -10,10 +10,12 @@
 namespace cidrel::bench {
 namespace {
 
-constexpr Duration kReplyTimeout = 10s;
+// A paused proxy is left after the first timeout. Each timeout doubles it, for a slow cluster.
+constexpr Duration kFirstReplyTimeout = 2s;
+constexpr Duration kMaxReplyTimeout = 16s;
 constexpr Duration kRetryTimeout = 60s;
 constexpr Duration kRetryDelay = 20ms;
-constexpr size_t kReadBufferBytes = size_t{1} << 20;
+constexpr size_t kReadBufferBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ BlockingClient::BlockingClient(Endpoints endpoints, uint64_t first_connection_id
 
 Result<check::Attempt> BlockingClient::call(ByteView command) {
   const MonotonicTime start = read_monotonic_time();
+  reply_timeout_ = kFirstReplyTimeout;
   for (size_t failure_count = 1;; ++failure_count) {
     const Result<ByteView> reply = call_once(command);
     const MonotonicTime now = read_monotonic_time();
@@ -34,7 +37,7 @@ Result<check::Attempt> BlockingClient::call(ByteView command) {
     const bool is_transient =
         reply ? code == "TIMEOUT" || code == "OVERLOADED"
               : reply.get_error().error_number != EXDEV &&
-                    (has_connected_ || failure_count < endpoints_.servers.size());
+                    (!endpoints_.cluster_id.empty() || failure_count < endpoints_.servers.size());
     if (!is_transient || now - start > kRetryTimeout) {
       return make_error("{}: {}: {}", endpoints_.servers[server_index_].address.to_string(),
                         check::describe_value(command),
@@ -69,7 +72,6 @@ Result<ByteView> BlockingClient::call_once(ByteView command) {
     CIDREL_ASSIGN_OR_RETURN(const ByteView reply, receive_reply());
     if (reply.starts_with('-')) return reply;
     CIDREL_RETURN_IF_ERROR(check_cluster_id());
-    has_connected_ = true;
   }
   output_ = command;
   return receive_reply();
@@ -94,7 +96,7 @@ Status BlockingClient::check_cluster_id() {
 }
 
 Result<ByteView> BlockingClient::receive_reply() {
-  const MonotonicTime deadline = read_monotonic_time() + kReplyTimeout;
+  const MonotonicTime deadline = read_monotonic_time() + reply_timeout_;
   input_.clear();
   // An array is scanned by element, so that each byte of a large reply is scanned about once.
   size_t scanned_size = 0;
@@ -128,7 +130,9 @@ Status BlockingClient::wait_for_input(MonotonicTime deadline) {
     pollfd readable{.fd = stream_.get_socket(), .events = POLLIN};
     ::poll(&readable, 1, output_.empty() ? 100 : 1);
   }
-  return make_error("no reply within {} s", kReplyTimeout / 1s);
+  const Duration timeout =
+      std::exchange(reply_timeout_, std::min(2 * reply_timeout_, kMaxReplyTimeout));
+  return make_error("no reply within {} s", timeout / 1s);
 }
 
 Result<Position> fetch_tail(BlockingClient& client) {

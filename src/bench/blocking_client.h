@@ -34,7 +34,7 @@ class BlockingClient {
   Endpoints endpoints_;
   size_t server_index_ = 0;
   uint64_t connection_id_;
-  bool has_connected_ = false;
+  Duration reply_timeout_{};
   Stream stream_;
   Bytes output_;
   Bytes input_;

@@ -113,6 +113,7 @@ Status run_load(const LoadPlan& plan, LoadObserver& observer) {
     }
     if (control->start_time.load() != MonotonicTime()) {
       control->should_stop = is_interrupted();
+      control->is_paused = plan.is_preload && observer.is_backlogged();
       CIDREL_RETURN_IF_ERROR(observer.handle_progress(send_time, receive_time));
     } else if (is_interrupted()) {
       return make_error("interrupted before the load began");

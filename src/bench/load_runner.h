@@ -17,6 +17,8 @@ class LoadObserver {
   // Every attempt sent before `send_time`, and every reply before `receive_time`, has been passed.
   // An error ends the load at once.
   virtual Status handle_progress(MonotonicTime send_time, MonotonicTime receive_time) = 0;
+  // While this is true, a preload sends no further command.
+  virtual bool is_backlogged() const = 0;
 };
 
 // Runs `plan` in worker processes, each of which has a limit of its own on open files. An interrupt

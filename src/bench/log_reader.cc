@@ -1,51 +1,30 @@
 #include "bench/log_reader.h"
 
-#include "check/command.h"
-#include "check/observation.h"
-#include "check/resp.h"
+#include "check/log_entry.h"
 
 namespace cidrel::bench {
-namespace {
 
-constexpr int64_t kPageEntryCount = 10'000;
-
-Bytes encode_page_request(Position first_position) {
+Bytes encode_page_request(Position first_position, uint64_t entry_count) {
   return check::encode_command(
-      {"LOG.READ", std::to_string(first_position.value), std::to_string(kPageEntryCount)});
-}
-
-}  // namespace
-
-LogReader::LogReader(const Endpoints& endpoints, Position start_position, size_t connection_count)
-    : last_position_(start_position) {
-  while (clients_.size() < connection_count) clients_.emplace_back(endpoints);
+      {"LOG.READ", std::to_string(first_position.value), std::to_string(entry_count)});
 }
 
 Result<ByteView> LogReader::read_entries() {
   while (true) {
     const bool was_sent_ahead = std::exchange(has_sent_ahead_, false);
     CIDREL_ASSIGN_OR_RETURN(const check::Attempt attempt,
-                            clients_[client_index_].call(encode_page_request(last_position_ + 1)));
+                            client_.call(encode_page_request(last_position_ + 1)));
     check::RespReader reader(attempt.reply);
     const int64_t count = reader.read_array_header();
     if (!reader.is_ok()) return make_error("LOG.READ got {}", check::describe_value(attempt.reply));
     if (count > 0) {
       last_position_ = last_position_ + count;
-      request_next_pages(count == kPageEntryCount);
+      client_.send_ahead(encode_page_request(last_position_ + 1));
       has_sent_ahead_ = true;
       return reader.get_remainder();
     }
     // An empty reply to an earlier request says nothing about the tail now.
     if (!was_sent_ahead) return ByteView{};
-  }
-}
-
-void LogReader::request_next_pages(bool was_page_full) {
-  // A short page usually ends at the tail, where the starts of later pages are not known.
-  if (was_page_full) client_index_ = (client_index_ + 1) % clients_.size();
-  for (size_t offset = 0; offset < (was_page_full ? clients_.size() : 1); ++offset) {
-    clients_[(client_index_ + offset) % clients_.size()].send_ahead(
-        encode_page_request(last_position_ + 1 + offset * kPageEntryCount));
   }
 }
 

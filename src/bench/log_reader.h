@@ -1,27 +1,25 @@
 #pragma once
 
-#include <deque>
-
 #include "bench/blocking_client.h"
 
 namespace cidrel::bench {
 
-// Reads a cluster's log with LOG.READ. It requests the next entries while the caller works.
+inline constexpr uint64_t kPageEntryCount = 10'000;  // The limit of LOG.READ.
+Bytes encode_page_request(Position first_position, uint64_t entry_count = kPageEntryCount);
+
+// Reads a cluster's log on one connection. It requests the next entries while the caller works.
 class LogReader {
  public:
-  // Reading begins after `start_position`. Each page waits for a commit, so a reader that must keep
-  // up with a saturated cluster needs several connections. They request consecutive pages.
-  LogReader(const Endpoints& endpoints, Position start_position, size_t connection_count = 1);
+  // Reading begins after `start_position`.
+  LogReader(const Endpoints& endpoints, Position start_position)
+      : client_(endpoints), last_position_(start_position) {}
 
   // Has the contract of check::LogSource.
   Result<ByteView> read_entries();
   Position get_last_position() const { return last_position_; }
 
  private:
-  void request_next_pages(bool was_page_full);
-
-  std::deque<BlockingClient> clients_;
-  size_t client_index_ = 0;  // Of the client that reads the next page.
+  BlockingClient client_;
   Position last_position_;
   bool has_sent_ahead_ = false;
 };

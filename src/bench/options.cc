@@ -33,7 +33,7 @@ size_t choose_worker_count(const BenchOptions& options, size_t core_count) {
 }  // namespace
 
 Status resolve_defaults(BenchOptions& options) {
-  const size_t core_count = list_usable_cores().size();
+  const size_t core_count = count_available_cores();
   const size_t total_connections = options.connection_count + options.idle_connection_count;
   const size_t descriptor_budget =
       std::max(raise_open_file_limit(), 2 * kReservedDescriptors) - kReservedDescriptors;

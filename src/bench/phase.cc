@@ -1,5 +1,7 @@
 #include "bench/phase.h"
 
+#include "base/metrics.h"
+
 namespace cidrel::bench {
 
 Status Phase::run(StartHandler start_handler) {
@@ -23,11 +25,18 @@ void Phase::handle_record(const AttemptRecord& record, ByteView reply) {
 
 Status Phase::handle_progress(MonotonicTime send_time, MonotonicTime receive_time) {
   statistics_->close_intervals(receive_time);
+  const Duration check_lag =
+      checks_during_load_ ? receive_time - std::max(start_time_, verifier_->get_checked_time())
+                          : 0s;
+  max_check_lag_ = std::max(max_check_lag_, check_lag);
   const int64_t second = (receive_time - start_time_) / 1s;
   if (!label_.empty() && second > (last_print_time_ - start_time_) / 1s) {
     const Duration elapsed = receive_time - std::exchange(last_print_time_, receive_time);
-    fmt::print(stderr, "{:<8}{:>5} s {}\n", Duration(second * 1s) <= warmup_ ? "warm-up" : label_,
-               second, statistics_->take_progress_line(elapsed));
+    fmt::print(stderr, "{:<8}{:>5} s {}{}\n", Duration(second * 1s) <= warmup_ ? "warm-up" : label_,
+               second, statistics_->take_progress_line(elapsed),
+               checks_during_load_
+                   ? fmt::format("   check lag {:.1f} s", convert_to_seconds(check_lag))
+                   : "");
   }
   return verifier_ ? verifier_->seal(send_time) : Status();
 }

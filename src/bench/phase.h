@@ -25,11 +25,14 @@ class Phase final : LoadObserver {
   Status run(StartHandler start_handler = {});
   // After a successful run().
   const Statistics& get_statistics() const { return *statistics_; }
+  // The longest time by which the streaming check was behind the load.
+  Duration get_max_check_lag() const { return max_check_lag_; }
 
  private:
   void handle_start(MonotonicTime start_time, const std::vector<pid_t>& worker_pids) override;
   void handle_record(const AttemptRecord& record, ByteView reply) override;
   Status handle_progress(MonotonicTime send_time, MonotonicTime receive_time) override;
+  bool is_backlogged() const override { return checks_during_load_ && verifier_->is_backlogged(); }
 
   std::string label_;
   LoadPlan plan_;
@@ -40,6 +43,7 @@ class Phase final : LoadObserver {
   std::unique_ptr<Statistics> statistics_;
   MonotonicTime start_time_;
   MonotonicTime last_print_time_;
+  Duration max_check_lag_{};
 };
 
 }  // namespace cidrel::bench

@@ -40,7 +40,7 @@ void use_demo_load(BenchOptions& options) {
   use_leader_fault(options, "kill-leader");
   options.duration_seconds = 10;
   options.tolerates_lag = true;
-  if (const size_t core_count = list_usable_cores().size(); core_count < kCoresForPeak) {
+  if (const size_t core_count = count_available_cores(); core_count < kCoresForPeak) {
     options.rate = 1'000 * static_cast<double>(core_count);
     options.connection_count = 50 * core_count;
     options.wait_mode = "sleep";

@@ -94,6 +94,9 @@ std::string format_summary(const Json& result) {
                     check["attempts"].dump(), check["log_entries"].dump(),
                     get_number(check, "seconds"), check["violation_count"].dump(),
                     check["unverified"].dump()));
+    if (check.contains("max_lag_seconds")) {
+      add_line("check lag", fmt::format("at most {:.1f} s", get_number(check, "max_lag_seconds")));
+    }
   }
   return text + format_trend(result);
 }

@@ -1,8 +1,7 @@
 #include "bench/verifier.h"
 
-#include <sys/resource.h>
-
 #include "check/resp.h"
+#include "os/threads.h"
 
 namespace cidrel::bench {
 namespace {
@@ -10,8 +9,7 @@ namespace {
 constexpr Duration kSealInterval = 50ms;
 constexpr size_t kMaxQueuedBytes = size_t{12} << 30;
 constexpr size_t kSampleSize = 500;
-// Enough for 300,000 entries a second at a commit latency of 0.5 s.
-constexpr size_t kLogConnectionCount = 16;
+constexpr size_t kBacklogBytes = size_t{128} << 20;
 constexpr uint64_t kFirstSampleConnection = uint64_t{1} << 62;
 
 }  // namespace
@@ -35,7 +33,7 @@ Result<std::unique_ptr<Verifier>> Verifier::create(const Endpoints& endpoints,
 
 Verifier::Verifier(const Endpoints& endpoints, const check::CheckOptions& options)
     : options_(options),
-      log_reader_(endpoints, options.start_position, kLogConnectionCount),
+      log_reader_(endpoints, options.start_position),
       checker_(options),
       feeder_(checker_, [this] { return read_log_entries(); }) {}
 
@@ -52,7 +50,9 @@ Status Verifier::stop_checking() {
 void Verifier::start_checking() {
   if (thread_.joinable()) return;
   thread_ = std::jthread([this](const std::stop_token& stop) {
+    set_thread_name("cidrel-check");
     Status status = check_chunks(stop);
+    log_reader_.wait_for_fetches();
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
   });
@@ -77,14 +77,16 @@ Status Verifier::seal(MonotonicTime time) {
   const std::lock_guard lock(mutex_);
   if (queued_bytes_ > kMaxQueuedBytes) {
     return make_error("{} bytes of history await their check; use --check stream or a lower rate",
-                      queued_bytes_);
+                      queued_bytes_.load());
   }
   return status_;
 }
 
+bool Verifier::is_backlogged() const { return queued_bytes_ > kBacklogBytes; }
+
 void Verifier::enqueue_chunk(MonotonicTime seal_time) {
   last_seal_time_ = std::max(last_seal_time_, seal_time);
-  Chunk chunk{open_records_, last_seal_time_};
+  Chunk chunk{{open_records_.begin(), open_records_.end()}, last_seal_time_};
   open_records_.clear();
   const std::lock_guard lock(mutex_);
   queued_bytes_ += chunk.records.size();
@@ -126,44 +128,55 @@ Status Verifier::retry_sample() {
 }
 
 Status Verifier::check_chunks(const std::stop_token& stop) {
-  // On Linux this lowers the priority of the calling thread only.
-  ::setpriority(PRIO_PROCESS, 0, 5);
-  while (true) {
+  std::array<check::ParsedAttempts, 2> buffers;
+  std::future<Status> check = std::async(std::launch::deferred, [] { return Status(); });
+  for (size_t index = 0;; ++index) {
     std::unique_lock lock(mutex_);
     chunk_added_.wait(lock, stop, [this] { return !chunks_.empty(); });
-    if (chunks_.empty()) return {};
+    if (chunks_.empty()) break;
     const Chunk chunk = std::move(chunks_.front());
     chunks_.pop_front();
     queued_bytes_ -= chunk.records.size();
     lock.unlock();
-    CIDREL_RETURN_IF_ERROR(check_chunk(chunk));
+    check::ParsedAttempts& attempts = buffers[index % buffers.size()];
+    CIDREL_RETURN_IF_ERROR(parse_chunk(chunk, attempts));
+    CIDREL_RETURN_IF_ERROR(check.get());
+    check = std::async(std::launch::async, &Verifier::check_attempts, this, std::ref(attempts),
+                       chunk.seal_time);
   }
+  return check.get();
 }
 
-Status Verifier::check_chunk(const Chunk& chunk) {
+Status Verifier::parse_chunk(const Chunk& chunk, check::ParsedAttempts& attempts) {
   Bytes command;
-  visit_records(chunk.records, [&](const AttemptRecord& record, ByteView reply) {
-    command.clear();
-    encoder_.append_request(command, record.request);
-    const check::Attempt attempt{record.connection, record.send_time, record.receive_time, command,
-                                 reply};
-    checker_.add_attempt(attempt);
-    if (history_writer_) history_writer_->write_attempt(attempt);
-  });
-  if (history_writer_) {
-    history_writer_->write_seal(chunk.seal_time);
-    CIDREL_RETURN_IF_ERROR(history_writer_->flush());
-  }
-  return feeder_.seal_and_feed(chunk.seal_time);
+  visit_records({chunk.records.data(), chunk.records.size()},
+                [&](const AttemptRecord& record, ByteView reply) {
+                  command.clear();
+                  encoder_.append_request(command, record.request);
+                  const check::Attempt attempt{record.connection, record.send_time,
+                                               record.receive_time, command, reply};
+                  attempts.add_attempt(attempt);
+                  if (history_writer_) history_writer_->write_attempt(attempt);
+                });
+  if (!history_writer_) return {};
+  history_writer_->write_seal(chunk.seal_time);
+  return history_writer_->flush();
 }
 
-Result<ByteView> Verifier::read_log_entries() {
-  CIDREL_ASSIGN_OR_RETURN(const ByteView entries, log_reader_.read_entries());
+Status Verifier::check_attempts(check::ParsedAttempts& attempts, MonotonicTime seal_time) {
+  checker_.add_attempts(attempts);
+  CIDREL_RETURN_IF_ERROR(feeder_.seal_and_feed(seal_time));
+  checked_time_ = seal_time;
+  return {};
+}
+
+Result<std::span<const check::ParsedEntry>> Verifier::read_log_entries() {
+  CIDREL_ASSIGN_OR_RETURN(const ParallelLogReader::Page* page, log_reader_.read_page());
   if (log_writer_) {
-    log_writer_->write_log_entries(entries);
+    log_writer_->write_log_entries(page->encoding);
     CIDREL_RETURN_IF_ERROR(log_writer_->flush());
   }
-  return entries;
+  return std::span(page->entries);
 }
 
 }  // namespace cidrel::bench

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -7,7 +8,7 @@
 
 #include "base/random.h"
 #include "bench/attempt_record.h"
-#include "bench/log_reader.h"
+#include "bench/parallel_log_reader.h"
 #include "check/history_file.h"
 
 namespace cidrel::bench {
@@ -18,8 +19,9 @@ struct VerifierOptions {
   std::string log_path;       // Optional.
 };
 
-// Checks the attempts of a run against the cluster's log, on a thread of its own. While that thread
-// is stopped it only queues them, so that a check need not disturb a measurement.
+// Checks the attempts of a run against the cluster's log, on threads of its own: one parses a
+// chunk of attempts while another checks the previous chunk, and others read the log. While they
+// are stopped it only queues the attempts, so that a check need not disturb a measurement.
 class Verifier {
  public:
   static Result<std::unique_ptr<Verifier>> create(const Endpoints& endpoints,
@@ -28,7 +30,7 @@ class Verifier {
   ~Verifier();
 
   void start_checking();
-  // Checks what is queued, and ends the thread, so that the process can fork safely.
+  // Checks what is queued, and ends the threads, so that the process can fork safely.
   Status stop_checking();
   void add_record(const AttemptRecord& record, ByteView reply);
   // Every attempt sent before `time` has been added. Returns an error once the check has failed.
@@ -36,12 +38,16 @@ class Verifier {
   // Retries a sample of the acknowledged writes, then completes the check.
   Result<check::CheckReport> finish();
 
+  // Every attempt sent before this time has been checked against the log.
+  MonotonicTime get_checked_time() const { return checked_time_; }
+  // True if more than a few seconds of work are queued.
+  bool is_backlogged() const;
   Position get_start_position() const { return options_.start_position; }
   size_t get_sample_size() const { return sample_.size(); }
 
  private:
   struct Chunk {
-    Bytes records;
+    HugePageVector<char> records;  // Huge pages take far fewer page faults.
     MonotonicTime seal_time;
   };
   struct AcknowledgedWrite {
@@ -52,8 +58,9 @@ class Verifier {
   void enqueue_chunk(MonotonicTime seal_time);
   Status retry_sample();
   Status check_chunks(const std::stop_token& stop);
-  Status check_chunk(const Chunk& chunk);
-  Result<ByteView> read_log_entries();
+  Status parse_chunk(const Chunk& chunk, check::ParsedAttempts& attempts);
+  Status check_attempts(check::ParsedAttempts& attempts, MonotonicTime seal_time);
+  Result<std::span<const check::ParsedEntry>> read_log_entries();
 
   // The caller's thread.
   const check::CheckOptions options_;
@@ -67,15 +74,18 @@ class Verifier {
   std::mutex mutex_;
   std::condition_variable_any chunk_added_;
   std::deque<Chunk> chunks_;
-  size_t queued_bytes_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<MonotonicTime> checked_time_;
   Status status_;
 
-  // The checking thread.
-  LogReader log_reader_;
-  check::HistoryChecker checker_;
-  check::LogFeeder feeder_;
+  // The parsing thread.
   RequestEncoder encoder_;
   std::optional<check::RecordingWriter> history_writer_;
+
+  // The checking thread.
+  ParallelLogReader log_reader_;
+  check::HistoryChecker checker_;
+  check::LogFeeder<std::span<const check::ParsedEntry>> feeder_;
   std::optional<check::RecordingWriter> log_writer_;
 
   std::jthread thread_;

@@ -112,7 +112,9 @@ class Worker final : ReplyListener {
 
   bool is_window_full() const {
     const size_t window = std::min(pool_.get_active_count() * plan_.pipeline_depth, max_backlog_);
-    return is_closed_loop() && backlog_count_ > 0 && backlog_count_ + plan_.pipeline_depth > window;
+    return is_closed_loop() &&
+           (control_.is_paused ||
+            (backlog_count_ > 0 && backlog_count_ + plan_.pipeline_depth > window));
   }
 
   // Advances `next_arrival_`. Poisson arrivals are memoryless, so a step redraws at its start.

@@ -10,6 +10,7 @@ namespace cidrel::bench {
 struct WorkerControl {
   std::atomic<MonotonicTime> start_time;
   std::atomic<bool> should_stop;
+  std::atomic<bool> is_paused;  // Applies to a closed loop.
 };
 
 // Runs one worker's share of `plan` on the calling thread: opens its connections, waits for the

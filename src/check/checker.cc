@@ -1,13 +1,14 @@
 #include "check/checker.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
 #include "base/assert.h"
+#include "base/prefetch.h"
 #include "check/id_table.h"
 #include "check/ledger_model.h"
-#include "check/observation.h"
-#include "check/resp.h"
+#include "check/observation_index.h"
 
 // The log proposes the linearization, so nothing is searched. Replies are joined with the log in
 // position order. Real-time order holds if no reply arrived before the latest send among the
@@ -19,11 +20,7 @@ namespace {
 constexpr size_t kMaxViolationMessages = 20;
 constexpr Position kEndOfLog{std::numeric_limits<uint64_t>::max()};
 
-IdRecord make_id_record(Position position, const Command& command, ByteView reply) {
-  return {position, static_cast<uint32_t>(compute_fingerprint(command)),
-          static_cast<uint32_t>(compute_checksum(reply) >> 33),
-          command.kind == CommandKind::kCancel};
-}
+using ObservationPointer = std::unique_ptr<Observation>;
 
 // A cancellation and a cancelled ID match any command.
 bool is_same_request(const Observation& observation, const IdRecord& record) {
@@ -34,13 +31,14 @@ bool is_same_request(const Observation& observation, const IdRecord& record) {
 
 bool matches_record(const Observation& observation, const IdRecord& record) {
   return observation.position == record.position && is_same_request(observation, record) &&
-         compute_checksum(observation.reply) >> 33 == record.reply_checksum;
+         compute_reply_checksum(observation.get_reply()) == record.reply_checksum;
 }
 
 std::string describe_observation(const Observation& observation) {
   const std::string origin = describe_origin(observation.origin);
-  return observation.reply.empty() ? origin
-                                   : origin + " with reply " + describe_value(observation.reply);
+  return observation.reply.empty()
+             ? origin
+             : origin + " with reply " + describe_value(observation.get_reply());
 }
 
 std::string describe_entry(const LogEntry& entry) {
@@ -59,20 +57,25 @@ class HistoryChecker::Implementation {
         sealed_position_(options.start_position) {}
 
   void add_attempt(const Attempt& attempt) {
-    ++report_.attempt_count;
-    CIDREL_ASSERT(attempt.send_time >= sealed_time_, "an attempt was added after its seal");
-    scratch_.clear();
-    append_observations(attempt, scratch_);
-    Position& connection_position = connection_positions_[attempt.connection];
-    for (ObservationPointer& observation : scratch_) {
-      observation->lower_bound = connection_position;
-      if (observation->claim <= Claim::kStateRead) {
-        connection_position = std::max(connection_position, observation->position);
+    single_attempt_.add_attempt(attempt);
+    add_attempts(single_attempt_);
+  }
+
+  void add_attempts(ParsedAttempts& attempts) {
+    report_.attempt_count += std::exchange(attempts.attempt_count, 0);
+    for (Observation& observation : attempts.observations) {
+      CIDREL_ASSERT(observation.origin.send_time >= sealed_time_,
+                    "an attempt was added after its seal");
+      Position& connection_position = connection_positions_[observation.origin.connection];
+      observation.lower_bound = connection_position;
+      if (observation.claim <= Claim::kStateRead) {
+        connection_position = std::max(connection_position, observation.position);
         add_positioned(std::move(observation));
       } else {
-        add_unpositioned(std::move(observation));
+        add_unpositioned(std::make_unique<Observation>(std::move(observation)));
       }
     }
+    attempts.observations.clear();
   }
 
   Position seal(MonotonicTime time) {
@@ -90,19 +93,31 @@ class HistoryChecker::Implementation {
     RespReader reader(entries);
     while (!reader.get_remainder().empty() && tail_ < get_last_allowed_position()) {
       const ByteView remainder = reader.get_remainder();
-      const std::optional<LogEntry> entry = read_log_entry(reader);
+      const std::optional<ParsedEntry> entry = parser_.parse_entry(reader);
       if (!entry) {
         report("malformed log: the entry after position {} is {}", tail_,
                describe_string(remainder));
         return {};
       }
-      if (entry->position != tail_ + 1) {
-        report("positions are not dense: {} follows position {}", describe_entry(*entry), tail_);
-      }
-      ++tail_;
       add_log_entry(*entry);
     }
     return reader.get_remainder();
+  }
+
+  std::span<const ParsedEntry> add_log_entries(std::span<const ParsedEntry> entries) {
+    constexpr size_t kPrefetchDistance = 6;
+    for (; !entries.empty() && tail_ < get_last_allowed_position(); entries = entries.subspan(1)) {
+      // Each stage loads what the next one reads.
+      if (entries.size() > 3 * kPrefetchDistance) {
+        prefetch_object(entries[3 * kPrefetchDistance]);
+        prefetch_bytes(entries[2 * kPrefetchDistance].command.substr(0, 3 * kCacheLineBytes));
+        prefetch_bytes(entries[2 * kPrefetchDistance].reply);
+        ids_.prefetch_record(entries[kPrefetchDistance].id);
+        model_.prefetch_write(entries[kPrefetchDistance].parsed_command);
+      }
+      add_log_entry(entries.front());
+    }
+    return entries;
   }
 
   Position get_tail() const { return tail_; }
@@ -110,7 +125,7 @@ class HistoryChecker::Implementation {
 
   CheckReport finish() {
     seal(kNever);
-    while (const ObservationPointer observation = pop_positioned(kEndOfLog)) {
+    for (const Observation* observation : positioned_.list_observations_after(tail_)) {
       report("lost write: {} refers to position {}, but the log ends at {}",
              describe_observation(*observation), observation->position, tail_);
     }
@@ -124,11 +139,6 @@ class HistoryChecker::Implementation {
     MonotonicTime time;
     Position position;
   };
-  struct HeapEntry {
-    Position position;
-    ObservationPointer observation;
-    bool operator<(const HeapEntry& other) const { return position > other.position; }
-  };
 
   Position get_last_allowed_position() const {
     return sealed_time_ == kNever ? kEndOfLog : sealed_position_;
@@ -140,33 +150,25 @@ class HistoryChecker::Implementation {
     report_.violations.push_back(fmt::format(format, std::forward<Args>(args)...));
   }
 
-  void add_positioned(ObservationPointer observation) {
-    const Position position = observation->position;
-    const bool is_state_read = observation->claim == Claim::kStateRead;
-    if (is_state_read && position < observation->lower_bound) {
+  void add_positioned(Observation&& observation) {
+    const Position position = observation.position;
+    const bool is_state_read = observation.claim == Claim::kStateRead;
+    if (is_state_read && position < observation.lower_bound) {
       report("connection order: {} precedes position {}, of an earlier reply on its connection",
-             describe_observation(*observation), observation->lower_bound);
+             describe_observation(observation), observation.lower_bound);
     }
     if (position > tail_) {
-      acknowledgements_.push_back({observation->origin.receive_time, position});
-      positioned_.push_back({position, std::move(observation)});
-      std::push_heap(positioned_.begin(), positioned_.end());
+      acknowledgements_.push_back({observation.origin.receive_time, position});
+      if (is_state_read) model_.prefetch_account(observation.key);
+      positioned_.insert_observation(std::move(observation));
     } else if (!is_state_read) {
-      check_late_result(*observation);
+      check_late_result(observation);
     } else if (position == tail_) {
-      check_state_read(*observation);
+      check_state_read(observation);
     } else {
       report("stale read: {} was sent after position {} was acknowledged",
-             describe_observation(*observation), tail_);
+             describe_observation(observation), tail_);
     }
-  }
-
-  ObservationPointer pop_positioned(Position last) {
-    if (positioned_.empty() || positioned_.front().position > last) return nullptr;
-    std::pop_heap(positioned_.begin(), positioned_.end());
-    ObservationPointer observation = std::move(positioned_.back().observation);
-    positioned_.pop_back();
-    return observation;
   }
 
   void add_unpositioned(ObservationPointer observation) {
@@ -261,24 +263,21 @@ class HistoryChecker::Implementation {
            describe_observation(observation), observation.position, observation.lower_bound);
   }
 
-  void add_log_entry(const LogEntry& entry) {
+  void add_log_entry(const ParsedEntry& entry) {
+    if (entry.position != tail_ + 1) {
+      report("positions are not dense: {} follows position {}", describe_entry(entry), tail_);
+    }
     ++report_.log_entry_count;
-    const Command command = parse_command(entry.command);
-    scratch_.clear();
-    while (ObservationPointer observation = pop_positioned(tail_)) {
-      scratch_.push_back(std::move(observation));
-    }
-    canonical_command_.clear();
-    if (command.is_valid && is_write(command.kind)) {
-      append_canonical_command(canonical_command_, command);
-    }
-    if (canonical_command_ != entry.command) {
+    positioned_.find_observations(++tail_, tail_observations_);
+    if (!entry.is_canonical) {
       report("malformed log: {} is not a write in canonical form", describe_entry(entry));
-      if (canonical_command_.empty()) return;
+      if (!entry.is_valid_write) return;
     }
 
-    const Hash128 id = compute_hash128(command.key);
-    const IdRecord record = make_id_record(tail_, command, entry.reply);
+    const Command& command = entry.parsed_command;
+    const Hash128 id = entry.id;
+    const IdRecord record{tail_, entry.fingerprint, entry.reply_checksum,
+                          command.kind == CommandKind::kCancel};
     const bool is_duplicate = check_duplicate(entry, id);
     if (latest_read_send_.send_time > latest_send_.send_time) latest_send_ = latest_read_send_;
     const bool is_own = is_duplicate || check_cause(entry, id, record);
@@ -292,7 +291,7 @@ class HistoryChecker::Implementation {
         discard_unpositioned(std::exchange(last_discard_time_, latest_send_.send_time));
       }
     }
-    for (const ObservationPointer& observation : scratch_) {
+    for (const Observation* observation : tail_observations_) {
       check_observation(*observation, entry, id, record);
     }
     settle_unpositioned(id, record);
@@ -329,7 +328,7 @@ class HistoryChecker::Implementation {
         cause = &observation;
       }
     };
-    for (const ObservationPointer& observation : scratch_) consider(*observation);
+    for (const Observation* observation : tail_observations_) consider(*observation);
     const bool has_acknowledged_cause = cause != nullptr;
     const auto others = unpositioned_.find(id);
     if (others != unpositioned_.end()) {
@@ -367,7 +366,7 @@ class HistoryChecker::Implementation {
     } else if (observation.key != id) {
       report("lost write: {}, but the log has {}", describe_observation(observation),
              describe_entry(entry));
-    } else if (observation.reply != entry.reply || !is_same_request(observation, record)) {
+    } else if (observation.get_reply() != entry.reply || !is_same_request(observation, record)) {
       report("wrong reply: {}, but the log has {}", describe_observation(observation),
              describe_entry(entry));
     }
@@ -380,7 +379,7 @@ class HistoryChecker::Implementation {
 
   void check_state_read(const Observation& observation) {
     const ByteView expected = model_.evaluate_read(tail_, observation.origin.kind, observation.key);
-    if (expected != observation.reply) {
+    if (expected != observation.get_reply()) {
       report("wrong read: {}, but the model gives {}", describe_observation(observation),
              describe_value(expected));
     }
@@ -435,8 +434,9 @@ class HistoryChecker::Implementation {
   std::vector<Acknowledgement> acknowledgements_;  // Not yet part of `sealed_position_`.
   boost::unordered_flat_map<uint64_t, Position> connection_positions_;
 
-  std::vector<HeapEntry> positioned_;  // A min-heap of the observations past `tail_`.
-  HashMap<std::vector<ObservationPointer>> unpositioned_;  // By request ID.
+  ObservationIndex positioned_;  // The observations past `tail_`.
+  // By request ID. This table's order of iteration is deterministic.
+  boost::unordered_flat_map<Hash128, std::vector<ObservationPointer>, Hash128Hasher> unpositioned_;
   std::vector<ObservationPointer> unsealed_absences_;
   std::multimap<Position, ObservationPointer> suspect_absences_;  // By the expiry of the ID.
   MonotonicTime last_discard_time_ = MonotonicTime::min();
@@ -444,8 +444,9 @@ class HistoryChecker::Implementation {
   Origin latest_send_{};       // Among the writes through `tail_` and the reads before it.
   Origin latest_read_send_{};  // Among the reads through `tail_`.
 
-  std::vector<ObservationPointer> scratch_;
-  Bytes canonical_command_;
+  ParsedAttempts single_attempt_;
+  std::vector<const Observation*> tail_observations_;
+  EntryParser parser_;
 };
 
 HistoryChecker::HistoryChecker(const CheckOptions& options)
@@ -453,8 +454,14 @@ HistoryChecker::HistoryChecker(const CheckOptions& options)
 HistoryChecker::~HistoryChecker() = default;
 
 void HistoryChecker::add_attempt(const Attempt& attempt) { implementation_->add_attempt(attempt); }
+void HistoryChecker::add_attempts(ParsedAttempts& attempts) {
+  implementation_->add_attempts(attempts);
+}
 Position HistoryChecker::seal(MonotonicTime time) { return implementation_->seal(time); }
 ByteView HistoryChecker::add_log_entries(ByteView entries) {
+  return implementation_->add_log_entries(entries);
+}
+std::span<const ParsedEntry> HistoryChecker::add_log_entries(std::span<const ParsedEntry> entries) {
   return implementation_->add_log_entries(entries);
 }
 

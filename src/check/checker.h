@@ -1,8 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "check/history.h"
+#include "check/log_entry.h"
+#include "check/observation.h"
 
 namespace cidrel::check {
 
@@ -20,6 +23,8 @@ class HistoryChecker {
   // The attempts of one connection must be added in the order sent. Connections may interleave in
   // any way. Commands other than the writes and reads of the log and the ledger are ignored.
   void add_attempt(const Attempt& attempt);
+  // The same for attempts that are already parsed. Leaves `attempts` empty.
+  void add_attempts(ParsedAttempts& attempts);
 
   // Declares that every attempt sent before `time` has been added. Returns the last position that
   // add_log_entries now accepts.
@@ -29,6 +34,8 @@ class HistoryChecker {
   // log after get_tail(): a LOG.READ reply without its array header. Returns the entries past the
   // last sealed position, to be added later.
   ByteView add_log_entries(ByteView entries);
+  // The same for entries that are already parsed.
+  std::span<const ParsedEntry> add_log_entries(std::span<const ParsedEntry> entries);
   Position get_tail() const;
 
   // The findings so far.

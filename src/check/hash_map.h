@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/hash.h"
 #include "base/huge_page_allocator.h"
@@ -13,8 +13,9 @@ struct Hash128Hasher {
 };
 
 // Accounts and request IDs are keyed by their 128-bit hashes, which makes entries fixed-size.
+// Abseil's table can prefetch a key. Its order of iteration differs between runs.
 template <typename Value>
-using HashMap = boost::unordered_flat_map<Hash128, Value, Hash128Hasher, std::equal_to<>,
-                                          HugePageAllocator<std::pair<const Hash128, Value>>>;
+using HashMap = absl::flat_hash_map<Hash128, Value, Hash128Hasher, std::equal_to<>,
+                                    HugePageAllocator<std::pair<const Hash128, Value>>>;
 
 }  // namespace cidrel::check

@@ -136,7 +136,7 @@ Result<Recording> Recording::open(const std::string& path, std::string_view form
 
 Result<CheckReport> Recording::check_history(LogSource log) const {
   HistoryChecker checker(options_);
-  LogFeeder feeder(checker, std::move(log));
+  LogFeeder<ByteView> feeder(checker, std::move(log));
   MonotonicTime sealed_time = MonotonicTime::min();
   RespReader reader(records_);
   while (!reader.get_remainder().empty()) {

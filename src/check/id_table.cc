@@ -10,6 +10,12 @@ const IdRecord* IdTable::find_record(Hash128 id) const {
   return nullptr;
 }
 
+void IdTable::prefetch_record(Hash128 id) const {
+  for (const Generation* generation : {&current_, &previous_, &first_}) {
+    generation->records.prefetch(id);
+  }
+}
+
 bool IdTable::insert_record(Hash128 id, const IdRecord& record) {
   current_.records[id] = record;
   current_.last_position = record.position;
@@ -17,7 +23,8 @@ bool IdTable::insert_record(Hash128 id, const IdRecord& record) {
   std::swap(current_, first_.records.empty() ? first_ : previous_);
   if (current_.records.empty()) return false;
   last_discarded_ = current_.last_position;
-  current_.records.clear();
+  // Unlike clear(), this keeps the memory.
+  current_.records.erase(current_.records.begin(), current_.records.end());
   return true;
 }
 

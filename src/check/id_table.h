@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "base/types.h"
 #include "check/hash_map.h"
 
@@ -23,6 +21,7 @@ class IdTable {
 
   // Returns the newest record of `id`, or null.
   const IdRecord* find_record(Hash128 id) const;
+  void prefetch_record(Hash128 id) const;
   // Returns true if the insertion discarded a window of records.
   bool insert_record(Hash128 id, const IdRecord& record);
   // False if the record of the entry at `position` has been discarded.

@@ -66,6 +66,14 @@ std::string_view LedgerModel::execute(const Command& command, ByteView source_na
   return "ok";
 }
 
+void LedgerModel::prefetch_write(const Command& command) const {
+  for (const ByteView name : {command.source, command.destination}) {
+    if (!name.empty()) prefetch_account(compute_hash128(name));
+  }
+}
+
+void LedgerModel::prefetch_account(Hash128 key) const { accounts_.prefetch(key); }
+
 ByteView LedgerModel::evaluate_read(Position position, CommandKind kind, Hash128 key) {
   if (kind == CommandKind::kBalance) return encode_account_reply(position, "ok", get_account(key));
   if (kind == CommandKind::kTail) {

@@ -6,14 +6,18 @@
 
 namespace cidrel::check {
 
-// The ledger as the client interface specifies it, without deduplication. Every method returns the
-// RESP encoding of the expected reply, which is valid until the next call.
+// The ledger as the client interface specifies it, without deduplication. A returned view is the
+// RESP encoding of the expected reply, and is valid until the next call.
 class LedgerModel {
  public:
   // `command` is a valid write.
   ByteView apply_write(Position position, const Command& command);
   // `kind` is kBalance, kGetHold or kTail, and `key` is the hash of the argument.
   ByteView evaluate_read(Position position, CommandKind kind, Hash128 key);
+
+  // Starts loading the accounts that `command` names.
+  void prefetch_write(const Command& command) const;
+  void prefetch_account(Hash128 key) const;
 
   bool has_open_hold(Hash128 id) const { return holds_.contains(id); }
 

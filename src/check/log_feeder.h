@@ -7,14 +7,16 @@
 
 namespace cidrel::check {
 
-// Returns the next entries of the log, concatenated and valid until the next call. The result is
-// empty only if the log had no further entry when the call began.
-using LogSource = std::function<Result<ByteView>()>;
-
-// Moves entries from a source into a checker, as far as its seals allow.
+// Moves entries from a source into a checker, as far as its seals allow. `Entries` is an argument
+// type of HistoryChecker::add_log_entries.
+template <typename Entries>
 class LogFeeder {
  public:
-  LogFeeder(HistoryChecker& checker, LogSource source)
+  // Returns the next entries of the log, which are valid until the next call. The result is empty
+  // only if the log had no further entry when the call began.
+  using Source = std::function<Result<Entries>()>;
+
+  LogFeeder(HistoryChecker& checker, Source source)
       : checker_(checker), source_(std::move(source)) {}
 
   // Calls HistoryChecker::seal, then adds the log through the sealed position or its tail.
@@ -32,8 +34,10 @@ class LogFeeder {
 
  private:
   HistoryChecker& checker_;
-  LogSource source_;
-  ByteView unconsumed_;
+  Source source_;
+  Entries unconsumed_;
 };
+
+using LogSource = LogFeeder<ByteView>::Source;
 
 }  // namespace cidrel::check

@@ -1,6 +1,6 @@
 #include "check/observation.h"
 
-#include "check/resp.h"
+#include "check/log_entry.h"
 
 namespace cidrel::check {
 namespace {
@@ -35,10 +35,11 @@ std::optional<Claim> classify_attempt(const Command& command, ByteView reply) {
   return reply == "*0\r\n" ? Claim::kPastTail : Claim::kLogEntry;
 }
 
-ObservationPointer create_observation(Claim claim, const Attempt& attempt, const Command& command) {
-  auto observation = std::make_unique<Observation>();
-  observation->claim = claim;
-  Origin& origin = observation->origin;
+Observation& append_observation(Claim claim, const Attempt& attempt, const Command& command,
+                                HugePageVector<Observation>& observations) {
+  Observation& observation = observations.emplace_back();
+  observation.claim = claim;
+  Origin& origin = observation.origin;
   origin.connection = attempt.connection;
   origin.send_time = attempt.send_time;
   origin.receive_time = attempt.reply.empty() ? kNever : attempt.receive_time;
@@ -50,12 +51,12 @@ ObservationPointer create_observation(Claim claim, const Attempt& attempt, const
 void set_subject(Observation& observation, const Command& command, ByteView reply) {
   observation.key = compute_hash128(command.key);
   if (is_write(command.kind)) observation.fingerprint = compute_fingerprint(command);
-  observation.reply = reply;
+  observation.reply.assign(reply.begin(), reply.end());
 }
 
 // Returns false unless the reply has at most `count` entries, consecutive from `from`.
 bool append_entry_observations(const Attempt& attempt, const Command& command,
-                               std::vector<ObservationPointer>& observations) {
+                               HugePageVector<Observation>& observations) {
   RespReader reader(attempt.reply);
   const int64_t count = reader.read_array_header();
   for (int64_t index = 0; index < count; ++index) {
@@ -63,9 +64,9 @@ bool append_entry_observations(const Attempt& attempt, const Command& command,
     if (!entry || entry->position.value != static_cast<uint64_t>(command.amount) + index) {
       return false;
     }
-    observations.push_back(create_observation(Claim::kLogEntry, attempt, command));
-    observations.back()->position = entry->position;
-    set_subject(*observations.back(), parse_command(entry->command), entry->reply);
+    Observation& observation = append_observation(Claim::kLogEntry, attempt, command, observations);
+    observation.position = entry->position;
+    set_subject(observation, parse_command(entry->command), entry->reply);
   }
   return count > 0 && count <= command.count;
 }
@@ -85,7 +86,8 @@ std::string describe_origin(const Origin& origin) {
                                     : "reply at " + describe_time(origin.receive_time));
 }
 
-void append_observations(const Attempt& attempt, std::vector<ObservationPointer>& observations) {
+void ParsedAttempts::add_attempt(const Attempt& attempt) {
+  ++attempt_count;
   const Command command = parse_command(attempt.command);
   if (command.kind == CommandKind::kOther) return;
   const std::optional<Claim> claim = classify_attempt(command, attempt.reply);
@@ -93,8 +95,7 @@ void append_observations(const Attempt& attempt, std::vector<ObservationPointer>
   if (claim == Claim::kLogEntry && append_entry_observations(attempt, command, observations))
     return;
 
-  Observation& observation =
-      *observations.emplace_back(create_observation(*claim, attempt, command));
+  Observation& observation = append_observation(*claim, attempt, command, observations);
   set_subject(observation, command, attempt.reply);
   if (claim == Claim::kPastTail) {
     observation.position = {static_cast<uint64_t>(command.amount)};
@@ -106,16 +107,6 @@ void append_observations(const Attempt& attempt, std::vector<ObservationPointer>
     const bool is_valid = position && (position->value > 0 || claim == Claim::kStateRead);
     if (!is_valid) observation.claim = Claim::kInvalid;
   }
-}
-
-std::optional<LogEntry> read_log_entry(RespReader& reader) {
-  const int64_t element_count = reader.read_array_header();
-  const int64_t position = reader.read_integer();
-  const LogEntry entry{{static_cast<uint64_t>(position)}, reader.read_value(), reader.read_value()};
-  if (element_count == 4) reader.read_integer();  // The time that WITHTIME adds.
-  if (!reader.is_ok() || position < 1 || element_count < 3 || element_count > 4)
-    return std::nullopt;
-  return entry;
 }
 
 }  // namespace cidrel::check

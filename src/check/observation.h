@@ -1,11 +1,10 @@
 #pragma once
 
 #include <array>
-#include <memory>
-#include <optional>
-#include <vector>
+#include <boost/container/small_vector.hpp>
 
 #include "base/hash.h"
+#include "base/huge_page_allocator.h"
 #include "check/command.h"
 #include "check/history.h"
 
@@ -44,21 +43,21 @@ struct Observation {
   Position position;
   // The attempt takes effect after this position, which earlier replies revealed.
   Position lower_bound;
-  Hash128 key;               // Of the request ID, or of a read's argument.
-  uint32_t fingerprint = 0;  // Of the command, for writes and kLogEntry.
-  Bytes reply;
-};
-using ObservationPointer = std::unique_ptr<Observation>;
+  Hash128 key;                                     // Of the request ID, or of a read's argument.
+  uint32_t fingerprint = 0;                        // Of the command, for writes and kLogEntry.
+  boost::container::small_vector<char, 56> reply;  // That of a ledger write fits inline.
 
-// Appends the observations of `attempt`: one for each entry of a LOG.READ, otherwise at most one.
-void append_observations(const Attempt& attempt, std::vector<ObservationPointer>& observations);
-
-struct LogEntry {
-  Position position;
-  ByteView command;
-  ByteView reply;
+  ByteView get_reply() const { return {reply.data(), reply.size()}; }
 };
-class RespReader;
-std::optional<LogEntry> read_log_entry(RespReader& reader);
+
+// The part of the check of consecutive attempts that another thread can do ahead of a
+// HistoryChecker.
+struct ParsedAttempts {
+  uint64_t attempt_count = 0;
+  HugePageVector<Observation> observations;
+
+  // Appends one observation for each entry of a LOG.READ, and otherwise at most one.
+  void add_attempt(const Attempt& attempt);
+};
 
 }  // namespace cidrel::check

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace cidrel::check {
@@ -10,13 +11,30 @@ namespace {
 constexpr int64_t kMaxLength = int64_t{1} << 32;
 constexpr size_t kMaxNumberLineBytes = 24;
 
+// Returns the end of the line.
+char* write_number_line(char* output, char type, int64_t value) {
+  *output = type;
+  char* end = std::to_chars(output + 1, output + kMaxNumberLineBytes - 2, value).ptr;
+  return std::copy_n("\r\n", 2, end);
+}
+
 void append_number_line(Bytes& output, char type, int64_t value) {
   char line[kMaxNumberLineBytes];
-  line[0] = type;
-  char* end = std::to_chars(line + 1, line + sizeof(line) - 2, value).ptr;
-  *end++ = '\r';
-  *end++ = '\n';
-  output.append(line, end - line);
+  output.append(line, write_number_line(line, type, value) - line);
+}
+
+// Appends the concatenation of the bulk strings with one resize of `output`.
+void append_bulk_strings(Bytes& output, std::span<const ByteView> values) {
+  const size_t offset = output.size();
+  size_t max_size = offset;
+  for (const ByteView value : values) max_size += kMaxNumberLineBytes + value.size() + 2;
+  output.resize(max_size);
+  char* end = output.data() + offset;
+  for (const ByteView value : values) {
+    end = write_number_line(end, '$', std::ssize(value));
+    end = std::copy_n("\r\n", 2, std::ranges::copy(value, end).out);
+  }
+  output.erase(end - output.data());
 }
 
 std::string describe_nested_value(ByteView value, int depth) {
@@ -47,16 +65,11 @@ void append_array_header(Bytes& output, size_t element_count) {
 
 void append_integer(Bytes& output, int64_t value) { append_number_line(output, ':', value); }
 
-void append_bulk_string(Bytes& output, ByteView value) {
-  append_number_line(output, '$', static_cast<int64_t>(value.size()));
-  output.append(value);
-  output.push_back('\r');
-  output.push_back('\n');
-}
+void append_bulk_string(Bytes& output, ByteView value) { append_bulk_strings(output, {&value, 1}); }
 
 void append_command(Bytes& output, std::span<const ByteView> arguments) {
   append_array_header(output, arguments.size());
-  for (const ByteView argument : arguments) append_bulk_string(output, argument);
+  append_bulk_strings(output, arguments);
 }
 
 Bytes encode_command(std::initializer_list<ByteView> arguments) {

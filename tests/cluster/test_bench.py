@@ -52,6 +52,20 @@ def test_checks_a_cluster_with_earlier_entries(shared_cluster, tmp_path, check_m
     assert set(result["latency_by_class"]) == {"write", "read", "retry", "oldest_retry"}
 
 
+def test_check_reads_pages_past_a_paused_and_a_killed_proxy(cluster):
+    """The check after the load requests its 4 pages at once, through all 3 proxies."""
+    fault = f"kill -STOP {cluster.get_pid('proxy-0')}; kill -KILL {cluster.get_pid('proxy-2')}"
+    addresses = [f"--address=127.0.0.1:{cluster.get_client_port(index)}" for index in (1, 2, 0)]
+    output = run_cidrel("bench", *addresses, "--rate", 1000, "--connections", 12, "--workers", 1,
+                        "--wait", "sleep", "--warmup", 0, "--duration", 1, "--preload", 35_000,
+                        "--check", "after", "--client-timeout", 3, "--tolerate-unavailability",
+                        "--fault-command", fault).stdout
+    cluster.signal_node("proxy-0", signal.SIGCONT)
+    tail = cluster.connect_client(1).execute_command("LOG.TAIL")
+    assert tail > 35_000
+    assert f" against {tail} log entries " in output
+
+
 def test_check_accepts_a_recording_and_rejects_an_altered_log(shared_cluster, tmp_path):
     history, log = tmp_path / "history", tmp_path / "log"
     address = f"127.0.0.1:{shared_cluster.get_client_port()}"
