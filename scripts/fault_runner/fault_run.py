@@ -76,7 +76,7 @@ class FaultRun:
             "bench", "bench", "--rate", arguments.rate, "--connections", arguments.connections,
             "--pipeline", arguments.pipeline, "--accounts", 1_000_000, "--seed", arguments.seed,
             "--duration", arguments.duration + CHECK_TIMEOUT_SECONDS, "--warmup", 0,
-            "--wait", "sleep", "--workers", arguments.rate // 75_000 + 1, "--check", "stream",
+            "--wait", "sleep", "--workers", arguments.rate // 40_000 + 1, "--check", "stream",
             "--tolerate-unavailability", "--json", self.result_path)
 
     def read_bench_output(self) -> str:
