@@ -12,6 +12,7 @@
 
 #include "base/random.h"
 #include "net/tls_record_layer.h"
+#include "support/tls_certificate.h"
 
 namespace cidrel {
 namespace {
@@ -36,15 +37,7 @@ Context create_context(const std::string& cipher_suite) {
   } else {
     EXPECT_EQ(SSL_CTX_set_ciphersuites(context.get(), cipher_suite.c_str()), 1);
   }
-  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
-                                      EVP_PKEY_free);
-  const std::shared_ptr<X509> certificate(X509_new(), X509_free);
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), 0);
-  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 0);
-  X509_set_pubkey(certificate.get(), key.get());
-  X509_sign(certificate.get(), key.get(), nullptr);
-  EXPECT_EQ(SSL_CTX_use_certificate(context.get(), certificate.get()), 1);
-  EXPECT_EQ(SSL_CTX_use_PrivateKey(context.get(), key.get()), 1);
+  install_self_signed_certificate(context.get());
   return context;
 }
 
