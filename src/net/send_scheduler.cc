@@ -1,6 +1,7 @@
 #include "net/send_scheduler.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "net/poll_policy.h"
 #include "os/threads.h"
@@ -58,17 +59,17 @@ bool SendScheduler::is_backlogged() const {
 }
 
 void SendScheduler::update_offload_decision(MonotonicTime now) {
-  double total_share = 0;
-  for (Lane& lane : lanes_) {
+  std::array<double, kSendLaneCount> core_shares{};
+  std::ranges::transform(lanes_, core_shares.begin(), [&](Lane& lane) {
     const Duration send_time = lane.inline_sender.get_send_time() + lane.thread->get_send_time();
-    lane.core_share =
-        convert_to_seconds(send_time - std::exchange(lane.sample_start_send_time, send_time)) /
-        convert_to_seconds(now - sample_start_time_);
-    total_share += lane.core_share;
-  }
-  for (Lane& lane : lanes_) {
+    return convert_to_seconds(send_time - std::exchange(lane.sample_start_send_time, send_time)) /
+           convert_to_seconds(now - sample_start_time_);
+  });
+  const double total_share = std::reduce(core_shares.begin(), core_shares.end());
+  for (size_t index = 0; index < kSendLaneCount; ++index) {
+    Lane& lane = lanes_[index];
     const double threshold = lane.is_offloading ? kStopSendShare : kStartSendShare;
-    lane.is_offloading = total_share >= threshold && lane.core_share >= threshold / 2;
+    lane.is_offloading = total_share >= threshold && core_shares[index] >= threshold / 2;
   }
   sample_start_time_ = now;
 }

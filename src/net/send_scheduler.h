@@ -11,6 +11,7 @@ namespace cidrel {
 
 // A leader's syncs and its replies each fill most of a core, so each kind has its own thread.
 enum class SendLane : uint8_t { kReplicas, kProxies };
+inline constexpr size_t kSendLaneCount = 2;
 
 // Chooses the thread that encrypts and sends: the caller's, or the lane's SenderThread. Datagrams
 // of one lane keep their order unless its thread stalls or is a whole ring behind.
@@ -35,12 +36,11 @@ class SendScheduler {
     std::unique_ptr<SenderThread> thread;
     bool is_offloading = false;
     Duration sample_start_send_time{};
-    double core_share = 0;  // In the last sample.
   };
 
   void update_offload_decision(MonotonicTime now);
 
-  std::array<Lane, 2> lanes_;
+  std::array<Lane, kSendLaneCount> lanes_;
   bool is_automatic_;
   MonotonicTime sample_start_time_{};
   uint64_t inline_send_count_ = 0;

@@ -7,8 +7,6 @@
 namespace cidrel {
 namespace {
 
-// An answer of several datagrams would be lost with any of them.
-constexpr uint64_t kMaxKeysPerAnswer = 36;
 // The keys that one round of requests covers, and the gaps among them that it asks for.
 constexpr uint64_t kMaxKeysPerRound = 4096;
 constexpr int kMaxRequestsPerRound = 16;
@@ -61,12 +59,12 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
       std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRound),
                context.log.get_last_index() + 1);
   if (context.state == ReplicaState::kNormal &&
-      end_index - request.first_index <= kMaxKeysPerAnswer) {
+      end_index - request.first_index <= kMaxKeysPerDatagram) {
     send_forwarded_payloads(context, source, request.first_index, end_index);
   }
   LogIndex index = request.first_index;
   do {
-    const uint64_t count = std::min(end_index - index, kMaxKeysPerAnswer);
+    const uint64_t count = std::min(end_index - index, kMaxKeysPerDatagram);
     context.outbox.send(PeerId{source}, make_sync(context, index, count));
     index = index + count;
   } while (index < end_index);

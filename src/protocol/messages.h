@@ -17,6 +17,9 @@
 namespace cidrel {
 
 inline constexpr uint8_t kMessageVersion = 2;
+// A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
+// message is lost with any of its datagrams.
+inline constexpr size_t kMaxKeysPerDatagram = 36;
 
 // ---- Proxy to replica
 

@@ -8,8 +8,6 @@
 namespace cidrel {
 namespace {
 
-// A request of several datagrams would be lost with any of them.
-constexpr size_t kMaxKeysPerRequest = 36;
 constexpr size_t kExpectedBytesPerAnswer = 32 << 10;
 constexpr size_t kMaxBytesPerAnswer = 128 << 10;
 
@@ -19,7 +17,7 @@ constexpr size_t kWindowBytes = 1 << 20;
 // Answers delay the holder's votes, so the window shrinks to a quarter as its queues grow.
 constexpr Duration kTolerableQueueingDelay = 2ms;
 constexpr size_t kMinWindow = 2;
-constexpr size_t kInitialWindow = 2 * kMaxKeysPerRequest;
+constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 constexpr size_t kMaxWindow = 1024;
 // 100 MB/s: the time that a full window may take on top of the round trip.
 constexpr Duration kTransferTimePerByte = 10ns;
@@ -116,7 +114,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   const Duration transfer_time =
       static_cast<int64_t>(count * mean_payload_bytes_) * kTransferTimePerByte;
   const size_t keys_per_request =
-      std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerRequest);
+      std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerDatagram);
 
   // The source is usually the leader, whose link every commit needs.
   if (other_holders == 0) {
