@@ -50,7 +50,7 @@ an empty `LOG.READ` and a deduplication window all fit that one form. Taking the
 for each attempt, in send order, is then enough. Each entry also needs an attempt of its own, which
 catches a batch that executes twice even where the window permits a second entry.
 
-It reports all 34 errors that `test_checker.py` plants, and a real rollback of a cluster's only disk.
+It reports all 34 errors that `test_checker.py` injects, and a real rollback of a cluster's only disk.
 Seven of the seeded bugs in `tests/mutations` were built and run for 30 s each:
 
 | Seeded bug | Result |

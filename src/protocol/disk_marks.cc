@@ -49,7 +49,7 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
   });
   if (ahead != 0 || context_.metadata.is_incarnation_superseded()) return Verdict::kOld;
 
-  // Disks that were formatted by mistake must not vouch for each other, so a new disk needs either
+  // Disks that were formatted by mistake must not confirm each other, so a new disk needs either
   // every peer, or peers that have already run. A recovering peer may have forgotten the mark.
   const ReplicaMask witnesses = answered & context_.peers.select([&](const Peer& peer) {
     return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;

@@ -7,7 +7,7 @@
 
 namespace cidrel {
 
-// Rejoins a replica whose disk is empty or incomplete. It has forgotten what it vouched for, so:
+// Rejoins a replica whose disk is empty or incomplete. It has lost its record of its votes, so:
 //
 // 1. f+1 other normal replicas durably record the highest incarnation that any of them reports.
 // 2. It takes the next one, and f+1 record that too. The leader of their highest view is among

@@ -332,7 +332,7 @@ void Replica::discard_abandoned_state() {
   log_event(LogLevel::kWarning, "state_discarded",
             "the committed entries through index {} are not known to be in the log of view {}",
             context_.log.get_commit_point(), context_.get_view());
-  // A replica that has never been normal in this epoch has vouched for nothing in it.
+  // A replica that has never been normal in this epoch has voted for nothing in it.
   const bool stays_complete = !recovery_ && get_epoch(context_.metadata.get().last_normal_view) <
                                                 get_epoch(context_.get_view());
   if (stays_complete) {

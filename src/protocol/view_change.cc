@@ -114,7 +114,7 @@ ViewChange::Progress ViewChange::poll_candidate() {
     logs_ = {};
     exclusion_end_time_ = context_.now.monotonic + kRebuildTimeout;
   }
-  // A log from before an accepted loss counts toward the majority, since its replica has vouched
+  // A log from before an accepted loss counts toward the majority, since its replica has voted
   // for nothing in this epoch. It is never chosen, because the candidate's last normal view is
   // higher.
   if (!is_installed_ && !rebuild_ && is_log_durable() && is_in_epoch()) select_logs();

@@ -6,7 +6,7 @@
 
 namespace cidrel {
 
-// Holds a normal replica's fast votes and sync acknowledgements until what they vouch for is
+// Holds a normal replica's fast votes and sync acknowledgements until their records are
 // durable, then hands them to the proxies. The leader and the followers vote alike.
 class Voter {
  public:
@@ -41,7 +41,7 @@ class Voter {
   ProxyTable& proxies_;
   std::deque<PendingVote> votes_;
   std::deque<PendingAcknowledgement> acknowledgements_;
-  // Nothing is vouched for before the records that began the role are durable.
+  // No vote is sent before the records that began the role are durable.
   WalSequence first_barrier_;
   LogIndex first_sync_point_;
   LogIndex marked_sync_point_;

@@ -18,7 +18,7 @@ inline constexpr uint8_t kWalRecordVersion = 1;
 struct Metadata {
   View view;
   View last_normal_view;
-  // The disk holds everything that this replica has vouched for.
+  // The disk holds everything that this replica has voted for or acknowledged.
   bool is_complete = false;
   // Formatted for a new cluster, and not yet checked against the peers.
   bool is_newly_formatted = false;

@@ -142,7 +142,7 @@ Result<RestoredReplica> WalReplay::finish() {
     log_event(LogLevel::kError, "log_incomplete",
               "the write-ahead log does not continue the checkpoint at index {}",
               checkpoint_.point.index);
-    // A replica that has never been normal in its epoch has vouched for nothing in it. It may have
+    // A replica that has never been normal in its epoch has voted for nothing in it. It may have
     // stopped between discarding an abandoned checkpoint and flushing the records that say so.
     if (get_epoch(metadata_.last_normal_view) == get_epoch(metadata_.view)) {
       metadata_.is_complete = false;

@@ -17,7 +17,7 @@ class WriteAheadLog {
   // Appends the record `header` + `body`. It succeeds even when has_capacity() is false.
   virtual WalSequence append(ByteView header, ByteView body) = 0;
 
-  // Every record through this one may be vouched for: it is on stable storage or, with
+  // Every record through this one may be acknowledged: it is on stable storage or, with
   // Durability::kMemory, it survives a process crash and its loss is reported as a gap.
   virtual WalSequence get_durable_sequence() const = 0;
   // Every record through this one is on stable storage, in either mode.
@@ -41,7 +41,7 @@ class WalReplayHandler {
  public:
   virtual ~WalReplayHandler() = default;
   virtual void handle_record(WalSequence sequence, ByteView record) = 0;
-  // Records that may have been vouched for are lost here. Every later replay reports the gap at
+  // Records that may have been acknowledged are lost here. Every later replay reports the gap at
   // the same offset, until a record after it has been released. A torn tail is not a gap.
   virtual void handle_gap() = 0;
 };

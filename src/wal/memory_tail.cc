@@ -62,7 +62,7 @@ Result<bool> MemoryTail::restore(FileSystem& file_system, const std::string& nam
         *decode_value<RecordPrefix>(tail.read_ring(offset, sizeof(RecordPrefix)));
     if (size > header.end_offset - offset) return false;
     Bytes record = tail.read_ring(offset, size);
-    // A record after a skipped one that never reached the disk was not vouched for.
+    // A record after a skipped one that never reached the disk was not acknowledged.
     if (sequence != last_sequence.value + 1) continue;
     CIDREL_PROBE("wal.record_restored_from_memory");
     ++last_sequence;

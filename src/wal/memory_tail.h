@@ -19,7 +19,7 @@ class MemoryTail {
   static Result<MemoryTail> create(FileSystem& file_system, const std::string& name, size_t size,
                                    uint64_t token, WalSequence flushed_sequence);
 
-  // Appends the records that follow `last_sequence` to `records`. Returns false if vouched
+  // Appends the records that follow `last_sequence` to `records`. Returns false if durable
   // records may be lost: the tail is missing or has another token, or the disk is behind it.
   static Result<bool> restore(FileSystem& file_system, const std::string& name, uint64_t token,
                               WalSequence last_sequence, std::vector<Bytes>& records);

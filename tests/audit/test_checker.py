@@ -1,4 +1,4 @@
-"""The checker accepts a correct record, and reports each planted error by its kind."""
+"""The checker accepts a correct record, and reports each injected error by its kind."""
 
 from typing import Callable
 
@@ -86,87 +86,87 @@ def test_correct_record_is_accepted(record: Record) -> None:
     ("malformed reply", "LEDGER.BALANCE a", 3),
     ("unexpected error", DEBIT, ErrorReply("ERR", "")),
 ])
-def test_planted_reply_is_reported(record: Record, kind: str, text: str, reply: Reply) -> None:
+def test_injected_reply_is_reported(record: Record, kind: str, text: str, reply: Reply) -> None:
     add_attempt(record, text, reply)
     assert find_kinds(record) == {kind}
 
 
-def plant_duplicate(record: Record) -> None:
+def inject_duplicate(record: Record) -> None:
     add_write(record, DEBIT, (4, b"ok", 80, 30))
 
 
-def plant_duplicate_inside_window(record: Record) -> None:
+def inject_duplicate_inside_window(record: Record) -> None:
     record.dedup_retention = 3
     add_write(record, CREDIT, (4, b"ok", 190, 30))
 
 
-def plant_duplicate_of_open_hold(record: Record) -> None:
+def inject_duplicate_of_open_hold(record: Record) -> None:
     record.dedup_retention = 1
     add_write(record, HOLD, (4, b"ok", 90, 60))
 
 
-def plant_two_effects_of_one_attempt(record: Record) -> None:
+def inject_two_effects_of_one_attempt(record: Record) -> None:
     record.dedup_retention = 1
     record.attempts[0].reply = TIMEOUT
     add_entry(record, CREDIT, (4, b"ok", 190, 30))
 
 
-def plant_overdraft(record: Record) -> None:
+def inject_overdraft(record: Record) -> None:
     add_write(record, "LEDGER.DEBIT x a 61", (4, b"ok", 29, 30))
 
 
-def plant_gap(record: Record) -> None:
+def inject_gap(record: Record) -> None:
     record.end_position += 1
 
 
-def plant_refused_write(record: Record) -> None:
+def inject_refused_write(record: Record) -> None:
     record.attempts[2].reply = ErrorReply("OVERLOADED", "")
 
 
-def plant_read_from_future(record: Record) -> None:
+def inject_read_from_future(record: Record) -> None:
     add_attempt(record, "LOG.TAIL", 4)
     add_write(record, "LOG.APPEND x y", (4, b"ok"))
 
 
-def plant_stale_read_after_retry(record: Record) -> None:
+def inject_stale_read_after_retry(record: Record) -> None:
     add_write(record, "LOG.APPEND x y", (4, b"ok")).reply = TIMEOUT
     add_attempt(record, "LOG.APPEND x z", CONFLICT)
     add_attempt(record, "LOG.TAIL", 3)
 
 
-def plant_swapped_pipeline(record: Record) -> None:
+def inject_swapped_pipeline(record: Record) -> None:
     first = add_attempt(record, "LOG.APPEND x y", (5, b"ok"), "pipeline")
     add_write(record, "LOG.APPEND z y", (4, b"ok"), "pipeline").send_ns = first.send_ns
     add_entry(record, "LOG.APPEND x y", (5, b"ok"))
 
 
-def plant_read_before_pipelined_write(record: Record) -> None:
+def inject_read_before_pipelined_write(record: Record) -> None:
     first = add_write(record, "LOG.APPEND x y", (4, b"ok"), "pipeline")
     add_attempt(record, "LOG.TAIL", 3, "pipeline").send_ns = first.send_ns
 
 
-def plant_leading_zero(record: Record) -> None:
+def inject_leading_zero(record: Record) -> None:
     add_entry(record, "LEDGER.CREDIT x a 01", (4, b"ok", 91, 30))
     add_attempt(record, "LEDGER.CREDIT x a 01", TIMEOUT)
 
 
-@pytest.mark.parametrize("plant_error, kind", [
-    (plant_duplicate, "duplicate effect"),
-    (plant_duplicate_inside_window, "duplicate effect"),
-    (plant_duplicate_of_open_hold, "duplicate effect"),
-    (plant_two_effects_of_one_attempt, "entry without attempt"),
-    (plant_overdraft, "wrong result"),
-    (plant_gap, "position gap"),
-    (plant_refused_write, "entry without attempt"),
-    (plant_read_from_future, "write out of order"),
-    (plant_stale_read_after_retry, "stale reply"),
-    (plant_swapped_pipeline, "write out of order"),
-    (plant_read_before_pipelined_write, "connection order"),
-    (plant_leading_zero, "non-canonical entry"),
+@pytest.mark.parametrize("inject_error, kind", [
+    (inject_duplicate, "duplicate effect"),
+    (inject_duplicate_inside_window, "duplicate effect"),
+    (inject_duplicate_of_open_hold, "duplicate effect"),
+    (inject_two_effects_of_one_attempt, "entry without attempt"),
+    (inject_overdraft, "wrong result"),
+    (inject_gap, "position gap"),
+    (inject_refused_write, "entry without attempt"),
+    (inject_read_from_future, "write out of order"),
+    (inject_stale_read_after_retry, "stale reply"),
+    (inject_swapped_pipeline, "write out of order"),
+    (inject_read_before_pipelined_write, "connection order"),
+    (inject_leading_zero, "non-canonical entry"),
 ])
-def test_planted_history_is_reported(
-        record: Record, plant_error: Callable[[Record], None], kind: str) -> None:
-    plant_error(record)
+def test_injected_history_is_reported(
+        record: Record, inject_error: Callable[[Record], None], kind: str) -> None:
+    inject_error(record)
     assert kind in find_kinds(record)
 
 

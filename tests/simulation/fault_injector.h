@@ -12,7 +12,7 @@ namespace cidrel::simulation {
 // replicas may lack a complete disk at once.
 //
 // Each run enables a random subset of the kinds, so that none always masks another. Most faults
-// wait for a trigger, such as a commit or a view-change message, and strike its sender or the
+// wait for a trigger, such as a commit or a view-change message, and target its sender or the
 // leader.
 class FaultInjector {
  public:

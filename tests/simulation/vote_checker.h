@@ -6,7 +6,7 @@
 
 namespace cidrel::simulation {
 
-// Checks that a replica keeps what it has vouched for, through restarts and lost disks, for as long
+// Checks that a replica keeps what it has voted for, through restarts and lost disks, for as long
 // as no later view has begun. A client sees a broken vote only if several more faults follow.
 class VoteChecker {
  public:

@@ -115,7 +115,7 @@ TEST_P(Scenario, S11_CrashOfAllProcessesLosesNothingWithMemoryDurability) {
   start_cluster();
   start_load();
   for (int round = 0; round < 10; ++round) {
-    wait_until("records that are vouched for and not flushed", [&] {
+    wait_until("records that are acknowledged and not flushed", [&] {
       return std::ranges::all_of(cluster_->get_replicas(), [](const ReplicaHost& replica) {
         const WriteAheadLog& wal = replica.get_node()->get_wal();
         return wal.get_flushed_sequence() < wal.get_durable_sequence();
@@ -150,7 +150,7 @@ TEST_P(Scenario, FollowersKeepEntriesThatTheLeaderHasCheckpointed) {
   EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
 }
 
-TEST_P(Scenario, S12_ReplicaNeverVouchesForAFailedSync) {
+TEST_P(Scenario, S12_ReplicaNeverAcknowledgesAFailedSync) {
   start_cluster();
   world_.run_for(500ms);
   // X needs replica 2 for its majority.

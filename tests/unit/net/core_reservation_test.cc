@@ -48,9 +48,9 @@ class ReservingThread {
   std::thread thread_;
 };
 
-// Runs in a network namespace of its own, which has no reservation of another process.
 int get_first_reserved_core() { return list_usable_cores().rbegin()[1]; }
 
+// Runs in a network namespace of its own, which has no reservation of another process.
 class CoreReservationTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "net/thread_task_runner.h"
-#include "test_support.h"
+#include "unit/net/test_support.h"
 
 namespace cidrel {
 namespace {

@@ -7,7 +7,7 @@
 #include "base/message_sender.h"
 #include "net/link_emulator.h"
 #include "net/replay_window.h"
-#include "test_support.h"
+#include "unit/net/test_support.h"
 
 namespace cidrel {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "net/rpc_client.h"
 #include "net/rpc_server.h"
-#include "test_support.h"
+#include "unit/net/test_support.h"
 
 namespace cidrel {
 namespace {

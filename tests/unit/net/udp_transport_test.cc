@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "test_support.h"
+#include "unit/net/test_support.h"
 
 namespace cidrel {
 namespace {

@@ -22,7 +22,9 @@ TEST(Quorums, FastQuorumSurvivesEveryViewChange) {
 
 class CommitRuleTest : public ::testing::Test {
  protected:
-  std::optional<CommitPath> decide() const { return tracker_.decide(Quorums(5), sync_points_); }
+  std::optional<CommitPath> decide_commit() const {
+    return tracker_.decide(Quorums(5), sync_points_);
+  }
   void add_result() { tracker_.add_result({1, LogIndex{10}, kHash, "results"}); }
 
   static constexpr Hash128 kHash{1, 2};
@@ -32,27 +34,27 @@ class CommitRuleTest : public ::testing::Test {
 
 TEST_F(CommitRuleTest, NeedsTheLeadersResult) {
   for (ReplicaIndex replica = 0; replica < 5; ++replica) tracker_.add_vote(replica, kHash);
-  EXPECT_FALSE(decide());
+  EXPECT_FALSE(decide_commit());
   add_result();
-  EXPECT_EQ(decide(), CommitPath::kFast);
+  EXPECT_EQ(decide_commit(), CommitPath::kFast);
 }
 
 TEST_F(CommitRuleTest, FastPathNeedsFourOfFive) {
   add_result();
   for (ReplicaIndex replica = 0; replica < 3; ++replica) tracker_.add_vote(replica, kHash);
   tracker_.add_vote(3, {9, 9});
-  EXPECT_FALSE(decide());
+  EXPECT_FALSE(decide_commit());
   EXPECT_TRUE(tracker_.has_mismatch());
   sync_points_[3] = LogIndex{10};
-  EXPECT_EQ(decide(), CommitPath::kFast);
+  EXPECT_EQ(decide_commit(), CommitPath::kFast);
 }
 
 TEST_F(CommitRuleTest, SlowPathNeedsThreeSyncPointsAtTheIndex) {
   add_result();
   sync_points_ = {LogIndex{9}, LogIndex{10}, LogIndex{11}};
-  EXPECT_FALSE(decide());
+  EXPECT_FALSE(decide_commit());
   sync_points_[4] = LogIndex{10};
-  EXPECT_EQ(decide(), CommitPath::kSlow);
+  EXPECT_EQ(decide_commit(), CommitPath::kSlow);
 }
 
 ReplicaStatus make_status(ReplicaState state, uint64_t view, uint64_t commit_point,

@@ -32,11 +32,11 @@ class ReplicaLogTest : public ::testing::Test {
   BatchPointer get_batch(uint64_t number) {
     return pool_.intern({1, number}, std::to_string(number));
   }
-  void accept(uint64_t number) { log_.accept(make_key(number), get_batch(number)); }
-  bool sync(uint64_t number) {
+  void accept_batch(uint64_t number) { log_.accept(make_key(number), get_batch(number)); }
+  bool sync_batch(uint64_t number) {
     return log_.append_synced(make_key(number), get_batch(number)).is_repair;
   }
-  void stage(uint64_t number) { log_.stage(make_key(number), get_batch(number)); }
+  void stage_batch(uint64_t number) { log_.stage(make_key(number), get_batch(number)); }
   void release_through(uint64_t number) {
     while (log_.release_next(make_key(number).deadline)) continue;
   }
@@ -57,7 +57,7 @@ class ReplicaLogTest : public ::testing::Test {
 };
 
 TEST_F(ReplicaLogTest, ReleasesInKeyOrderAndRefusesLateKeys) {
-  for (const uint64_t number : {30, 10, 20}) accept(number);
+  for (const uint64_t number : {30, 10, 20}) accept_batch(number);
   release_through(20);
   EXPECT_THAT(list_log(), ElementsAre(10, 20));
   EXPECT_FALSE(log_.can_accept(make_key(15)));
@@ -65,10 +65,10 @@ TEST_F(ReplicaLogTest, ReleasesInKeyOrderAndRefusesLateKeys) {
 }
 
 TEST_F(ReplicaLogTest, SyncDropsSmallerKeysAndKeepsGreaterOnes) {
-  for (const uint64_t number : {10, 20, 40, 50}) accept(number);
+  for (const uint64_t number : {10, 20, 40, 50}) accept_batch(number);
   release_through(50);
-  EXPECT_FALSE(sync(10));
-  EXPECT_TRUE(sync(30));
+  EXPECT_FALSE(sync_batch(10));
+  EXPECT_TRUE(sync_batch(30));
   EXPECT_THAT(list_log(), ElementsAre(10, 30, 40, 50));
   Hash128 expected_hash;
   for (const uint64_t number : list_log())
@@ -85,9 +85,9 @@ TEST_F(ReplicaLogTest, ReplayThroughVoteBarrierStartsWithTheVotedLog) {
     now += random() % 3;
     const uint64_t number = now + random() % 12 - 4;
     if (random() % 4 != 0) {
-      if (log_.can_accept(make_key(number))) accept(number);
+      if (log_.can_accept(make_key(number))) accept_batch(number);
     } else if (number > last_synced) {
-      sync(last_synced = number);
+      sync_batch(last_synced = number);
       log_.write_sync_marker();
     }
     release_through(now);
@@ -101,12 +101,12 @@ TEST_F(ReplicaLogTest, ReplayThroughVoteBarrierStartsWithTheVotedLog) {
 }
 
 TEST_F(ReplicaLogTest, InstallIsAtomic) {
-  for (const uint64_t number : {10, 20}) sync(number);
+  for (const uint64_t number : {10, 20}) sync_batch(number);
   log_.write_sync_marker();
-  accept(30);
+  accept_batch(30);
   log_.take_rollback_index();
   const WalSequence before_staging = wal_.get_last_sequence();
-  for (const uint64_t number : {10, 15}) stage(number);
+  for (const uint64_t number : {10, 15}) stage_batch(number);
   log_.install_staged({.view = View{1}, .last_normal_view = View{1}, .is_complete = true});
 
   EXPECT_EQ(log_.take_rollback_index(), LogIndex{1});
@@ -118,7 +118,7 @@ TEST_F(ReplicaLogTest, InstallIsAtomic) {
 }
 
 TEST_F(ReplicaLogTest, CheckpointKeepsEntriesThatMayHaveVotes) {
-  for (const uint64_t number : {10, 40}) accept(number);
+  for (const uint64_t number : {10, 40}) accept_batch(number);
   release_through(40);
   log_.adopt_checkpoint({LogIndex{3}, make_key(30), {1, 2}});
   EXPECT_THAT(list_log(), ElementsAre(40));
@@ -126,8 +126,8 @@ TEST_F(ReplicaLogTest, CheckpointKeepsEntriesThatMayHaveVotes) {
 }
 
 TEST_F(ReplicaLogTest, ReleasedLogNeedsItsCheckpoint) {
-  accept(40);
-  for (const uint64_t number : {10, 20, 30}) sync(number);
+  accept_batch(40);
+  for (const uint64_t number : {10, 20, 30}) sync_batch(number);
   log_.write_sync_marker();
   const CheckpointPoint checkpoint{log_.get_point(LogIndex{2}), {}};
   wal_.release_before(log_.raise_wal_floor(checkpoint.point.index));
@@ -142,8 +142,8 @@ TEST_F(ReplicaLogTest, ReleasedLogNeedsItsCheckpoint) {
 
 TEST_F(ReplicaLogTest, WalFloorCoversRetiredEntries) {
   // The records are in arrival order, which is not the log's.
-  for (const uint64_t number : {20, 10, 50, 30, 70, 40, 60, 80}) accept(number);
-  for (uint64_t number = 10; number <= 80; number += 10) sync(number);
+  for (const uint64_t number : {20, 10, 50, 30, 70, 40, 60, 80}) accept_batch(number);
+  for (uint64_t number = 10; number <= 80; number += 10) sync_batch(number);
   log_.advance_commit_point(LogIndex{8});
   log_.retire_through(LogIndex{6});
   for (; log_.get_base_index() < LogIndex{7}; log_.trim_first_entry()) {

@@ -10,7 +10,7 @@ using testing::HasSubstr;
 
 class FormatTest : public testing::Test {
  protected:
-  std::string canonicalize(const std::string& line) {
+  std::string canonicalize_line(const std::string& line) {
     const Result<Bytes> canonical = encode_line(commands, line);
     if (!canonical) return canonical.get_error().message;
     ParsedCommand command;
@@ -23,7 +23,7 @@ class FormatTest : public testing::Test {
 };
 
 TEST_F(FormatTest, CanonicalFormIgnoresCaseZerosAndOptionOrder) {
-  EXPECT_EQ(canonicalize("ledger.capture Id Hold 007 memo Note to Shop"),
+  EXPECT_EQ(canonicalize_line("ledger.capture Id Hold 007 memo Note to Shop"),
             "LEDGER.CAPTURE Id Hold 7 TO Shop MEMO Note");
   EXPECT_EQ(*encode_line(commands, "ledger.debit r a 007"),
             *encode_line(commands, "LEDGER.DEBIT r a 7"));
@@ -35,10 +35,11 @@ TEST_F(FormatTest, EmptyMemoDiffersFromNone) {
 }
 
 TEST_F(FormatTest, ErrorsShowTheUsageAndEscapeTheClientsBytes) {
-  EXPECT_THAT(canonicalize("LEDGER.DEBIT r a 7 MEMO"),
+  EXPECT_THAT(canonicalize_line("LEDGER.DEBIT r a 7 MEMO"),
               HasSubstr("expected LEDGER.DEBIT request_id account amount [MEMO memo]"));
-  EXPECT_THAT(canonicalize("LEDGER.CAPTURE r h 7 TO a TO b"), HasSubstr("repeated option 'TO'"));
-  EXPECT_THAT(canonicalize("LOG.TAIL extra"), HasSubstr("wrong number of arguments"));
+  EXPECT_THAT(canonicalize_line("LEDGER.CAPTURE r h 7 TO a TO b"),
+              HasSubstr("repeated option 'TO'"));
+  EXPECT_THAT(canonicalize_line("LOG.TAIL extra"), HasSubstr("wrong number of arguments"));
   EXPECT_THAT(encode_words(commands, {"LEDGER.DEBIT", "r", "a", "1\r\n"}).get_error().message,
               HasSubstr("'1\\x0d\\x0a'"));
 }
