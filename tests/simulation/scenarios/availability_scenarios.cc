@@ -21,7 +21,7 @@ Duration get_p99_latency(const std::deque<Attempt>& history, size_t first_index)
 
 TEST_P(Scenario, S06_FastPathReturnsAfterClockJumpsOfAnHour) {
   start_cluster();
-  start_load({.mix = {.log_read_probability = 0}});
+  start_load_without_log_reads();
   Host& proxy = cluster_->get_proxy(0);
   Host& leader = get_replica(0);
   const std::pair<Host*, Duration> jumps[] = {
@@ -114,7 +114,7 @@ TEST_P(Scenario, FollowersKeepThePayloadsOfRestampedBatches) {
                           .probability = 0.2,
                           .delay = 3ms});
   get_network().add_rule({.types = kMessageTypes<Restamp>});
-  start_load({.mix = {.log_read_probability = 0}});
+  start_load_without_log_reads();
   world_.run_for(200ms);
   EXPECT_GT(get_replica(0).collect_metrics().at("replica_late_batches_total"), 20);
   EXPECT_EQ(get_replica(1).collect_metrics().at("replica_fetched_payloads_total"), 0);
@@ -133,7 +133,7 @@ TEST_P(Scenario, RecoveredReplicaIsNotReadyBeforeItsLogIsDurable) {
 
 TEST_P(Scenario, S16_RateAndLatencyHoldWhileFollowersAreDeadAndCatchUp) {
   start_cluster();
-  start_load({.mix = {.log_read_probability = 0}});
+  start_load_without_log_reads();
   const auto measure_phase = [&] {
     const size_t first_index = cluster_->get_history().size();
     const uint64_t first_count = workload_->get_acknowledged_count();

@@ -30,7 +30,7 @@ class CatchUpScenario : public Scenario {
       const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", name, name, "1"});
       if (number % 500 == 0) wait_for_reply(attempt);
     }
-    start_load({.client_count = 1, .mix = {.log_read_probability = 0}});
+    start_load_without_log_reads(1);
     get_subject().get_disk().set_read_time_per_byte(4us);
   }
 

@@ -27,9 +27,6 @@ class CongestionScenario : public Scenario {
   uint64_t get_lag(ReplicaIndex index) {
     return get_replica(0).get_status().sync_point - get_replica(index).get_status().sync_point;
   }
-  void start_load_without_log_reads(uint32_t client_count = 6) {
-    start_load({.client_count = client_count, .mix = {.log_read_probability = 0}});
-  }
 
   // Observers run until the end of TearDown(), so their state lives here.
   std::set<std::pair<uint64_t, uint64_t>> batch_ids_;

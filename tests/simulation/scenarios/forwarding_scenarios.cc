@@ -16,7 +16,7 @@ class ForwardingScenario : public Scenario {
       if (!std::holds_alternative<Submit>(message)) return;
       ++(std::has_single_bit(destinations) ? unicast_count_ : multicast_count_);
     });
-    start_load({.mix = {.log_read_probability = 0}});
+    start_load_without_log_reads();
   }
 
   // The share of batches during the next 100 ms that proxies send to the leader alone.

@@ -52,6 +52,10 @@ void Scenario::start_load(WorkloadOptions options) {
   throw_on_violation();
 }
 
+void Scenario::start_load_without_log_reads(uint32_t client_count) {
+  start_load({.client_count = client_count, .mix = {.log_read_probability = 0}});
+}
+
 const Attempt& Scenario::send_command(uint32_t proxy_index, Arguments arguments) {
   return cluster_->send_command(cluster_->get_proxy(proxy_index), check::encode_command(arguments));
 }

@@ -38,6 +38,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   void start_cluster();
   // Starts clients that send without a break, and waits for their first replies.
   void start_load(WorkloadOptions options = {});
+  void start_load_without_log_reads(uint32_t client_count = WorkloadOptions{}.client_count);
 
   ReplicaHost& get_replica(ReplicaIndex index) { return cluster_->get_replica(index); }
   Network& get_network() { return cluster_->get_network(); }
