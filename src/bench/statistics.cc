@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kIntervalLength = 10ms;
 constexpr Duration kMaxSendLag = 1ms;
+constexpr int64_t kPeriodCount = 10;
 
 uint32_t select_quantile(std::vector<uint32_t>& values, double quantile) {
   if (values.empty()) return 0;
@@ -52,11 +53,13 @@ Statistics::Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration 
     : start_time_(start_time),
       measurement_start_(start_time + warmup),
       last_scheduled_time_(measurement_start_),
-      class_latencies_(kRequestClassNames.size()) {
+      class_latencies_(kRequestClassNames.size()),
+      period_latencies_(kPeriodCount) {
   MonotonicTime end_time = start_time;
   for (const RateStep& step : plan.steps) {
     steps_.push_back({end_time += step.duration, step.rate, step.duration});
   }
+  period_length_ = std::max<Duration>((end_time - measurement_start_) / kPeriodCount, 1ns);
   for (const Endpoint& server : plan.endpoints.servers) {
     proxy_zone_latencies_.push_back(server.zone.empty() ? nullptr : &zone_latencies_[server.zone]);
   }
@@ -96,6 +99,8 @@ void Statistics::add_record(const AttemptRecord& record, ByteView reply) {
   last_scheduled_time_ = std::max(last_scheduled_time_, record.scheduled_time);
   ++kind_counts_[static_cast<size_t>(record.request.kind)];
   add_to(latency_);
+  add_to(period_latencies_[std::min((record.scheduled_time - measurement_start_) / period_length_,
+                                    kPeriodCount - 1)]);
   add_to(class_latencies_[static_cast<size_t>(record.request.request_class)]);
   if (LatencyDistribution* zone = proxy_zone_latencies_[record.proxy]) add_to(*zone);
 }
@@ -238,6 +243,9 @@ Json Statistics::to_json() const {
   }
   for (const auto& [zone, latency] : zone_latencies_)
     json["latency_by_zone"][zone] = latency.to_json();
+  for (const LatencyDistribution& latency : period_latencies_) {
+    json["latency_by_period"].push_back(latency.to_json());
+  }
   for (const Step& step : steps_) {
     const double seconds = convert_to_seconds(step.duration);
     json["steps"].push_back(

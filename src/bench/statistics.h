@@ -86,6 +86,8 @@ class Statistics {
   LatencyDistribution latency_;
   LatencyDistribution recent_latency_;
   std::vector<LatencyDistribution> class_latencies_;
+  Duration period_length_{};
+  std::vector<LatencyDistribution> period_latencies_;  // By scheduled time.
   std::map<std::string, LatencyDistribution> zone_latencies_;
   std::vector<LatencyDistribution*> proxy_zone_latencies_;
   Histogram send_lag_;

@@ -1,12 +1,10 @@
 #include "bench/trend.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace cidrel::bench {
 namespace {
 
-constexpr int kPeriodCount = 10;
 constexpr double kMinDurationSeconds = 30;
 
 // In seconds from the start of the warm-up.
@@ -15,18 +13,8 @@ struct Period {
   double end = 0;
 };
 
-// Returns the period's values of one column of the timeline, sorted. It is never empty.
-std::vector<double> sort_timeline_column(const Json& timeline, const char* name, Period period) {
-  const Json& column = timeline[name];
-  const double intervals_per_second = 1000 / timeline["interval_ms"].get<double>();
-  const auto end_index = static_cast<size_t>(period.end * intervals_per_second);
-  std::vector<double> values;
-  for (auto index = static_cast<size_t>(period.begin * intervals_per_second); index < end_index;
-       ++index) {
-    values.push_back(index < column.size() ? column[index].get<double>() : 0);
-  }
-  std::ranges::sort(values);
-  return values;
+std::string format_quantile(const Json& value) {
+  return value.is_null() ? "failed" : fmt::format("{:.0f}", value.get<double>());
 }
 
 // Returns the largest sample of `field` in the period, over the processes whose name has `prefix`.
@@ -50,23 +38,20 @@ std::string format_trend(const Json& result) {
   const double duration = result["options"]["duration_seconds"].get<double>();
   if (duration < kMinDurationSeconds) return {};
   const double warmup = result["options"]["warmup_seconds"].get<double>();
-  const double length = duration / kPeriodCount;
+  const Json& latencies = result["latency_by_period"];
+  const double length = duration / static_cast<double>(latencies.size());
   std::string text =
       " until s  replies/s  p50 us  p99 us   max us  replica MB  disk MB  proxy MB\n";
-  for (int index = 0; index < kPeriodCount; ++index) {
-    const Period period{warmup + index * length, warmup + (index + 1) * length};
-    const auto sort_column = [&](const char* name) {
-      return sort_timeline_column(result["timeline"], name, period);
-    };
-    const auto find_median = [&](const char* name) {
-      const std::vector<double> values = sort_column(name);
-      return values[values.size() / 2];
-    };
-    const std::vector<double> reply_counts = sort_column("replies");
+  Period period{.end = warmup};
+  for (const Json& latency : latencies) {
+    period = {period.end, period.end + length};
+    const double command_count = latency["commands"].get<double>();
+    if (command_count == 0) continue;  // The run was interrupted.
     const Json& processes = result["processes"];
-    text += fmt::format("{:8.0f}{:11.0f}{:8.0f}{:8.0f}{:9.0f}{:12.0f}{:9.0f}{:10.0f}\n", period.end,
-                        std::reduce(reply_counts.begin(), reply_counts.end()) / length,
-                        find_median("p50_us"), find_median("p99_us"), sort_column("max_us").back(),
+    text += fmt::format("{:8.0f}{:11.0f}{:>8}{:>8}{:>9}{:12.0f}{:9.0f}{:10.0f}\n", period.end,
+                        (command_count - latency["failed"].get<double>()) / length,
+                        format_quantile(latency["p50_us"]), format_quantile(latency["p99_us"]),
+                        format_quantile(latency["max_us"]),
                         find_max_megabytes(processes, "replica-", "resident_bytes", period),
                         find_max_megabytes(processes, "replica-", "disk_bytes", period),
                         find_max_megabytes(processes, "proxy-", "resident_bytes", period));

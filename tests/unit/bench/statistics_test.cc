@@ -49,6 +49,16 @@ TEST_F(StatisticsTest, RanksFailedCommandsAsSlowest) {
   EXPECT_EQ(result["valid"], true);
 }
 
+TEST_F(StatisticsTest, ComputesTheQuantilesOfEachPeriodOverAllItsCommands) {
+  for (int index = 0; index < 90; ++index) add_command(1s + index * 10ms, index < 2 ? 9ms : 100us);
+  add_command(1900ms, 2ms);
+  const Json periods = get_result()["latency_by_period"];
+  ASSERT_EQ(periods.size(), 10);
+  EXPECT_EQ(periods[0]["commands"], 90);
+  EXPECT_NEAR(periods[0]["p99_us"].get<double>(), 9000, 200);
+  EXPECT_EQ(periods[1]["max_us"], 2000);
+}
+
 TEST_F(StatisticsTest, FindsTheStallAndRecoveryOfAFailover) {
   for (Duration time = 0s; time < 4s; time += 1ms) {
     Duration latency = time >= 2050ms && time < 2200ms ? 900us : 100us;
