@@ -7,8 +7,8 @@
 namespace cidrel::bench {
 namespace {
 
-// Enough for 300,000 entries a second at a commit latency of 0.5 s.
-constexpr size_t kSlotCount = 16;
+// Enough for 300,000 entries a second at a commit latency of 1 s.
+constexpr size_t kSlotCount = 32;
 
 }  // namespace
 

@@ -8,7 +8,6 @@
 namespace cidrel::check {
 namespace {
 
-constexpr int64_t kMaxLength = int64_t{1} << 32;
 constexpr size_t kMaxNumberLineBytes = 24;
 
 // Returns the end of the line.
@@ -83,7 +82,7 @@ void RespReader::mark_failed(State state) {
   input_ = {};
 }
 
-int64_t RespReader::read_number(char type) {
+int64_t RespReader::read_any_number(char type) {
   if (!input_.empty() && input_.front() == type) {
     int64_t value = 0;
     const char* input_end = input_.data() + input_.size();
@@ -106,18 +105,6 @@ ByteView RespReader::read_line() {
   mark_failed(State::kTruncated);
   return {};
 }
-
-ByteView RespReader::read_payload(int64_t size) {
-  if (size < 0 || size > kMaxLength) mark_failed(State::kMalformed);
-  if (input_.size() < static_cast<size_t>(size) + 2) mark_failed(State::kTruncated);
-  if (is_ok() && (input_[size] != '\r' || input_[size + 1] != '\n')) mark_failed(State::kMalformed);
-  if (!is_ok()) return {};
-  const ByteView payload = input_.substr(0, size);
-  input_.remove_prefix(size + 2);
-  return payload;
-}
-
-ByteView RespReader::read_bulk_string() { return read_payload(read_number('$')); }
 
 ByteView RespReader::read_value() {
   const ByteView start = input_;

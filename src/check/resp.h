@@ -31,14 +31,41 @@ class RespReader {
 
   int64_t read_array_header() { return read_number('*'); }
   int64_t read_integer() { return read_number(':'); }
-  ByteView read_bulk_string();
+  ByteView read_bulk_string() { return read_payload(read_number('$')); }
   // Returns the encoding of the next value, of any type.
   ByteView read_value();
 
  private:
-  int64_t read_number(char type);
+  static constexpr int64_t kMaxLength = int64_t{1} << 32;
+
+  // Most numbers are counts and lengths of one or two digits.
+  int64_t read_number(char type) {
+    const auto is_digit = [](char byte) { return byte >= '0' && byte <= '9'; };
+    if (input_.size() < 5 || input_[0] != type || !is_digit(input_[1]))
+      return read_any_number(type);
+    const bool has_second_digit = is_digit(input_[2]);
+    const size_t end = has_second_digit ? 3 : 2;
+    if (input_[end] != '\r' || input_[end + 1] != '\n') return read_any_number(type);
+    const int value = has_second_digit ? 10 * (input_[1] - '0') + input_[2] - '0' : input_[1] - '0';
+    input_.remove_prefix(end + 2);
+    return value;
+  }
+  ByteView read_payload(int64_t size) {
+    if (size < 0 || size > kMaxLength) {
+      mark_failed(State::kMalformed);
+    } else if (input_.size() < static_cast<size_t>(size) + 2) {
+      mark_failed(State::kTruncated);
+    } else if (input_[size] != '\r' || input_[size + 1] != '\n') {
+      mark_failed(State::kMalformed);
+    } else {
+      const ByteView payload(input_.data(), size);
+      input_.remove_prefix(size + 2);
+      return payload;
+    }
+    return {};
+  }
+  int64_t read_any_number(char type);
   ByteView read_line();
-  ByteView read_payload(int64_t size);
   void mark_failed(State state);
 
   ByteView input_;
