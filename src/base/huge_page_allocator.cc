@@ -81,9 +81,19 @@ void* allocate_huge_block(size_t byte_count) {
   char* block = mapping + skipped_bytes;
   if (skipped_bytes > 0) munmap(mapping, skipped_bytes);
   munmap(block + block_bytes, kHugePageBytes - skipped_bytes);
-  // A last huge page that would be under half full is left to small pages.
-  madvise(block, round_up_to_huge_pages(byte_count - kMinMappedBytes + 1), MADV_HUGEPAGE);
+  // A last huge page is left to small pages if it would be under half full, or is partial and a
+  // small part of the block.
+  const size_t min_used_bytes = byte_count > 2 * kHugePageBytes ? kHugePageBytes : kMinMappedBytes;
+  madvise(block, round_up_to_huge_pages(byte_count - min_used_bytes + 1), MADV_HUGEPAGE);
   return block;
+}
+
+void populate_pages(void* data, size_t byte_count, size_t step_bytes) {
+  // A failure only leaves the faults to the user of the memory.
+  for (size_t offset = 0; offset < byte_count; offset += step_bytes) {
+    madvise(static_cast<char*>(data) + offset, std::min(step_bytes, byte_count - offset),
+            MADV_POPULATE_WRITE);
+  }
 }
 
 void free_huge_block(void* block, size_t byte_count) {

@@ -11,6 +11,11 @@ namespace cidrel {
 void* allocate_huge_block(size_t byte_count);
 void free_huge_block(void* block, size_t byte_count);
 
+// Takes the page faults of [data, data + byte_count) now. `data` is aligned to a page. It keeps the
+// content, so another thread may use the memory. It lasts milliseconds, so call it in the
+// background. It holds the address space's lock for `step_bytes` at a time.
+void populate_pages(void* data, size_t byte_count, size_t step_bytes);
+
 // For large arrays with random access, in which TLB misses would otherwise dominate.
 template <typename T>
 struct HugePageAllocator {

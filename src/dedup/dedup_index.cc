@@ -27,7 +27,7 @@ struct Candidates {
 }  // namespace
 
 // Invariant: the newest record of a key is in `recent`, or in a searchable run. An outcome in
-// `lookups` is out of date only for a key that `recent` holds.
+// `lookups` is out of date only for a key that collides with one in `recent`.
 class DedupIndex::Implementation {
  public:
   Implementation(const DedupOptions& options, FileSystem& file_system, std::string directory,
@@ -65,6 +65,7 @@ class DedupIndex::Implementation {
   }
 
   void handle_filter_update() {
+    ++filter_update_count;
     if (!is_loaded) {
       if (!unopened_files.empty() || !runs.are_all_searchable()) return;
       is_loaded = true;
@@ -80,7 +81,9 @@ class DedupIndex::Implementation {
     // A forgotten record needs no run, but it must have been sealed.
     const Position position =
         std::max(runs.get_searchable_position(), std::min(expired_position, written_position));
-    if (recent.release_through(position)) lookups.clear();
+    if (!recent.can_release_through(position)) return;
+    lookups.evict_outcomes([this](const DedupKey& key) { return recent.has_collision(key, {}); });
+    recent.release_through(position);
   }
 
   // Returns the last key that must wait for a search. A prefetch leaves out the deferrable keys.
@@ -132,10 +135,10 @@ class DedupIndex::Implementation {
   // Records the key's collision on disk, if it has one. Returns false if that takes a search.
   bool resolve_collision(const DedupKey& key, Candidates candidates, const DeferralRule& rule) {
     if (candidates.first_position > rule.threshold) {
-      const bool is_resolved = !candidates.may_hold_key || lookups.find_outcome(key) != nullptr;
+      const bool is_resolved = !candidates.may_hold_key || lookups.claim_outcome(key);
       disk_collisions[key] = is_resolved ? Collision::kResolved : Collision::kPending;
-      if (!is_resolved && rule.needs_records && lookups.has_prefetch_capacity()) {
-        lookups.resolve(key, std::move(candidates.runs));
+      if (!is_resolved && rule.needs_records) {
+        lookups.reserve_outcome(key, std::move(candidates.runs));
       }
       return true;
     }
@@ -161,6 +164,7 @@ class DedupIndex::Implementation {
   Position sealed_position;             // Of the last call of seal().
   Position written_position;            // Of the last completed seal.
   Position expired_position;
+  uint64_t filter_update_count = 0;
   std::vector<RunSet::Match> matches;  // Of the last prefetch() or prepare_lookups().
   // Of the last prepare_lookups().
   boost::unordered_flat_map<DedupKey, Collision, DedupKeyHasher> disk_collisions;
@@ -198,7 +202,7 @@ PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
                                      std::span<const uint8_t> is_deferrable) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return {};
-  if (self.lookups.is_full() && !self.awaited_key) self.lookups.clear();
+  if (self.lookups.is_full() && !self.awaited_key) self.lookups.evict_outcomes();
   self.resolve_matches(keys, {is_deferrable}, false);
   return {self.matches.empty() ? self.lookups.get_generation() : 0};
 }
@@ -217,7 +221,7 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   // The caller repeats the call at every poll, which must not probe a large batch each time.
   if (self.awaited_key && self.lookups.is_searching(*self.awaited_key)) return false;
   // A batch may need more outcomes than the bound, so none is evicted while one waits.
-  if (self.lookups.is_full() && !self.awaited_key) self.lookups.clear();
+  if (self.lookups.is_full() && !self.awaited_key) self.lookups.evict_outcomes();
   self.awaited_key = self.resolve_matches(keys, rule, true);
   return !self.awaited_key;
 }
@@ -244,6 +248,17 @@ Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) co
   return self.recent.has_collision(key, threshold) ? Collision::kResolved : Collision::kNone;
 }
 
+bool DedupIndex::has_capacity() const {
+  const Implementation& self = *implementation_;
+  return self.runs.count_unsearchable_seals() < self.context.get_options().max_unsearchable_seals;
+}
+
+uint64_t DedupIndex::count_filter_updates() const { return implementation_->filter_update_count; }
+
+void DedupIndex::expire_reservations(MonotonicTime now) {
+  implementation_->lookups.expire_reservations(now);
+}
+
 void DedupIndex::insert(const DedupKey& key, const DedupRecord& record) {
   CIDREL_ASSERT(record.position > implementation_->sealed_position, "position={} sealed={}",
                 record.position, implementation_->sealed_position);
@@ -264,11 +279,12 @@ void DedupIndex::seal(Position position, SealCallback callback) {
   self.sealer.seal(self.recent.take_unsealed_ranges(position),
                    [&self, position, callback = std::move(callback)](auto run) {
                      self.written_position = position;
-                     if (run != nullptr) self.runs.add_run(std::move(run));
-                     self.runs.start_filter_updates();
+                     if (run != nullptr) self.runs.add_sealed_run(std::move(run));
                      self.merges.allow_failed_merges();
                      self.merges.start_merges();
                      callback(self.runs.list_files());
+                     // The callback may expire runs, and one update then covers both changes.
+                     self.runs.start_filter_updates();
                    });
 }
 
@@ -314,7 +330,7 @@ uint64_t DedupIndex::get_disk_bytes() const {
 bool DedupIndex::has_background_work() const {
   const Implementation& self = *implementation_;
   return !self.is_loaded || self.sealer.is_sealing() || self.merges.is_merging() ||
-         !self.runs.are_filters_current();
+         self.runs.is_updating_filters();
 }
 
 void DedupIndex::report_metrics(MetricSink& sink) const {

@@ -19,7 +19,7 @@ namespace cidrel {
 // older ones in sorted runs on disk, behind in-memory filters.
 //
 // Calls must not overlap each other or a completion, and none blocks. Background work advances by
-// the completions of the index's own runners, so there is nothing to poll. To execute a batch:
+// the completions of the index's own runners. To execute a batch:
 //
 //   if (!index.prepare_lookups(keys)) return false;   // Repeat after a later task completion.
 //   for each command: index.find(key), and index.insert(key, record) if it is new.
@@ -62,7 +62,13 @@ class DedupIndex {
   // records alone. So all replicas can leave the command without effect, and none has to wait to
   // learn whether it is a retry. kResolved and kPending differ between replicas.
   Collision find_collision(const DedupKey& key, Position threshold) const;
+  // The record that is read for a deferred key stays in memory until that key is looked up again.
+  // Call this several times a second, to release those whose commands have not returned.
+  void expire_reservations(MonotonicTime now);
 
+  // False while filter updates lag, since sealed records stay in memory until a filter covers them.
+  // To bound that memory, the caller then inserts nothing. Background work alone ends this state.
+  bool has_capacity() const;
   // Positions do not decrease, and are after the sealed ones. The record may be speculative, and
   // `key` may be present already.
   void insert(const DedupKey& key, const DedupRecord& record);
@@ -91,6 +97,7 @@ class DedupIndex {
 
   // The searches of runs that have finished without an error.
   uint64_t count_disk_lookups() const;
+  uint64_t count_filter_updates() const;
   uint64_t get_memory_bytes() const;
   uint64_t get_disk_bytes() const;
   // Whether a load, seal, merge or filter update is under way.

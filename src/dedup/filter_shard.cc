@@ -77,8 +77,8 @@ class FilterShard::Builder {
     output_.tag_bits_ = std::bit_width(std::max<size_t>(output_.run_ids_.size(), 1) - 1);
     const uint32_t value_bits = output_.local_prefix_bits_ + output_.tag_bits_;
     CIDREL_ASSERT(output_.local_prefix_bits_ > 0 && value_bits < 64, "value_bits={}", value_bits);
-    // 2.5 to 5 entries per bucket minimize the sum of the groups' and the entries' bits.
-    uint32_t bucket_bits = std::bit_width(expected_count / 5);
+    // 2.1 to 4.25 entries per bucket minimize the sum of the groups' and the entries' bits.
+    uint32_t bucket_bits = std::bit_width(expected_count * 4 / 17);
     bucket_bits = std::max(bucket_bits, std::max(value_bits, kMaxEntryBits) - kMaxEntryBits);
     // Colliding keys share a bucket.
     bucket_bits = std::min(bucket_bits, range.collision_bits - range.shard_bits);
@@ -148,11 +148,7 @@ class FilterShard::Builder {
       Group& group = output_.groups_[next_bucket_index_ / kGroupBuckets];
       const uint32_t index_in_group = next_bucket_index_++ % kGroupBuckets;
       if (index_in_group == 0) group.first_entry = entry_count_ + chunk_entry_count;
-      if (index_in_group < 16) {
-        group.low_counts |= uint64_t{count} << (index_in_group * 4);
-      } else {
-        group.high_counts |= count << (index_in_group % 16 * 4);
-      }
+      group.counts[index_in_group / 2] |= count << (index_in_group % 2 * 4);
       range = {chunk_entry_count, chunk_entry_count + count};
       chunk_entry_count += count;
     }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -92,29 +94,31 @@ class FilterShard {
  private:
   class Builder;
 
-  static constexpr uint32_t kGroupBuckets = 24;
+  static constexpr uint32_t kGroupBuckets = 120;
   static constexpr uint32_t kMaxBucketEntries = 15;
 
   // The entry counts of kGroupBuckets buckets, in 4 bits each.
-  struct alignas(16) Group {
-    uint64_t low_counts = 0;
-    uint32_t high_counts = 0;
+  struct alignas(kCacheLineBytes) Group {
+    std::array<uint8_t, kGroupBuckets / 2> counts{};
     uint32_t first_entry = 0;
 
-    uint32_t get_count(uint32_t index) const {
-      return ((index < 16 ? low_counts : high_counts) >> (index % 16 * 4)) & 15;
-    }
+    uint32_t get_count(uint32_t index) const { return counts[index / 2] >> (index % 2 * 4) & 15; }
     // Returns the sum of the counts before `index`.
     uint32_t sum_counts(uint32_t index) const {
-      constexpr uint64_t kNibbles = 0x0f0f0f0f0f0f0f0f;
+      using Vector = uint8_t __attribute__((vector_size(16)));
+      constexpr Vector kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
       constexpr uint64_t kBytes = 0x00ff00ff00ff00ff;
-      const uint64_t partial_mask = (uint64_t{1} << (index % 16 * 4)) - 1;
-      const uint64_t high_mask = uint64_t{0} - (index / 16);
-      const uint64_t low = low_counts & (partial_mask | high_mask);
-      const uint64_t high = high_counts & partial_mask & high_mask;
-      const uint64_t sums =
-          (low & kNibbles) + (low >> 4 & kNibbles) + (high & kNibbles) + (high >> 4 & kNibbles);
-      return (((sums & kBytes) + (sums >> 8 & kBytes)) * 0x0001000100010001) >> 48;
+      const auto end_offset = static_cast<uint8_t>(index / 2);
+      Vector offsets = kOffsets;
+      Vector sums{};  // Each is at most 120, so two fit in a byte.
+      for (const Vector& pairs : std::bit_cast<std::array<Vector, 4>>(*this)) {
+        sums += ((pairs & 15) + (pairs >> 4)) & std::bit_cast<Vector>(offsets < end_offset);
+        offsets += 16;
+      }
+      const auto words = std::bit_cast<std::array<uint64_t, 2>>(sums);
+      const uint64_t word = words[0] + words[1];
+      return ((((word & kBytes) + (word >> 8 & kBytes)) * 0x0001000100010001) >> 48) +
+             (counts[index / 2] & 15) * (index % 2);
     }
   };
 

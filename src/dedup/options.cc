@@ -11,6 +11,7 @@ void DedupOptions::visit_options(OptionVisitor& visitor) {
 DedupOptions DedupOptions::make_tiny() {
   return {.table_record_count = 32,
           .cached_table_count = 1,
+          .max_unsearchable_seals = 4,
           .merge_fan_in = 3,
           .first_tier_size_bits = 5,
           .collision_prefix_bits = 13,

@@ -13,6 +13,7 @@ struct DedupOptions {
   // The remaining values are not in the configuration file. Tests make them small.
   uint32_t table_record_count = 1 << 18;  // Capacity of one table of recent records.
   uint32_t cached_table_count = 4;  // Tables that stay in memory, for retries, after their seal.
+  uint32_t max_unsearchable_seals = 8;  // See DedupIndex::has_capacity().
   uint32_t merge_fan_in = 16;
   uint32_t first_tier_size_bits = 21;  // Runs of the first tier have under 2^this records.
   // Keys that agree in this many leading bits collide, and the filters store that many. One more

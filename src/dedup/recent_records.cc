@@ -69,10 +69,13 @@ std::vector<RecentRange> RecentRecords::take_unsealed_ranges(Position position) 
   return ranges;
 }
 
-bool RecentRecords::release_through(Position position) {
-  const size_t previous_count = tables_.size();
-  while (tables_.size() > 1 && (tables_.front().records->is_empty() ||
-                                tables_.front().records->get_last_position() <= position)) {
+bool RecentRecords::can_release_through(Position position) const {
+  const RecentTable& oldest = *tables_.front().records;
+  return tables_.size() > 1 && (oldest.is_empty() || oldest.get_last_position() <= position);
+}
+
+void RecentRecords::release_through(Position position) {
+  while (can_release_through(position)) {
     released_tables_.push_back(std::move(tables_.front().records));
     tables_.erase(tables_.begin());
     if (released_tables_.size() > context_.get_options().cached_table_count) {
@@ -80,7 +83,6 @@ bool RecentRecords::release_through(Position position) {
       released_tables_.erase(released_tables_.begin());
     }
   }
-  return tables_.size() < previous_count;
 }
 
 std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key) const {

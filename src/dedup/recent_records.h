@@ -56,8 +56,9 @@ class RecentRecords {
 
   // Returns the records through `position` that no earlier call returned, oldest first.
   std::vector<RecentRange> take_unsealed_ranges(Position position);
-  // Releases the full tables that have no record after `position`. Returns whether there was one.
-  bool release_through(Position position);
+  // Releases the full tables that have no record after `position`.
+  void release_through(Position position);
+  bool can_release_through(Position position) const;
   void clear();
   uint64_t get_memory_bytes() const;
 

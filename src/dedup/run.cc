@@ -51,8 +51,6 @@ Result<std::shared_ptr<const Run>> Run::open(FileSystem& file_system, const std:
   if (!summary || summary->record_count > file.digest.size / sizeof(DedupKey)) {
     return make_system_error(EBADMSG, "deduplication run {} has malformed metadata", path);
   }
-  summary->record_blocks.shrink_to_fit();
-  summary->prefix_blocks.shrink_to_fit();
   return std::make_shared<const Run>(file_system, std::move(path), file, std::move(reader),
                                      *std::move(summary));
 }
@@ -63,7 +61,10 @@ Run::Run(FileSystem& file_system, std::string path, DedupFile file, BlockFileRea
       path_(std::move(path)),
       file_(std::move(file)),
       summary_(std::move(summary)),
-      reader_(std::move(reader)) {}
+      reader_(std::move(reader)) {
+  summary_.record_blocks.shrink_to_fit();
+  summary_.prefix_blocks.shrink_to_fit();
+}
 
 uint64_t Run::get_memory_bytes() const {
   return (summary_.record_blocks.size() + summary_.prefix_blocks.size()) * sizeof(RunBlock);
@@ -177,7 +178,11 @@ Result<std::shared_ptr<const Run>> RunWriter::finish(uint32_t tier) {
   CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));
   CIDREL_RETURN_IF_ERROR(flush_block(records_, summary_.record_blocks));
   CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest, output_.finish(encode_values(summary_)));
-  return Run::open(*file_system_, directory_, {name_, digest});
+  // Run::open() would copy the block index several times, and the heap would keep that memory.
+  std::string path = join_path(directory_, name_);
+  CIDREL_ASSIGN_OR_RETURN(auto reader, open_reader(*file_system_, path, digest));
+  return std::make_shared<const Run>(*file_system_, std::move(path), DedupFile{name_, digest},
+                                     std::move(reader), std::move(summary_));
 }
 
 RecordCursor::RecordCursor(std::shared_ptr<const Run> run, size_t chunk_bytes)

@@ -81,15 +81,22 @@ bool RunSet::is_replacing_inputs(RunId id) const {
   return member != nullptr && !member->replaced_ids.empty();
 }
 
-RunId RunSet::add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids) {
+RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run) {
   Tier& tier = tiers_[std::min(run->get_summary().tier, kTierCount - 1)];
   const auto successor = std::ranges::upper_bound(
       tier.members, run->get_summary().last_position, {},
       [](const Member& member) { return member.get_summary().last_position; });
-  tier.members.insert(
-      successor,
-      {{++last_run_id_, std::move(run)}, tier.filter.advance_version(), std::move(replaced_ids)});
+  return *tier.members.insert(successor,
+                              {{++last_run_id_, std::move(run)}, tier.filter.advance_version()});
+}
+
+RunId RunSet::add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids) {
+  insert_member(std::move(run)).replaced_ids = std::move(replaced_ids);
   return last_run_id_;
+}
+
+void RunSet::add_sealed_run(std::shared_ptr<const Run> run) {
+  insert_member(std::move(run)).is_from_seal = true;
 }
 
 void RunSet::remove_runs_if(const std::function<bool(const Member&)>& predicate) {
@@ -127,17 +134,34 @@ std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
           std::exchange(tier.filter, TierFilter(context_.get_options(), tier_index)));
     }
     tier.filter.abandon_all_updates();
+    for (Member& member : tier.members) member.is_from_seal = false;
   }
   for (FilterRunner& runner : filter_runners_) runner.is_busy = false;
   return files;
 }
 
+// An update rewrites the tier's whole filter. So if the tier has many runs, because a small window
+// prevents merges or they lag, one update covers several seals.
+bool RunSet::can_postpone_first_tier() const {
+  const DedupOptions& options = context_.get_options();
+  const std::vector<Member>& members = tiers_.front().members;
+  const size_t seal_count =
+      std::min<size_t>(members.size() / options.merge_fan_in, options.max_unsearchable_seals / 2);
+  return seal_count > 1 && count_unsearchable_seals() < seal_count &&
+         std::ranges::all_of(
+             members,
+             [this](const Member& member) {
+               return member.is_from_seal || is_searchable(0, member);
+             });
+}
+
 void RunSet::start_filter_updates() {
   if (!context_.get_fatal_status()) return;
+  const uint32_t first_tier = can_postpone_first_tier() ? 1 : 0;
   for (FilterRunner& runner : filter_runners_) {
     // Recent tables are freed only after an update of the first tier, so one runner is kept for it.
     const uint32_t tier_count = &runner == &filter_runners_.front() ? 1 : kTierCount;
-    for (uint32_t tier = 0; tier < tier_count && !runner.is_busy; ++tier) {
+    for (uint32_t tier = first_tier; tier < tier_count && !runner.is_busy; ++tier) {
       if (std::optional<TierFilter::Update> update = tiers_[tier].filter.begin_update()) {
         start_filter_update(runner, tier, *std::move(update));
       }
@@ -203,6 +227,13 @@ Position RunSet::get_searchable_position() const {
   return position;
 }
 
+size_t RunSet::count_unsearchable_seals() const {
+  if (tiers_.front().filter.is_current()) return 0;
+  return std::ranges::count_if(tiers_.front().members, [this](const Member& member) {
+    return member.is_from_seal && !is_searchable(0, member);
+  });
+}
+
 bool RunSet::are_all_searchable() const {
   return std::ranges::all_of(tiers_, [](const Tier& tier) {
     return std::ranges::all_of(tier.members, [&tier](const Member& member) {
@@ -211,8 +242,8 @@ bool RunSet::are_all_searchable() const {
   });
 }
 
-bool RunSet::are_filters_current() const {
-  return std::ranges::all_of(tiers_, [](const Tier& tier) { return tier.filter.is_current(); });
+bool RunSet::is_updating_filters() const {
+  return std::ranges::any_of(filter_runners_, &FilterRunner::is_busy);
 }
 
 std::vector<DedupFile> RunSet::list_files() const {

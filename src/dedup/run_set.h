@@ -21,6 +21,7 @@ class RunSet {
     IdentifiedRun identified;
     uint64_t filter_version = 0;      // The first that covers the run.
     std::vector<RunId> replaced_ids;  // The merge's inputs, until the run is searchable.
+    bool is_from_seal = false;        // The recent tables hold its records until it is searchable.
 
     const RunSummary& get_summary() const { return identified.run->get_summary(); }
   };
@@ -44,6 +45,7 @@ class RunSet {
 
   // Takes effect in the filters after the next start_filter_updates().
   RunId add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids = {});
+  void add_sealed_run(std::shared_ptr<const Run> run);
   void remove_runs_through(Position position);
   // Retires every run that is not among `files`, and returns the files that have no run. The
   // context's tasks have been cancelled.
@@ -57,8 +59,10 @@ class RunSet {
   }
   // The last position of the newest run such that it and all earlier ones are searchable.
   Position get_searchable_position() const;
+  // Counts the runs of add_sealed_run() that are not searchable.
+  size_t count_unsearchable_seals() const;
   bool are_all_searchable() const;
-  bool are_filters_current() const;
+  bool is_updating_filters() const;
   // Returns files that hold each record once.
   std::vector<DedupFile> list_files() const;
   uint64_t get_memory_bytes() const;
@@ -76,6 +80,8 @@ class RunSet {
   };
 
   const Member* find_member(RunId id) const;
+  Member& insert_member(std::shared_ptr<const Run> run);
+  bool can_postpone_first_tier() const;
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   void remove_replaced_runs(uint32_t tier);
   void remove_runs_if(const std::function<bool(const Member&)>& predicate);

@@ -1,11 +1,11 @@
 #include "node/heap_prefaulter.h"
 
 #include <malloc.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cstdint>
+
+#include "base/huge_page_allocator.h"
 
 namespace cidrel {
 namespace {
@@ -31,19 +31,12 @@ HeapPrefaulter::HeapPrefaulter(TaskRunnerFactory& runner_factory)
       heap_end_(static_cast<char*>(sbrk(0)) - mallinfo2().keepcost) {}
 
 void HeapPrefaulter::poll() {
-  const auto start = reinterpret_cast<uintptr_t>(heap_end_);
+  const uintptr_t start = (reinterpret_cast<uintptr_t>(heap_end_) / kChunkBytes + 1) * kChunkBytes;
   heap_end_ = static_cast<char*>(sbrk(0));
   const auto end = reinterpret_cast<uintptr_t>(heap_end_);
   if (end <= start) return;
   runner_->submit(
-      [start, end] {
-        // A failure only leaves the faults to the loop.
-        for (uintptr_t chunk = (start / kChunkBytes + 1) * kChunkBytes; chunk < end;
-             chunk += kChunkBytes) {
-          madvise(reinterpret_cast<void*>(chunk), std::min(kChunkBytes, end - chunk),
-                  MADV_POPULATE_WRITE);
-        }
-      },
+      [start, end] { populate_pages(reinterpret_cast<void*>(start), end - start, kChunkBytes); },
       {});
 }
 

@@ -15,10 +15,12 @@ constexpr size_t kMinByteQuota = 4096;
 // then doubles, up to 32 ms.
 constexpr uint8_t kImmediateDeferralCount = 2;
 constexpr int kMaxDeferralDoublings = 6;
-// With more deferred commands than the leader caches lookups, each outcome can be evicted before
-// its command returns. So after about 2 s, a command waits for its read in the order.
-constexpr uint8_t kMaxDeferralCount = 64;
+constexpr uint8_t kSaturatedDeferralCount = kImmediateDeferralCount + 1 + kMaxDeferralDoublings;
 constexpr Duration kFirstDeferralDelay = 500us;
+// Commands at that delay are spaced out, so that a backlog of them adds little load. They must
+// still return before the leader drops their records (dedup/disk_lookups.h).
+constexpr Duration kSaturatedDeferralSpacing = 50us;
+constexpr Duration kMaxDeferralDelay = 500ms;
 // Commands that queued up during a stall would share a batch and stall it again, because only the
 // last is deferrable. So for this long after a deferral, short queues are submitted one by one.
 constexpr Duration kSeparationPeriod = 250ms;
@@ -134,8 +136,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     request.state = Request::State::kSubmitted;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     builder_.add_command(*request.spec, request.bytes);
-    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id &&
-                         request.deferral_count < kMaxDeferralCount;
+    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id;
     if (request.deferral_count == 0) {
       queue_latency_.record(now_ - request.arrival_time);
     } else {
@@ -205,7 +206,7 @@ void Batcher::requeue_request(Request& request, Deferral deferral, Position know
   if (request.connection == nullptr) return connections_.finish_request(request);
   Connection& connection = *request.connection;
   if (request.deferral_count == 0) request.first_known_position = known_position;
-  request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kMaxDeferralCount);
+  request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kSaturatedDeferralCount);
   request.is_new_id = deferral == Deferral::kNewId;
   if (deferral == Deferral::kReading) separation_end_time_ = now_ + kSeparationPeriod;
   request.state = Request::State::kQueued;
@@ -215,9 +216,12 @@ void Batcher::requeue_request(Request& request, Deferral deferral, Position know
   if (deferral == Deferral::kReading && request.deferral_count > kImmediateDeferralCount) {
     CIDREL_PROBE("proxy.deferral_backoff");
     connection.backoff_end_time =
-        now_ +
-        kFirstDeferralDelay * (1 << std::min(request.deferral_count - kImmediateDeferralCount - 1,
-                                             kMaxDeferralDoublings));
+        now_ + kFirstDeferralDelay * (1 << (request.deferral_count - kImmediateDeferralCount - 1));
+    if (request.deferral_count == kSaturatedDeferralCount) {
+      last_spaced_time_ = std::clamp(last_spaced_time_ + kSaturatedDeferralSpacing,
+                                     connection.backoff_end_time, now_ + kMaxDeferralDelay);
+      connection.backoff_end_time = last_spaced_time_;
+    }
     backoff_connections_.insert(connection);
   }
   update_readiness(connection);

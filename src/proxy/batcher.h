@@ -103,6 +103,7 @@ class Batcher : private CommitListener {
 
   std::array<uint64_t, 2> commit_counts_{};
   uint64_t deferral_count_ = 0;
+  MonotonicTime last_spaced_time_;  // The latest end of a backoff at the longest delay.
   Histogram queue_latency_;
   Histogram commit_latency_;
   Histogram request_latency_;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "base/huge_page_allocator.h"
 #include "base/prefetch.h"
 
 namespace cidrel {
@@ -41,21 +42,9 @@ MemoryChunk::MemoryChunk()
 
 MemoryChunk::~MemoryChunk() { munmap(data_, kBytes); }
 
-void MemoryChunk::touch_pages() {
-  madvise(data_, kBytes, MADV_HUGEPAGE);
-  // MAP_POPULATE would hold the address space's lock throughout, and stall other threads' mmap.
-  for (size_t offset = 0; offset < kBytes; offset += kPageBytes) {
-    static_cast<volatile char*>(data_)[offset] = 0;
-  }
-}
-
 void MemoryChunk::populate_pages() {
-  constexpr size_t kStepBytes = size_t{2} << 20;
   madvise(data_, kBytes, MADV_HUGEPAGE);
-  // A failure only leaves the faults to the user of the chunk.
-  for (size_t offset = 0; offset < kBytes; offset += kStepBytes) {
-    madvise(data_ + offset, kStepBytes, MADV_POPULATE_WRITE);
-  }
+  cidrel::populate_pages(data_, kBytes, size_t{2} << 20);
 }
 
 Arena::Reference Arena::allocate(size_t size) {

@@ -18,9 +18,7 @@ class MemoryChunk {
   MemoryChunk& operator=(const MemoryChunk&) = delete;
 
   char* get_data() const { return data_; }
-  // Takes every page fault now. It lasts milliseconds, so it belongs in the background.
-  void touch_pages();
-  // The same, but it keeps the content, so another thread may already use the chunk.
+  // Takes every page fault now, which lasts milliseconds. Another thread may use the chunk.
   void populate_pages();
 
  private:

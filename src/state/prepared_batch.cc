@@ -42,9 +42,31 @@ void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& bat
 
   hasher_.hash_request_ids(request_ids_, batch.request_keys);
   hasher_.hash_table_keys(batch.keys, batch.key_hashes);
-  hasher_.hash_request_ids(batch.pin_ids, batch.pin_keys);
+  hash_pin_ids(batch);
   hasher_.fingerprint_commands(request_commands_, batch.fingerprints);
   for (const uint32_t index : wildcard_indexes_) batch.fingerprints[index] = 0;
+}
+
+// A command that pins a value names its own request ID, whose key is known already.
+void BatchPreparer::hash_pin_ids(PreparedBatch& batch) {
+  batch.pin_keys.resize(batch.pin_ids.size());
+  other_pin_ids_.clear();
+  other_pin_indexes_.clear();
+  for (const PreparedCommand& command : batch.commands) {
+    for (uint32_t index = command.begin.pins; index < command.end.pins; ++index) {
+      if (command.begin.requests < command.end.requests &&
+          is_same_view(batch.pin_ids[index], request_ids_[command.begin.requests])) {
+        batch.pin_keys[index] = batch.request_keys[command.begin.requests];
+      } else {
+        other_pin_ids_.push_back(batch.pin_ids[index]);
+        other_pin_indexes_.push_back(index);
+      }
+    }
+  }
+  hasher_.hash_request_ids(other_pin_ids_, other_pin_keys_);
+  for (size_t index = 0; index < other_pin_keys_.size(); ++index) {
+    batch.pin_keys[other_pin_indexes_[index]] = other_pin_keys_[index];
+  }
 }
 
 bool BatchPreparer::parse_payload(PreparedBatch& batch) {

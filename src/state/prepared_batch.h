@@ -11,6 +11,10 @@
 
 namespace cidrel {
 
+inline bool is_same_view(ByteView left, ByteView right) {
+  return left.data() == right.data() && left.size() == right.size();
+}
+
 // Sizes of the arrays of a PreparedBatch.
 struct HintCounts {
   uint32_t requests = 0;
@@ -59,6 +63,7 @@ class BatchPreparer {
 
  private:
   bool parse_payload(PreparedBatch& batch);
+  void hash_pin_ids(PreparedBatch& batch);
 
   const CommandTable& commands_;
   const KeyHasher& hasher_;
@@ -66,6 +71,10 @@ class BatchPreparer {
   std::vector<ByteView> request_ids_;
   std::vector<ByteView> request_commands_;
   std::vector<uint32_t> wildcard_indexes_;  // Of the requests whose fingerprint is 0.
+  // One element for each of `pin_ids` that is not its command's request ID.
+  std::vector<ByteView> other_pin_ids_;
+  std::vector<uint32_t> other_pin_indexes_;
+  std::vector<DedupKey> other_pin_keys_;
 };
 
 }  // namespace cidrel

@@ -3,13 +3,6 @@
 #include "base/coverage.h"
 
 namespace cidrel {
-namespace {
-
-bool is_same_view(ByteView left, ByteView right) {
-  return left.data() == right.data() && left.size() == right.size();
-}
-
-}  // namespace
 
 void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids) {
   floor_ = floor;

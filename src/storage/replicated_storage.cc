@@ -145,7 +145,7 @@ bool ReplicatedStorage::can_execute() const {
       transferred_ && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == executor_.get_executed().point.index;
   return !awaits_replacement && !exchange_.is_pausing_execution() && !is_loading_ &&
-         fatal_status_.is_ok() && history_->has_capacity() &&
+         fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
 
@@ -162,7 +162,8 @@ bool ReplicatedStorage::execute(const LogPoint& point, const SharedBytes& payloa
 
 uint64_t ReplicatedStorage::get_wait_progress() const {
   if (!is_execution_blocked_) return dedup_index_.count_disk_lookups();
-  return history_->get_written_segment_count() + checkpointer_.get_step_count();
+  return history_->get_written_segment_count() + checkpointer_.get_step_count() +
+         dedup_index_.count_filter_updates();
 }
 
 void ReplicatedStorage::commit(LogIndex index, View view) {
@@ -364,6 +365,7 @@ Result<MonotonicTime> ReplicatedStorage::poll(MonotonicTime now) {
 
 void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   report_damaged_dedup_files();
+  dedup_index_.expire_reservations(now);
   if (exchange_.get_scrubber().list_damaged_names().empty()) state_files_.resume_merges();
   exchange_.run_maintenance(now, get_local_state());
   if (exchange_.get_source().take_checkpoint_request()) request_checkpoint();
@@ -402,7 +404,7 @@ void ReplicatedStorage::supply_spare_chunk() {
       *short_task_runner_,
       [] {
         auto chunk = std::make_shared<MemoryChunk>();
-        chunk->touch_pages();
+        chunk->populate_pages();
         return chunk;
       },
       [this](std::shared_ptr<MemoryChunk> chunk) {

@@ -1,12 +1,14 @@
 #include "support/simulated_task_runner.h"
 
+#include <algorithm>
 #include <deque>
 
 namespace cidrel::simulation {
 
 class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
  public:
-  explicit Runner(SimulatedTaskRunnerFactory& factory) : factory_(factory) {}
+  Runner(SimulatedTaskRunnerFactory& factory, std::string_view name)
+      : factory_(factory), resume_time_(factory.resume_times_[std::string(name)]) {}
   ~Runner() override { factory_.pending_count_ -= tasks_.size(); }
 
   void submit(std::function<void()> work, std::function<void()> completion) override {
@@ -34,7 +36,8 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
     factory_.scheduler_.schedule_after(delay, [this, step, lifetime = std::weak_ptr(lifetime_)] {
       if (lifetime.expired() || factory_.resume_time_ == kNever) return;
       const MonotonicTime now = factory_.scheduler_.get_time();
-      if (now < factory_.resume_time_) return schedule_step(factory_.resume_time_ - now, step);
+      const MonotonicTime resume_time = std::max(factory_.resume_time_, resume_time_);
+      if (now < resume_time) return schedule_step(resume_time - now, step);
       (this->*step)();
     });
   }
@@ -57,13 +60,14 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   }
 
   SimulatedTaskRunnerFactory& factory_;
+  const MonotonicTime& resume_time_;
   std::deque<Task> tasks_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-std::unique_ptr<TaskRunner> SimulatedTaskRunnerFactory::create_runner(std::string_view,
+std::unique_ptr<TaskRunner> SimulatedTaskRunnerFactory::create_runner(std::string_view name,
                                                                       TaskPriority) {
-  return std::make_unique<Runner>(*this);
+  return std::make_unique<Runner>(*this, name);
 }
 
 }  // namespace cidrel::simulation

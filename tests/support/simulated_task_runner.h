@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/task_runner.h"
 #include "support/scheduler.h"
@@ -23,6 +25,8 @@ class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
   void set_mean_delay(Duration mean_delay) { mean_delay_ = mean_delay; }
   // Runs no work and no completion before `time`. kNever stops them for good, as a crash does.
   void suspend_until(MonotonicTime time) { resume_time_ = time; }
+  // The same for the runners that are called `name`, and a `time` before kNever.
+  void suspend_runners(const std::string& name, MonotonicTime time) { resume_times_[name] = time; }
   // The number of tasks whose completion has not run.
   size_t get_pending_count() const { return pending_count_; }
 
@@ -33,6 +37,7 @@ class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
   std::function<void()> poll_owner_;
   Duration mean_delay_ = 20us;
   MonotonicTime resume_time_{};
+  std::map<std::string, MonotonicTime> resume_times_;  // By runner name.
   size_t pending_count_ = 0;
 };
 

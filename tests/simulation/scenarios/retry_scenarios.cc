@@ -44,6 +44,34 @@ TEST_P(Scenario, OldRetryDelaysNoOtherCommandAndOnlyTheLeaderReads) {
   }
 }
 
+TEST_P(Scenario, MoreOldRetriesThanTheLookupCacheHoldsAreReadOnceAndOnlyByTheLeader) {
+  constexpr uint64_t kRetryCount = 150;
+  options_.replica.dedup.collision_prefix_bits = options_.replica.dedup.last_tier_prefix_bits = 44;
+  options_.proxy.request_timeout = 60s;
+  ASSERT_GT(kRetryCount, 10 * options_.replica.dedup.max_cached_lookups);
+  start_cluster();
+  for (uint64_t index = 0; index < kRetryCount; ++index) {
+    call_command(0, {"LEDGER.CREDIT", std::to_string(index), "alice", "1"});
+  }
+  commit_credits(1, "bob", 300);
+  wait_for_convergence();
+
+  std::vector<const Attempt*> retries;
+  retries.reserve(kRetryCount);
+  for (uint64_t index = 0; index < kRetryCount; ++index) {
+    retries.push_back(&send_command(0, {"LEDGER.CREDIT", std::to_string(index), "alice", "1"}));
+  }
+  commit_credits(1, "bob", 100);
+  for (uint64_t index = 0; index < kRetryCount; ++index) {
+    EXPECT_EQ(parse_reply(wait_for_reply(*retries[index])).position, index + 1);
+  }
+  wait_for_convergence();
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    EXPECT_EQ(replica.collect_metrics().at(R"(dedup_disk_lookups_total{result="hit"})"),
+              replica.get_index() == 0 ? kRetryCount : 0);
+  }
+}
+
 TEST_P(Scenario, RetriesThatWaitForSlowDiskReadsCauseNoViewChange) {
   constexpr int kRetryCount = 300;
   start_cluster();

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "base/coverage.h"
 #include "unit/dedup/index_model.h"
 
@@ -112,6 +114,88 @@ TEST(DedupIndexTest, DeferredKeyWaitsForNoReadAndIsReadOnlyOnDemand) {
   ASSERT_TRUE(model.wait_until_idle());
   EXPECT_EQ(model.check_collisions(keys, {}, true), 0);
   EXPECT_EQ(model.index->count_disk_lookups(), 1);
+}
+
+// Tiny, but with no collisions between different keys.
+DedupOptions make_precise_options() {
+  DedupOptions options = DedupOptions::make_tiny();
+  options.collision_prefix_bits = options.last_tier_prefix_bits = 44;
+  return options;
+}
+
+// Looks up the deferrable key of `number`, as a leader does. Returns whether it is deferred.
+bool is_deferred(IndexModel& model, uint64_t number) {
+  return model.check_collisions({IndexModel::make_key(number)}, {}, true) == 1;
+}
+
+TEST(DedupIndexTest, EachOfManyDeferredKeysIsReadOnceWhileTablesAreReleased) {
+  constexpr uint64_t kKeyCount = 200;
+  const DedupOptions options = make_precise_options();
+  IndexModel model(1, options);
+  fill_index(model, 20);
+  std::vector<uint64_t> numbers(kKeyCount);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  for (uint64_t round = 0; round <= kKeyCount / options.max_cached_lookups + 1; ++round) {
+    std::erase_if(numbers, [&](uint64_t number) { return !is_deferred(model, number); });
+    fill_index(model, 2);
+  }
+  EXPECT_THAT(numbers, IsEmpty());
+  EXPECT_EQ(model.index->count_disk_lookups(), kKeyCount);
+}
+
+TEST(DedupIndexTest, ReservationsOfCommandsThatDoNotReturnExpire) {
+  const DedupOptions options = make_precise_options();
+  IndexModel model(1, options);
+  fill_index(model, 10);
+  for (uint64_t number = 0; number <= options.max_cached_lookups; ++number) {
+    ASSERT_TRUE(is_deferred(model, number));
+  }
+  for (const Duration elapsed : {0ms, 999ms, 1000ms}) {
+    ASSERT_TRUE(model.wait_until_idle());
+    EXPECT_EQ(model.index->count_disk_lookups(), options.max_cached_lookups);
+    model.index->expire_reservations(MonotonicTime() + elapsed);
+    EXPECT_TRUE(is_deferred(model, options.max_cached_lookups));
+  }
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_FALSE(is_deferred(model, options.max_cached_lookups));
+}
+
+TEST(DedupIndexTest, ReservedOutcomeIsDroppedOnceANewerRecordLeavesMemory) {
+  IndexModel model(1, make_precise_options());
+  fill_index(model, 10);
+  ASSERT_TRUE(is_deferred(model, 0));
+  model.insert(IndexModel::make_key(0));
+  fill_index(model, 10);
+  EXPECT_TRUE(model.check_keys({IndexModel::make_key(0)}));
+}
+
+TEST(DedupIndexTest, LacksCapacityWhileFilterUpdatesAreStalled) {
+  const DedupOptions options = DedupOptions::make_tiny();
+  IndexModel model(1, options);
+  fill_index(model, 2);
+  model.runners.suspend_runners("dedup-filter", model.scheduler.get_time() + 10s);
+  for (uint32_t seal = 0; seal < options.max_unsearchable_seals; ++seal) {
+    EXPECT_TRUE(model.index->has_capacity());
+    model.insert(IndexModel::make_key(1000 + seal));
+    model.seal();
+    model.scheduler.run_for(1s);
+  }
+  EXPECT_FALSE(model.index->has_capacity());
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_TRUE(model.index->has_capacity());
+  EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, OneFilterUpdateCoversSeveralSealsOfALargeFirstTier) {
+  IndexModel model(1);
+  model.window_size = 200;  // A quarter of it is less than a merge's output.
+  fill_index(model, 20);
+  const uint64_t update_count = model.index->count_filter_updates();
+  fill_index(model, 21);
+  EXPECT_LE(model.index->count_filter_updates() - update_count, 11);
+  EXPECT_TRUE(model.check_all_keys());
+  model.reset_to_checkpoint();
+  EXPECT_TRUE(model.check_all_keys());
 }
 
 TEST(DedupIndexTest, MissesRarelyTouchDiskWithDefaultPrecision) {

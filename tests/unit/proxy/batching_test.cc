@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "proxy_fixture.h"
+#include "support/metric_table.h"
 
 namespace cidrel {
 namespace {
@@ -138,6 +139,33 @@ TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareABatch) {
   const auto batches = list_batches();
   EXPECT_THAT(batches.end()[-2], ElementsAre("a"));
   EXPECT_THAT(batches.back(), ElementsAre("b", "c"));
+}
+
+// Without its mark, the command would make every replica wait for the read.
+TEST_F(BatchingTest, CommandStaysDeferrableForAnyCountOfDeferrals) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  get_application().deferral = Deferral::kReading;
+  send_command(id, {"LOG.APPEND", "old", ""});
+  EXPECT_EQ(receive_bytes(id, 4s), "");
+  EXPECT_GT(list_batches().size(), 100u);
+  EXPECT_THAT(list_batches(), ::testing::Each(ElementsAre("deferred")));
+  get_application().deferral.reset();
+  EXPECT_EQ(receive_bytes(id), ":1\r\n");
+}
+
+TEST_F(BatchingTest, BacklogOfDeferredCommandsIsSubmittedAtABoundedRate) {
+  start_proxy();
+  get_application().deferral = Deferral::kReading;
+  for (int count = 0; count < 2000; ++count)
+    send_command(connect_client(), {"LOG.APPEND", "old", ""});
+  const auto count_deferrals = [&] {
+    return collect_metric_table(*proxy_).at("proxy_deferrals_total");
+  };
+  scheduler_.run_for(300ms);
+  const double first_count = count_deferrals();
+  scheduler_.run_for(200ms);
+  EXPECT_NEAR(count_deferrals() - first_count, 200ms / 50us, 400);
 }
 
 TEST_F(BatchingTest, DeferredCommandThatExpiresHasAnUnknownOutcome) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "history/history_tools.h"
+#include "support/metric_table.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {
@@ -117,6 +118,21 @@ TEST_F(ReplicatedStorageTest, FullDiskBlocksExecutionUntilSpaceReturns) {
   write_checkpoint();
   EXPECT_TRUE(storage->has_space());
   ASSERT_TRUE(open_storage());
+  EXPECT_TRUE(matches_reference());
+}
+
+TEST_F(ReplicatedStorageTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) {
+  const auto get_recent_bytes = [this] {
+    return collect_metric_table(*storage).at(R"(dedup_memory_bytes{part="recent"})");
+  };
+  commit_checkpointed_log(200);
+  const double usual_bytes = get_recent_bytes();
+  runner_factory.suspend_runners("dedup-filter", scheduler.get_time() + 10s);
+  extend_log(1500);
+  EXPECT_FALSE(replay_log());
+  EXPECT_LT(get_recent_bytes(), 5 * usual_bytes);
+  run_for(10s);
+  EXPECT_TRUE(replay_log());
   EXPECT_TRUE(matches_reference());
 }
 
