@@ -1,2 +1,2 @@
 add_executable(dedup_benchmark main.cc)
-target_link_libraries(dedup_benchmark PRIVATE cidrel_dedup cidrel_net cidrel_test_support)
+target_link_libraries(dedup_benchmark PRIVATE cidrel_node cidrel_storage cidrel_test_support)

@@ -1,18 +1,25 @@
 // Measures the deduplication index alone, with real threads and files. It fills the index as fast
 // as seals allow, then restarts it and measures misses, inserts and retries of the oldest IDs.
+//
+// Further arguments are data directories of stopped replicas, on the same file system. The runs are
+// then added to their checkpoints as hard links, to measure a scratch cluster with a large index.
 
 #include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
 #include <random>
 
 #include "base/histogram.h"
 #include "dedup/dedup_index.h"
+#include "dedup/run.h"
 #include "disk/posix_file_system.h"
 #include "net/thread_task_runner.h"
+#include "node/heap_prefaulter.h"
 #include "os/entropy.h"
 #include "os/resource_usage.h"
+#include "storage/replicated_storage.h"
 #include "support/metric_table.h"
 
 namespace cidrel {
@@ -49,7 +56,7 @@ class Benchmark {
     std::vector<DedupKey> keys;
     run_until([&] {
       for (uint64_t count = 0; count < 4096 && pending_seal_count_ < kMaxPendingSeals &&
-                               next_number_ - first_number < record_count;
+                               index_->has_capacity() && next_number_ - first_number < record_count;
            count += batch_size) {
         const bool is_new_batch = keys.empty();
         while (keys.size() < batch_size) keys.push_back(make_key(next_number_ + keys.size()));
@@ -119,6 +126,21 @@ class Benchmark {
     }
     fmt::print("retries of the oldest IDs: {:.0f}/s\n",
                static_cast<double>(record_count) / convert_to_seconds(Clock::now() - start));
+  }
+
+  // The replica's log has only reads after its checkpoint, since a write could now collide.
+  Status add_runs_to_checkpoint(const std::string& data_directory) const {
+    const std::string directory = join_path(data_directory, kCheckpointDirectoryName);
+    CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(*file_system_, directory));
+    for (const DedupFile& file : files_) {
+      CIDREL_ASSIGN_OR_RETURN(const auto run, Run::open(*file_system_, directory_, file));
+      // The positions of the first tier's runs would be taken for those of the replica's seals.
+      if (run->get_summary().tier == 0) continue;
+      std::filesystem::create_hard_link(join_path(directory_, file.name),
+                                        join_path(directory, file.name));
+      manifest.dedup_files.push_back(file);
+    }
+    return write_manifest(*file_system_, directory, manifest);
   }
 
  private:
@@ -195,7 +217,8 @@ class Benchmark {
       runners_.create_runner("remove", TaskPriority::kBackground);
 };
 
-Status run_benchmark(const std::string& parent_directory, uint64_t record_count) {
+Status run_benchmark(const std::string& parent_directory, uint64_t record_count,
+                     const std::vector<std::string>& data_directories) {
   const auto file_system = create_posix_file_system();
   const std::string directory =
       join_path(parent_directory, fmt::format("dedup-benchmark-{}", getpid()));
@@ -210,6 +233,9 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count)
     for (const size_t batch_size : {64, 8, 1}) benchmark.insert_records(2'000'000, batch_size);
     benchmark.report_sizes();
     benchmark.retry_oldest_records(100'000);
+    for (const std::string& data_directory : data_directories) {
+      CIDREL_RETURN_IF_ERROR(benchmark.add_runs_to_checkpoint(data_directory));
+    }
   }
   return remove_recursively(*file_system, directory);
 }
@@ -218,13 +244,15 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count)
 }  // namespace cidrel
 
 int main(int argc, char** argv) {
-  const uint64_t millions = argc == 3 ? std::strtoull(argv[2], nullptr, 10) : 0;
+  const uint64_t millions = argc >= 3 ? std::strtoull(argv[2], nullptr, 10) : 0;
   if (millions == 0) {
-    fmt::print(stderr, "usage: dedup_benchmark DIRECTORY MILLIONS_OF_IDS\n");
+    fmt::print(stderr, "usage: dedup_benchmark DIRECTORY MILLIONS_OF_IDS [DATA_DIRECTORY...]\n");
     return 2;
   }
+  cidrel::configure_malloc();
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const cidrel::Status status = cidrel::run_benchmark(argv[1], millions * 1'000'000);
+  const cidrel::Status status =
+      cidrel::run_benchmark(argv[1], millions * 1'000'000, {argv + 3, argv + argc});
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;
 }

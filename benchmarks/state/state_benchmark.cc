@@ -8,8 +8,8 @@
 #include <random>
 
 #include "clock/software_clock.h"
-#include "cpu_time.h"
 #include "disk/posix_file_system.h"
+#include "gated_runner_factory.h"
 #include "ledger/ledger.h"
 #include "net/core_reservation.h"
 #include "net/thread_task_runner.h"
@@ -17,6 +17,8 @@
 #include "os/entropy.h"
 #include "storage/offline_peers.h"
 #include "storage/replicated_storage.h"
+#include "support/metric_table.h"
+#include "wal/segmented_wal.h"
 
 namespace cidrel {
 namespace {
@@ -27,24 +29,54 @@ struct Settings {
   uint64_t hold_count = 0;
   uint32_t paced_seconds = 10;
   bool measures_costs = false;
+  bool gates_background_work = false;
   StorageOptions storage;
 };
 
 double convert_to_microseconds(Duration duration) { return convert_to_seconds(duration) * 1e6; }
 
 // Shows which background work a measurement has included.
-struct BackgroundWork : MetricSink {
-  void add_counter(const MetricName& name, uint64_t value) override {
-    if (name.name == "checkpoints_total" || name.name.ends_with("_bytes_total")) {
-      text += fmt::format(" {} {}", name.name, value);
+void print_background_work(const ReplicatedStorage& storage) {
+  fmt::print("since the start:");
+  for (const auto& [name, value] : collect_metric_table(storage)) {
+    if (name == "checkpoints_total" || name == "state_files" ||
+        name.find("_bytes_total") != std::string::npos) {
+      fmt::print(" {} {:.0f}", name, value);
     }
   }
-  void add_gauge(const MetricName& name, double value) override {
-    if (name.name == "state_files") text += fmt::format(" {} {}", name.name, value);
-  }
-  void add_histogram(const MetricName& /*name*/, const Histogram& /*histogram*/) override {}
+  fmt::print("\n");
+}
 
-  std::string text;
+void print_latencies(std::string_view label, const Histogram& histogram) {
+  fmt::print("{}: p50 {:.1f} us, p99 {:.1f} us, p99.9 {:.1f} us, maximum {:.0f} us\n", label,
+             convert_to_microseconds(histogram.get_quantile(0.5)),
+             convert_to_microseconds(histogram.get_quantile(0.99)),
+             convert_to_microseconds(histogram.get_quantile(0.999)),
+             convert_to_microseconds(histogram.get_maximum()));
+}
+
+// Latencies by the phase of the gate at their end.
+struct PhasedLatencies {
+  void record_latency(MonotonicTime start_time, MonotonicTime end_time) {
+    const GatePhase phase = get_gate_phase(end_time);
+    if (phase == GatePhase::kOpen) active.record(end_time - start_time);
+    if (phase == GatePhase::kClosed) suspended.record(end_time - start_time);
+    overall.record(end_time - start_time);
+  }
+  void print_phases(std::string_view label) const {
+    print_latencies(fmt::format("{}, background work active", label), active);
+    print_latencies(fmt::format("{}, background work suspended", label), suspended);
+    print_latencies(fmt::format("{}, overall", label), overall);
+  }
+
+  Histogram active;
+  Histogram suspended;
+  Histogram overall;
+};
+
+struct IgnoredReplay : WalReplayHandler {
+  void handle_record(WalSequence /*sequence*/, ByteView /*record*/) override {}
+  void handle_gap() override {}
 };
 
 class Workload {
@@ -124,7 +156,7 @@ class Benchmark {
     HistoryOptions history_options;
     history_options.retention_bytes = uint64_t{256} << 20;
     storage_ = *ReplicatedStorage::open({.file_system = *file_system_,
-                                         .runner_factory = runner_factory_,
+                                         .runner_factory = select_runner_factory(),
                                          .peers = peers_,
                                          .state_machine = ledger_,
                                          .directory = settings_.directory,
@@ -187,31 +219,57 @@ class Benchmark {
                convert_to_seconds(read_monotonic_time() - start) * 1e3);
   }
 
-  // The latency counts from each batch's scheduled time, so it includes every stall.
+  // The latency counts from each batch's scheduled time, so it includes every stall. A batch is
+  // durable once it has executed and a write-ahead log on the same disk has flushed it.
   void measure_paced_latency(Duration duration) {
-    constexpr Duration kInterval = 10us;
-    constexpr Duration kWarmup = 3s;
-    Histogram latencies;
-    Histogram cpu_times;
+    constexpr Duration kInterval = 20us;
+    // Recycled buffers and log segments replace new ones after the first checkpoints.
+    constexpr Duration kWarmup = 4s;
+    constexpr uint64_t kMaxRetainedBytes = uint64_t{64} << 20;
+    const std::string wal_directory = join_path(settings_.directory, "wal");
+    // This thread always polls, so it needs no notification.
+    const auto wal_file_system =
+        create_posix_file_system(DescriptorWatcher{[](int) { return Status{}; }, [](int) {}});
+    IgnoredReplay replay;
+    auto wal = *SegmentedWal::open({*wal_file_system, runner_factory_, wal_directory}, {}, replay);
     // As in a replica, the polling thread has a core of its own.
     const auto reservation = CoreReservation::try_acquire();
     avoid_reserved_cores();
-    const MonotonicTime start = read_monotonic_time();
-    for (MonotonicTime due = start; due < start + kWarmup + duration; due += kInterval) {
-      const SharedBytes payload = build_payments(3, false);
-      run_until([due] { return read_monotonic_time() >= due; });
-      const Duration cpu_start = read_cpu_time();
+
+    PhasedLatencies executed_latencies;
+    PhasedLatencies durable_latencies;
+    std::deque<MonotonicTime> unflushed_times;
+    const MonotonicTime measurement_start = read_monotonic_time() + kWarmup;
+    const auto poll_wal = [&] {
+      const MonotonicTime now = read_monotonic_time();
+      *wal->collect_completions(now);
+      for (; unflushed_times.size() > wal->get_last_sequence() - wal->get_durable_sequence();
+           unflushed_times.pop_front()) {
+        if (now >= measurement_start)
+          durable_latencies.record_latency(unflushed_times.front(), now);
+      }
+      if (wal->get_retained_bytes() > kMaxRetainedBytes) {
+        wal->release_before(wal->get_flushed_sequence());
+      }
+      wal->start_writes(now);
+      return now;
+    };
+    for (MonotonicTime due = measurement_start - kWarmup; due < measurement_start + duration;
+         due += kInterval) {
+      const SharedBytes payload = build_payments(6, false);
+      run_until([&] { return poll_wal() >= due; });
+      wal->append({}, *payload);
+      unflushed_times.push_back(due);
       commit_payload(payload);
-      // Recycled buffers replace new ones after the first checkpoints.
-      if (due < start + kWarmup) continue;
-      latencies.record(read_monotonic_time() - due);
-      cpu_times.record(read_cpu_time() - cpu_start);
+      if (due >= measurement_start) executed_latencies.record_latency(due, read_monotonic_time());
     }
-    print_latencies("300,000 writes/s, batches of 3", latencies);
-    BackgroundWork work;
-    storage_->report_metrics(work);
-    fmt::print("since the start:{}\n", work.text);
-    print_latencies("the same, CPU time of a batch", cpu_times);
+    fmt::print("300,000 writes/s, batches of 6\n");
+    executed_latencies.print_phases("executed");
+    durable_latencies.print_phases("durable");
+    print_background_work(*storage_);
+    *wal->close();
+    wal.reset();
+    *remove_recursively(*file_system_, wal_directory);
   }
 
   void write_checkpoint() {
@@ -222,12 +280,9 @@ class Benchmark {
   }
 
  private:
-  static void print_latencies(std::string_view label, const Histogram& histogram) {
-    fmt::print("{}: p50 {:.1f} us, p99 {:.1f} us, p99.9 {:.1f} us, maximum {:.0f} us\n", label,
-               convert_to_microseconds(histogram.get_quantile(0.5)),
-               convert_to_microseconds(histogram.get_quantile(0.99)),
-               convert_to_microseconds(histogram.get_quantile(0.999)),
-               convert_to_microseconds(histogram.get_maximum()));
+  TaskRunnerFactory& select_runner_factory() {
+    if (settings_.gates_background_work) return gated_runner_factory_;
+    return runner_factory_;
   }
 
   SharedBytes take_payload() { return workload_.take_payload(storage_->get_commit_position()); }
@@ -280,6 +335,7 @@ class Benchmark {
   OfflinePeers peers_;
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create({});
   ThreadTaskRunnerFactory runner_factory_{*loop_};
+  GatedRunnerFactory gated_runner_factory_{runner_factory_};
   std::unique_ptr<ReplicatedStorage> storage_;
   MonotonicTime next_poll_time_;
   LogIndex index_;
@@ -318,6 +374,8 @@ int main(int argument_count, char** arguments) {
   app.add_option("--holds", settings.hold_count, "Open holds in a new directory");
   app.add_option("--seconds", settings.paced_seconds, "Duration of the load of 300,000 writes/s");
   app.add_flag("--costs", settings.measures_costs, "Also time execution and rollback");
+  app.add_flag("--gate", settings.gates_background_work,
+               "Suspend background work periodically; without it, the phases do not differ");
   app.add_option("--checkpoint-bytes", settings.storage.checkpoint_interval_bytes);
   app.add_option("--dedup-retention", settings.storage.dedup_retention.window_commands);
   CLI11_PARSE(app, argument_count, arguments);

@@ -208,7 +208,8 @@ MonotonicTime Statistics::get_backlog_end(size_t step_index) const {
 }
 
 Json Statistics::convert_timeline_to_json() const {
-  Json timeline = {{"interval_ms", kIntervalLength / 1ms}};
+  Json timeline = {{"interval_ms", kIntervalLength / 1ms},
+                   {"monotonic_start_ms", start_time_.time_since_epoch() / 1ms}};
   for (const auto& [name, member] : {std::pair{"replies", &Interval::reply_count},
                                      {"errors", &Interval::error_count},
                                      {"p50_us", &Interval::median_us},
