@@ -7,6 +7,7 @@ the ordinary `cidrel`, in which the phases do not differ, the ratios show the me
 
 import argparse
 import json
+import math
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -25,12 +26,14 @@ class Interval(NamedTuple):
     max_us: int
 
     def count_slower_replies(self, latency_us: float) -> float:
-        """Interpolates linearly between the interval's known quantiles."""
+        """Interpolates exponentially between the interval's known quantiles."""
         lower_us, lower_share = 0, 1.0
-        for upper_us, upper_share in ((self.p50_us, 0.5), (self.p99_us, 0.01), (self.max_us, 0.0)):
+        max_share = 1 / max(self.reply_count, 100)
+        points = ((self.p50_us, 0.5), (self.p99_us, 0.01), (self.max_us, max_share))
+        for upper_us, upper_share in points:
             if latency_us < upper_us:
                 fraction = (latency_us - lower_us) / (upper_us - lower_us)
-                return self.reply_count * (lower_share + fraction * (upper_share - lower_share))
+                return self.reply_count * lower_share * math.pow(upper_share / lower_share, fraction)
             lower_us, lower_share = upper_us, upper_share
         return 0
 
