@@ -12,22 +12,13 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+
+from follower_return import (POLL_SECONDS, fetch_replicas, get_newest_position, time_return,
+                             wait_until)
 
 REPLICA_NAME = "replica-2"
 WARMUP_SECONDS = 2
-# About 50 ms of the log at peak. The replicas report their status at slightly different times.
-MAX_LAG_COMMANDS = 15_000
-
-
-def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> None:
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            raise SystemExit(f"{condition.__name__} is still false after {timeout_seconds} s")
-        time.sleep(0.1)
 
 
 class Experiment:
@@ -49,7 +40,10 @@ class Experiment:
             stdout=subprocess.DEVNULL)
 
     def report_latency(self, label: str, bench: subprocess.Popen[bytes]) -> None:
-        exit_status = bench.wait()
+        # Status requests cost latency too, so both runs get them.
+        while (exit_status := bench.poll()) is None:
+            self.fetch_newest_position()
+            time.sleep(POLL_SECONDS)
         result = json.loads(self.result_path.read_text())
         latency = result["latency"]
         violation_count = result.get("check", {}).get("violation_count", "unchecked")
@@ -59,35 +53,31 @@ class Experiment:
         if exit_status != 0:
             raise SystemExit(f"cidrel bench exited with status {exit_status}")
 
-    def fetch_positions(self) -> dict[str, int]:
-        output = subprocess.run([self.binary, "status", "--json", *self.config_arguments],
-                                capture_output=True, check=False).stdout
-        nodes: list[dict[str, Any]] = json.loads(output)["nodes"]
-        return {status["name"]: status["commit_position"] for status in nodes
-                if status.get("state") == "normal"}
+    def fetch_newest_position(self) -> int:
+        return get_newest_position(fetch_replicas(self.binary, self.directory))
+
+    def inject_round_trip(self, round_trip_us: int) -> None:
+        subprocess.run([self.binary, "fault", *self.config_arguments, "network", "all", "all",
+                        "--delay-us", str(round_trip_us // 2)],
+                       check=True, stdout=subprocess.DEVNULL)
 
     def measure_catch_up(self, timeout_seconds: float) -> None:
         data_directory = self.directory / "data" / REPLICA_NAME
         self.run_cluster_command("stop-node", REPLICA_NAME)
         history_bytes = sum(path.stat().st_size for path in data_directory.glob("history/*"))
         shutil.rmtree(data_directory)
-        idle_position = max(self.fetch_positions().values())
+        idle_position = self.fetch_newest_position()
 
         def has_load_started() -> bool:
-            return max(self.fetch_positions().values()) > idle_position
-
-        def has_caught_up() -> bool:
-            positions = self.fetch_positions()
-            return positions.get(REPLICA_NAME, 0) + MAX_LAG_COMMANDS > max(positions.values())
+            return self.fetch_newest_position() > idle_position
 
         bench = self.start_bench("--duration", str(timeout_seconds))
         try:
             wait_until(has_load_started, 60)
             time.sleep(WARMUP_SECONDS)
-            start_time = time.monotonic()
-            self.run_cluster_command("start-node", REPLICA_NAME)
-            wait_until(has_caught_up, timeout_seconds)
-            seconds = time.monotonic() - start_time
+            seconds = time_return(self.binary, self.directory, REPLICA_NAME, timeout_seconds, {
+                "transferred": lambda status: status.get("checkpoint_index", 0) > 0,
+                "normal": lambda status: status.get("state") == "normal"})
             bench.send_signal(signal.SIGINT)
         except BaseException:
             bench.kill()
@@ -96,9 +86,11 @@ class Experiment:
             log = (self.directory / "logs" / f"{REPLICA_NAME}.log").read_text()
             print(*log.splitlines()[-20:], sep="\n", flush=True)
         checkpoint_bytes = int(re.findall(r"fetched the checkpoint .*\((\d+) bytes\)", log)[-1])
-        print(f"caught up in {seconds:.1f} s with {checkpoint_bytes / 1e6:.0f} MB of checkpoint "
-              f"and {history_bytes / 1e6:.0f} MB of compressed history: "
-              f"{(checkpoint_bytes + history_bytes) / seconds / 1e6:.0f} MB/s")
+        print(f"{checkpoint_bytes / 1e6:.0f} MB of checkpoint and {history_bytes / 1e6:.0f} MB of "
+              "compressed history")
+        for stage, elapsed in seconds.items():
+            print(f"{stage} after {elapsed:.1f} s: "
+                  f"{(checkpoint_bytes + history_bytes) / elapsed / 1e6:.0f} MB/s")
         self.report_latency("during the catch-up", bench)
 
 
@@ -108,6 +100,7 @@ def main() -> None:
     parser.add_argument("--data-dir", default="/var/tmp", help="the parent of the cluster's files")
     parser.add_argument("--base-port", default="7400")
     parser.add_argument("--durability", default="disk")
+    parser.add_argument("--round-trip-us", type=int, default=0, help="injected between all nodes")
     parser.add_argument("--set", action="append", default=[], help="a setting of the cluster")
     parser.add_argument("--preload", default="10000000", help="credits before the first run")
     parser.add_argument("--duration", default="10", help="seconds of the first run")
@@ -118,7 +111,9 @@ def main() -> None:
         try:
             experiment.run_cluster_command(
                 "start", "--base-port", options.base_port, "--durability", options.durability,
-                "--proxies", "8", *(f"--set={setting}" for setting in options.set))
+                "--proxies", "8", "--enable-faults",
+                *(f"--set={setting}" for setting in options.set))
+            experiment.inject_round_trip(options.round_trip_us)
             experiment.report_latency("before", experiment.start_bench(
                 "--preload", options.preload, "--duration", options.duration))
             experiment.measure_catch_up(options.timeout)
