@@ -23,6 +23,7 @@ namespace {
 struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  std::optional<uint64_t> config_seed;
   uint64_t job_count = 1;
   uint64_t max_failure_count = 10;
   unsigned timeout_seconds = 120;
@@ -90,7 +91,8 @@ class SeedRunner {
     const auto counts_before = get_probe_hit_counts();
     const std::clock_t start_clock = std::clock();
     const SeedResult result =
-        run_seed(arguments_.first_seed + index, static_cast<TraceLevel>(arguments_.trace_level));
+        run_seed(arguments_.first_seed + index, static_cast<TraceLevel>(arguments_.trace_level),
+                 arguments_.config_seed);
     size_t probe_index = 0;
     for (const auto& [name, count] : get_probe_hit_counts()) {
       probe_seed_counts_[probe_index++] += count > counts_before.at(name);
@@ -174,6 +176,8 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--seed", arguments.first_seed, "The first seed");
   app.add_option("--count", arguments.seed_count, "The number of seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--config-seed", arguments.config_seed,
+                 "Give every seed the configuration of this one");
   app.add_option("--jobs", arguments.job_count, "Worker processes")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", arguments.max_failure_count, "Stop after this many failures")
       ->check(CLI::PositiveNumber);

@@ -237,8 +237,8 @@ void require_full_recovery(Cluster& cluster, Workload& workload) {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
-  World world(seed, trace_level);
+SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_t> config_seed) {
+  World world(config_seed.value_or(seed), trace_level);
   Random& random = world.get_random();
   const ClusterOptions options = draw_cluster_options(random);
   world.trace(
@@ -254,6 +254,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level) {
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random));
   FaultInjector faults(cluster, workload);
+  if (config_seed) random = Random(seed);
 
   cluster.start_all();
   workload.start();
