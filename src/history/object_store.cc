@@ -1,7 +1,7 @@
 #include "history/object_store.h"
 
+#include <atomic>
 #include <mutex>
-#include <tuple>
 
 #include "history/s3_store.h"
 
@@ -40,7 +40,7 @@ class DirectoryStore final : public ObjectStore {
     if (!marker_path_.empty() && !has_marker()) {
       const std::scoped_lock lock(marker_mutex_);
       // A full disk must not stop trimming. The next read tries again.
-      std::ignore = replace_file_atomically(file_system_, marker_path_, directory_);
+      has_marker_ = replace_file_atomically(file_system_, marker_path_, directory_).is_ok();
     }
     return content;
   }
@@ -61,9 +61,11 @@ class DirectoryStore final : public ObjectStore {
   }
 
  private:
-  bool has_marker() const {
+  bool has_marker() {
+    if (has_marker_) return true;
     const Result<Bytes> content = read_whole_file(file_system_, marker_path_);
-    return content && *content == directory_;
+    if (content && *content == directory_) has_marker_ = true;
+    return has_marker_;
   }
 
   Status collect_keys(const std::string& prefix, const std::string& start_after, size_t max_count,
@@ -89,6 +91,7 @@ class DirectoryStore final : public ObjectStore {
   const std::string writer_name_;
   const std::string marker_path_;
   std::mutex marker_mutex_;
+  std::atomic<bool> has_marker_ = false;
 };
 
 }  // namespace

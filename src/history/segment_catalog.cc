@@ -108,6 +108,7 @@ Status SegmentCatalog::clear(const IoPacing& pacing) {
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
+    if (name == kArchiveMarkerName) continue;
     CIDREL_RETURN_IF_ERROR(
         remove_file_gradually(file_system_, join_path(directory_, name), pacing));
   }

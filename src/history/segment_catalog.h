@@ -10,6 +10,9 @@
 
 namespace cidrel {
 
+// See create_directory_store(). Its store writes it once, so SegmentCatalog::clear() keeps it.
+inline constexpr std::string_view kArchiveMarkerName = "archive-directory";
+
 // The durable part of a history directory besides its segments.
 struct HistoryBounds {
   Position first_position{1};  // Earlier positions are trimmed. A later one may still be missing.
