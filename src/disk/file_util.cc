@@ -43,6 +43,10 @@ Status IoPacing::pause_after(uint64_t byte_count) const {
   return make_system_error(ECANCELED, "background I/O was interrupted by shutdown");
 }
 
+IoPacing make_unlimited_pacing(TaskRunner* runner, size_t chunk_bytes) {
+  return {runner, uint64_t{1} << 60, chunk_bytes};
+}
+
 IoPacing pace_by_backlog(TaskRunner& runner, uint64_t bytes_per_second, uint64_t backlog_count) {
   constexpr uint64_t kMaxPacedBacklog = 3;
   if (backlog_count > kMaxPacedBacklog) return {};

@@ -27,6 +27,9 @@ struct IoPacing {
   Status pause_after(uint64_t byte_count) const;
 };
 
+// For work that is not paced, or is paced by its caller. The pauses only notice a shutdown.
+IoPacing make_unlimited_pacing(TaskRunner* runner, size_t chunk_bytes = IoPacing().chunk_bytes);
+
 // For recurring work, with `backlog_count` further jobs waiting. `bytes_per_second` should barely
 // suffice for the usual load, because a burst delays flushes more than the same bytes spread out.
 // Each waiting job quadruples the rate, and four end the pauses.

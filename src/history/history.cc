@@ -6,8 +6,8 @@
 #include "history/background_job.h"
 #include "history/history_repair.h"
 #include "history/history_retention.h"
-#include "history/history_staging.h"
 #include "history/recent_entries.h"
+#include "history/staging_download.h"
 
 namespace cidrel {
 namespace {
@@ -56,14 +56,15 @@ class OpenHistory final : public History {
         retention_(catalog_, create_archive(environment), options_, environment.replica_index),
         write_job_(environment.runner_factory, "history-write", "history_write_failed", {},
                    options_.retry_interval),
-        // A state transfer waits for this job, whose rate limit bounds its CPU time.
+        // Staged entries are unreadable until this job has promoted them.
         repair_job_(environment.runner_factory, "history-repair", "history_repair_failed",
                     options_.retry_interval, options_.retry_interval,
                     TaskPriority::kLatencySensitive),
         retention_job_(environment.runner_factory, "history-retain", "history_archive_failed",
                        options_.retry_interval, options_.retry_interval),
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
-                   options_.scrub_interval, options_.retry_interval) {}
+                   options_.scrub_interval, options_.retry_interval),
+        download_(staging_, repair_, environment.runner_factory, options_) {}
 
   Status load_catalog() {
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
@@ -88,19 +89,21 @@ class OpenHistory final : public History {
     return chunks.empty() ? get_last_position() : chunks.front()->get_first_position() - 1;
   }
 
-  Result<bool> stage_through(Position position, uint64_t epoch) override {
-    if (!staging_request_ || staging_request_->range.last != position ||
-        staging_request_->epoch != epoch) {
-      staging_request_ =
-          std::make_shared<StagingRequest>(PositionRange{get_last_position() + 1, position}, epoch);
+  Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) override {
+    if (!download_.has_attempt(position, epoch)) {
+      download_.start({get_last_position() + 1, position}, epoch, source);
       if (get_durable_position() < position) request_sync();
     }
-    if (!staging_request_->outcome) return std::exchange(staging_request_, nullptr)->outcome;
-    return *staging_request_->outcome &&
-           get_durable_position() >= std::min(staging_request_->range.first - 1, position);
+    Result<bool> outcome = download_.get_outcome();
+    if (!outcome) {
+      download_.cancel();
+      return outcome;
+    }
+    return *outcome &&
+           get_durable_position() >= std::min(download_.get_range().first - 1, position);
   }
 
-  void cancel_staging() override { staging_request_.reset(); }
+  void cancel_staging() override { download_.cancel(); }
 
   void skip_to(Position position) override {
     CIDREL_ASSERT(position >= get_last_position(), "position {} before {}", position,
@@ -120,24 +123,17 @@ class OpenHistory final : public History {
 
   Result<MonotonicTime> poll(MonotonicTime now) override {
     CIDREL_RETURN_IF_ERROR(status_);
+    MonotonicTime wake_time = download_.poll(now, get_durable_position());
     if (is_discarding_) {
       poll_discard();
       return kNever;
     }
-    MonotonicTime wake_time = kNever;
     const auto is_due = [&](BackgroundJob& job) {
       const MonotonicTime due_time = job.get_due_time(now);
       if (due_time > now) wake_time = std::min(wake_time, due_time);
       return due_time <= now;
     };
     if (has_unwritten_chunk() && is_due(write_job_)) start_write();
-    if (staging_request_ && staging_request_->is_pending() && !repair_job_.is_running()) {
-      if (now < staging_request_->next_step_time) {
-        wake_time = std::min(wake_time, staging_request_->next_step_time);
-      } else {
-        start_staging_step(now);
-      }
-    }
     if (is_due(repair_job_)) {
       repair_job_.start_step([this, position = get_durable_position()](TaskRunner& runner) {
         return run_repair_step(position, runner);
@@ -198,15 +194,6 @@ class OpenHistory final : public History {
   }
 
  private:
-  struct StagingRequest {
-    PositionRange range;
-    uint64_t epoch = 0;
-    Result<bool> outcome = false;  // Of the last step.
-    MonotonicTime next_step_time{};
-
-    bool is_pending() const { return outcome && !*outcome; }
-  };
-
   HistorySource get_source() {
     return [this](const HistoryReadRequest& request) { return read(request); };
   }
@@ -293,30 +280,13 @@ class OpenHistory final : public History {
     return true;
   }
 
-  void start_staging_step(MonotonicTime now) {
-    // Pauses inside the step would add to its work, and the transfer might not outpace the log.
-    const std::chrono::duration<double> interval(
-        static_cast<double>(options_.segment_bytes) /
-        static_cast<double>(options_.backfill_bytes_per_second));
-    staging_request_->next_step_time = now + std::chrono::duration_cast<Duration>(interval);
-    repair_job_.start_step(
-        [this, range = staging_request_->range, epoch = staging_request_->epoch,
-         position = get_durable_position()](TaskRunner& runner) -> Result<bool> {
-          CIDREL_RETURN_IF_ERROR(staging_.promote_segments(position, runner));
-          // Failing transfers must not starve the repair, which reports its own errors later.
-          std::ignore = run_repair_step(position, runner);
-          return staging_.fetch_next_segment({std::max(range.first, position + 1), range.last},
-                                             epoch, runner);
-        },
-        [request = staging_request_](const Result<bool>& result) { request->outcome = result; });
-  }
-
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
     if (durable_position > opened_position_ && !are_orphans_removed_) {
       CIDREL_RETURN_IF_ERROR(catalog_.remove_orphans({&runner}));
       are_orphans_removed_ = true;
     }
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position, runner));
+    CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments(runner));
     if (catalog_.get_summary().count_missing(durable_position) == 0) return false;
     return repair_.run_step(durable_position, runner);
   }
@@ -333,7 +303,10 @@ class OpenHistory final : public History {
 
   // The running steps may still publish entries of the old log, so they must end first.
   void poll_discard() {
-    if (write_job_.is_running() || repair_job_.is_running() || retention_job_.is_running()) return;
+    if (write_job_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
+        !download_.is_idle()) {
+      return;
+    }
     write_job_.start_step(
         [this](TaskRunner& runner) -> Result<bool> {
           writer_.reset();
@@ -366,10 +339,9 @@ class OpenHistory final : public History {
   uint64_t written_bytes_ = 0;      // Of those chunks, without the running step's.
   uint64_t written_segment_count_ = 0;
   std::vector<std::function<void()>> discard_callbacks_;
-  std::shared_ptr<StagingRequest> staging_request_;
   Status status_;
 
-  // Each is used by the steps of one job.
+  // Used by the background steps.
   std::optional<SegmentWriter> writer_;
   bool are_orphans_removed_ = false;
   HistoryRepair repair_;
@@ -382,6 +354,7 @@ class OpenHistory final : public History {
   BackgroundJob repair_job_;
   BackgroundJob retention_job_;
   BackgroundJob scrub_job_;
+  StagingDownload download_;
 };
 
 }  // namespace
@@ -395,7 +368,7 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
         completed.archive_store,
         create_object_store(environment.file_system, options.archive,
                             fmt::format("replica-{}", environment.replica_index),
-                            join_path(environment.directory, "archive-directory")));
+                            join_path(environment.directory, kArchiveMarkerName)));
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);

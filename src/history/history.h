@@ -55,10 +55,11 @@ class History {
   virtual Position get_durable_position() const = 0;
 
   // For a state transfer: starts fetching the entries through `position`, of a log of `epoch`, from
-  // peers. Call it until it returns true, which means that each entry is durable here or trimmed by
-  // the peers. Only then may the checkpoint be published, since that gives up this replica's copies
-  // in the write-ahead log. An Error ends the attempt, and keeps what has been fetched.
-  virtual Result<bool> stage_through(Position position, uint64_t epoch) = 0;
+  // `source` or else from other peers. Call it until it returns true, which means that each entry
+  // is durable here or trimmed by the peers. Only then may the checkpoint be published, since that
+  // gives up this replica's copies in the write-ahead log. An Error ends the attempt, and keeps
+  // what has been fetched.
+  virtual Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) = 0;
   virtual void cancel_staging() = 0;
   // After a state transfer: continues after `position`, which is at least get_last_position().
   virtual void skip_to(Position position) = 0;

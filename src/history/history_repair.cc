@@ -8,7 +8,8 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kMaxBlockReplyBytes = 2 << 20;
+// A reply has about this many times HistoryOptions::block_bytes, from any number of segments.
+constexpr uint64_t kBlocksPerReply = 16;
 
 struct BlockRequest {
   uint32_t version = 1;
@@ -91,40 +92,40 @@ Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
     return make_error("malformed {} request, or not of version {}", kHistoryBlocksMethod,
                       BlockRequest().version);
   }
-  CIDREL_ASSIGN_OR_RETURN(const auto blocks, catalog_.read_blocks({decoded->first, decoded->last},
-                                                                  std::min(options_.segment_bytes,
-                                                                           kMaxBlockReplyBytes)));
-  return encode_values(blocks);
-}
-
-Result<SegmentInfo> HistoryRepair::copy_blocks(PositionRange range, const std::string& directory,
-                                               const IoPacing& pacing) {
-  std::optional<SegmentWriter> writer;
-  for (uint64_t raw_bytes = 0;
-       !peers_.empty() && range.get_count() > 0 && raw_bytes < options_.segment_bytes;) {
-    const Result<Bytes> reply =
-        client_.call(peers_.front(), kHistoryBlocksMethod,
-                     encode_values(BlockRequest{.first = range.first, .last = range.last}));
-    const auto blocks = reply ? decode_value<std::vector<CopiedBlock>>(*reply) : std::nullopt;
+  PositionRange range{decoded->first, decoded->last};
+  std::vector<CopiedBlock> reply;
+  const size_t max_bytes = kBlocksPerReply * options_.block_bytes;
+  for (size_t byte_count = 0; byte_count < max_bytes && range.get_count() > 0;) {
+    auto blocks = catalog_.read_blocks(range, max_bytes - byte_count);
+    if (!blocks && reply.empty()) return blocks.get_error();
     if (!blocks || blocks->empty()) break;
-    if (!writer) {
-      CIDREL_ASSIGN_OR_RETURN(writer, SegmentWriter::create(catalog_.get_file_system(), directory,
-                                                            range.first, pacing));
-    }
-    for (const CopiedBlock& block : *blocks) {
-      if (block.entry_count == 0 || block.entry_count > range.get_count()) {
-        return make_error("replica {} sent a block of {} entries for positions {} to {}",
-                          peers_.front(), block.entry_count, range.first, range.last);
-      }
-      CIDREL_RETURN_IF_ERROR(writer->append_copied_block(block));
+    for (CopiedBlock& block : *blocks) {
       range.first = range.first + block.entry_count;
-      raw_bytes += block.raw_bytes.value_or(block.content.size());
-      if (raw_bytes >= options_.segment_bytes) break;
+      byte_count += block.content.size();
+      reply.push_back(std::move(block));
     }
   }
-  if (!writer) return make_error("no block holds position {}", range.first);
+  return encode_values(reply);
+}
+
+void HistoryRepair::prefer_peer(ReplicaIndex peer) {
+  const auto found = std::ranges::find(peers_, peer);
+  if (found != peers_.end()) preferred_index_ = found - peers_.begin();
+}
+
+std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
+  if (peers_.empty()) return {};
+  const Result<Bytes> reply =
+      client_.call(peers_[preferred_index_], kHistoryBlocksMethod,
+                   encode_values(BlockRequest{.first = range.first, .last = range.last}));
+  auto blocks = reply ? decode_value<std::vector<CopiedBlock>>(*reply) : std::nullopt;
+  if (!blocks || blocks->empty()) return {};
+  for (const CopiedBlock& block : *blocks) {
+    if (block.entry_count == 0 || block.entry_count > range.get_count()) return {};
+    range.first = range.first + block.entry_count;
+  }
   CIDREL_PROBE("history.blocks_copied");
-  return writer->finish();
+  return *std::move(blocks);
 }
 
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request) {
@@ -132,10 +133,12 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   std::vector<Position> oldest_positions;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
-  for (auto peer = peers_.begin(); peer != peers_.end(); ++peer) {
-    auto page = read_history_from_replica(client_, *peer, request);
+  const size_t first_index = preferred_index_;
+  for (size_t offset = 0; offset < peers_.size(); ++offset) {
+    const size_t index = (first_index + offset) % peers_.size();
+    auto page = read_history_from_replica(client_, peers_[index], request);
     if (page && page->entry_count > 0) {
-      std::rotate(peers_.begin(), peer, peers_.end());
+      if (offset > 0) preferred_index_ = index;
       return page;
     }
     if (!page) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "history/history_options.h"
@@ -21,14 +22,15 @@ class HistoryRepair {
   // made progress.
   Result<bool> run_step(Position durable_position, TaskRunner& runner);
 
+  // The rest is thread-safe. Reads start with `peer`, until another one answers in its place.
+  void prefer_peer(ReplicaIndex peer);
   // The page is trimmed only if enough peers say so for this replica to give the position up.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request);
-  // Copies one segment from the start of `range` into `directory`, from the peer that answered
-  // last. It is several times faster than copying entries, since nothing is compressed again.
-  Result<SegmentInfo> copy_blocks(PositionRange range, const std::string& directory,
-                                  const IoPacing& pacing);
-  // Serves the peers' copy_blocks(). Thread-safe.
+  // Returns blocks from the start of `range`, or none if the preferred peer sends no valid ones. It
+  // is several times faster than reading entries, since nothing has to be compressed again.
+  std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
+  // Serves the peers' read_blocks_from_peer().
   Result<Bytes> handle_block_request(ByteView request) const;
 
  private:
@@ -37,7 +39,8 @@ class HistoryRepair {
   SegmentCatalog& catalog_;
   const HistorySource own_source_;
   PeerRpcClient& client_;
-  std::vector<ReplicaIndex> peers_;  // The one that answered last is first.
+  const std::vector<ReplicaIndex> peers_;
+  std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
   const HistoryOptions options_;
 };
 

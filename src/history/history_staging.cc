@@ -10,9 +10,7 @@ namespace {
 
 constexpr BlockFormat kEpochFormat{"epoch", 1};
 constexpr std::string_view kEpochName = "epoch";
-// The caller limits the rate, so the pauses only notice a shutdown. The replica casts no votes
-// that large writes could delay.
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{1} << 60;
+// The replica casts no votes that large writes could delay.
 constexpr size_t kWriteBytes = 512 << 10;
 
 }  // namespace
@@ -48,10 +46,15 @@ bool HistoryStaging::contains(Position position) const {
 }
 
 // After an accepted loss, the same positions hold other entries.
-Status HistoryStaging::select_epoch(uint64_t epoch, TaskRunner& runner) {
+Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position, TaskRunner& runner) {
   if (epoch_ == epoch) return {};
+  CIDREL_RETURN_IF_ERROR(promote_segments(durable_position, runner));
+  const std::scoped_lock removal_lock(removal_mutex_);
   epoch_.reset();
-  oldest_peer_position_ = {1};
+  {
+    const std::scoped_lock lock(position_mutex_);
+    oldest_peer_position_ = {1};
+  }
   FileSystem& file_system = staged_.get_file_system();
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(staged_.get_directory()));
   CIDREL_RETURN_IF_ERROR(staged_.clear({&runner}));
@@ -62,57 +65,120 @@ Status HistoryStaging::select_epoch(uint64_t epoch, TaskRunner& runner) {
   return {};
 }
 
-// A long transfer would otherwise stage more than the retention limit.
-Status HistoryStaging::drop_trimmed_segment(TaskRunner& runner) {
-  if (options_.retention_bytes == 0 || staged_.get_summary().file_bytes <= options_.retention_bytes)
-    return {};
-  const PositionRange oldest = staged_.find_at_or_after(Position{1})->range;
-  const auto page =
-      repair_.read_from_peers({.from = oldest.last, .max_count = 1, .is_archive_allowed = false});
-  if (!page || !page->is_trimmed) return {};
-  oldest_peer_position_ = std::max(oldest_peer_position_, page->oldest_position);
-  return staged_.remove_segment(oldest, {&runner});
+void HistoryStaging::record_trimmed_page(const HistoryPage& page) {
+  const std::scoped_lock lock(position_mutex_);
+  oldest_peer_position_ = std::max(oldest_peer_position_, page.oldest_position);
 }
 
-Result<bool> HistoryStaging::fetch_next_segment(PositionRange range, uint64_t epoch,
-                                                TaskRunner& runner) {
-  if (range.get_count() == 0) return true;
-  CIDREL_RETURN_IF_ERROR(select_epoch(epoch, runner));
-  CIDREL_RETURN_IF_ERROR(drop_trimmed_segment(runner));
-  const Position first = std::max(range.first, oldest_peer_position_);
-  const auto missing = staged_.find_missing(first, range.last);
-  if (!missing) return true;
+Position HistoryStaging::get_oldest_peer_position() const {
+  const std::scoped_lock lock(position_mutex_);
+  return oldest_peer_position_;
+}
 
-  const HistorySource source = [this](HistoryReadRequest request) {
-    request.is_archive_allowed = false;
-    auto page = repair_.read_from_peers(request);
-    if (page && page->is_trimmed) {
-      oldest_peer_position_ = std::max(oldest_peer_position_, page->oldest_position);
+Status HistoryStaging::drop_trimmed_segments(TaskRunner& runner) {
+  const std::scoped_lock lock(removal_mutex_);
+  while (options_.retention_bytes > 0 && get_file_bytes() > options_.retention_bytes) {
+    const PositionRange oldest = staged_.find_at_or_after(Position{1})->range;
+    if (oldest.last >= get_oldest_peer_position()) {
+      const auto page = repair_.read_from_peers(
+          {.from = oldest.last, .max_count = 1, .is_archive_allowed = false});
+      if (!page || !page->is_trimmed) break;
+      record_trimmed_page(*page);
     }
-    return page;
-  };
-  const IoPacing pacing{&runner, kWriteBytesPerSecond, kWriteBytes};
-  auto segment = repair_.copy_blocks(missing->range, staged_.get_directory(), pacing);
-  // Reading entries tries every peer, and finds those that are trimmed or in no segment yet.
-  if (!segment) {
-    segment =
-        copy_to_segment(source, missing->range, staged_.get_file_system(), staged_.get_directory(),
-                        {options_.block_bytes, options_.segment_bytes, {}, pacing});
+    CIDREL_RETURN_IF_ERROR(staged_.remove_segment(oldest, {&runner}));
   }
-  if (segment) {
-    CIDREL_PROBE("history.segment_staged");
-    CIDREL_RETURN_IF_ERROR(staged_.add_segment(*segment));
-    return !staged_.find_missing(first, range.last);
+  return {};
+}
+
+Result<std::vector<PositionRange>> HistoryStaging::list_missing_ranges(PositionRange range,
+                                                                       uint64_t epoch,
+                                                                       Position durable_position,
+                                                                       TaskRunner& runner) {
+  std::vector<PositionRange> ranges;
+  range.first = std::max(range.first, durable_position + 1);
+  if (range.get_count() == 0) return ranges;
+  CIDREL_RETURN_IF_ERROR(select_epoch(epoch, durable_position, runner));
+  range.first = std::max(range.first, get_oldest_peer_position());
+  while (const auto missing = staged_.find_missing(range.first, range.last)) {
+    if (missing->is_damaged) {
+      const std::scoped_lock lock(removal_mutex_);
+      CIDREL_RETURN_IF_ERROR(staged_.remove_segment(missing->range, {&runner}));
+    } else {
+      ranges.push_back(missing->range);
+      range.first = missing->range.last + 1;
+    }
   }
-  if (oldest_peer_position_ > missing->range.first) return false;
-  if (segment.get_error().error_number != ENODATA) return segment.get_error();
-  // Waiting would keep this replica out of the cluster forever. The repair goes on looking.
-  log_event(LogLevel::kError, "history_lost", "{}", segment.get_error().message);
-  return true;
+  return ranges;
+}
+
+Result<FetchedBlocks> HistoryStaging::fetch_blocks(PositionRange range,
+                                                   std::optional<SegmentWriter>& writer,
+                                                   TaskRunner& runner) {
+  range.first = std::max(range.first, get_oldest_peer_position());
+  if (writer && writer->get_range().last + 1 != range.first) {
+    CIDREL_RETURN_IF_ERROR(publish_segment(writer));
+  }
+  Result<FetchedBlocks> fetched =
+      range.get_count() > 0 ? append_blocks(range, writer, runner) : FetchedBlocks{range.first};
+  if (writer && (!fetched || fetched->next_position > range.last)) {
+    CIDREL_RETURN_IF_ERROR(publish_segment(writer));
+  }
+  return fetched;
+}
+
+Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
+                                                    std::optional<SegmentWriter>& writer,
+                                                    TaskRunner& runner) {
+  std::vector<CopiedBlock> blocks = repair_.read_blocks_from_peer(range);
+  if (blocks.empty()) {
+    // Reading entries tries every peer, and finds those that are trimmed or in no segment yet.
+    const auto page = read_next_entries(
+        [this](HistoryReadRequest request) {
+          request.is_archive_allowed = false;
+          auto reply = repair_.read_from_peers(request);
+          if (reply && reply->is_trimmed) record_trimmed_page(*reply);
+          return reply;
+        },
+        range);
+    if (!page) {
+      if (get_oldest_peer_position() > range.first) return FetchedBlocks{range.first};
+      if (page.get_error().error_number != ENODATA) return page.get_error();
+      // Waiting would keep this replica out of the cluster forever. The repair goes on looking.
+      log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
+      return FetchedBlocks{range.last + 1};
+    }
+    blocks = split_into_blocks(page->entries, options_.block_bytes);
+  }
+  FetchedBlocks fetched{range.first};
+  for (const CopiedBlock& block : blocks) {
+    if (!writer) {
+      CIDREL_ASSIGN_OR_RETURN(
+          writer, SegmentWriter::create(staged_.get_file_system(), staged_.get_directory(),
+                                        fetched.next_position,
+                                        make_unlimited_pacing(&runner, kWriteBytes)));
+    }
+    if (const Status appended = writer->append_copied_block(block); !appended) {
+      writer.reset();
+      return appended.get_error();
+    }
+    fetched.next_position = fetched.next_position + block.entry_count;
+    fetched.raw_bytes += block.raw_bytes.value_or(block.content.size());
+    if (writer->get_raw_bytes() >= options_.segment_bytes) {
+      CIDREL_RETURN_IF_ERROR(publish_segment(writer));
+    }
+  }
+  return fetched;
+}
+
+Status HistoryStaging::publish_segment(std::optional<SegmentWriter>& writer) {
+  CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment, std::exchange(writer, std::nullopt)->finish());
+  CIDREL_PROBE("history.segment_staged");
+  return staged_.add_segment(segment);
 }
 
 Status HistoryStaging::promote_segments(Position durable_position, TaskRunner& runner) {
   while (true) {
+    const std::scoped_lock lock(removal_mutex_);
     const auto staged = staged_.find_at_or_after(Position{1});
     if (!staged || staged->range.first > durable_position) return {};
     const bool is_passed = staged->range.last <= durable_position;

@@ -1,15 +1,23 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "history/history_repair.h"
 
 namespace cidrel {
 
+struct FetchedBlocks {
+  Position next_position;  // The earlier positions of the range need no further call.
+  uint64_t raw_bytes = 0;
+};
+
 // The entries between a replica's own history and a checkpoint that it is transferring. They wait
 // in a directory of their own, because the replica may still execute them from its log instead.
-// They survive a restart. The calls with a Status or a Result block, and are made by one thread.
+// They survive a restart. Thread-safe, except that load(), clear() and list_missing_ranges() must
+// not overlap a fetch_blocks(). The calls with a Status or a Result block.
 class HistoryStaging {
  public:
   HistoryStaging(SegmentCatalog& catalog, HistoryRepair& repair, std::string directory,
@@ -17,19 +25,31 @@ class HistoryStaging {
 
   Status load();
   Status clear(TaskRunner& runner);
-  // These two are thread-safe.
   uint64_t get_file_bytes() const { return staged_.get_summary().file_bytes; }
   bool contains(Position position) const;
 
-  // Fetches one segment of `range`, from a log of `epoch`. Returns true if the range is complete.
-  Result<bool> fetch_next_segment(PositionRange range, uint64_t epoch, TaskRunner& runner);
+  // Returns the parts of `range`, of a log of `epoch`, that are not staged.
+  Result<std::vector<PositionRange>> list_missing_ranges(PositionRange range, uint64_t epoch,
+                                                         Position durable_position,
+                                                         TaskRunner& runner);
+  // Appends one reply, from the start of `range`, to `writer`. Concurrent calls have disjoint
+  // ranges. `writer` is published and reset whenever it is full, at the end of `range`, which may
+  // be empty, and after an Error.
+  Result<FetchedBlocks> fetch_blocks(PositionRange range, std::optional<SegmentWriter>& writer,
+                                     TaskRunner& runner);
+  // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
+  Status drop_trimmed_segments(TaskRunner& runner);
   // Moves the staged entries that the catalog lacks through `durable_position` into it, and deletes
   // the segments that are then redundant.
   Status promote_segments(Position durable_position, TaskRunner& runner);
 
  private:
-  Status select_epoch(uint64_t epoch, TaskRunner& runner);
-  Status drop_trimmed_segment(TaskRunner& runner);
+  Status select_epoch(uint64_t epoch, Position durable_position, TaskRunner& runner);
+  void record_trimmed_page(const HistoryPage& page);
+  Position get_oldest_peer_position() const;
+  Result<FetchedBlocks> append_blocks(PositionRange range, std::optional<SegmentWriter>& writer,
+                                      TaskRunner& runner);
+  Status publish_segment(std::optional<SegmentWriter>& writer);
   Status promote_segment(const CatalogEntry& staged, TaskRunner& runner);
 
   SegmentCatalog& catalog_;
@@ -37,6 +57,8 @@ class HistoryStaging {
   const HistoryOptions options_;
   SegmentCatalog staged_;
   std::optional<uint64_t> epoch_;
+  std::mutex removal_mutex_;  // Held while a staged segment is moved or deleted.
+  mutable std::mutex position_mutex_;
   Position oldest_peer_position_{1};  // The peers have trimmed the earlier ones.
 };
 

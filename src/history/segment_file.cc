@@ -58,6 +58,17 @@ std::optional<PositionRange> parse_segment_name(std::string_view name) {
   return range;
 }
 
+std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_bytes) {
+  std::vector<CopiedBlock> blocks;
+  while (!entries.empty()) {
+    HistoryPage page;
+    extend_page({.max_bytes = static_cast<uint32_t>(block_bytes)}, {}, entries, page);
+    entries.remove_prefix(page.entries.size());
+    blocks.push_back({page.entry_count, std::nullopt, std::move(page.entries)});
+  }
+  return blocks;
+}
+
 SegmentWriter::SegmentWriter(BlockFileWriter output, std::string directory, Position first_position)
     : output_(std::move(output)),
       directory_(std::move(directory)),
@@ -91,6 +102,7 @@ Status SegmentWriter::append_copied_block(const CopiedBlock& block) {
 Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_t raw_bytes) {
   CIDREL_ASSIGN_OR_RETURN(const BlockLocation location, output_.append_block(frame));
   range_.last = range_.last + entry_count;
+  raw_bytes_ += raw_bytes;
   blocks_.push_back({range_.last, location, raw_bytes});
   return {};
 }
@@ -185,17 +197,13 @@ Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange r
   CIDREL_RETURN_IF_ERROR(page);
   CIDREL_ASSIGN_OR_RETURN(auto writer, SegmentWriter::create(file_system, directory, range.first,
                                                              options.write_pacing));
-  for (uint64_t raw_bytes = 0; page; page = read_next_entries(source, range)) {
-    for (ByteView entries = page->entries; !entries.empty();) {
-      HistoryPage block;
-      extend_page({.from = range.first, .max_bytes = static_cast<uint32_t>(options.block_bytes)},
-                  range.first, entries, block);
-      CIDREL_RETURN_IF_ERROR(writer.append_block(block.entries, block.entry_count));
-      entries.remove_prefix(block.entries.size());
+  for (; page; page = read_next_entries(source, range)) {
+    for (const CopiedBlock& block : split_into_blocks(page->entries, options.block_bytes)) {
+      CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
       range.first = range.first + block.entry_count;
-      raw_bytes += block.entries.size();
-      CIDREL_RETURN_IF_ERROR(options.read_pacing.pause_after(block.entries.size()));
-      if (range.get_count() == 0 || raw_bytes >= options.max_raw_bytes.value_or(UINT64_MAX)) {
+      CIDREL_RETURN_IF_ERROR(options.read_pacing.pause_after(block.content.size()));
+      if (range.get_count() == 0 ||
+          writer.get_raw_bytes() >= options.max_raw_bytes.value_or(UINT64_MAX)) {
         return writer.finish(options.name_suffix);
       }
     }

@@ -40,12 +40,17 @@ struct CopiedBlock {
   CIDREL_FIELDS(entry_count, raw_bytes, content)
 };
 
+// Returns uncompressed blocks of at most `block_bytes`, or of one entry.
+std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_bytes);
+
 class SegmentWriter {
  public:
   static Result<SegmentWriter> create(FileSystem& file_system, const std::string& directory,
                                       Position first_position, const IoPacing& pacing,
                                       const std::string& reused_path = {});
 
+  PositionRange get_range() const { return range_; }
+  uint64_t get_raw_bytes() const { return raw_bytes_; }
   // `is_urgent` trades size for speed.
   Status append_block(ByteView entries, uint64_t entry_count, bool is_urgent = false);
   Status append_copied_block(const CopiedBlock& block);
@@ -60,6 +65,7 @@ class SegmentWriter {
   BlockFileWriter output_;
   std::string directory_;
   PositionRange range_;
+  uint64_t raw_bytes_ = 0;
   std::vector<SegmentBlock> blocks_;
   std::shared_ptr<ZSTD_CCtx_s> compressor_;
   Bytes compressed_;

@@ -16,7 +16,8 @@
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxIdleConnectionsPerAddress = 4;
+// A state transfer makes this many calls at once.
+constexpr size_t kMaxIdleConnectionsPerAddress = 8;
 // Bounds the descriptors of a command that calls hundreds of nodes.
 constexpr size_t kMaxIdleConnections = 32;
 

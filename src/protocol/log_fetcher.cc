@@ -207,9 +207,13 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
 }
 
 void LogFetcher::request_state_transfer() {
-  if (!context_.is_due(next_transfer_request_)) return;
-  next_transfer_request_ = context_.now.monotonic + 10ms;
+  // With a stale index, the transfer would end with a checkpoint that the log no longer reaches.
   const LogIndex minimum_index = context_.peers[source_].heartbeat.base_index;
+  if (std::exchange(requested_transfer_index_, minimum_index) == minimum_index &&
+      !context_.is_due(next_transfer_request_)) {
+    return;
+  }
+  next_transfer_request_ = context_.now.monotonic + 10ms;
   if (minimum_index <= context_.log.get_commit_point()) return;
 
   // The source is usually the leader, which is busiest, so it comes last.

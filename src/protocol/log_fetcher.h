@@ -67,6 +67,7 @@ class LogFetcher {
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;
   bool is_lagging_ = false;
+  LogIndex requested_transfer_index_;
   MonotonicTime next_transfer_request_;
   std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;

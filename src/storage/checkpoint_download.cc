@@ -8,8 +8,6 @@ namespace cidrel {
 namespace {
 
 constexpr std::string_view kPartialSuffix = ".partial";
-// The download is paced already, so verification pauses only to notice a shutdown.
-constexpr uint64_t kVerificationBytesPerSecond = uint64_t{1} << 60;
 
 bool is_staged(FileSystem& file_system, const StagedFile& file) {
   const auto reader = BlockFileReader::open(file_system, file.path, {});
@@ -89,8 +87,7 @@ Status FileDownload::finish_file(TaskRunner* runner) {
   CIDREL_RETURN_IF_ERROR(sync_or_discard());
   const Result<BlockFileDigest> digest =
       verifier_ ? target_.digest
-                : verify_block_file(file_system, get_partial_path(),
-                                    {runner, kVerificationBytesPerSecond});
+                : verify_block_file(file_system, get_partial_path(), make_unlimited_pacing(runner));
   if (digest && *digest == target_.digest) {
     return file_system.rename_file(get_partial_path(), target_.path);
   }

@@ -21,7 +21,7 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
 }
 
 IoPacing make_load_pacing(TaskRunner* runner) {
-  return {.runner = runner, .bytes_per_second = uint64_t{1} << 40, .chunk_bytes = size_t{1} << 20};
+  return make_unlimited_pacing(runner, size_t{1} << 20);
 }
 
 Status check_dedup_files(FileSystem& file_system, const std::string& directory,

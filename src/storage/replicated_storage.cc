@@ -80,6 +80,7 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
                                      std::unique_ptr<CheckpointStore> store,
                                      std::unique_ptr<History> history)
     : options_(options),
+      runner_factory_(environment.runner_factory),
       commands_(environment.state_machine),
       hasher_(environment.request_id_key),
       identity_(StateIdentity::create(environment.state_machine, hasher_)),
@@ -272,7 +273,7 @@ CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
   is_loading_ = true;
   submit_with_result(
       *long_task_runner_,
-      [&store = *store_, manifest, old_table, shared_file_count,
+      [&store = *store_, &runner_factory = runner_factory_, manifest, old_table, shared_file_count,
        pacing = make_load_pacing(long_task_runner_.get())] {
         if (shared_file_count > 0) {
           CIDREL_PROBE("storage.table_updated_incrementally");
@@ -282,7 +283,8 @@ CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
           if (table) return table;
         }
         old_table->reset();
-        return load_state_table(store.get_file_system(), store.get_directory(), *manifest, pacing);
+        return load_state_table(store.get_file_system(), store.get_directory(), *manifest, pacing,
+                                &runner_factory);
       },
       [this, summary = manifest->summary,
        generation = generation_](Result<std::unique_ptr<StateTable>> table) {

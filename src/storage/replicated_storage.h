@@ -102,6 +102,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   void supply_spare_chunk();
 
   const StorageOptions options_;
+  TaskRunnerFactory& runner_factory_;
   const CommandTable commands_;
   const KeyHasher hasher_;
   const StateIdentity identity_;

@@ -76,7 +76,6 @@ void SourceSelector::record_failure() {
 
 void SourceSelector::release_source() {
   if (current_source_) release_remote_checkpoint(environment_, *current_source_);
-  current_source_.reset();
   failed_sources_.clear();
 }
 

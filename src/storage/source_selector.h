@@ -31,7 +31,9 @@ class SourceSelector {
   Result<Choice> pin_checkpoint(const TransferRequest& request, LogIndex downloaded_index);
   // Makes the current source the last choice.
   void record_failure();
+  // Ends the lease. The next pin_checkpoint() still prefers the source, unless it is forgotten.
   void release_source();
+  void forget_source() { current_source_.reset(); }
 
  private:
   Choice record_choice(ReplicaIndex source, Manifest manifest);

@@ -8,16 +8,13 @@
 #include "protocol/quorum.h"
 
 namespace cidrel {
-namespace {
-
-// After a delay, the transfer may exceed its rate to make up for this much time.
-constexpr Duration kMaxBurstTime = 50ms;
-
-}  // namespace
 
 StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
                              TaskRunnerFactory& runner_factory)
-    : environment_(std::move(environment)), history_(history), selector_(environment_) {
+    : environment_(std::move(environment)),
+      history_(history),
+      selector_(environment_),
+      rate_limiter_(environment_.options.bytes_per_second) {
   for (Worker& worker : workers_) {
     // The replica is of no use until the transfer ends, and the rate limit bounds the CPU time.
     worker.runner = runner_factory.create_runner("transfer", TaskPriority::kLatencySensitive);
@@ -29,6 +26,14 @@ void StateTransfer::request(TransferRequest request) {
   if (!request_) {
     log_event(LogLevel::kInfo, "transfer_started", "fetching a checkpoint at or after index {}",
               request.minimum_index);
+    // A replica that has not got beyond the previous transfer holds that source's files. Another
+    // source's may all differ, and then no transfer would be shorter than the first.
+    const CheckpointPin published = environment_.store.pin_published();
+    if (published && published->get_index() == std::exchange(fetched_index_, std::nullopt)) {
+      CIDREL_PROBE("transfer.source_kept");
+    } else {
+      workers_.front().runner->submit([this] { selector_.forget_source(); }, {});
+    }
     downloaded_index_ = {};
     last_round_time_ = Duration::max();
     progress_ = {};
@@ -132,8 +137,8 @@ void StateTransfer::start_round() {
 }
 
 MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
-  const Result<bool> has_history =
-      history_.stage_through(plan_->manifest->summary.position, get_epoch(plan_->manifest->view));
+  const Result<bool> has_history = history_.stage_through(
+      plan_->manifest->summary.position, get_epoch(plan_->manifest->view), plan_->source);
   if (!has_history) {
     // Every peer was asked, so this is no reason to give up the source either.
     plan_.reset();
@@ -141,11 +146,6 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
     return now;
   }
   progress_.is_fetching_history = !*has_history;
-  const TransferOptions& options = environment_.options;
-  const auto get_transmission_time = [&options](uint64_t byte_count) {
-    return Duration(byte_count * 1'000'000'000 / options.bytes_per_second);
-  };
-  next_chunk_time_ = std::max(next_chunk_time_, now - kMaxBurstTime);
   for (Worker& worker : workers_) {
     if (worker.is_busy) continue;
     if (worker.download == nullptr) {
@@ -156,10 +156,10 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
       worker.size = plan_->missing_files.back().digest.size;
       plan_->missing_files.pop_back();
     }
-    if (now < next_chunk_time_) return next_chunk_time_;
+    if (!rate_limiter_.admit_step(now)) return rate_limiter_.get_due_time();
     const uint64_t chunk_bytes =
-        std::min<uint64_t>(options.chunk_bytes, worker.size - worker.offset);
-    next_chunk_time_ += get_transmission_time(chunk_bytes);
+        std::min<uint64_t>(environment_.options.chunk_bytes, worker.size - worker.offset);
+    rate_limiter_.add_bytes(chunk_bytes);
     submit(
         worker,
         [download = worker.download, runner = worker.runner.get()] {
@@ -207,6 +207,7 @@ void StateTransfer::finish_round(MonotonicTime now) {
                   "fetched the checkpoint at index {} ({} bytes) from replica {}",
                   downloaded_index_, progress_.total_bytes, plan_->source);
         ++finished_count_;
+        fetched_index_ = downloaded_index_;
         cancel();
         fetched_ = fetched;
       });

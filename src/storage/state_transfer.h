@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/metrics.h"
+#include "base/rate_limiter.h"
 #include "history/history.h"
 #include "storage/source_selector.h"
 
@@ -59,7 +60,7 @@ class StateTransfer {
  private:
   // Different files are downloaded in parallel, to overlap the source's, the network's and the
   // local disk's work.
-  static constexpr size_t kWorkerCount = 3;
+  static constexpr size_t kWorkerCount = 4;
 
   struct Worker {
     std::shared_ptr<FileDownload> download;
@@ -86,11 +87,12 @@ class StateTransfer {
   std::optional<DownloadPlan> plan_;
   uint64_t round_number_ = 0;
   LogIndex downloaded_index_;
+  std::optional<LogIndex> fetched_index_;  // Of the previous transfer, if that has finished.
   bool has_failed_ = false;
   MonotonicTime round_start_time_;
   Duration last_round_time_ = Duration::max();  // Of the last finished round.
   MonotonicTime next_round_time_;
-  MonotonicTime next_chunk_time_;
+  RateLimiter rate_limiter_;
   std::optional<FetchedCheckpoint> fetched_;
   TransferProgress progress_;
   uint64_t received_bytes_ = 0;

@@ -1,4 +1,4 @@
-// A replica catches up with a state that takes far longer to copy and to load than the log lasts.
+// A replica catches up under load, although its first transfer takes longer than the log lasts.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -59,6 +59,32 @@ TEST_P(CatchUpScenario, EmptyReplicaCatchesUpAlthoughLoadingOutlastsTheLog) {
   EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
   EXPECT_GT(count_probe_hits("storage.table_updated_incrementally"), 0);
   EXPECT_GT(count_probe_hits("dedup.run_retained"), 0);
+}
+
+// The peers finish a segment in less time than one call and the syncs of one copy take. With one
+// call for each segment and one stream, every round would be longer than the one before.
+TEST_P(CatchUpScenario, EmptyReplicaOutpacesHistoryOfTinySegments) {
+  options_.replica_count = 3;
+  options_.replica.protocol.log_memory_bytes = 128 << 10;
+  options_.replica.protocol.catch_up_memory_bytes = 16 << 10;
+  options_.replica.storage.checkpoint_interval_bytes = 64 << 10;
+  options_.replica.history.segment_bytes = 2 << 10;
+  start_cluster();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(80us, 5us);
+  int sent_count = 0;
+  const auto send_append = [&] {
+    send_command(0, {"LOG.APPEND", fmt::format("entry-{}", ++sent_count), Bytes(2 << 10, 'x')});
+    world_.run_for(300us);
+  };
+  while (sent_count < 1000) send_append();
+
+  get_subject().wipe_disk();
+  get_subject().start();
+  while (!get_subject().is_normal() && sent_count < 4000) send_append();
+  EXPECT_TRUE(get_subject().is_normal());
+  // The load was neither stopped nor slowed down.
+  EXPECT_GT(get_replica(0).get_status().commit_position.value, sent_count - 50);
+  EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
 }
 
 }  // namespace

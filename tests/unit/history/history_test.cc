@@ -91,7 +91,8 @@ TEST_F(HistoryTest, BackfillResumesAfterRestartAndPeerFailure) {
 
 bool stage_through(HistoryHarness& harness, ReplicaIndex index, uint64_t last, uint64_t epoch = 0) {
   return harness.wait_until([&] {
-    const Result<bool> is_staged = harness.replicas[index].history->stage_through({last}, epoch);
+    const Result<bool> is_staged =
+        harness.replicas[index].history->stage_through({last}, epoch, /*source=*/0);
     return is_staged && *is_staged;
   });
 }
@@ -107,6 +108,37 @@ TEST_F(HistoryTest, StagedEntriesSurviveRestartAndOverlapExecution) {
   transfer_state(2, 2000);
   ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() == 0; }));
   EXPECT_TRUE(check_entries(get_source(2), {{1}, {2000}}));
+}
+
+TEST_F(HistoryTest, InterruptedStagingLeavesNoGap) {
+  start_cluster(6000);
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2));
+  // Each attempt replaces one whose streams are under way, and so finds several missing ranges.
+  for (uint64_t last = 5990; last < 5994; ++last) {
+    const Result<bool> is_staged = get_history(2).stage_through({last}, /*epoch=*/0, /*source=*/1);
+    ASSERT_TRUE(is_staged && !*is_staged);
+    run_for(1500us);
+  }
+  ASSERT_TRUE(stage_through(*this, 2, 6000));
+  stop_replica(0);
+  stop_replica(1);
+  transfer_state(2, 6000);
+  ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {6000}}));
+}
+
+TEST_F(HistoryTest, StagingSkipsWhatPeersHaveTrimmed) {
+  options.retention_bytes = 40 << 10;
+  start_cluster(4000);
+  run_for(1s);
+  const uint64_t first = std::min(get_first_local_position(0), get_first_local_position(1));
+  ASSERT_GT(first, 3000);
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2) && stage_through(*this, 2, 4000));
+  transfer_state(2, 4000);
+  ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(2), {{first + 200}, {4000}}));
 }
 
 TEST_F(HistoryTest, StagedEntriesOfAnotherEpochAreNotUsed) {

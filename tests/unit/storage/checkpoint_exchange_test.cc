@@ -195,6 +195,20 @@ TEST_F(StateTransferTest, ReusesLocalFiles) {
   expect_correct_state();
 }
 
+TEST_F(StateTransferTest, KeepsSourceUntilReplicaHasWrittenItsOwnCheckpoint) {
+  ASSERT_TRUE(transfer_state(20s, {2, 1}));
+  extend_log(3);
+  checkpoint_peers();
+  ASSERT_TRUE(transfer_state(20s, {1, 2}));
+  EXPECT_EQ(sent_bytes[1], 0);
+
+  expect_correct_state();
+  extend_log(3);
+  checkpoint_peers();
+  ASSERT_TRUE(transfer_state(20s, {1, 2}));
+  EXPECT_GT(sent_bytes[1], 0);
+}
+
 TEST_F(StateTransferTest, ResumesAfterRestart) {
   limit_transfer_rate();
   while (sent_bytes[1] < get_checkpoint_bytes(1) * 3 / 4) ASSERT_FALSE(transfer_state(1ms));
