@@ -41,9 +41,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void write_response() {
     const bool is_head = request_.method() == http::verb::head;
     const std::string_view target = request_.target();
-    HttpResponse result = is_head || request_.method() == http::verb::get
-                              ? handler_(target.substr(0, target.find('?')))
-                              : HttpResponse{405, "only GET and HEAD are supported\n"};
+    PlainTextResponse result = is_head || request_.method() == http::verb::get
+                                   ? handler_(target.substr(0, target.find('?')))
+                                   : PlainTextResponse{405, "only GET and HEAD are supported\n"};
     response_.version(request_.version());
     response_.result(result.status_code);
     response_.keep_alive(false);

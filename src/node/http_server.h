@@ -9,7 +9,7 @@
 
 namespace cidrel {
 
-struct HttpResponse {
+struct PlainTextResponse {
   unsigned status_code = 200;
   std::string body;
 };
@@ -19,7 +19,7 @@ struct HttpResponse {
 class HttpServer {
  public:
   // Receives the path without its query, on the server's thread.
-  using Handler = std::function<HttpResponse(std::string_view path)>;
+  using Handler = std::function<PlainTextResponse(std::string_view path)>;
 
   static Result<std::unique_ptr<HttpServer>> start(const std::string& address, Handler handler);
   // Waits for a running handler.

@@ -22,9 +22,10 @@ void report_process_metrics(MetricSink& sink) {
                    std::clock() / CLOCKS_PER_SEC);
 }
 
-HttpResponse describe_stall(const Error& error) { return {503, error.message + '\n'}; }
+PlainTextResponse describe_stall(const Error& error) { return {503, error.message + '\n'}; }
 
-HttpResponse handle_request(NodeRuntime& runtime, const NodeConfig& node, std::string_view path) {
+PlainTextResponse handle_request(NodeRuntime& runtime, const NodeConfig& node,
+                                 std::string_view path) {
   if (path != "/metrics" && path != "/healthz" && path != "/readyz") {
     return {404, "the paths are /metrics, /healthz and /readyz\n"};
   }
