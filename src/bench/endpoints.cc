@@ -35,8 +35,8 @@ Result<Bytes> encode_handshake_command(const ClientOptions& options) {
     if (!options.user.empty()) return make_error("--user requires --password-file");
     return check::encode_command({"PING"});
   }
-  CIDREL_ASSIGN_OR_RETURN(std::string password, read_text_file(options.password_file));
-  if (password.ends_with('\n')) password.pop_back();
+  CIDREL_ASSIGN_OR_RETURN(const std::string text, read_text_file(options.password_file));
+  const ByteView password = remove_line_ending(text);
   return options.user.empty() ? check::encode_command({"AUTH", password})
                               : check::encode_command({"AUTH", options.user, password});
 }

@@ -3,6 +3,7 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "os/text_file.h"
 #include "proxy/password_hash.h"
 
 namespace cidrel {
@@ -16,7 +17,7 @@ Status print_password_hash() {
   } else if (const char* line = ::getpass("Password: ")) {
     password = line;
   }
-  CIDREL_ASSIGN_OR_RETURN(const std::string hash, hash_password(password));
+  CIDREL_ASSIGN_OR_RETURN(const std::string hash, hash_password(remove_line_ending(password)));
   fmt::print("{}\n", hash);
   return {};
 }

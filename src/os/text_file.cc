@@ -32,6 +32,12 @@ Result<std::string> read_text_file(const std::string& path) {
   return text;
 }
 
+std::string_view remove_line_ending(std::string_view text) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  if (text.ends_with('\r')) text.remove_suffix(1);
+  return text;
+}
+
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode) {
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
   std::error_code error;

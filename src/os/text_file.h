@@ -12,6 +12,9 @@ namespace cidrel {
 // Reads a small file. More than 16 MiB is an error.
 Result<std::string> read_text_file(const std::string& path);
 
+// Returns `text` without its final LF, CR LF or CR.
+std::string_view remove_line_ending(std::string_view text);
+
 // Replaces `path` atomically and durably, creating its directory if needed. An existing file keeps
 // its owner, so that root can rewrite a service user's file.
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode);

@@ -150,7 +150,7 @@ def test_uses_tls_and_a_password(start_cluster, tmp_path):
         config.write(format_user("load", hash_password("secret"), "write"))
     cluster.run_with_config("reload")
     password_path = tmp_path / "password"
-    password_path.write_text("secret\n")
+    password_path.write_bytes(b"secret\r\n")
     credentials = ("--tls-ca", tmp_path / "ca.crt", "--user", "load",
                    "--password-file", password_path)
     by_name = ("--address", f"localhost:{cluster.get_client_port()}")

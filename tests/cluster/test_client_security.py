@@ -141,8 +141,9 @@ def test_reload_changes_roles_and_revokes_passwords_of_open_connections(protecte
 
 def test_hash_password_salts_and_refuses_an_empty_password():
     assert hash_password("x") != hash_password("x")
-    result = run_cidrel("hash-password", input="\n", check=False)
-    assert result.returncode != 0 and "0 bytes" in result.stderr
+    for line in ("\n", "\r\n"):
+        result = run_cidrel("hash-password", input=line, check=False)
+        assert result.returncode != 0 and "0 bytes" in result.stderr
 
 
 def test_tls_carries_pipelines_and_refuses_plaintext(start_cluster, tmp_path):
