@@ -1,5 +1,6 @@
 // Compares TlsRecordLayer with an OpenSSL connection that has the same secrets. Both receive the
-// same records, which have valid tags and arbitrary content, and both encrypt the same data.
+// same records, which have valid tags and arbitrary content. A second OpenSSL connection, the peer,
+// decrypts what the record layer sends.
 
 #include <openssl/err.h>
 #include <openssl/hmac.h>
@@ -40,6 +41,14 @@ struct Endpoint {
       static_cast<Endpoint*>(SSL_get_app_data(ssl))->write_secret =
           boost::algorithm::unhex(Bytes(line.substr(line.rfind(' ') + 1)));
     });
+    SSL_CTX_set_msg_callback(context, [](int is_sent, int, int content_type, const void* data,
+                                         size_t size, SSL* ssl, void*) {
+      const ByteView message(static_cast<const char*>(data), size);
+      if (is_sent || content_type != SSL3_RT_HANDSHAKE || message[0] != SSL3_MT_KEY_UPDATE) return;
+      Endpoint& endpoint = *static_cast<Endpoint*>(SSL_get_app_data(ssl));
+      endpoint.has_received_update = true;
+      endpoint.has_received_update_request |= message.back() == SSL_KEY_UPDATE_REQUESTED;
+    });
     return context;
   }
 
@@ -70,6 +79,10 @@ struct Endpoint {
     }
     read_result = SSL_get_error(ssl.get(), size);
     failure_reason = ERR_GET_REASON(ERR_peek_error());
+    // OpenSSL's result for a close_notify that follows user_canceled, if its level is not warning.
+    if (read_result == SSL_ERROR_SYSCALL && SSL_get_shutdown(ssl.get()) == SSL_RECEIVED_SHUTDOWN) {
+      read_result = SSL_ERROR_ZERO_RETURN;
+    }
   }
 
   bool is_open() const { return read_result == SSL_ERROR_WANT_READ; }
@@ -79,6 +92,8 @@ struct Endpoint {
   Bytes plaintext;
   int read_result = SSL_ERROR_WANT_READ;
   int failure_reason = 0;
+  bool has_received_update = false;
+  bool has_received_update_request = false;
 };
 
 // Protects any inner plaintext, which SSL_write() cannot. It shares no code with TlsRecordLayer.
@@ -134,7 +149,7 @@ class RecordEncryptor {
 struct Scenario {
   uint8_t suite_index = 0;
   bool is_client = false;
-  uint8_t max_records_per_key = 0;  // 0 means no limit, as in OpenSSL.
+  uint8_t max_records_per_key = 0;  // 0 means no limit.
   CIDREL_FIELDS(suite_index, is_client, max_records_per_key)
 };
 
@@ -163,16 +178,16 @@ class Comparison {
  public:
   // `reference` has completed its handshake with `peer`.
   Comparison(const Scenario& scenario, Endpoint& reference, Endpoint& peer)
-      : expects_equal_records_(scenario.max_records_per_key == 0),
-        reference_(reference),
+      : reference_(reference),
         peer_(peer),
         encryptor_(SSL_get_current_cipher(peer.ssl.get()), peer.write_secret),
         layer_({.cipher_suite = SSL_CIPHER_get_protocol_id(SSL_get_current_cipher(peer.ssl.get())),
                 .is_client = scenario.is_client,
                 .read_secret = peer.write_secret,
                 .write_secret = reference.write_secret,
-                .max_records_per_key =
-                    expects_equal_records_ ? UINT64_MAX : scenario.max_records_per_key}) {}
+                .max_records_per_key = scenario.max_records_per_key == 0
+                                           ? UINT64_MAX
+                                           : scenario.max_records_per_key}) {}
 
   void run_step(const Step& step) {
     const Bytes content(step.content.substr(0, kMaxStepContentBytes));
@@ -252,18 +267,14 @@ class Comparison {
   }
 
   void write_data(ByteView data) {
-    SSL* ssl = reference_.ssl.get();
-    // OpenSSL does not write while it has a part of a handshake message.
-    if (data.empty() || !status_ || !reference_.is_open() || SSL_in_init(ssl)) return;
+    if (data.empty() || !status_) return;
     Bytes records;
     layer_.encrypt_output(data, records);
     peer_.receive_input(records);
     CIDREL_ASSERT(peer_.is_open() && std::exchange(peer_.plaintext, {}) == data);
-    // OpenSSL may answer each of several KeyUpdates, where one answer is enough.
-    expects_equal_records_ &= reference_.take_output().empty();
-    CIDREL_ASSERT(SSL_write(ssl, data.data(), static_cast<int>(data.size())) > 0);
-    // Equal records show that a requested KeyUpdate was sent.
-    CIDREL_ASSERT(reference_.take_output() == records || !expects_equal_records_);
+    const bool is_update_due = std::exchange(reference_.has_received_update_request, false);
+    CIDREL_ASSERT(std::exchange(peer_.has_received_update, false) || !is_update_due ||
+                  !reference_.is_open());
   }
 
   // OpenSSL has no limit on key updates, and does not count padding toward a record's size as RFC
@@ -300,7 +311,6 @@ class Comparison {
         peer_.failure_reason, expected_result, status_ ? "" : status_.get_error().message);
   }
 
-  bool expects_equal_records_;
   Endpoint& reference_;
   Endpoint& peer_;
   RecordEncryptor encryptor_;
