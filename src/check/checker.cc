@@ -121,7 +121,6 @@ class HistoryChecker::Implementation {
   }
 
   Position get_tail() const { return tail_; }
-  const CheckReport& get_report() const { return report_; }
 
   CheckReport finish() {
     seal(kNever);
@@ -466,7 +465,6 @@ std::span<const ParsedEntry> HistoryChecker::add_log_entries(std::span<const Par
 }
 
 Position HistoryChecker::get_tail() const { return implementation_->get_tail(); }
-const CheckReport& HistoryChecker::get_report() const { return implementation_->get_report(); }
 CheckReport HistoryChecker::finish() { return implementation_->finish(); }
 
 }  // namespace cidrel::check

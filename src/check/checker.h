@@ -38,8 +38,6 @@ class HistoryChecker {
   std::span<const ParsedEntry> add_log_entries(std::span<const ParsedEntry> entries);
   Position get_tail() const;
 
-  // The findings so far.
-  const CheckReport& get_report() const;
   // Reports the replies that the log does not account for. No other call may follow.
   CheckReport finish();
 

@@ -14,8 +14,6 @@ struct ArchiveOptions {
   std::string s3_region = "us-east-1";
   std::string s3_credentials_file;
   std::string s3_ca_file;
-
-  bool is_enabled() const { return !directory.empty() || !s3_url.empty(); }
 };
 
 struct HistoryOptions {

@@ -10,8 +10,7 @@ namespace cidrel {
 // Rejoins a replica whose disk is empty or incomplete. It has lost its record of its votes, so:
 //
 // 1. f+1 other normal replicas durably record the highest incarnation that any of them reports.
-// 2. It takes the next one, and f+1 record that too. The leader of their highest view is among
-// them.
+// 2. It takes the next one, and f+1 record that too. The leader of their highest view is one.
 // 3. It copies that leader's whole log as of the recording.
 //
 // Whatever its earlier incarnations sent is then either reflected in that log, or rejected. Because

@@ -39,7 +39,6 @@ class StateFileSet {
   void start_due_merge(uint64_t usable_disk_bytes);
   // Allows merges again after one has failed.
   void resume_merges() { has_damaged_file_ = false; }
-  bool is_merging() const { return is_merging_; }
   void report_metrics(MetricSink& sink) const;
 
  private:

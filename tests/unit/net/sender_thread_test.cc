@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "net/datagram_sender.h"
-#include "test_support.h"
+#include "unit/net/test_support.h"
 
 namespace cidrel {
 namespace {

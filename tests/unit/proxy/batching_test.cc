@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "proxy_fixture.h"
 #include "support/metric_table.h"
+#include "unit/proxy/proxy_fixture.h"
 
 namespace cidrel {
 namespace {

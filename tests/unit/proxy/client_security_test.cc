@@ -4,8 +4,8 @@
 
 #include "proxy/authenticator.h"
 #include "proxy/password_hash.h"
-#include "proxy_fixture.h"
 #include "support/simulated_task_runner.h"
+#include "unit/proxy/proxy_fixture.h"
 
 namespace cidrel {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "proxy_fixture.h"
+#include "unit/proxy/proxy_fixture.h"
 
 namespace cidrel {
 namespace {

@@ -1,4 +1,4 @@
-#include "proxy_fixture.h"
+#include "unit/proxy/proxy_fixture.h"
 
 #include "history/history_read.h"
 #include "protocol/wal_replay.h"

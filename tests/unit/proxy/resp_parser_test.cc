@@ -4,8 +4,8 @@
 #include <rapidcheck.h>
 
 #include "proxy/resp_writer.h"
-#include "proxy_fixture.h"
 #include "state/client_words.h"
+#include "unit/proxy/proxy_fixture.h"
 
 namespace cidrel {
 namespace {
