@@ -51,18 +51,15 @@ class RespReader {
     return value;
   }
   ByteView read_payload(int64_t size) {
-    if (size < 0 || size > kMaxLength) {
-      mark_failed(State::kMalformed);
-    } else if (input_.size() < static_cast<size_t>(size) + 2) {
-      mark_failed(State::kTruncated);
-    } else if (input_[size] != '\r' || input_[size + 1] != '\n') {
-      mark_failed(State::kMalformed);
-    } else {
-      const ByteView payload(input_.data(), size);
-      input_.remove_prefix(size + 2);
-      return payload;
+    const bool is_size_valid = size >= 0 && size <= kMaxLength;
+    const bool is_complete = input_.size() >= static_cast<size_t>(size) + 2;
+    if (!is_size_valid || !is_complete || input_[size] != '\r' || input_[size + 1] != '\n') {
+      mark_failed(is_size_valid && !is_complete ? State::kTruncated : State::kMalformed);
+      return {};
     }
-    return {};
+    const ByteView payload(input_.data(), size);
+    input_.remove_prefix(size + 2);
+    return payload;
   }
   int64_t read_any_number(char type);
   ByteView read_line();
