@@ -128,7 +128,7 @@ class Benchmark {
                static_cast<double>(record_count) / convert_to_seconds(Clock::now() - start));
   }
 
-  // The replica's log has only reads after its checkpoint, since a write could now collide.
+  // All replicas must have the same checkpoint, since a replayed write could now collide.
   Status add_runs_to_checkpoint(const std::string& data_directory) const {
     const std::string directory = join_path(data_directory, kCheckpointDirectoryName);
     CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(*file_system_, directory));

@@ -1,6 +1,8 @@
 // Drives one replica's storage, with real files and threads and without the protocol.
 // An existing directory is reused, so a large state needs to be created only once.
 
+#include <sched.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
@@ -12,6 +14,7 @@
 #include "gated_runner_factory.h"
 #include "ledger/ledger.h"
 #include "net/core_reservation.h"
+#include "net/interrupt_core_poller.h"
 #include "net/thread_task_runner.h"
 #include "node/heap_prefaulter.h"
 #include "os/entropy.h"
@@ -232,17 +235,23 @@ class Benchmark {
         create_posix_file_system(DescriptorWatcher{[](int) { return Status{}; }, [](int) {}});
     IgnoredReplay replay;
     auto wal = *SegmentedWal::open({*wal_file_system, runner_factory_, wal_directory}, {}, replay);
-    // As in a replica, the polling thread has a core of its own.
+    // As in a replica, the polling thread and the disk's interrupts have cores of their own.
+    InterruptCorePoller interrupt_core_poller(runner_factory_);
     const auto reservation = CoreReservation::try_acquire();
-    avoid_reserved_cores();
 
     PhasedLatencies executed_latencies;
     PhasedLatencies durable_latencies;
     std::deque<MonotonicTime> unflushed_times;
     const MonotonicTime measurement_start = read_monotonic_time() + kWarmup;
+    MonotonicTime last_durable_time = measurement_start;
+    Duration longest_gap{};
     const auto poll_wal = [&] {
       const MonotonicTime now = read_monotonic_time();
+      const WalSequence previous_sequence = wal->get_durable_sequence();
       *wal->collect_completions(now);
+      if (now >= measurement_start && wal->get_durable_sequence() > previous_sequence) {
+        longest_gap = std::max(longest_gap, now - std::exchange(last_durable_time, now));
+      }
       for (; unflushed_times.size() > wal->get_last_sequence() - wal->get_durable_sequence();
            unflushed_times.pop_front()) {
         if (now >= measurement_start)
@@ -252,6 +261,9 @@ class Benchmark {
         wal->release_before(wal->get_flushed_sequence());
       }
       wal->start_writes(now);
+      interrupt_core_poller.mark_busy();
+      // Otherwise the kernel's workers on this core would wait for a time slice.
+      sched_yield();
       return now;
     };
     for (MonotonicTime due = measurement_start - kWarmup; due < measurement_start + duration;
@@ -261,11 +273,15 @@ class Benchmark {
       wal->append({}, *payload);
       unflushed_times.push_back(due);
       commit_payload(payload);
+      // By then the poller has reserved its core.
+      if (due == measurement_start - kWarmup / 2) avoid_reserved_cores();
       if (due >= measurement_start) executed_latencies.record_latency(due, read_monotonic_time());
     }
     fmt::print("300,000 writes/s, batches of 6\n");
     executed_latencies.print_phases("executed");
     durable_latencies.print_phases("durable");
+    fmt::print("longest gap between durable batches: {:.0f} us\n",
+               convert_to_microseconds(longest_gap));
     print_background_work(*storage_);
     *wal->close();
     wal.reset();
