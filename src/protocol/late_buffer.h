@@ -39,9 +39,10 @@ class LateBuffer {
     for (size_t count = 0; !batches_.empty(); ++count) {
       const auto& [batch, arrival] = batches_.front();
       const bool has_capacity = bytes_ <= std::max(max_bytes_, backlog_bytes_);
+      const bool is_backlog = bytes_ <= backlog_bytes_;
       const bool is_expected =
-          now - arrival < kMaxAge ||
-          (bytes_ <= backlog_bytes_ && arrival >= backlog_start_time_ && !is_first_overtaken());
+          now - arrival < kMinAge || ((is_backlog || now - arrival < kMaxLeaderDelay) &&
+                                      arrival >= backlog_start_time_ && !is_first_overtaken());
       // Freeing a whole backlog at once would stall the ordering thread.
       if ((has_capacity && !batch->was_synced && is_expected) || count == kMaxDropsPerCall) return;
       batch->is_in_late_buffer = false;
@@ -51,7 +52,9 @@ class LateBuffer {
   }
 
  private:
-  static constexpr Duration kMaxAge = 500ms;
+  static constexpr Duration kMinAge = 500ms;
+  // A leader with a long queue orders a batch late, and fetches from it would lengthen that queue.
+  static constexpr Duration kMaxLeaderDelay = 10s;
   static constexpr size_t kMaxDropsPerCall = 1024;
   static constexpr size_t kMaxReorderDistance = 4096;
 

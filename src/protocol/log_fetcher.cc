@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kMaxKeysPerRound = 4096;
 constexpr int kMaxRequestsPerRound = 16;
 constexpr uint64_t kMaxQueuedKeys = 4 * kMaxKeysPerRound;
+constexpr uint64_t kMaxRepeatedKeys = 8 * kMaxKeysPerDatagram;
 constexpr Duration kMinLag = 50ms;
 // For the forwarded payloads that go with the answer to a small gap.
 constexpr size_t kMaxPayloadBytesPerAnswer = 16 << 10;
@@ -133,6 +134,12 @@ void LogFetcher::poll() {
 
 void LogFetcher::request_missing_keys() {
   LogIndex index = get_first_missing_index();
+  // A long answer may still be queued at a busy source. Its last keys show whether it is lost.
+  if (awaited_index_ > index + kMaxRepeatedKeys && detached_key_count_ < kMaxQueuedKeys) {
+    return context_.outbox.send(
+        PeerId{source_}, KeyRequest{context_.get_view(), *awaited_index_ + 1 - kMaxKeysPerDatagram,
+                                    kMaxKeysPerDatagram});
+  }
   const LogIndex end_index = index + kMaxKeysPerRound;
   int request_count = 0;
   const auto request_until = [&](LogIndex gap_end) {

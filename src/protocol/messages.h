@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 2;
+inline constexpr uint8_t kMessageVersion = 3;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 36;
@@ -96,13 +96,14 @@ struct Reply {
   bool is_far_behind = false;  // It has no room for further batches, and will fetch them.
   // The proxy's lowest sequence that the leader has accepted and not yet answered.
   std::optional<uint64_t> first_held_sequence;
+  MonotonicTime newest_sent;           // Of the proxy's messages that have arrived, relayed or not.
   std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.
   std::optional<SubmitPolicy> policy;  // From the leader only.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
-                commit_position, has_space, is_far_behind, first_held_sequence, echo, policy, votes,
-                results)
+                commit_position, has_space, is_far_behind, first_held_sequence, newest_sent, echo,
+                policy, votes, results)
 };
 
 // ---- Replica to replica

@@ -45,7 +45,10 @@ void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
 
 void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
                                      ReplicaMask other_holders) {
-  while (!slots_.empty() && slots_.front().key != keys.front()) pop_slot();
+  while (!slots_.empty() && slots_.front().key != keys.front()) {
+    note_arrival(slots_.front());
+    pop_slot();
+  }
   const auto first_kept = std::ranges::lower_bound(missing_slot_numbers_, first_slot_number_);
   fetched_count_ += first_kept - missing_slot_numbers_.begin();
   missing_slot_numbers_.erase(missing_slot_numbers_.begin(), first_kept);
@@ -78,9 +81,14 @@ void PayloadFetcher::pop_slot() {
   ++first_slot_number_;
 }
 
+void PayloadFetcher::note_arrival(const Slot& slot) {
+  if (may_be_queued(slot)) answered_request_numbers_[slot.holder] = slot.request_number;
+}
+
 bool PayloadFetcher::try_hold_batch(Slot& slot) {
   slot.batch = context_.pool->find(slot.key.batch_id);
   if (!slot.batch) return false;
+  note_arrival(slot);
   held_bytes_ += slot.batch->get_memory_bytes();
   mean_payload_bytes_ = (7 * mean_payload_bytes_ + slot.batch->payload->size()) / 8 + 1;
   return true;
@@ -131,13 +139,26 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     requests[holder].keys.clear();
   };
 
+  // A timeout cannot tell a loss from a busy holder, and duplicates would keep that holder busy. So
+  // it repeats only each holder's last request, whose answer shows that the earlier ones are lost.
+  const auto window = missing_slot_numbers_ | std::views::take(count);
+  PerReplica<size_t> queued_counts{};
+  for (const uint64_t number : window) {
+    queued_counts[get_slot(number).holder] += may_be_queued(get_slot(number));
+  }
   next_sweep_time_ = kNever;
-  for (const uint64_t number : missing_slot_numbers_ | std::views::take(count)) {
+  for (const uint64_t number : window) {
     Slot& slot = get_slot(number);
+    const bool is_queued = may_be_queued(slot);
+    const bool is_repeatable = !is_queued || queued_counts[slot.holder]-- <= keys_per_request;
     if (slot.timer.get_due_time() <= now) {
-      const ReplicaIndex holder = std::exchange(slot.was_requested, true) ? source_ : last_holder_;
+      const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
       slot.timer.record_attempt(now, context_.peers[holder].get_retry_timeout() + transfer_time);
-      requests[holder].keys.push_back(slot.key);
+      if (!is_queued) {
+        slot.holder = holder;
+        slot.request_number = ++request_count_;
+      }
+      if (is_repeatable) requests[holder].keys.push_back(slot.key);
       if (requests[holder].keys.size() == keys_per_request) send_request(holder);
     }
     next_sweep_time_ = std::min(next_sweep_time_, slot.timer.get_due_time());

@@ -33,12 +33,18 @@ class PayloadFetcher {
     OrderKey key;
     BatchPointer batch;  // Held here because the late buffer may drop it during a long wait.
     RetryTimer timer;
-    bool was_requested = false;
+    ReplicaIndex holder = 0;
+    uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
   };
 
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
   size_t get_window() const;
   void pop_slot();
+  void note_arrival(const Slot& slot);
+  // Whether the slot's holder has answered neither its request nor a later one.
+  bool may_be_queued(const Slot& slot) const {
+    return slot.request_number > answered_request_numbers_[slot.holder];
+  }
   bool try_hold_batch(Slot& slot);
   void remove_arrived_payloads();
   void add_slots(const std::deque<OrderKey>& keys);
@@ -50,6 +56,8 @@ class PayloadFetcher {
   std::deque<Slot> slots_;
   uint64_t first_slot_number_ = 0;
   std::vector<uint64_t> missing_slot_numbers_;
+  uint64_t request_count_ = 0;
+  PerReplica<uint64_t> answered_request_numbers_{};
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;

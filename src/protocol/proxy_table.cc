@@ -110,6 +110,7 @@ void ProxyTable::send_reply(Session& session) {
   reply.is_far_behind = is_far_behind_;
   reply.first_held_sequence.reset();
   if (!session.held_sequences.empty()) reply.first_held_sequence = *session.held_sequences.begin();
+  reply.newest_sent = session.newest_sent;
   reply.policy = policy_;
   if (session.timestamp) {
     reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());

@@ -153,7 +153,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
     leader_receive_time_ = now.monotonic;
-    if (reply->echo) note_answered(reply->echo->sent, reply->first_held_sequence);
+    note_answered(reply->newest_sent, reply->first_held_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
@@ -290,7 +290,7 @@ void Submitter::resend_overdue_batches() {
         now - batch.send_time >
             hold_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
     const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
-    if ((is_lost || relay_) && (!has_result || lacks_votes)) {
+    if (is_lost && (!has_result || lacks_votes)) {
       if (is_lost && !has_result) shrink_window(batch);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       send_batch(sequence, batch,

@@ -32,6 +32,8 @@ class Submitter {
   // The earliest time for the next batch. It is kNever while too much is in flight, and while no
   // leader has answered recently, because the known position would be stale.
   MonotonicTime get_next_submit_time() const;
+  // The payloads of the batches that have neither committed nor been abandoned.
+  uint64_t get_pending_bytes() const { return pending_bytes_; }
   // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.
   uint64_t submit(ClockReading now, ByteView payload);
   // Stops resending the batch and waiting for it. It may still commit.

@@ -48,7 +48,19 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   update_readiness(*request.connection);
 }
 
+void Batcher::note_input_end(const Connection& connection) {
+  const auto submitted =
+      std::ranges::find(connection.requests, Request::State::kSubmitted, &Request::state);
+  if (submitted != connection.requests.end()) note_timeout(*submitted);
+}
+
+void Batcher::note_timeout(const Request& request) {
+  admission_.note_timeout(now_, request.arrival_time,
+                          find_batch(request.batch_sequence)->submit_time);
+}
+
 void Batcher::detach_connection(Connection& connection) {
+  if (!connection.has_input_ended) note_input_end(connection);
   connection.queued_requests.clear();
   connection.backoff_hook.unlink();
   update_readiness(connection);
@@ -78,15 +90,21 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
     connection.backoff_hook.unlink();
     update_readiness(connection);
   }
-  return ready_count_ > 0 && submitter.get_next_submit_time() <= now_ &&
-         submit_batch(now, submitter);
+  admission_.update(now_, ready_count_ > 0, submitter.get_pending_bytes());
+  return get_next_submit_time(submitter) <= now_ && submit_batch(now, submitter);
+}
+
+MonotonicTime Batcher::get_next_submit_time(const Submitter& submitter) const {
+  return ready_count_ > 0 && admission_.get_free_bytes(submitter.get_pending_bytes()) > 0
+             ? submitter.get_next_submit_time()
+             : kNever;
 }
 
 MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
   if (unanswered_requests_.empty()) return kNever;
   return std::min(
       {unanswered_requests_.front().arrival_time + request_timeout_,
-       ready_count_ > 0 ? submitter.get_next_submit_time() : kNever,
+       get_next_submit_time(submitter),
        backoff_connections_.empty() ? kNever : backoff_connections_.begin()->backoff_end_time});
 }
 
@@ -94,11 +112,19 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   builder_.clear();
   known_position_ = submitter.get_known_position();
   RequestQueue requests;
-  const size_t byte_quota = std::max(kMinByteQuota, kMaxPayloadBytes / ready_count_);
-  while (ready_count_ > 0 && take_requests(ready_connections_.front(), byte_quota, requests)) {
+  const size_t end_size =
+      builder_.get_payload_size() + admission_.get_free_bytes(submitter.get_pending_bytes());
+  const size_t byte_quota =
+      std::max(kMinByteQuota, std::min(end_size, kMaxPayloadBytes) / ready_count_);
+  while (ready_count_ > 0 && builder_.get_payload_size() < end_size) {
+    // The clients that have waited longest would time out before their replies.
+    Connection& connection =
+        admission_.is_limited() ? ready_connections_.back() : ready_connections_.front();
+    if (!take_requests(connection, byte_quota, requests)) break;
   }
   if (requests.empty()) return false;
 
+  const size_t payload_bytes = builder_.get_payload_size();
   const bool has_space = submitter.has_space();
   if (!has_space) CIDREL_PROBE("proxy.lookup_only_batch");
   const uint64_t sequence =
@@ -109,8 +135,8 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
                             }));
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
-  batches_.push_back(
-      {sequence, now_, known_position_, builder_.get_command_count(), std::move(requests)});
+  batches_.push_back({sequence, now_, known_position_, builder_.get_command_count(), payload_bytes,
+                      std::move(requests)});
   return true;
 }
 
@@ -167,6 +193,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   if (batch == nullptr || batch->requests.empty()) return;
   commit_counts_[static_cast<size_t>(path)] += batch->command_count;
   commit_latency_.record(now_ - batch->submit_time, batch->command_count);
+  admission_.note_commit(batch->payload_bytes, now_ - batch->submit_time);
 
   const std::optional<BatchOutcome> outcome = decode_batch_results(results, encoded_replies_);
   const bool is_executed =
@@ -235,6 +262,7 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply) {
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
   }
   Connection* connection = request.connection;
+  if (connection != nullptr && !connection->has_input_ended) admission_.note_reply();
   if (connection != nullptr && connection->log_read == &request &&
       reply_.shape == ReplyShape::kPosition) {
     request.state = Request::State::kReadingLog;
@@ -250,6 +278,7 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
   const bool has_quorum = submitter.has_quorum();
   if (!is_submitted && has_quorum) return refuse_request(request);
   CIDREL_PROBE("proxy.request_timeout");
+  if (is_submitted) note_timeout(request);
   unlink_request(request);
   if (is_submitted && find_batch(request.batch_sequence)->requests.empty()) {
     submitter.abandon(request.batch_sequence);
@@ -305,6 +334,9 @@ void Batcher::report_metrics(MetricSink& sink) const {
   sink.add_counter({"proxy_deferrals_total",
                     "Commands submitted again because their request ID needed a disk read."},
                    deferral_count_);
+  sink.add_gauge({"proxy_admission_limited",
+                  "1 while timeouts have made the proxy limit the commands in flight."},
+                 admission_.is_limited() ? 1 : 0);
   sink.add_histogram({"proxy_queue_seconds", "From parsing a command to submitting its batch."},
                      queue_latency_);
   sink.add_histogram({"proxy_commit_seconds", "From submitting a command to its commit."},

@@ -5,6 +5,7 @@
 
 #include "base/histogram.h"
 #include "protocol/submitter.h"
+#include "proxy/admission_window.h"
 #include "proxy/connection_table.h"
 #include "state/batch.h"
 #include "state/command_table.h"
@@ -32,6 +33,8 @@ class Batcher : private CommitListener {
 
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
   void enqueue_request(MonotonicTime now, Request& request);
+  // The client has closed or half-closed `connection`, so it may have timed out.
+  void note_input_end(const Connection& connection);
   void detach_connection(Connection& connection);
 
   // Sets the time of the commits that the submitter reports next.
@@ -51,6 +54,7 @@ class Batcher : private CommitListener {
     MonotonicTime submit_time;
     Position known_position;
     size_t command_count = 0;
+    size_t payload_bytes = 0;
     RequestQueue requests;  // Those that have not timed out.
   };
 
@@ -64,12 +68,14 @@ class Batcher : private CommitListener {
   void answer_request(Request& request, ByteView encoded_reply);
   void requeue_request(Request& request, Deferral deferral, Position known_position);
 
+  MonotonicTime get_next_submit_time(const Submitter& submitter) const;
   bool submit_batch(ClockReading now, Submitter& submitter);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests);
   // Whether `request`, which was just taken, should be the last of its connection in the batch.
   bool should_separate(const Request& request) const;
   void expire_request(Request& request, Submitter& submitter);
+  void note_timeout(const Request& request);
   void refuse_request(Request& request);
 
   // Removes `request` from its queue or batch.
@@ -95,6 +101,7 @@ class Batcher : private CommitListener {
                                     &Connection::backoff_hook>,
       boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
       backoff_connections_;
+  AdmissionWindow admission_;
   MonotonicTime separation_end_time_;
   Position known_position_;  // Of the batch being built.
   BatchBuilder builder_;

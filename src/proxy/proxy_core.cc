@@ -172,6 +172,8 @@ void ProxyCore::handle_input(ClockReading now, ConnectionId id, ByteView input) 
 }
 
 void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {
+  implementation_->set_time(now.monotonic);
+  implementation_->batcher.note_input_end(get_connection(id));
   get_connection(id).has_input_ended = true;
   implementation_->process_input(now.monotonic, get_connection(id), {});
 }

@@ -97,11 +97,19 @@ void Host::reset_monotonic_clock() {
       world_.get_random().draw_log_uniform(5s, 1000h) - world_.get_time().time_since_epoch();
 }
 
+void Host::charge_message(ByteView message, uint32_t copy_count) {
+  if (time_per_byte_ == 0ns) return;
+  busy_until_ =
+      std::max(busy_until_, world_.get_time()) + std::ssize(message) * copy_count * time_per_byte_;
+}
+
 void Host::send(PeerId destination, ByteView message) {
+  charge_message(message);
   if (!is_crashing_) environment_.network.send(peer_id_, destination, message);
 }
 
 void Host::multicast(ReplicaMask destinations, ByteView message) {
+  charge_message(message, count_replicas(destinations));
   if (!is_crashing_) environment_.network.multicast(peer_id_, destinations, message);
 }
 
@@ -119,7 +127,7 @@ void Host::request_poll() {
 }
 
 void Host::arm_timer() {
-  const MonotonicTime time = std::max(poll_time_, resume_time_);
+  const MonotonicTime time = std::max({poll_time_, resume_time_, busy_until_});
   if (time >= timer_time_) return;
   timer_time_ = time;
   world_.get_scheduler().schedule_at(time, [this, time] {
@@ -137,6 +145,7 @@ void Host::run_iteration() {
   // Like the real event loop, an iteration takes a bounded number of messages. So after a pause,
   // timeouts can be evaluated while heartbeats are still in the socket buffer.
   for (int count = 0; count < 64 && !socket_buffer_.empty(); ++count) {
+    charge_message(*socket_buffer_.front().second);
     handle_message(socket_buffer_.front().first, *socket_buffer_.front().second);
     socket_buffer_.pop_front();
   }

@@ -43,6 +43,8 @@ class Host : protected MessageSender {
   void stop_clock_drift();
   // The mean delays from an event to the next poll, and of a background task.
   void set_scheduling_delays(Duration poll_delay, Duration task_delay);
+  // The processor time for each byte of a message that the event loop sends or receives.
+  void set_time_per_byte(Duration time_per_byte) { time_per_byte_ = time_per_byte; }
 
  protected:
   // Returns false if the process exits at once.
@@ -71,6 +73,7 @@ class Host : protected MessageSender {
   void receive_message(PeerId source, const SharedBytes& message);
   void run_iteration();
   void arm_timer();
+  void charge_message(ByteView message, uint32_t copy_count = 1);
 
   HostIndex index_;
   std::string name_;
@@ -86,6 +89,8 @@ class Host : protected MessageSender {
 
   Duration poll_delay_ = 2us;
   Duration task_delay_ = 20us;
+  Duration time_per_byte_{};
+  MonotonicTime busy_until_{};
   MonotonicTime resume_time_{};
   std::deque<std::pair<PeerId, SharedBytes>> socket_buffer_;
   MonotonicTime poll_time_ = kNever;

@@ -91,9 +91,20 @@ void ProxyHost::pass_input() {
         request_poll();
       }
     }
-    if (!connection->is_open) core_->close_connection(id);
-    return !connection->is_open;
+    return !connection->is_open && pass_close(id, *connection);
   });
+}
+
+// Half of the connections end with a reset, and half with a FIN, which looks like a half-close.
+bool ProxyHost::pass_close(ConnectionId id, Connection& connection) {
+  connection.unsent_bytes.clear();
+  if (connection.number % 2 == 0 || core_->is_finished(id)) {
+    core_->close_connection(id);
+    return true;
+  }
+  if (!std::exchange(connection.has_input_ended, true)) core_->handle_input_end(read_clock(), id);
+  has_client_activity_ |= core_->is_finished(id);
+  return false;
 }
 
 void ProxyHost::receive_output(ConnectionId id) {

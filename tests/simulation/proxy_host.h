@@ -26,6 +26,7 @@ struct Attempt {
 struct Connection {
   uint64_t number = 0;
   bool is_open = true;
+  bool has_input_ended = false;  // The proxy has been told so, and still holds the connection.
   Bytes unsent_bytes;
   Bytes received_bytes;
   std::deque<Attempt*> pending_attempts;
@@ -54,6 +55,8 @@ class ProxyHost final : public Host {
   MonotonicTime poll_process() override;
 
   void pass_input();
+  // Returns whether the proxy has released the connection, which its client has closed.
+  bool pass_close(ConnectionId id, Connection& connection);
   void receive_output(ConnectionId id);
   void finish_attempt(Connection& connection, ByteView reply);
 
