@@ -149,7 +149,8 @@ void LogFetcher::request_missing_keys() {
     ++request_count;
   };
   for (const auto& [first_index, keys] : detached_ranges_) {
-    if (first_index >= end_index || request_count == kMaxRequestsPerRound) break;
+    if (first_index >= end_index || index > target_index_ || request_count == kMaxRequestsPerRound)
+      break;
     if (first_index > index) request_until(first_index);
     index = std::max(index, first_index + keys.size());
   }

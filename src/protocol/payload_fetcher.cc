@@ -22,6 +22,7 @@ constexpr size_t kMaxWindow = 1024;
 // 100 MB/s: the time that a full window may take on top of the round trip.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
+constexpr size_t kMaxProbedKeys = 4;
 
 // A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
 constexpr Duration kGracePeriod = 60us;
@@ -46,7 +47,7 @@ void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
 void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
                                      ReplicaMask other_holders) {
   while (!slots_.empty() && slots_.front().key != keys.front()) {
-    note_arrival(slots_.front());
+    if (!slots_.front().batch) note_arrival(slots_.front());
     pop_slot();
   }
   const auto first_kept = std::ranges::lower_bound(missing_slot_numbers_, first_slot_number_);
@@ -82,7 +83,9 @@ void PayloadFetcher::pop_slot() {
 }
 
 void PayloadFetcher::note_arrival(const Slot& slot) {
-  if (may_be_queued(slot)) answered_request_numbers_[slot.holder] = slot.request_number;
+  if (slot.request_number == 0) return;
+  HolderProgress& progress = progress_[slot.holder];
+  progress = {std::max(progress.request_number, slot.request_number), context_.now.monotonic};
 }
 
 bool PayloadFetcher::try_hold_batch(Slot& slot) {
@@ -140,7 +143,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   };
 
   // A timeout cannot tell a loss from a busy holder, and duplicates would keep that holder busy. So
-  // it repeats only each holder's last request, whose answer shows that the earlier ones are lost.
+  // it repeats only each holder's last keys, whose answer shows that the earlier ones are lost.
   const auto window = missing_slot_numbers_ | std::views::take(count);
   PerReplica<size_t> queued_counts{};
   for (const uint64_t number : window) {
@@ -150,16 +153,25 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   for (const uint64_t number : window) {
     Slot& slot = get_slot(number);
     const bool is_queued = may_be_queued(slot);
-    const bool is_repeatable = !is_queued || queued_counts[slot.holder]-- <= keys_per_request;
+    const bool is_repeatable = !is_queued || queued_counts[slot.holder]-- <= kMaxProbedKeys;
     if (slot.timer.get_due_time() <= now) {
       const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
-      slot.timer.record_attempt(now, context_.peers[holder].get_retry_timeout() + transfer_time);
-      if (!is_queued) {
-        slot.holder = holder;
-        slot.request_number = ++request_count_;
+      const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
+      // Answers may be reordered within a window, so they time out only once they stop arriving.
+      const HolderProgress& progress = progress_[slot.holder];
+      const bool is_arriving = slot.request_number > 0 && now < progress.arrival_time + timeout &&
+                               progress.request_number < slot.request_number + count;
+      if (is_arriving || !is_repeatable) {
+        slot.timer.reset((is_arriving ? progress.arrival_time : now) + timeout);
+      } else {
+        if (!is_queued) {
+          slot.holder = holder;
+          slot.request_number = ++request_count_;
+        }
+        slot.timer.record_attempt(now, timeout);
+        requests[holder].keys.push_back(slot.key);
+        if (requests[holder].keys.size() == keys_per_request) send_request(holder);
       }
-      if (is_repeatable) requests[holder].keys.push_back(slot.key);
-      if (requests[holder].keys.size() == keys_per_request) send_request(holder);
     }
     next_sweep_time_ = std::min(next_sweep_time_, slot.timer.get_due_time());
   }

@@ -36,6 +36,10 @@ class PayloadFetcher {
     ReplicaIndex holder = 0;
     uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
   };
+  struct HolderProgress {
+    uint64_t request_number = 0;  // The highest that has been answered.
+    MonotonicTime arrival_time;
+  };
 
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
   size_t get_window() const;
@@ -43,7 +47,7 @@ class PayloadFetcher {
   void note_arrival(const Slot& slot);
   // Whether the slot's holder has answered neither its request nor a later one.
   bool may_be_queued(const Slot& slot) const {
-    return slot.request_number > answered_request_numbers_[slot.holder];
+    return slot.request_number > progress_[slot.holder].request_number;
   }
   bool try_hold_batch(Slot& slot);
   void remove_arrived_payloads();
@@ -57,7 +61,7 @@ class PayloadFetcher {
   uint64_t first_slot_number_ = 0;
   std::vector<uint64_t> missing_slot_numbers_;
   uint64_t request_count_ = 0;
-  PerReplica<uint64_t> answered_request_numbers_{};
+  PerReplica<HolderProgress> progress_{};
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "clock/delay_estimator.h"
 #include "protocol/messages.h"
+#include "protocol/retry_timer.h"
 
 namespace cidrel {
 
@@ -27,7 +28,9 @@ struct Peer {
     return heartbeat.state == ReplicaState::kNormal || heartbeat.state == ReplicaState::kViewChange;
   }
   // How long to wait for an answer from the peer before asking again.
-  Duration get_retry_timeout() const { return 2 * round_trip.get_high_quantile() + 300us; }
+  Duration get_retry_timeout() const {
+    return std::min(2 * round_trip.get_high_quantile(), kMaxFirstTimeout) + 300us;
+  }
 };
 
 // The other replicas, indexed by ReplicaIndex.

@@ -6,6 +6,11 @@
 
 namespace cidrel {
 
+// Bounds a timeout that is derived from round trips. Those of an overload would otherwise set
+// timers that outlast it by seconds. An early timeout is cheap, since it sends only a probe or a
+// few keys.
+inline constexpr Duration kMaxFirstTimeout = 100ms;
+
 // Exponential backoff. A new or reset timer is due at once.
 class RetryTimer {
  public:

@@ -126,7 +126,9 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
 
 // When the leader's result is overdue.
 Duration Submitter::get_resend_timeout() const {
-  return hold_ + monitor_.get_round_trip(get_leader()) * (relay_ ? 4 : 2) + 300us;
+  return hold_ +
+         std::min(monitor_.get_round_trip(get_leader()) * (relay_ ? 4 : 2), kMaxFirstTimeout) +
+         300us;
 }
 
 // A second probe within one round trip would add only packets, at a time when they are scarce.
