@@ -33,7 +33,8 @@ class Interval(NamedTuple):
         for upper_us, upper_share in points:
             if latency_us < upper_us:
                 fraction = (latency_us - lower_us) / (upper_us - lower_us)
-                return self.reply_count * lower_share * math.pow(upper_share / lower_share, fraction)
+                share = lower_share * math.pow(upper_share / lower_share, fraction)
+                return self.reply_count * share
             lower_us, lower_share = upper_us, upper_share
         return 0
 
@@ -47,7 +48,8 @@ def read_intervals(result: dict[str, Any]) -> list[Interval]:
         Interval(timeline["monotonic_start_ms"] + index * interval_ms, *values)
         for index, values in enumerate(zip(*columns, strict=True))
     ]
-    return intervals[-round(result["measured_seconds"] * 1000 / interval_ms) :]
+    measured_count = round(result["measured_seconds"] * 1000 / interval_ms)
+    return intervals[-measured_count:]
 
 
 def estimate_quantile(intervals: list[Interval], quantile: float) -> int:

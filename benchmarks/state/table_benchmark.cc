@@ -32,7 +32,7 @@ void grow_table(uint64_t record_count) {
     // A replica does this in the background.
     if (table.get_arena().needs_spare_chunk()) {
       auto chunk = std::make_shared<MemoryChunk>();
-      chunk->populate_pages();
+      chunk->touch_pages();
       table.get_arena().set_spare_chunk(std::move(chunk));
     }
     const Duration start = read_cpu_time();

@@ -42,6 +42,13 @@ MemoryChunk::MemoryChunk()
 
 MemoryChunk::~MemoryChunk() { munmap(data_, kBytes); }
 
+void MemoryChunk::touch_pages() {
+  madvise(data_, kBytes, MADV_HUGEPAGE);
+  for (size_t offset = 0; offset < kBytes; offset += kPageBytes) {
+    static_cast<volatile char*>(data_)[offset] = 0;
+  }
+}
+
 void MemoryChunk::populate_pages() {
   madvise(data_, kBytes, MADV_HUGEPAGE);
   cidrel::populate_pages(data_, kBytes, size_t{2} << 20);

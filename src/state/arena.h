@@ -20,6 +20,9 @@ class MemoryChunk {
   char* get_data() const { return data_; }
   // Takes every page fault now, which lasts milliseconds. Another thread may use the chunk.
   void populate_pages();
+  // The same for an unused chunk, while commands execute. populate_pages() would hold the address
+  // space's lock during each huge page's fault, and does nothing before Linux 5.14.
+  void touch_pages();
 
  private:
   char* data_;

@@ -406,7 +406,7 @@ void ReplicatedStorage::supply_spare_chunk() {
       *short_task_runner_,
       [] {
         auto chunk = std::make_shared<MemoryChunk>();
-        chunk->populate_pages();
+        chunk->touch_pages();
         return chunk;
       },
       [this](std::shared_ptr<MemoryChunk> chunk) {
