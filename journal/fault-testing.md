@@ -114,7 +114,7 @@ The last run's eight failures, all on commit 2184519:
 | 30431, 33123, 75998 | Real-time inversion, connection order | A batch's second copy answered a retry with another client's reuse of the expired ID | [A record names the one that it replaces](dedup-window.md#what-i-got-wrong) |
 | 7090, 35352, 44550 | No commit for 20 s | One failed call changed a transfer's source, and discarded the staged files | A source is given up after three unanswered calls in a row |
 | 11220 | The new epoch does not begin | The simulator's own. It recognizes a damaged file by its content through the flipped bit, which was in byte 0, so intact files matched for ever | At least 64 bytes are compared |
-| 28592 | The clients do not finish 40 commands | The leader's execution stayed 145 entries, about 0.5 s, behind its commit point. Clients gave up sooner and sent more at once, so 17,000 commands committed and almost no reply was read | Not fixed in the product: the leader bounds its queue in bytes, not in time. It passes if the clients back off |
+| 28592 | The clients do not finish 40 commands | The leader's execution stayed 145 entries, about 0.5 s, behind its commit point. Clients gave up sooner and sent more at once, so 17,000 commands committed and almost no reply was read | The leader bounds its queue in bytes, not in time. It passed if the clients backed off; the product's fix came [later](overload.md#retries) |
 
 The simulator had also been relaxed in three ways.
 
@@ -145,7 +145,7 @@ runs, while the protocol was being optimized, found the following.
 | Failure | Cause | Outcome |
 |---|---|---|
 | 2 seeds in 10,000 never ended | A new draw gave the leader 16 KiB of catch-up memory, a few milliseconds of the heaviest loads, and every transfer round ended behind its log | No bounded log can allow that. In those runs the load pauses, see below |
-| Three of five replicas recovering, and no progress | A stray request superseded a replica just after its recovery, and the simulator had meanwhile replaced two more disks | The replica now counts as failed until it has the highest incarnation that it ever took, and [the guarantees](../docs/guarantees.md#what-is-not-promised) say so. Adopting the higher number without a recovery looks safe, but gives up a defense against old disks, and was not tried |
+| Three of five replicas recovering, and no progress | A stray request superseded a replica just after its recovery, and the simulator had meanwhile replaced two more disks | At first the simulator counted such a replica as failed, which only narrowed the promise. The protocol has since been [fixed](incarnations.md) |
 | 1 seed in about 50,000 had three of five replicas recovering | After an accepted loss, a replica removed its abandoned checkpoint and lost power before its write-ahead log recorded that | It stays complete, since it has vouched for nothing in the new epoch |
 | 4 of 1,500 retries answered in 20 s, in a scenario | A command could be deferred without limit, and the cache of lookups was cleared before any of them returned | After 64 deferrals, about 2 s, it waits for its read in the order |
 

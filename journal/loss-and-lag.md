@@ -61,4 +61,4 @@ checkpoint after a small log had moved on.
 With one lagging follower a failover took 63 ms, as without it: it is the last choice of candidate, and the
 three others form a majority. With two, one must catch up, since acknowledgements cover a prefix. Throttling
 commands would bound that lag, but then a zone that returns after an outage would stop the cluster. We only
-lower the batch rate.
+lower the batch rate. A part of that wait was later found to be [duplicate fetches](overload.md#two-lagging-followers).

@@ -95,5 +95,4 @@ one in 20,000 seeds, so a longer run may find more.
 
 ## Known gaps
 
-- A stray request of an aborted recovery can send a complete replica back into recovery.
 - Random seeds miss the four seeded bugs that only scenarios catch.
