@@ -14,8 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from follower_return import (POLL_SECONDS, fetch_replicas, get_newest_position, time_return,
-                             wait_until)
+from follower_return import fetch_newest_position, time_return, wait_until
 
 REPLICA_NAME = "replica-2"
 WARMUP_SECONDS = 2
@@ -40,10 +39,7 @@ class Experiment:
             stdout=subprocess.DEVNULL)
 
     def report_latency(self, label: str, bench: subprocess.Popen[bytes]) -> None:
-        # Status requests cost latency too, so both runs get them.
-        while (exit_status := bench.poll()) is None:
-            self.fetch_newest_position()
-            time.sleep(POLL_SECONDS)
+        exit_status = bench.wait()
         result = json.loads(self.result_path.read_text())
         latency = result["latency"]
         violation_count = result.get("check", {}).get("violation_count", "unchecked")
@@ -52,9 +48,6 @@ class Experiment:
               f"violations: {violation_count}", flush=True)
         if exit_status != 0:
             raise SystemExit(f"cidrel bench exited with status {exit_status}")
-
-    def fetch_newest_position(self) -> int:
-        return get_newest_position(fetch_replicas(self.binary, self.directory))
 
     def inject_round_trip(self, round_trip_us: int) -> None:
         subprocess.run([self.binary, "fault", *self.config_arguments, "network", "all", "all",
@@ -66,18 +59,17 @@ class Experiment:
         self.run_cluster_command("stop-node", REPLICA_NAME)
         history_bytes = sum(path.stat().st_size for path in data_directory.glob("history/*"))
         shutil.rmtree(data_directory)
-        idle_position = self.fetch_newest_position()
+        idle_position = fetch_newest_position(self.directory)
 
         def has_load_started() -> bool:
-            return self.fetch_newest_position() > idle_position
+            return fetch_newest_position(self.directory) > idle_position
 
         bench = self.start_bench("--duration", str(timeout_seconds))
         try:
             wait_until(has_load_started, 60)
             time.sleep(WARMUP_SECONDS)
             seconds = time_return(self.binary, self.directory, REPLICA_NAME, timeout_seconds, {
-                "transferred": lambda status: status.get("checkpoint_index", 0) > 0,
-                "normal": lambda status: status.get("state") == "normal"})
+                "transferred": ("checkpoint_index", 1), "normal": ("replica_is_normal", 1)})
             bench.send_signal(signal.SIGINT)
         except BaseException:
             bench.kill()

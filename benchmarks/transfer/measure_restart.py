@@ -5,12 +5,14 @@ To run it under load, pass it to `cidrel bench --config DIRECTORY/cluster.toml -
 """
 
 import argparse
+import json
 import os
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
-from follower_return import fetch_replicas, time_return, wait_until
+from follower_return import time_return, wait_until
 
 TIMEOUT_SECONDS = 60
 
@@ -22,8 +24,10 @@ def main() -> None:
     arguments = parser.parse_args()
     # The benchmark runs this on its unreserved cores, and the replica would inherit that set.
     os.sched_setaffinity(0, range(os.cpu_count() or 1))
-    replicas = fetch_replicas(arguments.cidrel, arguments.directory)
-    killed = [status for status in replicas.values() if status["role"] != "leader"][-1]
+    command = [arguments.cidrel, "status", "--json", f"--config={arguments.directory}/cluster.toml"]
+    nodes = json.loads(subprocess.run(command, capture_output=True, check=False).stdout)["nodes"]
+    killed = [node for node in nodes
+              if node["name"].startswith("replica-") and node["role"] != "leader"][-1]
     os.kill(killed["pid"], signal.SIGKILL)
 
     def has_exited() -> bool:
@@ -31,8 +35,8 @@ def main() -> None:
 
     wait_until(has_exited, TIMEOUT_SECONDS)
     seconds = time_return(arguments.cidrel, arguments.directory, killed["name"], TIMEOUT_SECONDS, {
-        "opened": lambda status: status.get("executed_index", 0) > 0,
-        "replayed": lambda status: status.get("executed_index", 0) >= killed["executed_index"]})
+        "opened": ("replica_executed_index", 1),
+        "replayed": ("replica_executed_index", killed["executed_index"])})
     print(f"seconds after the start of {killed['name']}: {seconds}", file=sys.stderr)
 
 
