@@ -25,6 +25,12 @@ RpcChannel& get_channel(SSL* ssl) {
   return *static_cast<RpcChannel*>(SSL_get_ex_data(ssl, get_channel_data_index()));
 }
 
+// It fails only on a closed socket, which the next operation reports.
+void set_cork(asio::ip::tcp::socket& socket, bool is_corked) {
+  const int value = is_corked ? 1 : 0;
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
+}
+
 // The identity of a pre-shared key is "cidrel/<version>/<cluster tag>/<key ID>".
 std::string format_version_prefix() { return fmt::format("cidrel/{}/", kRpcVersion); }
 
@@ -107,7 +113,10 @@ asio::awaitable<void> RpcChannel::write_frame(std::string_view label, ByteView b
       encode_values(static_cast<uint32_t>(label.size()), static_cast<uint32_t>(body.size()));
   header += label;
   const std::array<asio::const_buffer, 2> buffers{asio::buffer(header), asio::buffer(body)};
+  // Each TLS record of 16 KiB is a send call. Uncorked, each would also wake the receiver.
+  set_cork(get_socket(), true);
   co_await asio::async_write(stream_, buffers, asio::use_awaitable);
+  set_cork(get_socket(), false);
 }
 
 asio::awaitable<void> RpcChannel::write_request(std::string_view method, ByteView body) {
