@@ -40,13 +40,18 @@ Status FileDownload::open_partial_file() {
   return {};
 }
 
-Status FileDownload::copy_chunk() {
-  const TransferOptions& options = environment_.options;
-  const auto size =
-      static_cast<uint32_t>(std::min<uint64_t>(options.chunk_bytes, target_.digest.size - offset_));
-  Result<Bytes> response = call_checkpoint_source(
+Result<Bytes> FileDownload::fetch_chunk(uint64_t offset) const {
+  const auto size = static_cast<uint32_t>(
+      std::min<uint64_t>(environment_.options.chunk_bytes, target_.digest.size - offset));
+  Result<Bytes> chunk = call_checkpoint_source(
       environment_.peers, source_,
-      ReadCheckpointFileRequest{environment_.lease_id, target_.digest, offset_, size});
+      ReadCheckpointFileRequest{environment_.lease_id, target_.digest, offset, size});
+  if (!chunk || chunk->size() == size) return chunk;
+  return make_system_error(EBADMSG, "replica {} sent {} bytes, expected {}", source_, chunk->size(),
+                           size);
+}
+
+Status FileDownload::copy_chunk(Result<Bytes> response) {
   if (!response && is_unanswered_call(response.get_error()) &&
       ++unanswered_call_count_ < kMaxUnansweredCalls) {
     CIDREL_PROBE("transfer.chunk_repeated");
@@ -54,10 +59,7 @@ Status FileDownload::copy_chunk() {
   }
   unanswered_call_count_ = 0;
   CIDREL_ASSIGN_OR_RETURN(const Bytes chunk, std::move(response));
-  if (chunk.size() != size) {
-    return make_system_error(EBADMSG, "replica {} sent {} bytes, expected {}", source_,
-                             chunk.size(), size);
-  }
+  const size_t size = chunk.size();
   if (verifier_ && !verifier_->append(chunk)) verifier_.reset();
   // Small writes let the write-ahead log's writes in between.
   const AlignedBuffer buffer(std::min<size_t>(size, IoPacing().chunk_bytes));
@@ -69,7 +71,7 @@ Status FileDownload::copy_chunk() {
     CIDREL_RETURN_IF_ERROR(file_->write_at(offset_ + offset, view_bytes(padded)));
   }
   offset_ += size;
-  if (offset_ % options.sync_interval_bytes != 0) return {};
+  if (offset_ % environment_.options.sync_interval_bytes != 0) return {};
   CIDREL_RETURN_IF_ERROR(sync_or_discard());
   return environment_.store.get_file_system().sync_directory(environment_.staging_directory);
 }
@@ -98,9 +100,11 @@ Status FileDownload::finish_file(TaskRunner* runner) {
                            digest ? "another checksum" : digest.get_error().message);
 }
 
-Result<bool> FileDownload::download_step(TaskRunner* runner) {
+Result<bool> FileDownload::download_step(TaskRunner* runner, std::optional<Bytes> chunk) {
   if (file_ == nullptr) CIDREL_RETURN_IF_ERROR(open_partial_file());
-  if (offset_ < target_.digest.size) CIDREL_RETURN_IF_ERROR(copy_chunk());
+  if (offset_ < target_.digest.size) {
+    CIDREL_RETURN_IF_ERROR(copy_chunk(chunk ? *std::move(chunk) : fetch_chunk(offset_)));
+  }
   if (offset_ < target_.digest.size) return false;
   CIDREL_RETURN_IF_ERROR(finish_file(runner));
   return true;

@@ -64,7 +64,10 @@ void StateTransfer::abandon_round() {
   ++round_number_;
   plan_.reset();
   history_.cancel_staging();
-  for (Worker& worker : workers_) worker.download.reset();
+  for (Worker& worker : workers_) {
+    worker.download.reset();
+    worker.prefetched_chunks.clear();
+  }
 }
 
 bool StateTransfer::has_busy_worker() const {
@@ -146,34 +149,87 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
     return now;
   }
   progress_.is_fetching_history = !*has_history;
+  MonotonicTime wake_time = kNever;
   for (Worker& worker : workers_) {
-    if (worker.is_busy) continue;
-    if (worker.download == nullptr) {
-      if (plan_->missing_files.empty()) continue;
+    if (!worker.is_busy && worker.download == nullptr && !plan_->missing_files.empty()) {
       worker.download =
           std::make_shared<FileDownload>(environment_, plan_->source, plan_->missing_files.back());
       worker.offset = 0;
       worker.size = plan_->missing_files.back().digest.size;
       plan_->missing_files.pop_back();
     }
-    if (!rate_limiter_.admit_step(now)) return rate_limiter_.get_due_time();
-    const uint64_t chunk_bytes =
-        std::min<uint64_t>(environment_.options.chunk_bytes, worker.size - worker.offset);
-    rate_limiter_.add_bytes(chunk_bytes);
-    submit(
-        worker,
-        [download = worker.download, runner = worker.runner.get()] {
-          return download->download_step(runner);
-        },
-        [this, &worker, chunk_bytes](bool is_complete) {
-          const uint64_t offset = worker.download->get_offset();
-          received_bytes_ += std::min(chunk_bytes, offset - worker.offset);
-          progress_.missing_bytes -= offset - std::exchange(worker.offset, offset);
-          if (is_complete) worker.download.reset();
-        });
   }
-  if (*has_history && !has_busy_worker()) finish_round(now);
-  return plan_ ? kNever : now;
+  const auto has_file = [](const Worker& worker) { return worker.download != nullptr; };
+  for (Worker& worker : workers_) {
+    if (worker.is_busy || std::ranges::none_of(workers_, has_file)) continue;
+    if (!rate_limiter_.admit_step(now) && !worker.prefetched_chunks.contains(worker.offset)) {
+      wake_time = rate_limiter_.get_due_time();
+    } else if (has_file(worker)) {
+      start_file_step(worker);
+    } else {
+      start_prefetch(worker);
+    }
+  }
+  if (*has_history && !has_busy_worker() && std::ranges::none_of(workers_, has_file)) {
+    finish_round(now);
+  }
+  return plan_ ? wake_time : now;
+}
+
+void StateTransfer::start_file_step(Worker& worker) {
+  const uint64_t chunk_bytes =
+      std::min<uint64_t>(environment_.options.chunk_bytes, worker.size - worker.offset);
+  const auto chunk = std::make_shared<std::optional<Bytes>>();
+  if (const auto entry = worker.prefetched_chunks.find(worker.offset);
+      entry != worker.prefetched_chunks.end()) {
+    if (!entry->second) return;
+    *chunk = std::move(worker.prefetched_chunks.extract(entry).mapped());
+  } else {
+    rate_limiter_.add_bytes(chunk_bytes);
+  }
+  submit(
+      worker,
+      [download = worker.download, chunk, runner = worker.runner.get()] {
+        return download->download_step(runner, std::move(*chunk));
+      },
+      [this, &worker, chunk_bytes](bool is_complete) {
+        const uint64_t offset = worker.download->get_offset();
+        received_bytes_ += std::min(chunk_bytes, offset - worker.offset);
+        progress_.missing_bytes -= offset - std::exchange(worker.offset, offset);
+        if (is_complete) worker.download.reset();
+      });
+}
+
+// Without this, the largest file would arrive at the rate of one call and one write at a time.
+void StateTransfer::start_prefetch(Worker& helper) {
+  // The offset of a resumed file is known only after its first step.
+  const auto count_open_bytes = [](const Worker& worker) {
+    const bool accepts_chunk =
+        worker.download && worker.offset > 0 && worker.prefetched_chunks.size() < kWorkerCount;
+    return accepts_chunk ? worker.size - worker.offset : 0;
+  };
+  Worker& owner = *std::ranges::max_element(workers_, {}, count_open_bytes);
+  const uint64_t chunk_bytes = environment_.options.chunk_bytes;
+  uint64_t offset = owner.offset + chunk_bytes;
+  while (owner.prefetched_chunks.contains(offset)) offset += chunk_bytes;
+  if (offset >= owner.offset + count_open_bytes(owner)) return;
+  CIDREL_PROBE("transfer.chunk_prefetched");
+  owner.prefetched_chunks.emplace(offset, std::nullopt);
+  rate_limiter_.add_bytes(std::min(chunk_bytes, owner.size - offset));
+  submit(
+      helper,
+      [download = owner.download, offset]() -> Result<std::optional<Bytes>> {
+        Result<Bytes> chunk = download->fetch_chunk(offset);
+        return chunk ? std::optional(*std::move(chunk)) : std::nullopt;
+      },
+      [&owner, offset](std::optional<Bytes> chunk) {
+        // After a failure, the owner makes the call itself and handles its error.
+        if (chunk) {
+          owner.prefetched_chunks[offset] = std::move(chunk);
+        } else {
+          owner.prefetched_chunks.erase(offset);
+        }
+      });
 }
 
 void StateTransfer::finish_round(MonotonicTime now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,13 +60,15 @@ class StateTransfer {
 
  private:
   // Different files are downloaded in parallel, to overlap the source's, the network's and the
-  // local disk's work.
+  // local disk's work. A worker without a file fetches later chunks of another's.
   static constexpr size_t kWorkerCount = 4;
 
   struct Worker {
     std::shared_ptr<FileDownload> download;
     uint64_t offset = 0;
     uint64_t size = 0;
+    std::map<uint64_t, std::optional<Bytes>>
+        prefetched_chunks;  // By offset. Unset while in flight.
     bool is_busy = false;
     std::unique_ptr<TaskRunner> runner;
   };
@@ -77,6 +80,8 @@ class StateTransfer {
   void handle_round_error(const Error& error);
   void start_round();
   MonotonicTime start_download_steps(MonotonicTime now);
+  void start_file_step(Worker& worker);
+  void start_prefetch(Worker& helper);
   void finish_round(MonotonicTime now);
   void abandon_round();
 
