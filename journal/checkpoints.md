@@ -67,3 +67,37 @@ that cannot execute for a minute.
 The effect of checkpoints on p99.9 is not established. The control, a checkpoint interval longer than the
 run, makes the write-ahead log and the buffers grow instead of being recycled, and both control runs met a
 contended host: their p99.9 was 18 and 23 ms, against 6.0 and 2.4 ms with checkpoints.
+
+## The cost of background work, within one run
+
+Separate control runs differed by more than the effect. Three designs, the first two on paper:
+
+| Design | Objection |
+|---|---|
+| Classify intervals by whether a background thread ran | A merge is nearly always running, and a stalled disk makes its threads look idle. |
+| Stop those threads from outside | A stopped thread may hold a lock, or be a waiter that a broadcast waits for. |
+| **Make their tasks and pauses wait for a third of each 900 ms** | Chosen. It concentrates the work by up to half, and so overstates the cost. |
+
+The gate is a `TaskRunner` decorator, which the linker puts into a second binary, so the product has no switch.
+Quantiles of the cluster come from the timeline's p50, p99 and maximum of each 10 ms. Linear interpolation
+overestimated the run's exact p99.9 by 13 and 17%; exponential interpolation underestimates it by 7 and 22%.
+
+| Active / suspended, 27 s | p50, us | p99, ms | p99.9, ms |
+|---|---|---|---|
+| Five replicas, `memory` | 187 / 185 | 0.44 / 0.49 | 1.8 / 5.6 |
+| Five replicas, `disk` | 1,189 / 714 | 8.5 / 4.4 | 16.5 / 7.6 |
+| 200 million records, until executed; two runs | 10 / 10, 9 / 9 | 0.22 / 0.37, 0.19 / 0.17 | 0.9 / 1.4, 1.3 / 0.5 |
+| The same, until durable; the second run | 191 / 158 | 0.58 / 0.42 | 3.0 / 5.7 |
+
+The design cancels slow changes, but not rare stalls: the slowest 0.1% of 7 s are 7 ms, which is one stall. With
+`memory`, the timeline had three stalls of 10 ms or so, and two began while the work was suspended. So ratios below 1 mean
+only that other causes dominate, and p50 and p99 are the better evidence.
+
+With `disk` the effect is real, in even and odd periods alike (p99.9 1.8 and 2.6 times). Latency is raised evenly
+through the active phase, and not at a checkpoint's start or end, so it is load on the device and not one slow step.
+By the replicas' counters, the work adds about 300 MB/s and its discards to the 450 MB/s of logs and history. By the unit
+costs in disk-roofline.md that takes the device from about 36% to 55% busy, and there a stream of 200 MB/s into new files
+already doubled the p99 of five durable writers. One replica on the same disk sees a fifth of the stream, and its p50 rose by 21%.
+
+The first durable measurement of the large state had a p99 of 6.0 / 1.8 ms. My loop spun without yielding, and nothing
+polled the interrupt's core; the table has the run with both corrected.
