@@ -171,10 +171,11 @@ Seeds 60,001 to 160,000 on commit d39659f, in 23 minutes with 28 jobs and a time
 passed. All 100 probes fired, the rarest in 33 seeds. The medians were 1,211 commands, 11 view changes
 and 57 faults, and the slowest passing seed took 26 s of CPU time.
 
-Seeds 60466, 76566, 85713 and 153906 do not end, and are open. Each has 16 KiB of catch-up memory, and
+Seeds 60466, 76566, 85713 and 153906 did not end. Each has 16 KiB of catch-up memory, and
 a replica whose transfer rounds repeat under load. The rounds are too slow to trigger the pause: in
 60466 each takes about 300 ms, against 65 ms of retained log and 18 MB/s of writes. The likely cause is
 that the history is staged one tiny segment at a time, no faster than it grows. The rule for the pause
-was not widened a second time.
+was not widened a second time. That was one of [three causes](state-transfer.md#rounds-that-never-shrank),
+which have since been fixed in the product.
 
 All 28 seeded bugs were caught: 27 on commit 0a53896, and `rebuild-threshold-grows-too-fast` on d39659f.

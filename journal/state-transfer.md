@@ -161,7 +161,70 @@ The target of 200 MB/s is missed: 152 to 157 MB/s for the transfer, and 93 to 10
 checkpoint's three workers reach about their limit of 268 MB/s. The history has one worker, which alternates
 between a call and a write. In a profile it ran for 20% of the time and waited for a core for 11%, and no
 function stood out, so it is bound by latency, at about 80 MB/s. The roofline is the disk: 1,400 MB/s,
-which a copy crosses twice. Three segments in parallel should therefore pass 200 MB/s. That needs more
-runners in `HistoryStaging`, and was not built. Until then the history, which grows by about 35 MB/s
-compressed at peak, converges by a factor of only about two in each round.
+which a copy crosses twice. Three segments in parallel should therefore pass 200 MB/s. The history, which
+grows by about 35 MB/s compressed at peak, converged by a factor of only about two in each round.
 
+
+## Rounds that never shrank
+
+Four of 100,000 simulator seeds never ended. Any change to the product shifts the seeds, so a pass of
+those four would prove nothing. `simulator --config-seed N` therefore runs other schedules with the
+configuration of seed N. With those four configurations, 62 of 96 runs did not end within 8 s, where the
+others took at most 5 s.
+
+A round lasts a fixed overhead plus the previous round's duration times growth / copy rate. So rounds
+shrink only if the copy is faster than the growth, for the history and for the files.
+
+| Cause | Change | Runs that did not end |
+|---|---|---|
+| A staged segment cost one call and two syncs, in one stream. The peer's writer needs only the two syncs, so with segments of 2 to 3 KB it was the faster one | Four streams, and replies that span segments. A stream then pays the writer's syncs, no compression and a share of one call | 2 of 96 within 8 s, of which one ended later |
+| Each transfer chose its source anew, and alternated between two whose files differed. A round took 30 to 57 ms with about 90% new files, against 4 ms from the same source | The source stays until the replica publishes a checkpoint of its own | |
+| The protocol passed the minimum index every 10 ms, about as long as the log lasted. So checkpoints that were too old were adopted, and the next transfer began 10 ms late | A new index is passed at once | 0 of 160 (the slowest took 12 s), measured with the previous change and a fourth file worker |
+
+I had expected the first cause to be the only one. The others showed in a trace of the run that remained.
+
+The streams divide the range by halving what another stream has left, since nobody knows the entries'
+sizes in advance. A step is one reply, so the rate limit is smooth and a cancellation is prompt.
+
+This does not make every load catchable. With the configuration of seed 153906 the leader keeps about
+10 ms of log, and 36 of 40 runs pause their load under the unchanged rule. Only slowing the writers or
+serving the log from disk would remove that limit. To look for more failures, I ranked 200,000
+configurations by their estimated load, and ran 600 with 16 KiB of catch-up memory and a heavy load or
+large entries in tiny segments. All ended, and 2 paused.
+
+Voting before the history has arrived was considered again, for an empty replica, which gives up no
+copy. It would not raise the rate, and a replica that counts as complete without its history would
+let a cluster with too many lost disks serve a log with a gap instead of refusing. It was not built.
+
+## Parallel copies at peak
+
+Memory mode, five replicas on one disk of a quiet machine, one run each. Two runs of nearly the same
+code differed by 1 s in the transfer and by 2 s in all, so only the larger steps are established.
+
+| Version | Preload | Data | Transfer | Until current |
+|---|---|---|---|---|
+| Before, from the earlier run above | 8 million | 1,243 MB | 7.9 s, 157 MB/s | 12.3 s, 101 MB/s |
+| Four history streams | 8 million | 1,429 MB | 5.5 s, 257 MB/s | 10.6 s, 134 MB/s |
+| Also a fourth file worker, 8 idle connections instead of 4, and prefaulted memory for the load | 8 million | 1,430 MB | 5.4 s, 266 MB/s | 8.6 s, 167 MB/s |
+| Also `TCP_CORK` during a frame | 8 million | 1,435 MB | 5.6 s, 258 MB/s | 10.5 s, 137 MB/s |
+| Also idle workers prefetch chunks of the largest file | 8 million | 1,397 MB | 4.7 s, 296 MB/s | 8.3 s, 169 MB/s |
+| Before | 10 million | 1,804 MB | 10.3 s, 175 MB/s | 18.9 s, 96 MB/s |
+| After | 10 million | 1,748 MB | 8.1 s, 217 MB/s | 13.5 s, 129 MB/s |
+
+- My guess that the source's one TLS thread was the limit was wrong. The cork halved its CPU time, from
+  about 85% to 44% of a core, and gained no speed.
+- The history now arrives in 2 to 3 s. The largest checkpoint file, copied by one worker, then took
+  longest, which led to the prefetch.
+- Doubling both rate limits gained nothing in three runs (6.8, 6.1 and 5.2 s). The likely limit is the
+  shared disk, though I did not measure its throughput: of 1,400 MB/s, five write-ahead logs and four
+  histories take about 450, and a copy crosses it twice. That leaves at most 475 MB/s before merges, and
+  the transfer reaches about 350 with the data that grew meanwhile.
+- An injected round trip of 1 ms costs nothing (232 MB/s). It delays each call but not TCP's
+  acknowledgements, and separate machines were not measured again.
+- The target of 200 MB/s is met for the transfer and missed in all. The load and the replay of the log
+  since the checkpoint take another 3.6 to 5.4 s, which a faster copy cannot shorten. Loading the table
+  during the rounds would hide a part of that, and was not built.
+- The p99 rose by factors of 1.0 to 3.3 in the final runs, so "at most doubles" held in two of four. In
+  the old code's run at 10 million it rose from 0.53 ms to 348 ms. Polling `cidrel status` ten times a
+  second seemed to raise the p99 by itself (2.9 and 5.0 ms, against 0.4 to 1.6), so the benchmark now
+  polls the follower's metrics.

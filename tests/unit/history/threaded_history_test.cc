@@ -60,5 +60,62 @@ TEST(ThreadedHistoryTest, ConcurrentReadersSeeEveryEntry) {
   EXPECT_TRUE(is_trimmed);
 }
 
+struct DirectRpcClient : PeerRpcClient {
+  Result<Bytes> call(ReplicaIndex replica, std::string_view method, ByteView request) override {
+    return servers.get_server(replica).dispatch(method, request);
+  }
+
+  simulation::SimulatedRpcServers servers;
+};
+
+// The streams run while the replica's own execution overtakes the first staged segments.
+TEST(ThreadedHistoryTest, ParallelStagingOverlapsExecution) {
+  constexpr Position kLastPosition{20000};
+  const TemporaryDirectory directory;
+  const auto file_system = create_posix_file_system();
+  const auto loop = *EventLoop::create(PollMode::kOff);
+  ThreadTaskRunnerFactory runners(*loop);
+  DirectRpcClient client;
+  const auto open_history = [&](ReplicaIndex index) {
+    return *History::open(
+        {*file_system, runners, client, fmt::format("{}/history-{}", directory.get_path(), index),
+         "cluster", index, 2},
+        {.segment_bytes = 32 << 10, .block_bytes = 1 << 10, .retry_interval = 1ms}, {});
+  };
+  const auto source = open_history(0);
+  source->register_methods(client.servers.get_server(0));
+  const auto history = open_history(1);
+  const auto append_entry = [](History& target) {
+    const uint64_t position = target.get_last_position().value + 1;
+    target.append({position}, {static_cast<int64_t>(position), make_command(position),
+                               std::to_string(position)});
+  };
+  while (source->get_last_position() < kLastPosition) append_entry(*source);
+  source->request_sync();
+
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  loop->run([&] {
+    const auto time = std::chrono::steady_clock::now();
+    if (history->get_last_position() < kLastPosition) {
+      const Result<bool> is_staged = history->stage_through(kLastPosition, 0, 0);
+      EXPECT_TRUE(is_staged);
+      if (is_staged && *is_staged) {
+        history->skip_to(kLastPosition);
+      } else if (history->get_last_position() < Position{2000}) {
+        for (int count = 0; count < 20; ++count) append_entry(*history);
+      }
+    } else if (history->get_durable_position() == kLastPosition &&
+               history->get_missing_count() == 0) {
+      loop->stop();
+    }
+    const MonotonicTime now(time.time_since_epoch());
+    EXPECT_TRUE(source->poll(now) && history->poll(now));
+    if (time > deadline) loop->stop();
+    return now + 200us;
+  });
+  EXPECT_TRUE(check_entries([&](const auto& request) { return history->read(request); },
+                            {{1}, kLastPosition}));
+}
+
 }  // namespace
 }  // namespace cidrel
