@@ -99,8 +99,32 @@ durable, p50 in us, two runs:
   those four runs met a contended host. So its gain in the cluster is likely but not established.
   A file is not reused while it has a reader or a hard
   link: a block's checksum covers only its offset, so a reader could accept the new content.
-- **Not tried:** recycling state files and runs, whose sizes vary (67 MB/s of discards remain), and placing
-  background writes between flushes, since at `peak` some flush is always outstanding.
+- **Not tried:** placing background writes between flushes, since at `peak` some flush is always outstanding.
+
+## When the disk slows down
+
+In a block trace of `soak`, about once a second every request took 2 to 3 ms for some 20 ms, which set the
+p99. The replicas' requests before these episodes did not differ from those at other times, and about half
+of the long pauses had no discard outstanding, so we take the cause to be the host. During an episode the
+logs got less than half of the remaining bandwidth, because background writers kept their pace.
+
+Now a flush that takes three times the usual time suspends bulk I/O for twice its duration, for at most a
+quarter of the time (`disk/flush_priority.h`). `peak` with `disk`, four alternating pairs of 20 s:
+
+| | p50, us | p99, ms |
+|---|---|---|
+| Without | 1,982; 1,425; 1,393; 1,425 | 10.9; 9.0; 4.7; 10.9 |
+| With | 1,327; 1,917; 1,229; 1,294 | 3.8; 10.1; 4.0; 5.8 |
+
+The worst run of each row had the most contended host. `soak` showed no gain in the same pairs: its p99 was
+7 to 136 ms without, and 6, 28, 524 and 1,527 ms with. The last two had gaps of 120 ms, right after a
+preload at a million writes/s. So had two of six runs without this change on another host, and we suspect
+a rate limit of the virtual disk.
+
+To bound what recycling state files and runs could gain, one build never removed them. Three pairs of
+`soak` were dominated by the same stalls, and showed nothing. In the trace, discards took about 15% of the
+device's time; a file system mounted without `discard` issues none. Recycling would let a reader of a retired
+run see another run's blocks with valid checksums unless every descriptor is tracked, so we left it.
 
 ## Wrong guesses
 

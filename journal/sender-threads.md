@@ -28,3 +28,23 @@ EPYC virtual machine, load average about 10 from builds, one run of 2 s each.
   core to spare. But a send that wakes a sleeping proxy costs about 17 us, so a leader of 40 sleeping
   proxies would saturate below that rate, on a machine without spare cores. The rule now measures the
   time spent in sends, and starts at 35% of a core.
+
+## A sender without a core
+
+A fault-free `soak` had 8 view changes in 15 minutes, and 6 in 6 minutes when we repeated it. We suspected
+the slow-leader handover, or a stalled ordering thread. The logs ruled out both: all four followers
+suspected the leader within 0.3 ms of each other, and the leader joined their view change 0.1 to 0.2 ms
+later. So its event loop ran, and only its output had stopped. A sender thread that is rarely used has no
+reserved core, and the seven unreserved cores were saturated by background work. While it waited there, the
+event loop held back all further messages, heartbeats included, so that they could share datagrams.
+
+| Option | Verdict |
+|---|---|
+| Heartbeats bypass the sender threads | It hides the stall from the followers, and commits still wait. Not built. |
+| Keep a core reserved for each sender | Background work loses two more cores, and small hosts have none to reserve. Not built. |
+| The event loop takes the jobs back | Chosen. |
+
+Each job has a flag that its sender claims. If the oldest job stays unclaimed for 150 us, or in progress for
+2 ms, the event loop claims and sends the queued jobs, and sends inline until the thread has run again. The
+thread now sleeps on a semaphore, because with a condition variable the event loop could wait for a mutex
+that the descheduled thread held. The leader of one `soak` run of 48 s took over 436 times.

@@ -1,1 +1,1 @@
-cidrel_add_library(disk cidrel_os archive::uring)
+cidrel_add_library(disk cidrel_clock cidrel_os archive::uring)

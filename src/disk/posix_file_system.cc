@@ -15,6 +15,7 @@
 
 #include "base/logging.h"
 #include "disk/file_util.h"
+#include "disk/flush_priority.h"
 #include "disk/threaded_write_queue.h"
 #include "disk/uring_write_queue.h"
 #include "os/descriptor.h"
@@ -24,6 +25,8 @@ namespace {
 
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
+// A smaller read is a lookup that a client waits for.
+constexpr size_t kMinBulkBytes = size_t{32} << 10;
 constexpr uint64_t kQuotaBlockBytes = 1024;
 
 class PosixFile final : public File {
@@ -41,8 +44,12 @@ class PosixFile final : public File {
 
   int get_descriptor() const { return descriptor_; }
   const std::string& get_path() const { return path_; }
+  void set_flush_priority(std::shared_ptr<const FlushPriority> priority) {
+    flush_priority_ = std::move(priority);
+  }
 
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const override {
+    if (buffer.size() >= kMinBulkBytes) yield_to_flushes();
     size_t total_bytes = 0;
     while (total_bytes < buffer.size()) {
       const ssize_t count = ::pread(descriptor_, &buffer[total_bytes], buffer.size() - total_bytes,
@@ -57,6 +64,7 @@ class PosixFile final : public File {
   }
 
   Status write_at(uint64_t offset, ByteView data) override {
+    if (data.size() >= kMinBulkBytes) yield_to_flushes();
     while (!data.empty()) {
       const ssize_t count =
           ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
@@ -74,6 +82,7 @@ class PosixFile final : public File {
   }
 
   Status resize(uint64_t size) override {
+    yield_to_flushes();
     if (::ftruncate(descriptor_, static_cast<off_t>(size)) == 0) return {};
     return make_system_error(errno, "cannot resize {} to {} bytes", path_, size);
   }
@@ -93,8 +102,13 @@ class PosixFile final : public File {
   }
 
  private:
+  void yield_to_flushes() const {
+    if (flush_priority_) flush_priority_->wait_while_suspended();
+  }
+
   int descriptor_;
   std::string path_;
+  std::shared_ptr<const FlushPriority> flush_priority_;
 };
 
 // Returns the alignment of direct I/O on `file`, or 0 if it is unknown, as before Linux 6.1. Only
@@ -140,6 +154,7 @@ class PosixFileSystem final : public FileSystem {
     const int flags = (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
                       (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
     CIDREL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path, flags));
+    file->set_flush_priority(flush_priority_);
     // A file system without direct I/O refuses the flag, and the file stays buffered.
     if (caching == Caching::kDirect && get_direct_alignment(*file) <= kIoAlignment) {
       ::fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
@@ -216,7 +231,7 @@ class PosixFileSystem final : public FileSystem {
                                                         std::function<void()> wake_owner) override {
     if (watcher_) {
       auto queue = create_uring_write_queue(depth, *watcher_);
-      if (queue) return *std::move(queue);
+      if (queue) return record_flushes(*std::move(queue), flush_priority_);
       log_event(LogLevel::kWarning, "io_uring_unavailable",
                 "{}; flushes use threads, which are slower", queue.get_error().message);
     }
@@ -252,6 +267,7 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   std::optional<DescriptorWatcher> watcher_;
+  const std::shared_ptr<FlushPriority> flush_priority_ = std::make_shared<FlushPriority>();
 };
 
 }  // namespace
