@@ -293,7 +293,7 @@ void Submitter::resend_overdue_batches() {
             hold_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
     const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
     if (is_lost && (!has_result || lacks_votes)) {
-      if (is_lost && !has_result) shrink_window(batch);
+      if (!has_result) shrink_window(batch);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       send_batch(sequence, batch,
                  is_first_loss ? get_mask(get_leader()) : quorums_.get_all_replicas());
