@@ -190,7 +190,9 @@ This does not make every load catchable. With the configuration of seed 153906 t
 10 ms of log, and 36 of 40 runs pause their load under the unchanged rule. Only slowing the writers or
 serving the log from disk would remove that limit. To look for more failures, I ranked 200,000
 configurations by their estimated load, and ran 600 with 16 KiB of catch-up memory and a heavy load or
-large entries in tiny segments. All ended, and 2 paused.
+large entries in tiny segments. All ended, and 2 paused. On the final code, 725 further runs of those
+and of the worst configurations all ended too. The slowest, with the configuration of seed 37867, took
+64 s of CPU time on a saturated machine, because it committed 36,000 commands before its load paused.
 
 Voting before the history has arrived was considered again, for an empty replica, which gives up no
 copy. It would not raise the rate, and a replica that counts as complete without its history would
