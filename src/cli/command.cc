@@ -116,6 +116,13 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
 
   try {
     app.parse(argc, argv);
+  } catch (const CLI::RequiredError& error) {
+    // CLI11 reports a misspelled subcommand or required option only as a missing one.
+    if (const auto arguments = app.remaining(true); !arguments.empty()) {
+      fmt::print(stderr, "Unknown argument '{}'\n", arguments.front());
+    }
+    app.exit(error);
+    return 2;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }

@@ -74,6 +74,28 @@ def test_node_refuses_a_bad_key_by_line_and_a_readable_secret(create_cluster):
     assert result.returncode == 1 and "cluster.toml:2: unknown key mode" in result.stderr
 
 
+@pytest.mark.parametrize("name, setting, expected_error", [
+    ("proxy-0", 'users = [{name = "a", password_hash = "x"}]', "cidrel hash-password"),
+    ("proxy-0", 'proxy = {tls_certificate_file = "a", tls_key_file = "b"}', "tls_certificate_file"),
+    ("replica-0", 'log.archive_s3_url = "bucket"', "log.archive_s3_url must have the form"),
+])
+def test_config_check_validates_the_settings_of_a_named_node(create_cluster, name, setting,
+                                                             expected_error):
+    cluster = create_cluster()
+    initialize_cluster(cluster, "localhost")
+    cluster.run_with_config("config", "check", "--name", name)
+    cluster.config_path.write_text(f"{setting}\n{cluster.config_path.read_text()}")
+    assert "not checked" in cluster.run_with_config("config", "check").stdout
+    result = cluster.run_with_config("config", "check", "--name", name, check=False)
+    assert result.returncode == 1 and expected_error in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [["stauts"], ["cluster", "strat"], ["status", "--confg"]])
+def test_usage_error_names_the_misspelled_argument(arguments):
+    result = run_cidrel(*arguments, check=False)
+    assert result.returncode == 2 and f"'{arguments[-1]}'" in result.stderr
+
+
 def test_doctor_measures_the_host_and_leaves_no_file(create_cluster):
     cluster = create_cluster()
     initialize_cluster(cluster, "127.0.0.1")
