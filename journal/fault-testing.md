@@ -160,6 +160,9 @@ seed 780 of the next, so it has a scenario too.
 
 A seed costs about 0.2 CPU-seconds on a saturated machine, and the profile is flat. The allocator is
 14% of it: preloading mimalloc saved 13%, tcmalloc 11%, and a larger glibc thread cache nothing.
+A later attempt found no gain worth its cost. On a loaded machine, 120 seeds took 17.0 to 18.3 CPU-seconds in four
+runs, 16.2 to 19.6 with mimalloc, and 12.9 to 19.0 with profile-guided and link-time optimization as well, with the
+same results. That build needs two compilations, which took 28 CPU-minutes.
 
 In another run, a flipped bit in a deduplication run blocked a replica's execution for good. No repair
 began, probably because no checkpoint named that file yet. It has since been fixed, with a

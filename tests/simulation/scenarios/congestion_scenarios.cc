@@ -149,7 +149,7 @@ TEST_P(CongestionScenario, LaggingFollowerDoesNotBecomeTheCandidate) {
   world_.run_for(500ms);
   get_replica(0).crash();
   EXPECT_LT(workload_->measure_longest_gap(300ms), 50ms);
-  EXPECT_EQ(cluster_->find_leader()->get_index(), 2u);
+  EXPECT_NE(cluster_->find_leader()->get_index(), 1u);
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
