@@ -83,8 +83,9 @@ def start_bench(cluster: Cluster, rate: int, stack: ExitStack) -> None:
     output = stack.enter_context((cluster.directory / "bench.log").open("w"))
     process = stack.enter_context(subprocess.Popen(
         [cluster.binary, "bench", "--config", cluster.config_file, "--rate", str(rate),
-         "--duration", "3600", "--connections", "64", "--pipeline", "32", "--workers", "2",
-         "--wait", "sleep", "--check", "off", "--allow-other-clients", "--tolerate-unavailability"],
+         "--duration", "3600", "--connections", "64", "--pipeline", "32", "--wait", "sleep",
+         "--workers", str(rate // 40_000 + 1), "--check", "off", "--allow-other-clients",
+         "--tolerate-unavailability"],
         stdout=output, stderr=output))
     stack.callback(process.send_signal, signal.SIGINT)
 

@@ -81,7 +81,7 @@ TEST_P(OverloadScenario, RetriesAfterAnOutageDoNotSustainIt) {
   start_clients_on_slow_disks(100ms);
   stall_disks_for(1s);
   EXPECT_GT(count_replies_during(2s), 1500u);
-  EXPECT_GT(count_replies_during(1s), 1000u);
+  EXPECT_GT(count_replies_during(1s), 1200u);
   EXPECT_GT(count_probe_hits("proxy.admission_limited"), 0u);
 }
 
@@ -90,7 +90,7 @@ TEST_P(OverloadScenario, RequestTimeoutsAfterAnOutageDoNotSustainIt) {
   start_clients_on_slow_disks(10s);
   stall_disks_for(1s);
   EXPECT_GT(count_replies_during(2s), 1500u);
-  EXPECT_GT(count_replies_during(1s), 1000u);
+  EXPECT_GT(count_replies_during(1s), 1200u);
 }
 
 TEST_P(OverloadScenario, StarvedReplicasGetNoDuplicatesAndRecoverWithTheirProcessors) {
@@ -125,7 +125,7 @@ TEST_P(OverloadScenario, FailoverWithTwoLaggingFollowersCopiesTheirGapsAboutOnce
   const Duration outage = workload_->measure_longest_gap(1500ms);
   // Keys, requests and the new batches take the followers' time too.
   EXPECT_LT(outage, gap_bytes * kTimePerByte * 5 / 2);
-  EXPECT_LT(fetched_bytes_, 2 * gap_bytes * 5 / 4);
+  EXPECT_LT(fetched_bytes_, 2 * gap_bytes * 9 / 8);
 }
 
 }  // namespace
