@@ -95,8 +95,7 @@ void StateTransfer::handle_round_error(const Error& error) {
     log_event(LogLevel::kWarning, "transfer_interrupted", "{}", error.message);
   }
   progress_.last_error = error.message;
-  // A full local disk is no reason to give up the source, and with it the
-  // staged files.
+  // A full local disk is no reason to change the source, which would discard the staged files.
   if (plan_ && error.error_number != ENOSPC) {
     workers_.front().runner->submit([this] { selector_.record_failure(); }, {});
   }
@@ -201,7 +200,7 @@ void StateTransfer::start_file_step(Worker& worker) {
 }
 
 // Without this, the largest file would arrive at the rate of one call and one write at a time.
-void StateTransfer::start_prefetch(Worker& helper) {
+void StateTransfer::start_prefetch(Worker& idle_worker) {
   // The offset of a resumed file is known only after its first step.
   const auto count_open_bytes = [](const Worker& worker) {
     const bool accepts_chunk =
@@ -217,7 +216,7 @@ void StateTransfer::start_prefetch(Worker& helper) {
   owner.prefetched_chunks.emplace(offset, std::nullopt);
   rate_limiter_.add_bytes(std::min(chunk_bytes, owner.size - offset));
   submit(
-      helper,
+      idle_worker,
       [download = owner.download, offset]() -> Result<std::optional<Bytes>> {
         Result<Bytes> chunk = download->fetch_chunk(offset);
         return chunk ? std::optional(*std::move(chunk)) : std::nullopt;

@@ -67,8 +67,8 @@ class StateTransfer {
     std::shared_ptr<FileDownload> download;
     uint64_t offset = 0;
     uint64_t size = 0;
-    std::map<uint64_t, std::optional<Bytes>>
-        prefetched_chunks;  // By offset. Unset while in flight.
+    // By offset. A chunk is unset while it is in flight.
+    std::map<uint64_t, std::optional<Bytes>> prefetched_chunks;
     bool is_busy = false;
     std::unique_ptr<TaskRunner> runner;
   };
@@ -81,7 +81,7 @@ class StateTransfer {
   void start_round();
   MonotonicTime start_download_steps(MonotonicTime now);
   void start_file_step(Worker& worker);
-  void start_prefetch(Worker& helper);
+  void start_prefetch(Worker& idle_worker);
   void finish_round(MonotonicTime now);
   void abandon_round();
 

@@ -1,0 +1,207 @@
+#include <gmock/gmock.h>
+
+#include "unit/storage/exchange_cluster.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class StateTransferTest : public testing::Test, public ExchangeCluster {
+ protected:
+  void SetUp() override {
+    extend_log(600);
+    checkpoint_peers();
+  }
+};
+
+TEST_F(StateTransferTest, EmptyReplicaCatchesUpFromFirstSource) {
+  ASSERT_TRUE(transfer_state(20s, {2, 1}));
+  EXPECT_EQ(sent_bytes[1], 0);
+  EXPECT_EQ(sent_bytes[2], get_checkpoint_bytes(2));
+  EXPECT_THAT(list_staged_files(), IsEmpty());
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, PublishesNoCheckpointWithoutItsHistory) {
+  is_history_served = false;
+  EXPECT_FALSE(transfer_state(2s));
+  EXPECT_EQ(local.storage->get_checkpoint_store().pin_published(), nullptr);
+  is_history_served = true;
+  ASSERT_TRUE(transfer_state());
+
+  is_history_served = false;
+  local.file_system.lose_power();
+  ASSERT_TRUE(local.open_storage());
+  run_for(100ms);
+  const History& history = local.storage->get_history();
+  EXPECT_EQ(history.get_last_position(), peers[0].storage->get_commit_position());
+  EXPECT_EQ(history.get_missing_count(), 0);
+}
+
+TEST_F(StateTransferTest, RespectsRateLimitAndReportsProgress) {
+  limit_transfer_rate();
+  ASSERT_FALSE(transfer_state(200ms));
+  EXPECT_THAT(sent_bytes[1], testing::AllOf(testing::Gt(30'000), testing::Lt(40'000 + 6 * 4096)));
+  EXPECT_THAT(local.storage->describe_transfer(),
+              HasSubstr("fetching checkpoint 600 from replica 1"));
+  ASSERT_TRUE(transfer_state());
+  EXPECT_EQ(local.storage->describe_transfer(), "");
+}
+
+TEST_F(StateTransferTest, AsksForCheckpointWhenNoSourceHasRecentOne) {
+  extend_log(1);
+  ASSERT_TRUE(transfer_state());
+  EXPECT_EQ(local.executed_index, get_last_index());
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, LaterRoundsFetchOnlyNewFiles) {
+  limit_transfer_rate();
+  ASSERT_FALSE(transfer_state(100ms));
+  const uint64_t round_count = get_hit_count("transfer.round_repeated");
+  extend_log(5);
+  ASSERT_TRUE(transfer_state());
+  EXPECT_GT(get_hit_count("transfer.round_repeated"), round_count);
+  EXPECT_LT(sent_bytes[1], get_checkpoint_bytes(1) * 3 / 2);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, LeaseKeepsFilesUntilItExpires) {
+  limit_transfer_rate();
+  const CheckpointFile file =
+      peers[0].storage->get_checkpoint_store().pin_published()->state_files.back();
+  ASSERT_FALSE(transfer_state(10ms));
+  local.close_storage();
+  extend_log(1000);
+  EXPECT_THAT(peers[0].list_checkpoint_files(file.name),
+              testing::Contains("/data/checkpoint/" + file.name));
+  peers[0].run_for(3s);
+  EXPECT_THAT(peers[0].list_checkpoint_files(),
+              testing::Not(testing::Contains("/data/checkpoint/" + file.name)));
+}
+
+TEST_F(StateTransferTest, ReusesLocalFiles) {
+  ASSERT_TRUE(transfer_state());
+  const uint64_t first_bytes = sent_bytes[1];
+  extend_log(3);
+  ASSERT_TRUE(transfer_state());
+  EXPECT_LT(sent_bytes[1] - first_bytes, first_bytes / 2);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, KeepsSourceUntilReplicaHasWrittenItsOwnCheckpoint) {
+  ASSERT_TRUE(transfer_state(20s, {2, 1}));
+  extend_log(3);
+  checkpoint_peers();
+  ASSERT_TRUE(transfer_state(20s, {1, 2}));
+  EXPECT_EQ(sent_bytes[1], 0);
+
+  expect_correct_state();
+  extend_log(3);
+  checkpoint_peers();
+  ASSERT_TRUE(transfer_state(20s, {1, 2}));
+  EXPECT_GT(sent_bytes[1], 0);
+}
+
+TEST_F(StateTransferTest, ResumesAfterRestart) {
+  limit_transfer_rate();
+  while (sent_bytes[1] < get_checkpoint_bytes(1) * 3 / 4) ASSERT_FALSE(transfer_state(1ms));
+  local.file_system.crash_process();
+  ASSERT_TRUE(local.open_storage());
+  ASSERT_TRUE(transfer_state());
+  EXPECT_LT(sent_bytes[1], get_checkpoint_bytes(1) + 3 * 12'288);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, ContinuesFromAnotherSource) {
+  limit_transfer_rate();
+  ASSERT_FALSE(transfer_state(100ms));
+  disconnect_peer(1);
+  ASSERT_TRUE(transfer_state());
+  EXPECT_GT(sent_bytes[2], 0);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, KeepsItsSourceOverALossyLink) {
+  lost_call_period = 7;
+  ASSERT_TRUE(transfer_state());
+  EXPECT_GT(call_count, 2 * lost_call_period);
+  EXPECT_EQ(sent_bytes[1], get_checkpoint_bytes(1));
+  EXPECT_EQ(sent_bytes[2], 0);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, RejectsDamagedCopy) {
+  const auto manifest = peers[0].storage->get_checkpoint_store().pin_published();
+  peers[0].file_system.flip_bit("/data/checkpoint/" + manifest->dedup_files.front().name, 900);
+  ASSERT_TRUE(transfer_state());
+  EXPECT_GT(sent_bytes[2], 0);
+  EXPECT_TRUE(load_checkpoint(local.file_system, "/data/checkpoint", std::nullopt, UINT64_MAX));
+}
+
+TEST_F(StateTransferTest, WaitsWhileDiskIsFull) {
+  local.file_system.set_capacity(20'000);
+  ASSERT_FALSE(transfer_state(200ms));
+  EXPECT_TRUE(local.fatal_status);
+  local.file_system.set_capacity(uint64_t{1} << 30);
+  ASSERT_TRUE(transfer_state());
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, RemovesStagedFilesOnceLogReplayHasOvertakenIt) {
+  limit_transfer_rate();
+  disconnect_peer(2);
+  ASSERT_FALSE(transfer_state(50ms));
+  disconnect_peer(1);
+  ASSERT_TRUE(local.replay_log());
+  run_for(3s);
+  ASSERT_THAT(list_staged_files(), testing::Not(IsEmpty()));
+  expect_correct_state();
+  EXPECT_THAT(list_staged_files(), IsEmpty());
+}
+
+TEST_F(StateTransferTest, SurvivesPowerLossAtEveryOperation) {
+  uint64_t operation_count = 0;
+  for (bool has_crashed = true; has_crashed; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    local.close_storage();
+    local.file_system.wipe();
+    ASSERT_TRUE(local.open_storage());
+    local.file_system.crash_after(operation_count);
+    transfer_state();
+    has_crashed = local.file_system.is_crashed();
+    local.file_system.cancel_armed_faults();
+    local.file_system.lose_power();
+    ASSERT_TRUE(local.open_storage());
+    if (local.executed_index != get_last_index()) {
+      ASSERT_TRUE(transfer_state());
+    }
+    const auto loaded =
+        load_checkpoint(local.file_system, "/data/checkpoint", std::nullopt, UINT64_MAX);
+    ASSERT_EQ(loaded->manifest->summary, peers[0].reference.executor.get_committed());
+  }
+  EXPECT_GT(operation_count, 40);
+  expect_correct_state();
+}
+
+TEST_F(StateTransferTest, SourceRejectsBadRequests) {
+  const auto call = [this](std::string_view method, ByteView request) {
+    return local.peers.call(1, method, request).get_error();
+  };
+  constexpr std::string_view kRead = ReadCheckpointFileRequest::kMethod;
+  EXPECT_THAT(call(kRead, encode_values(uint32_t{7})).message, HasSubstr("version 7"));
+  EXPECT_EQ(call(kRead, encode_values(kTransferVersion)).error_number, EINVAL);
+  EXPECT_EQ(
+      call(kRead, encode_values(kTransferVersion, ReadCheckpointFileRequest{1, {10, 1}, 8, 8}))
+          .error_number,
+      EINVAL);
+  EXPECT_EQ(
+      call(kRead, encode_values(kTransferVersion, ReadCheckpointFileRequest{1, {10, 1}, 0, 8}))
+          .error_number,
+      ENOENT);
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
