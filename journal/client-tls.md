@@ -60,6 +60,31 @@ cipher; 215 and 219 us with libsodium's, on a later build.
   read close the connection.
 - A system configuration can enable kernel TLS, which would encrypt twice. The option is cleared.
 
+## Fuzzing
+
+Random bytes never pass a tag, so `tests/fuzz/tls_record_fuzzer.cc` encrypts the fuzzer's records with
+code of its own. The record layer and an OpenSSL connection with the same secrets both receive them, and
+must deliver the same plaintext and end in the same state. A second OpenSSL connection decrypts what the
+layer sends. Each input has a real handshake, which limits a process to 130 to 500 inputs a second.
+
+The final target ran 200,000 inputs under ASan and UBSan, and found no fault in the layer. Its earlier
+forms stopped at these differences, none of which needed a change in the layer:
+
+| Input | OpenSSL 3.0 | The layer |
+|---|---|---|
+| Padding that makes the inner plaintext longer than 2^14 + 1 bytes | Accepts it | Rejects it, as RFC 8446, section 5.4, requires |
+| `user_canceled`, then `close_notify` at another level than warning | Reports a system error | Reports the end of input |
+| A request for a key update, then further input | May answer during the read | Answers before its next data |
+
+The target also allows four differences that were known beforehand. The layer limits the key updates in
+one read; it does not parse session tickets; and it counts neither empty records nor `user_canceled` alerts.
+
+Eight bugs were seeded into the layer, one at a time. The first check of the output compared its bytes with
+OpenSSL's, unless OpenSSL had written during a read. That looked stricter than decrypting them, and it missed a
+layer that never answers a requested key update. The peer now reports each key update that it receives. Six
+of the bugs fail on the corpus, and the other two (no limit on padding, a key update that does not end its
+record) failed within 2,000 inputs from an empty corpus, the second after a dictionary entry was added for it.
+
 ## Handshakes
 
 They end before the warm-up, and never were in the measurement. They take 10 s for 20,000 connections
