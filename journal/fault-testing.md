@@ -22,6 +22,7 @@ The simulator has no sockets, threads, signals or real files, and its sizes are 
 | 1 million retries of old IDs caused 51 view changes and no commit | Prefetches queued a second of disk reads, and each leader took the wait for a stalled disk | Reads that complete count as progress; at most 512 prefetches wait | `RetriesThatWaitForSlowDiskReadsCauseNoViewChange` |
 | No commit for 30 s with 20% loss and a 40 ms round trip | A lagging follower fetched 550 payloads a second | Requests of one datagram, a lookahead of 1,024, and fetched payloads stay in memory. Without the last, they expired, and it was slower than before | `FollowerCatchesUpOverASlowLossyLink`. The round then passed about 40 times, in at most 11.5 s |
 | A simulator seed never committed | The leader's majority had a replica with a full disk, and only two replicas suspected the leader | A follower joins f suspecting peers after a second without a commit | `LeaderWhoseMajorityIncludesAStalledDiskIsReplaced` |
+| The same with seven replicas | Only two were cut off, fewer than f, and the two healthy followers each waited for a third | Followers that are up to date count toward the f | `LeaderThatCannotCommitIsReplacedAlthoughFewerThanFReplicasAreCutOff` |
 | A replica recovered again after `kill -9` | It was ready before the end of its recovery was durable | It is not ready until then | `RecoveredReplicaIsNotReadyBeforeItsLogIsDurable` |
 | A congestion collapse | See [separate machines](separate-machines.md) | | `FollowersKeepThePayloadsOfRestampedBatches`. The limits on resends and probes have no test of their own |
 

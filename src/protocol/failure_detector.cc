@@ -68,17 +68,25 @@ ReplicaMask FailureDetector::get_suspecting_peers() const {
          context_.peers.select([](const Peer& peer) { return peer.heartbeat.suspects_leader; });
 }
 
-// The leader's majority may include a replica that answers but cannot append, while f others are
-// cut off from the leader. Those need this replica for a view change.
+// The leader's majority may include a replica that answers but cannot append, while others are
+// cut off from the leader. Those need the followers that still hear it for a view change.
 bool FailureDetector::is_leader_unable_to_commit() {
   const LogIndex commit_point = context_.log.get_commit_point();
   if (std::exchange(last_commit_point_, commit_point) != commit_point ||
       commit_point == context_.log.get_sync_point()) {
     last_commit_time_ = context_.now.monotonic;
   }
+  const ReplicaMask suspecting_peers = get_suspecting_peers();
+  const ReplicaMask current_followers = get_connected_peers() & ~get_mask(context_.get_leader()) &
+                                        context_.peers.select([](const Peer& peer) {
+                                          return peer.heartbeat.state == ReplicaState::kNormal &&
+                                                 peer.heartbeat.can_lead &&
+                                                 !peer.heartbeat.is_lagging;
+                                        });
   return context_.now.monotonic - last_commit_time_ >
              get_timeout() + 2 * context_.options.disk_stall_timeout &&
-         count_replicas(get_suspecting_peers()) >= context_.quorums.get_fault_limit();
+         suspecting_peers != 0 &&
+         count_replicas(suspecting_peers | current_followers) >= context_.quorums.get_fault_limit();
 }
 
 void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {

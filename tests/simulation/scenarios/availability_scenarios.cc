@@ -103,6 +103,18 @@ TEST_P(Scenario, LeaderWhoseMajorityIncludesAStalledDiskIsReplaced) {
   EXPECT_EQ(call_command(1, {"LEDGER.CREDIT", "x", "alice", "1"}).balance, 1);
 }
 
+TEST_P(Scenario, LeaderThatCannotCommitIsReplacedAlthoughFewerThanFReplicasAreCutOff) {
+  options_.replica_count = 7;
+  start_cluster();
+  // The leader hears replicas 1, 2 and 3, and replicas 2 to 5 could commit without it.
+  get_replica(6).crash();
+  get_replica(1).get_disk().stall_until(world_.get_time() + 10s);
+  get_network().partition_hosts(get_replica_mask(0, 1), get_replica_mask(4, 5));
+  send_command(0, {"LEDGER.CREDIT", "x", "alice", "1"});
+  wait_until("a new leader", [&] { return cluster_->get_view_count() > 1; }, 3s);
+  EXPECT_EQ(call_command(1, {"LEDGER.CREDIT", "x", "alice", "1"}).balance, 1);
+}
+
 TEST_P(Scenario, FollowersKeepThePayloadsOfRestampedBatches) {
   options_.replica.protocol.ordering = Ordering::kDeadline;
   options_.replica.protocol.fixed_hold = 200us;
