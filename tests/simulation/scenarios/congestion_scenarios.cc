@@ -144,11 +144,17 @@ TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatchesUntilItCatches
 TEST_P(CongestionScenario, LaggingFollowerDoesNotBecomeTheCandidate) {
   start_cluster();
   start_load_without_log_reads();
-  get_network().add_rule({.destinations = get_replica_mask(1),
-                          .types = kMessageTypes<Submit, ForwardedBatch, PayloadReply>});
+  get_network().add_rule(
+      {.destinations = get_replica_mask(1), .types = kMessageTypes<ForwardedBatch, PayloadReply>});
+  const RuleId batch_loss =
+      get_network().add_rule({.destinations = get_replica_mask(1), .types = kMessageTypes<Submit>});
   world_.run_for(500ms);
+  // With batches that wait, it suspects the leader as early as the others, and is next in turn.
+  get_network().remove_rule(batch_loss);
+  world_.run_for(20ms);
+  ASSERT_GT(get_lag(1), 1000u);
   get_replica(0).crash();
-  EXPECT_LT(workload_->measure_longest_gap(300ms), 50ms);
+  ASSERT_LT(workload_->measure_longest_gap(300ms), 50ms);
   EXPECT_NE(cluster_->find_leader()->get_index(), 1u);
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
