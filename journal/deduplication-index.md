@@ -122,7 +122,7 @@ loops, and removed both at once, so I do not know which one started it:
 - After 12 deferrals a command gave up its mark, for liveness. On a slow disk that made all five
   replicas read. I removed the limit, which was wrong: with more deferred commands than the cache has
   entries, each outcome was evicted before its command returned, and a scenario made no progress. The
-  limit is now 64, about 2 s. Evicting consumed outcomes first would be better, and was not built.
+  limit was then 64, about 2 s, until the reservations below replaced it.
 
 | Version, memory mode | p50 of other writes | p99 | Reads on a follower |
 |---|---|---|---|
@@ -137,6 +137,29 @@ In disk mode p99 went from 11.9 to 14.8 ms, in one run each, against a target of
 saturated already. Aligned blocks of 4 KiB would cut the bytes to a third, for 0.08 bytes of memory per ID;
 that was not tried.
 
+## More old retries than the disk can read
+
+By reading the code, the limit of 64 deferrals was a cliff. It did not take 16,384 outstanding retries: any
+backlog that the disk needs over 2 s for reaches it. The remaining commands then lose their marks together,
+and all five replicas read them in the order of execution, so every client waits. The limit existed only
+because the cache was cleared as a whole, when it was full and whenever a recent table was released.
+
+| Option | Why not |
+|---|---|
+| Evict the oldest outcome | Commands return cyclically, so with more commands than entries none finds its outcome. |
+| Evict at random | Progress falls exponentially with the backlog. |
+| **Reserve an outcome until its command returns; start no read without a free reservation** | Chosen. Each read answers a command. |
+
+A reservation survives the release of a table unless its key collides with a recent one, and expires after 1 to
+2 s for a client that has gone. Deferred reads now wait in a queue of their own, with 32 in flight, so a read
+that execution needs no longer waits behind 512 of them. In a scenario with 150 retries and 8 reservations, the
+leader reads each ID once and the followers none.
+
+A backlog of 20,000 commands that return every 32 ms would add 625,000 commands/s. I first raised the longest
+delay to 256 ms. A scenario with 1,500 retries then timed out, and rightly: a reservation is held for a whole
+delay, so that cut the rate at which a backlog drains to an eighth. The delay stayed, and a proxy now spaces
+such commands 50 us apart. The overload has been tested only in simulation.
+
 ## Resident memory
 
 At 500 million IDs the filters and block indexes take 2.85 bytes per ID, and the process 3.22 without
@@ -145,8 +168,46 @@ IDs too, so it is largely fixed. Up to 64 MB of it is the cache of freed mapping
 save another 0.125 bytes, but defer 0.3% of new IDs at 26 billion, which is visible at p99.9.
 
 With the background threads starved, at a load average of 100 and an offered rate without limit, the
-index had up to 167 runs and at one point 1.8 GB resident for about 300 million IDs. Nothing slows
-execution while filter updates lag, so recent tables can pile up. That has not been seen at peak.
+index had up to 167 runs and at one point 1.8 GB resident for about 300 million IDs. Nothing slowed
+execution while filter updates lagged, so recent tables piled up. Execution now pauses at 8 sealed runs without
+a filter. The bound counts only sealed runs, so that background work alone ends the pause; a bound on all tables
+could wait for a checkpoint that only further execution starts.
+
+A map of the process at 100 million IDs showed the excess: 64 MB of cached mappings, 51 MB of free heap in one
+thread's arena, and 13 MB of partly used huge pages. The benchmark now also configures malloc as a replica does,
+which keeps more. Four changes, measured only together:
+
+| Change | Expected at 500 million IDs |
+|---|---|
+| A filter group fills a cache line: 120 counts for one offset, not 24 | 21 MB |
+| Blocks of 16 KiB in the last two tiers, which halves the block index | 20 MB |
+| A new run keeps the writer's block index instead of reading it back | up to 45 MB of free heap |
+| The partial last huge page of a large block is left to small pages | 13 MB |
+
+Filters and block indexes fell from 2.76-2.85 to 2.69-2.78 bytes per ID, as expected. The resident size fell from
+3.13-3.22 to 3.05-3.08, **not to the 2.97 that I expected, and misses the target of 3**. After the restart, the heaps
+held about 135 MB, 61 MB of it in one arena. The fill ran beside other work and had up to 419 runs, which may have raised
+their peaks. The floor is log2(2^44 / N) + 1.44 bits and the run's tag, about 2.4 bytes. Not built: unary counts (0.08 bytes
+more), and block indexes outside the heap. `malloc_trim` would lock the ordering thread's arena and undo its prefaulting.
+
+Nothing bounds the count of runs while merges lag. They cost a descriptor each and no more memory per ID, and a pause
+for a whole merge would make every leader hand over, so I left it.
+
+## Commit latency with a large index
+
+Filling a cluster would take half an hour and 110 GB. The benchmark's runs are instead hard-linked into five stopped replicas,
+since keys are hashes and any random ones will do. Alternating with a new cluster, p50 was 203 to 256 us against 203 to 315 us.
+A follower's execution took about 2.1 s of CPU time in a run instead of 1.6 s, which latency does not show. A fourth run with
+the large index is left out: I started it while the filters were loading, and it had no reply for 2.6 s.
+
+## Filter updates with a small window
+
+With a window of 10 million IDs, a merge of 16 runs exceeds a quarter of the window, so none happens, and the
+first tier holds 30 million IDs in about 120 runs. A profile of `soak` showed 0.3 to 0.6 cores for each replica's
+filter threads. The filter was rebuilt twice for each seal: for the new run, and for the one that the seal's
+callback expired. It is now rebuilt after the callback, and a first tier of 32, 48 or 64 runs and more only at every
+second, third or fourth seal. By that count it is an eighth of the work; the CPU time was not measured again.
+Merging instead would add 20 MB/s for each replica to a saturated disk.
 
 ## Retries of recent IDs
 

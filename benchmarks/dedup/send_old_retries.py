@@ -18,10 +18,10 @@ PERIOD_SECONDS = 0.9
 OPEN_END_SECONDS = 0.6
 CONNECTION_COUNT = 800
 WRITE_BATCH_SIZE = 1000
+REPLY_LINE_COUNT = 4  # An array of the position and the bulk string "ok".
 
 
 def encode_append(request_id: str) -> bytes:
-    """The reply is one line, with the position."""
     return f"*3\r\n$10\r\nLOG.APPEND\r\n${len(request_id)}\r\n{request_id}\r\n$1\r\nx\r\n".encode()
 
 
@@ -32,7 +32,9 @@ def write_ids(connection: socket.socket, count: int) -> deque[tuple[bytes, bytes
         while len(written) < count:
             commands = [encode_append(str(uuid.uuid4())) for _ in range(WRITE_BATCH_SIZE)]
             connection.sendall(b"".join(commands))
-            written.extend((command, reader.readline()) for command in commands)
+            for command in commands:
+                reply = b"".join(reader.readline() for _ in range(REPLY_LINE_COUNT))
+                written.append((command, reply))
     return written
 
 
@@ -64,7 +66,7 @@ def send_load(
         for key, _ in selector.select(0.001):
             expected, scheduled_time = outstanding.pop(key.data)
             reply = key.data.recv(256)
-            if not reply.startswith(b":") or expected not in (None, reply):
+            if not reply.endswith(b"ok\r\n") or expected not in (None, reply):
                 raise SystemExit(f"the reply is {reply!r}, expected {expected!r}")
             if expected is not None:
                 latencies.append(time.monotonic() - scheduled_time)
