@@ -99,5 +99,10 @@ By the replicas' counters, the work adds about 300 MB/s and its discards to the 
 costs in disk-roofline.md that takes the device from about 36% to 55% busy, and there a stream of 200 MB/s into new files
 already doubled the p99 of five durable writers. One replica on the same disk sees a fifth of the stream, and its p50 rose by 21%.
 
+A second `disk` run, after bulk I/O had begun to yield to slow flushes, gave 1,136 / 631 us at p50. Its even periods had a p99.9
+of 9.9 / 2.7 ms. Its odd ones had 273 / 3.2 ms, from stalls at 25 and 30 s, with a gap of 55 ms and no view change. I did not
+find their cause. An ungated run on the earlier build also had a gap of 90 ms. So the limits of 20% and 10 ms are missed with
+five replicas on one disk. Recycling files and a merge policy with less I/O remain untried.
+
 The first durable measurement of the large state had a p99 of 6.0 / 1.8 ms. My loop spun without yielding, and nothing
 polled the interrupt's core; the table has the run with both corrected.

@@ -137,6 +137,11 @@ In disk mode p99 went from 11.9 to 14.8 ms, in one run each, against a target of
 saturated already. Aligned blocks of 4 KiB would cut the bytes to a third, for 0.08 bytes of memory per ID;
 that was not tried.
 
+Alternating within one run, with new IDs as the control, showed more than that pair: p99 6.9 against 4.6 ms, or 52% (47 and
+82% in the even and odd periods), and p50 29%. **The target of 20% is missed** with five replicas on one disk. At 16 us a request and 0.33 us
+a KiB, 10,000 reads of 12 KiB take 20% of the device's time, and aligned reads of 4 KiB would still take 17%. So smaller blocks cannot
+close the gap, and the blocks of 16 KiB in large runs, which this run did not read, should make it 23%.
+
 ## More old retries than the disk can read
 
 By reading the code, the limit of 64 deferrals was a cliff. It did not take 16,384 outstanding retries: any
