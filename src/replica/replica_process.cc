@@ -177,6 +177,10 @@ Status run_replica_process(const Config& config, std::string_view name,
   const std::unique_ptr<FileSystem> file_system = create_posix_file_system(
       config.durability == Durability::kDisk ? std::optional(watcher) : std::nullopt);
 
+  CIDREL_ASSIGN_OR_RETURN(
+      const bool is_name_recorded,
+      check_state_machine_name(*file_system, directory, state_machine.get_name()));
+
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
                           ExecutionThread::create(loop, config.network.poll_mode));
   const ReplicaNodeEnvironment environment{
@@ -198,6 +202,11 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_ASSIGN_OR_RETURN(const auto node,
                           ReplicaNode::open(environment, extract_replica_options(config),
                                             [&] { return runtime->read_clock(); }));
+  // Opening has compared the name with that of any checkpoint, so a wrong one is not recorded.
+  if (!is_name_recorded) {
+    CIDREL_RETURN_IF_ERROR(
+        record_state_machine_name(*file_system, directory, state_machine.get_name()));
+  }
   ReplicaService service(*runtime, *node, *execution_thread);
   execution_thread->start(*node);
   const Status status = runtime->run(service);

@@ -108,6 +108,10 @@ def test_key_value_example_runs_against_the_installed_library(create_cluster, tm
     assert send_second("KV.SET", "request-5", "size", "x" * 4096) == [5, b"ok"]
 
     cluster.stop()
+    result = run_command(BINARY, "replica", "--config", cluster.config_path, "--name", "replica-0",
+                         check=False, timeout=20)
+    assert result.returncode == 1 and "belongs to the state machine" in result.stderr
+
     cluster.start()
     send_command = cluster.connect_client().execute_command
     assert send_command("KV.GET", "color") == [5, b"ok", b"blue"]
