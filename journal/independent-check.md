@@ -233,3 +233,31 @@ Not checked:
   direct writes and whole blocks, so it says little about a missing flush of the write-ahead log.
 - Forwarding above 60,000/s, a proxy's crash, clock errors, added delay between zones, an archive, TLS,
   full or damaged disks, and any run over two minutes.
+
+## Review of the design, and of the last fixes
+
+A model that wrote none of the product read commits 3645a21 to 9c4cbad: all changes to `src/protocol`,
+`src/dedup`, `src/history`, `src/storage`, `src/proxy`, `src/net`, `src/disk` and the simulator, and the checker's join,
+but not the Spin model or the benchmarks. It found no safety fault. That is a result of reading only.
+
+| Change to an existing test or check | Verdict | Reason |
+|---|---|---|
+| A normal replica counts as complete again, whatever its incarnation | Stricter | The narrower promise above is withdrawn, and a new invariant checks the incarnation. |
+| The probe `protocol.incarnation_superseded` is removed | As strict | Random faults can no longer reach it. A scenario reaches the branch and asserts its effect. |
+| Half of the simulated clients close with a FIN | Stricter | The rest still reset. |
+| The streaming checker parses on other threads | As strict | Each comparison remains. A malformed page now ends the run with an error instead of a violation. |
+| The lagging-follower scenario accepts any current follower as the successor | Weaker in form, and replaced | See below. |
+
+That scenario passed with the rule that it names removed, and the successor was then replica 2 in
+both seeds, so its earlier form would have passed too. The lagging follower received no batch, and so did not
+suspect the leader in time to be a candidate. It now receives batches again before the crash, and one of its two seeds fails
+without the rule.
+
+Dead code was sought in an unoptimized build with one section for each function, by listing the symbols that no
+relocation names. Inline functions came from one further file that included every header. Three functions
+were unused. That file also failed to compile: `history` and `node` each defined `cidrel::HttpResponse`,
+which had gone unnoticed because the two layouts were equal.
+
+The configuration and the key ring were written again in 39 forms that editors and people produce. Each was
+read correctly, or rejected with its cause. Reading the other text inputs showed one silent error:
+`cidrel hash-password` hashed the CR of a line that ended with CR LF.
