@@ -261,3 +261,20 @@ which had gone unnoticed because the two layouts were equal.
 The configuration and the key ring were written again in 39 forms that editors and people produce. Each was
 read correctly, or rejected with its cause. Reading the other text inputs showed one silent error:
 `cidrel hash-password` hashed the CR of a line that ended with CR LF.
+
+## Following the manual from a clean clone
+
+The README and the manual were followed on 2 cores: the quick start, the demo, the client examples, key rotation,
+the runbooks for lost disks and an accepted loss, backup and restore from each kind of source, TLS and users, and
+the packages. `scripts/test` then passed in 6 minutes after the build, with 5 skips that `docs/testing.md` lists.
+The package was extracted and run as an unprivileged user, not installed, so systemd was not exercised.
+
+| Finding | Change |
+|---|---|
+| `cidrel` served the data directory of the key-value example. Only a manifest named the state machine, and there was no checkpoint yet. The replay skipped both acknowledged writes as malformed, and a new write got position 1 again. | A replica records the name in the file `state-machine` at its first start. A field in `identity` would have changed that format and the simulated path. |
+| `config check` accepted a malformed password hash, missing TLS files and a bad archive URL. | `--name NODE` runs that node's start-up checks. It is not the default, because the files may exist only on that node's host. |
+| A misspelled subcommand was reported only as a missing one. | The error names the argument. |
+| `scripts/bench-series` exited with 0 after a run without a result. | It exits with 1, also after a violation. |
+
+Nodes still do not compare their state machines with each other, so the new file does not protect an empty
+directory on which the wrong program is started.
