@@ -30,7 +30,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
         &Self::cut_power,           &Self::crash_during_io,   &Self::restart_cleanly,
         &Self::transfer_leadership, &Self::stall_disks,       &Self::fill_disks,
         &Self::fail_disk_operation, &Self::wipe_disk,         &Self::damage_file,
-        &Self::restore_old_disk,    &Self::abort_recoveries}) {
+        &Self::restore_old_disk,    &Self::abort_recoveries,  &Self::supersede_view_change_log}) {
     if (random_.draw_chance(probability)) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
@@ -386,6 +386,29 @@ void FaultInjector::abort_recoveries(ReplicaHost& target) {
   };
   // A replica stores a new incarnation with its next periodic record, within 100 ms.
   schedule_when([] { return false; }, world_.get_time() + 130ms, restart_target);
+}
+
+// The leader hands over to the target, which gets no other log. The former leader then loses its
+// disk and recovers from the other replicas, while the target still holds its earlier log.
+void FaultInjector::supersede_view_change_log(ReplicaHost& target) {
+  ReplicaHost* leader = cluster_.find_leader();
+  if (quorums_.get_fault_limit() < 2 || !leader || leader == &target || leader->is_paused() ||
+      !may_lose_data(*leader) || !leader->transfer_leadership(target.get_index())) {
+    return;
+  }
+  std::erase(enabled_faults_, &FaultInjector::supersede_view_change_log);
+  Network& network = cluster_.get_network();
+  const HostMask others = hosts_ & ~leader->get_host_mask() & ~target.get_host_mask();
+  const RuleId leader_rule = network.partition_hosts(leader->get_host_mask(), others);
+  const RuleId target_rule = network.partition_hosts(target.get_host_mask(), others);
+  const auto replace_disk = [=, this, &network] {
+    network.remove_rule(leader_rule);
+    if (may_lose_data(*leader)) leader->wipe_disk();
+    leader->start();
+    schedule_when([leader] { return leader->is_normal(); }, world_.get_time() + 300ms,
+                  [&network, target_rule] { network.remove_rule(target_rule); });
+  };
+  schedule_when([] { return false; }, world_.get_time() + 10ms, replace_disk);
 }
 
 }  // namespace cidrel::simulation

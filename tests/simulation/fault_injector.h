@@ -64,6 +64,7 @@ class FaultInjector {
   void damage_file(ReplicaHost& target);
   void restore_old_disk(ReplicaHost& target);
   void abort_recoveries(ReplicaHost& target);
+  void supersede_view_change_log(ReplicaHost& target);
 
   Cluster& cluster_;
   World& world_;

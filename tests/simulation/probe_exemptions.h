@@ -16,7 +16,6 @@ inline constexpr std::string_view kRareProbes[] = {
     "history.backfill_trimmed",
     "history.segment_shortened",
     "protocol.checkpoint_replaces_obsolete_log",
-    "protocol.stray_view_change_log",
     "scrubber.execution_paused",
     "scrubber.file_repaired",
     "scrubber.manifest_rewritten",
