@@ -169,7 +169,7 @@ In another run, a flipped bit in a deduplication run blocked a replica's executi
 began, probably because no checkpoint named that file yet. It has since been fixed, with a
 test: such a run is now repaired too.
 
-### The latest run
+### The fourth run of 100,000
 
 Seeds 60,001 to 160,000 on commit d39659f, in 23 minutes with 28 jobs and a timeout of 400 s: 99,996
 passed. All 100 probes fired, the rarest in 33 seeds. The medians were 1,211 commands, 11 view changes
@@ -183,3 +183,17 @@ was not widened a second time. That was one of [three causes](state-transfer.md#
 which have since been fixed in the product.
 
 All 28 seeded bugs were caught: 27 on commit 0a53896, and `rebuild-threshold-grows-too-fast` on d39659f.
+
+### The latest run
+
+Seeds 1 to 100,000 on commit 1d5a672 all passed, in 10.4 minutes with 28 jobs and 257 CPU-minutes. The medians were
+1,181 commands, 12 view changes and 58 faults. The slowest seed took 16 s of CPU time, and 5 paused their load. All 29
+seeded bugs were caught on the same commit.
+
+The run still failed its demand for coverage: 103 of 104 probes fired, and `protocol.stray_view_change_log` did not.
+The likely reason is that a replica now takes its [incarnation](incarnations.md) only after f+1 normal peers have
+answered, which a view change usually prevents. A new fault scripts that case, and 6% of the seeds reach it.
+
+With that fault, seeds 100,001 to 110,000 passed and fired every probe of the product. None paused its load, and the
+simulator counted that probe as missing. It marks a concession and no code of the product, so it need not fire any
+more; its bound of 1% stays.

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-// Every coverage probe in the simulator's program must fire in a long run, and all but these in a
+// Every coverage probe in the product must fire in a long run, and all but these in a
 // short one.
 
 namespace cidrel::simulation {
@@ -12,22 +12,17 @@ namespace cidrel::simulation {
 // Under 3% of the seeds reach these, so only a long run must.
 inline constexpr uint64_t kLongRunSeedCount = 10'000;
 inline constexpr std::string_view kRareProbes[] = {
-    "dedup.read_failure",
-    "history.backfill_trimmed",
-    "history.segment_shortened",
-    "protocol.checkpoint_replaces_obsolete_log",
-    "scrubber.execution_paused",
-    "scrubber.file_repaired",
-    "scrubber.manifest_rewritten",
-    "simulation.load_paused",
-    "storage.checkpoint_replaced_in_place",
-    "transfer.damaged_copy",
-    "transfer.lagging_source_replaced",
-    "transfer.lease_expired",
-    "wal.manifest_rebuilt",
+    "dedup.read_failure",          "history.backfill_trimmed",
+    "history.segment_shortened",   "protocol.checkpoint_replaces_obsolete_log",
+    "scrubber.execution_paused",   "scrubber.file_repaired",
+    "scrubber.manifest_rewritten", "storage.checkpoint_replaced_in_place",
+    "transfer.damaged_copy",       "transfer.lagging_source_replaced",
+    "transfer.lease_expired",      "wal.manifest_rebuilt",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {
+  // This one counts the simulator's own concessions, of which none is best.
+  if (name == "simulation.load_paused") return true;
   return seed_count < kLongRunSeedCount && std::ranges::count(kRareProbes, name) > 0;
 }
 
