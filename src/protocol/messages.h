@@ -98,7 +98,7 @@ struct Reply {
   std::optional<uint64_t> first_held_sequence;
   MonotonicTime newest_sent;           // Of the proxy's messages that have arrived, relayed or not.
   std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.
-  std::optional<SubmitPolicy> policy;  // From the leader only.
+  std::optional<SubmitPolicy> policy;  // From the leader only, and not with a large result.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,

@@ -9,6 +9,8 @@ constexpr Duration kSessionTimeout = 10s;
 // A Reply is sent early beyond these sizes, so that one lost datagram costs little.
 constexpr size_t kMaxQueuedResultBytes = 4096;
 constexpr size_t kMaxQueuedVotes = 48;
+// A larger result needs several datagrams.
+constexpr size_t kMaxSharedResultBytes = 1024;
 
 }  // namespace
 
@@ -80,14 +82,28 @@ void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
   Session* session = found->second.get();
   if (!entry.is_forwarded) queue_session(*session);
   const size_t size = entry.results.size() + sizeof(BatchResult);
-  if (session->result_bytes > 0 && session->result_bytes + size > kMaxQueuedResultBytes) {
-    send_reply(*session);
+  const BatchResult result{entry.key.batch_id.sequence, index,
+                           context_.metadata.compute_vote_hash(entry.hash), entry.results};
+  if (size > kMaxSharedResultBytes) {
+    send_result_alone(*session, result);
+  } else {
+    if (session->result_bytes + size > kMaxQueuedResultBytes) send_reply(*session);
+    session->result_bytes += size;
+    session->reply.results.push_back(result);
   }
-  session->result_bytes += size;
-  session->held_sequences.erase(entry.key.batch_id.sequence);
-  session->reply.results.push_back({entry.key.batch_id.sequence, index,
-                                    context_.metadata.compute_vote_hash(entry.hash),
-                                    entry.results});
+  session->held_sequences.erase(result.sequence);
+}
+
+// Without the fields that change, every copy is the same message, so its fragments add up at the
+// proxy. Otherwise all of them would have to arrive in one attempt.
+void ProxyTable::send_result_alone(const Session& session, const BatchResult& result) {
+  CIDREL_PROBE("protocol.result_sent_alone");
+  transmit_reply(session, {.proxy_incarnation = session.reply.proxy_incarnation,
+                           .replica = static_cast<uint8_t>(context_.self),
+                           .state = context_.state,
+                           .view = context_.get_view(),
+                           .has_space = context_.execution.has_space(),
+                           .results = {result}});
 }
 
 void ProxyTable::flush() {
@@ -115,14 +131,18 @@ void ProxyTable::send_reply(Session& session) {
   if (session.timestamp) {
     reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());
   }
+  transmit_reply(session, reply);
+  reply.votes.clear();
+  reply.results.clear();
+  session.result_bytes = 0;
+}
+
+void ProxyTable::transmit_reply(const Session& session, const Reply& reply) {
   if (session.address) context_.outbox.send(*session.address, reply);
   if (session.relay && policy_) {
     const Bytes encoded(context_.outbox.encode(reply));
     context_.outbox.send(PeerId{*session.relay}, Relayed{encoded});
   }
-  reply.votes.clear();
-  reply.results.clear();
-  session.result_bytes = 0;
 }
 
 void ProxyTable::reset_view() {

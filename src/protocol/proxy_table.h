@@ -29,7 +29,7 @@ class ProxyTable {
   void queue_reply_to_all();
   void queue_vote(BatchId batch_id, Hash128 log_hash);
   // The result of a forwarded batch waits for the next reply that is queued for its proxy. `entry`
-  // must stay in the log until the flush() that sends it.
+  // must stay in the log until the flush() that sends it. A large result leaves at once.
   void queue_result(LogIndex index, const ReplicaLog::Entry& entry);
   void flush();
 
@@ -59,6 +59,8 @@ class ProxyTable {
   Session* find_and_queue(uint64_t incarnation);
   void queue_session(Session& session);
   void send_reply(Session& session);
+  void send_result_alone(const Session& session, const BatchResult& result);
+  void transmit_reply(const Session& session, const Reply& reply);
 
   ReplicaContext& context_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
