@@ -30,6 +30,7 @@ constexpr Duration kSpacingPerPendingBatch = 4us;
 constexpr Duration kMaxBacklogSpacing = 1ms;
 // Random loss must not starve a proxy. This is 14 ms of the busiest proxy's peak load.
 constexpr uint64_t kMinWindowBytes = 128 << 10;
+constexpr uint64_t kMinBatchesPerWindow = 4;
 // The window grows by this fraction of the answered bytes.
 constexpr uint64_t kWindowGrowthDivisor = 8;
 
@@ -65,6 +66,11 @@ MonotonicTime Submitter::get_next_submit_time() const {
       static_cast<int64_t>(std::max(pending_.size(), kUnpacedBatchCount) - kUnpacedBatchCount);
   return last_submit_time_ + policy_.spacing_us * 1us +
          std::min(excess_count * kSpacingPerPendingBatch, kMaxBacklogSpacing);
+}
+
+uint64_t Submitter::get_batch_goal_bytes() const {
+  return window_bytes_ < options_.max_in_flight_bytes ? window_bytes_ / kMinBatchesPerWindow
+                                                      : kMaxPayloadBytes;
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload) {

@@ -32,6 +32,9 @@ class Submitter {
   // The earliest time for the next batch. It is kNever while too much is in flight, and while no
   // leader has answered recently, because the known position would be stale.
   MonotonicTime get_next_submit_time() const;
+  // The size at which a batch should end. Losses lower it: a batch arrives only once each of its
+  // datagrams has, and several small ones recover at the same time.
+  uint64_t get_batch_goal_bytes() const;
   // The payloads of the batches that have neither committed nor been abandoned.
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.

@@ -3,6 +3,7 @@
 import uuid
 
 from harness import wait_until
+from resp_client import RespClient
 
 COMMAND_COUNT = 300
 
@@ -40,3 +41,15 @@ def test_skew_and_loss_commit_on_the_slow_path_until_cleared(cluster):
 def test_two_dead_replicas_leave_only_the_slow_path(cluster):
     cluster.kill_nodes(*cluster.list_followers()[:2])
     assert count_commits(cluster) == (0, COMMAND_COUNT)
+
+
+def test_a_deep_pipeline_commits_although_its_results_need_many_lossy_datagrams(start_cluster):
+    # The results of a batch fill over 20 datagrams, which would almost never all arrive at once.
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--enable-faults",
+                            "--set", "network.datagram_bytes=576",
+                            "--set", "proxy.request_timeout_ms=60000")
+    cluster.inject_fault("network", "replica-0", "proxy-0", "--loss", 0.5)
+    commands = [("LEDGER.CREDIT", f"{index}", "a", 1) for index in range(3000)]
+    with RespClient(cluster.get_client_port()) as client:
+        replies = client.call_pipeline(commands)
+    assert replies == [[count, b"ok", count, 0] for count in range(1, len(commands) + 1)]
