@@ -71,7 +71,12 @@ void Batcher::update_readiness(Connection& connection) {
                         !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
   if (is_ready) {
-    ready_connections_.push_back(connection);
+    // The limit serves the back first, where a backlog of old commands would starve new ones.
+    const bool is_older = admission_.is_limited() && ready_count_ > 0 &&
+                          connection.queued_requests.front().arrival_time <
+                              ready_connections_.back().queued_requests.front().arrival_time;
+    ready_connections_.insert(is_older ? ready_connections_.begin() : ready_connections_.end(),
+                              connection);
     ++ready_count_;
   } else {
     connection.ready_hook.unlink();
