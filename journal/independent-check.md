@@ -16,6 +16,7 @@ explain finding 3.)
 | An acknowledged command survives 2 of 5 replicas crashing, losing, reverting or damaging their disks, or being cut off | Record; finding 1 |
 | `kill -9` of everything loses nothing and needs no operator, in both durability modes | Record, test |
 | A power loss on all replicas loses nothing | Record, on separate machines |
+| A replacement that is `normal` counts as complete, also after aborted recoveries, and has the whole log | Record, on separate machines |
 | One linearizable order, for all five reads | Record |
 | Dense positions; none for retries, reads and errors | Record, test |
 | An ID takes effect once; a retry gets the original reply, also in flight and through another proxy | Record |
@@ -39,8 +40,9 @@ explain finding 3.)
 | `NOAUTH`, `WRONGPASS`, `NOPERM`; no ID or password in the logs | Once |
 
 Not checked here, only by the other tests: TLS, encryption between nodes, key rotation, S3, failed
-and stalled flushes, a disk that really fills, eviction of slow clients, packaging, monitoring, and
-every performance figure.
+and stalled flushes, a disk that really fills, eviction of slow clients, the admission limit, the bounds
+on memory, the refusal of another state machine's directory, packaging, monitoring, and every performance
+figure from one machine.
 
 ## The checker
 
@@ -278,3 +280,64 @@ The package was extracted and run as an unprivileged user, not installed, so sys
 
 Nodes still do not compare their state machines with each other, so the new file does not protect an empty
 directory on which the wrong program is started.
+
+## Review of commits 3645a21 to af4d2ff
+
+A model that wrote none of these commits read the following changes, and found no fault in the product.
+
+| Change | Why it holds |
+|---|---|
+| The choice of incarnations | A higher report restarts step 1 with a new nonce, before any replies are counted. An adopted incarnation never votes. One that an aborted recovery took can be taken again only if f+1 peers had not recorded it, and then it never voted either. |
+| The admission limit | It changes only which connection is served next, so each connection keeps its order. A command that it delays has not been submitted, so `OVERLOADED` is true. |
+| Fewer resends and fetches | Each timeout still sends a probe or the last keys, whose answer starts the repetition. |
+| Parallel history staging | The streams' ranges are disjoint, a plan waits until the previous attempt's streams have published their segments, and a discard waits for all streams. |
+| Prefetched checkpoint chunks | They pass through the same verification of the file's digest. |
+| The takeover of sends | One atomic exchange gives each job to one thread, and no slot is reused until the sender thread has passed it. |
+| Reserved lookups of request IDs | Before a recent table is released, every outcome or search whose key collides with a recent record is dropped, reserved or not. |
+| The faster streaming check | Every comparison is kept. Its index returns the same observations for each position as the heap did, and reports the rest as lost writes. It now reads the log up to `LOG.TAIL` instead of up to an empty page. |
+
+The simulator is stricter: the narrower promise about incarnations has become an invariant. The model of
+incarnations does not show that stray recovery replies must be discarded. Its seeded bug for that was removed
+together with a repair of the model, and our runs with 3 and 2 faults did not end within 100 s, with or without
+the rule. `LaggingFollowerDoesNotBecomeTheCandidate` accepts any current follower now, but has gained a
+precondition without which it passed with its rule removed.
+
+The bounds of `OverloadScenario` had been set after measuring, and three were then loosened. So we ran six seeds
+of each scenario with and without the fixes:
+
+| Measure | Without | With | Bound | Verdict |
+|---|---|---|---|---|
+| Replies in 2 s after an outage, with clients' timeouts | 0, once 1,036 | 2,440 to 2,765 | Over 1,500 | Discriminates |
+| The same with the proxy's timeouts | 1,242 to 1,825 | 2,274 to 2,481 | Over 1,500 | Catches 3 of 6 seeds, one of the two committed ones among them |
+| Replies in the next second, in both | 0 to 1,566 | 1,347 to 1,518 | Over 1,000 | Lowered without need; 1,200 again |
+| Bytes submitted by starved proxies | 10 to 21 MB | 4.1 to 5.7 MB | 4.2 to 7.9 MB | Discriminates |
+| Fetched by two lagging followers, in gaps | 2.26 to 2.50 | 2.01 to 2.09 | Under 2.5 | Too loose; now 2.25 |
+| Their outage | 656 to 883 ms | 478 to 623 ms | 645 to 755 ms | Catches 3 of 6 seeds. It was raised by two thirds, since the fixed code missed the first bound |
+
+## The check of commit af4d2ff
+
+The machines, the load of 300,000/s and the method are those of the previous check on separate machines. Each
+row is a single run on a new cluster, with the defaults except in run 7. The gap is the median generator's longest.
+
+| Run | Faults | Seconds | Committed | Gap | Attempts | Log entries | Violations |
+|---|---|---|---|---|---|---|---|
+| 1 | Power loss on the leader, on the next leader and the other replica of its zone, and on all five | 60 | 300,001 | 2.9 s | 596,576 | 14,481,929 | 0 |
+| 2 | The leader's machine destroyed and replaced | 130 | 299,932 | 144 ms | 1,189,820 | 31,454,743 | 0 |
+| 3 | A follower's machine destroyed and replaced. Only the last 45 s, after its catch-up, were recorded | 280 | 300,012 | 107 ms | 433,166 | 10,875,312 | 0 |
+| 4 | A follower's disk emptied, and two power losses during its transfer. As soon as it was ready, the disks of the leader and of another follower emptied | 80 | 299,886 | 3.8 s | 389,303 | 19,185,480 | 0 |
+| 5 | The leader's zone cut off for 14 s; 13 s later, the next leader's zone cut off in one direction for 3 s | 70 | 298,953 | 3.1 s | 559,617 | 16,818,037 | 0 |
+| 6 | Three times: two followers paused for 3 s, and the leader killed 1 s later | 60 | 299,971 | 1.1 s | 700,696 | 14,548,929 | 0 |
+| 7 | With `memory`: `SIGKILL` for all five; power loss on the leader and the other replica of its zone; power loss on two proxies and their generator | 50 | 285,011, by the other 19 | 1.9 s | 619,538 | 11,972,920 | 0 |
+
+After every run, all replicas were `normal`, with one position and one state hash, and none had needed an operator.
+
+- Finding 4 is fixed as far as the transfer goes: [both ended under load](separate-machines.md#repeated-on-commit-af4d2ff).
+  In run 4, two replacements that shared one source finished only 26 and 37 s after the load, which had lasted
+  for 27 s of their transfers.
+- Finding 5 remains. In run 5, nothing committed during the second cut. In run 4, the replacement was ready
+  but 90,000 batches behind when the majority needed it, which cost 3.8 s.
+- Run 4's recoveries were aborted during the transfer, after the choice of the incarnation. Aborts within that
+  choice remain covered only by the simulator and the model.
+
+The limits of the previous check apply, except that a proxy lost power once. Forced forwarding, deadlines and
+retention limits were not repeated.

@@ -118,9 +118,39 @@ deadlines had 26% fast commits and a p50 of 11.9 ms, against 8.8 ms with `leader
 The leader's profile is flat: no function has 6%. The tunnel's two processes take 0.5 to 0.8 of a core
 each, and the ordering thread 84% of one at 30,000 batches/s.
 
+## Repeated on commit af4d2ff
+
+[performance.md](../docs/performance.md#separate-machines) has the tables, and
+[independent-check.md](independent-check.md#the-check-of-commit-af4d2ff) the checked runs. The machines were
+other ones than before, so only large differences mean anything.
+
+| At 300,000/s | Before | Now |
+|---|---|---|
+| p50, in runs of 30 s | 8.3 to 9.3 ms (three) | 8.2 to 11.3 ms (six) |
+| The target: 1.5 loaded round trips and a flush | 6.3 ms | 5.0 to 7.4 ms; missed by a factor of 1.3 to 1.7 |
+| The leader loses power | 63, 96, 134 ms | 75, 92, 125 ms |
+| Two followers paused for 3 s, the leader killed 1 s later | 2.5 s (once) | 0.47, 0.69, 0.70, 0.86, 1.08, 1.10, 1.29 s |
+| A replacement's transfer | 67 MB/s, then 37 MB/s for the history; unfinished after 37 s of load | 84 and 122 MB/s; both finished under load |
+
+One more run with paused followers took 2.5 s, and looked like the old fault. The script had killed two
+leaders: each machine asked at its own instant whether it led, and the second asked 68 ms after the first.
+
+The transfer is no longer the only limit of a replacement. The slower one adopted its checkpoint 6.6 million
+entries behind, because its last round had taken 25 s, and then gained only about 70,000 entries a second.
+The faster one was 2.1 million behind, was ready after 9 s, and stayed over a million behind for another 16 s.
+A replica that is ready can therefore still delay a failover by seconds.
+
 ## Unexplained
 
-In two fault-free runs, and in both runs with a leader limited to 400 disk operations/s and 400 Mbit/s,
-the leader fell silent about 1.2 s into the load and lost its view. That is the time of the first
-checkpoint, and also of a scrape of its metrics, which takes the storage lock on the ordering thread.
-Two other runs had a view change whose cause we did not examine, with a leader on a slow host.
+On an earlier build, in two fault-free runs and in both runs with a leader limited to 400 disk operations/s
+and 400 Mbit/s, the leader fell silent about 1.2 s into the load and lost its view.
+
+On af4d2ff that happened in 6 of 31 starts of a new cluster, always within the first 1.5 s of the load. In
+the three whose logs we read for it, the leader joined the new view 60 to 130 ms after it had begun, so it had
+probably been silent for that long. Four of the six were at index 18,000 to 22,000, about the time of the first
+checkpoint. No later view change in these runs lacked a fault or a logged handover.
+
+We then sampled the ordering thread's kernel stack every 2 ms during the first seconds of 14 of those starts,
+and none had a view change. In the last three, which also sampled the socket's queue, the longest time in which it
+only grew was 49 ms, on a follower, of which 14 ms were spent waiting for a core. So the cause is unknown. First
+touches of memory that the host has not backed yet would fit, but we have no evidence for them.
