@@ -154,3 +154,8 @@ We then sampled the ordering thread's kernel stack every 2 ms during the first s
 and none had a view change. In the last three, which also sampled the socket's queue, the longest time in which it
 only grew was 49 ms, on a follower, of which 14 ms were spent waiting for a core. So the cause is unknown. First
 touches of memory that the host has not backed yet would fit, but we have no evidence for them.
+
+On b92fb47, with other machines, it happened in 1 of 5 starts, and once more while the audit read the log. Three
+sampled starts had no such view change, but the socket's queue grew for 40 to 57 ms nine times. The ordering thread was
+runnable each time, and waited for a core for 40 to 55% of it. All seven affected starts came seconds after the deletion
+of the previous run's data, over a gigabyte on each replica; nine other such starts were unaffected.
