@@ -158,4 +158,4 @@ touches of memory that the host has not backed yet would fit, but we have no evi
 On b92fb47, with other machines, it happened in 1 of 5 starts, and once more while the audit read the log. Three
 sampled starts had no such view change, but the socket's queue grew for 40 to 57 ms nine times. The ordering thread was
 runnable each time, and waited for a core for 40 to 55% of it. All seven affected starts came seconds after the deletion
-of the previous run's data, over a gigabyte on each replica; nine other such starts were unaffected.
+of the previous run's data, over a gigabyte on each replica; more such starts than that were unaffected.
