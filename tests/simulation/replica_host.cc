@@ -202,7 +202,10 @@ void ReplicaHost::restore_disk(const DiskImage& image) {
 void ReplicaHost::truncate_file(const std::string& path, uint64_t size) {
   world_.trace("{} has {} truncated to {} bytes", get_name(), path, size);
   crash();
+  const bool is_shortened = size < disk_.get_content(path).size();
   disk_.truncate_file(path, size);
+  // A start reads no history segment, so this damage stays unnoticed like a flipped bit.
+  if (is_shortened && path.ends_with(".segment")) truncated_segments_[path] = size;
   record_loss();
 }
 
@@ -217,11 +220,17 @@ void ReplicaHost::delete_file(const std::string& path) {
 
 void ReplicaHost::flip_bit(const std::string& path, uint64_t bit_index) {
   world_.trace("{} has a flipped bit in byte {} of {}", get_name(), bit_index / 8, path);
+  const bool undoes_flip = std::ranges::any_of(damaged_files_, [&](const DamagedFile& file) {
+    return file.path == path && file.bit_index == bit_index &&
+           disk_.get_content(path).starts_with(file.content);
+  });
   disk_.flip_bit(path, bit_index);
   // The prefix identifies the damaged file, and one of a few bytes would match intact files too.
   const uint64_t prefix_bytes = std::max<uint64_t>(bit_index / 8 + 1, 64);
-  damaged_files_.push_back(
-      {path, disk_.get_content(path).substr(0, prefix_bytes), get_start_count()});
+  if (!undoes_flip) {
+    damaged_files_.push_back(
+        {path, disk_.get_content(path).substr(0, prefix_bytes), bit_index, get_start_count()});
+  }
   record_loss();
 }
 
@@ -272,7 +281,12 @@ bool ReplicaHost::may_be_incomplete() {
   if (has_unrepaired_loss_ && is_normal() && node_->get_history().get_missing_count() == 0 &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
-    has_unrepaired_loss_ = !damaged_files_.empty();
+    std::erase_if(truncated_segments_, [this](const auto& segment) {
+      const auto& [path, size] = segment;
+      return std::ranges::count(disk_.list_files(), path) == 0 ||
+             disk_.get_content(path).size() > size;
+    });
+    has_unrepaired_loss_ = !damaged_files_.empty() || !truncated_segments_.empty();
   }
   return has_unrepaired_loss_ ||
          (is_power_loss_armed_ && options_.durability == Durability::kMemory);

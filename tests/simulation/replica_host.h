@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "ledger/ledger.h"
@@ -63,6 +64,7 @@ class ReplicaHost final : public Host {
   struct DamagedFile {
     std::string path;
     Bytes content;  // Through the damaged byte.
+    uint64_t bit_index;
     uint64_t start_count;
   };
 
@@ -91,6 +93,7 @@ class ReplicaHost final : public Host {
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;
+  std::map<std::string, uint64_t> truncated_segments_;  // The remaining size, by path.
 };
 
 }  // namespace cidrel::simulation
