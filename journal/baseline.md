@@ -42,8 +42,27 @@ That profile's 10 million preloaded credits also start it far behind. It also en
 random faults at 150,000/s, after 2, 8 and 7 minutes; we had blamed those on the builds that ran beside them.
 
 `auto` and `ordering = "leader"` both forward at `peak` with `memory`, yet `auto` had the higher p50 in all six
-pairs, by 3 to 35%, whichever ran first. We do not know why. It begins with deadlines, so its threads may
-reserve other cores.
+pairs, by 3 to 35%, whichever ran first. We guessed that it reserves other cores, since it begins with
+deadlines. Two pairs with the placement recorded refuted that: the cores, batch rates and sends were alike, and the p50
+was 186 and 207 us against 190 and 190. Nine further pairs on two other hosts gave -9 to +37%, with a median of +8%.
+The code is the same once `auto` forwards, and runs of one mode differ by more, so a small real cost is neither shown nor excluded.
+
+## The last comparison
+
+`baseline` (10 s) and `1d5a672efdf8` (60 s) alternately, three times each, with every reply checked and no violation:
+
+| Durability | Commit | p50 | p99 |
+|---|---|---|---|
+| `memory` | `baseline` | 36 (invalid), 23, 33 ms | 131, 110, 141 ms |
+| | `1d5a672` | 389, 356, 364 us | 3.3 ms, 1.7 ms, 1.8 s with 15 view changes |
+| `disk` | `baseline` | 56, 34 (invalid), 39 ms | 161, 145, 191 ms |
+| | `1d5a672` | 1.4, 5.3, 1.9 ms | 5.0 ms, 3% failed, 9.0 ms |
+
+Again two of six collapsed, each with its longest gap in the last seconds, and one on a host that withheld little CPU time. So we repeated
+six runs on `b92fb47` and sampled `/proc/diskstats`. One collapsed, from about 42 s. The disk's mean write time had risen from 0.25
+to 4.8 ms while its rate fell from 600 to 490 MB/s, and the backlog drained at 956 MB/s when it recovered. That points to the
+virtual disk and not to the checker's memory, which we had suspected. With `memory`, a stalled disk blocks execution on all five
+replicas at once, which would explain leaders resigning in turn; we have no logs of that run.
 
 ## Where the time went at `96fcede`
 

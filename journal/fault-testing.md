@@ -197,3 +197,7 @@ answered, which a view change usually prevents. A new fault scripts that case, a
 With that fault, seeds 100,001 to 110,000 passed and fired every probe of the product. None paused its load, and the
 simulator counted that probe as missing. It marks a concession and no code of the product, so it need not fire any
 more; its bound of 1% stays.
+
+The next run, on b92fb47, had two failures by seed 45,825, and was stopped. Both were faults of the simulator. In seed 39122 it
+truncated a history segment, took the restarted replica as repaired, and wiped the only other copy: two of three disks. In seed
+45825 it flipped one bit twice, and took the intact file as damaged forever.

@@ -14,6 +14,22 @@ buffer at the leader. They were not measured by themselves.
   of the first copy. Copies are now identical.
 - Forty proxies could have 40 MiB in flight towards a buffer of 16 MiB. A loss now halves a proxy's window.
 
+## Large batches under heavy loss
+
+A run of random faults at 300,000/s failed after 21 minutes: with 20% loss on every link, about 50 commands a second
+committed, and some proxies answered no `LOG.TAIL` in 30 s. The replicas were healthy and equal. A backlog makes batches of
+256 KiB, whose results fill some 20 datagrams. A reply carries timestamps, so each copy had another content hash and had to
+arrive whole, a chance of about 1%. Each attempt also needed the whole batch again. The simulator loses whole messages, so it could not show this.
+
+- A result over 1 KiB now leaves in a reply without the changing fields.
+- After a loss, a batch takes a quarter of the congestion window, 32 KiB at the least, so several recover at once.
+- The admission limit served the connection that had become ready last, so busy connections with old commands starved a new
+  one. They now go to the other end of the queue.
+
+The first two, measured only together, took the rate from under 5,000/s to about 120,000/s, and `LOG.TAIL` took 36 to 202 ms.
+With the third it took 112 to 306 ms in a longer run with one replica down. The new test with 50% loss takes 0.6 s, and had
+not ended after 50 s on the earlier build.
+
 ## Gaps at a follower
 
 The first fetcher dropped every sync after a gap, asked for payloads one round at a time, and lost a
