@@ -363,3 +363,16 @@ Two runs on other machines, with the same load and method:
 Both ended with all replicas `normal` and one state hash. In run 9, 46,000 to 105,000 writes a second committed during the
 loss, of 240,000 offered. Proxies answered `OVERLOADED` 252,428 times and `TIMEOUT` 30,042 times, and the backlog had
 drained 18 s after the loss ended. Two followers were still behind when the load ended, 17 s after that.
+
+## The review of commit 8f30963
+
+A model that did not write the change read it, and traced both seeds before and after it. Both failures were faults
+of the test. In seed 39122, r0's segment of positions 196 to 204 was truncated to 0 bytes, and r2's disk was wiped
+51 ms later, before the lagging r1 had copied them: two damaged disks of three, beyond promises 1 and 12. In seed
+45825, byte 59 of r0's identity file was flipped twice, so the intact content was recorded as damage, and the wait for
+a complete r0 never ended. The change weakens no checker, and both seeds pass; the truncation still happens, and is
+repaired after 62 ms. It does leave a weakness of the product untested: r0 was `normal`, with no missing entries,
+although `SegmentCatalog::load` had read the size 0. Only a read or the scrub, which begins at the start and runs at
+16 MiB/s, finds a truncation, and an operator who waits for `normal` can replace the last intact copy meanwhile. A
+size check in `load` would find an empty segment without further I/O, and a read of each trailer any truncation.
+Neither is built. A reading of the product commits from 7d2fa77 to 8f30963 found no fault of correctness.
