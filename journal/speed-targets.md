@@ -14,7 +14,7 @@ proxies and the generator share the cores and one disk. Hosts differ by up to a 
 | `customer`: 900 and 1,300 us | 1.2 to 1.4 ms; 2.2 to 2.9 ms | Forty pooled proxies with fan-out took 647 us without any delay, so a round trip makes 1.05 ms. Proxies on hosts of their own do not share cores | [forwarding](forwarding.md) |
 | `throughput`: 2 and 1 million/s | 0.80 to 1.13; 0.56 to 0.65 million/s | One thread executes a write in 0.6 us at best. A million/s with `disk` needs 1.75 GB/s of a 1.4 GB/s device | [execution](execution-cost.md) |
 | `late`, `memory`: 1.2 times `peak` | 1.0 to 1.65 times | A delayed sync blocks a follower until the gap is repaired. Sending each sync twice is untried | [loss](loss-and-lag.md#gaps-at-a-follower) |
-| `lossy`, `disk`: p99 4 ms | 3.9 to 22 ms | The p99 of `peak` is already 3.1 to 4.3 ms there | [disk](disk-roofline.md) |
+| `lossy`: p99 3 and 4 ms | 2.0 to 12 ms, met in four of six runs; 3.9 to 22 ms | With `disk`, the p99 of `peak` is already 3.1 to 4.3 ms. In three alternating pairs, `3645a21` had 1.7 to 2.4 and 3.3 to 7.5 ms against 2.7 to 12 and 7.4 to 20 ms, so the [overload fixes](overload.md) probably cost some of it. We did not find which | [disk](disk-roofline.md) |
 | Fast path, `disk`: 90% and 99% | 76 to 86%; 94 to 95% | A commit takes whichever quorum is complete first. We expect that a majority's sync sometimes beats the fourth flush, but did not count that | [write path](wal-write-path.md) |
 | `auto` within 5% | A median of 8% at `peak` with `memory`; -5 to +31% with `disk` | Runs of one mode differ by more. Other profiles were compared only once | [ordering](ordering-selection.md), [baseline](baseline.md) |
 | Separate machines: 1.5 round trips + a flush | 2.3 to 2.9 loaded round trips | Jitter rules out the fast path, so a commit takes three hops and a flush, after half a batch spacing that the packet limit forces | [separate machines](separate-machines.md) |
