@@ -201,3 +201,17 @@ more; its bound of 1% stays.
 The next run, on b92fb47, had two failures by seed 45,825, and was stopped. Both were faults of the simulator. In seed 39122 it
 truncated a history segment, took the restarted replica as repaired, and wiped the only other copy: two of three disks. In seed
 45825 it flipped one bit twice, and took the intact file as damaged forever.
+
+With those two corrected (8f30963), seeds 1 to 100,000 all passed and every probe fired. The medians were 1,182 commands,
+11 view changes and 58 faults. The seeded bugs were last run in full on 1d5a672.
+
+## Thirty minutes at 300,000/s
+
+Seed 1 with `disk`, 6 proxies, 3,000 connections and 60 s of retention, on one 32-vCPU machine:
+
+| Build | Result |
+|---|---|
+| 7d2fa77 | Failed in round 136, after 21 minutes: [almost no commits with 20% loss](loss-and-lag.md#large-batches-under-heavy-loss) |
+| b92fb47, beside the simulator on 14 to 20 cores | All 196 rounds made progress without an operator. The checker fell 90 s behind, and the log was trimmed past it at 289 of 305 million entries |
+
+A check that ends with an error prints no violations, so neither run is evidence of their absence. That should be changed.

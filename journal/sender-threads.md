@@ -48,3 +48,6 @@ Each job has a flag that its sender claims. If the oldest job stays unclaimed fo
 2 ms, the event loop claims and sends the queued jobs, and sends inline until the thread has run again. The
 thread now sleeps on a semaphore, because with a condition variable the event loop could wait for a mutex
 that the descheduled thread held. The leader of one `soak` run of 48 s took over 436 times.
+
+Afterwards, no node logged a warning or a suspicion in a checked `soak` of 11 minutes. That run still failed: 0.6% of its commands
+were refused or unanswered, and we lost its summary, so the cause is unknown. That host's disk had slowed down in other runs.
