@@ -213,5 +213,11 @@ Seed 1 with `disk`, 6 proxies, 3,000 connections and 60 s of retention, on one 3
 |---|---|
 | 7d2fa77 | Failed in round 136, after 21 minutes: [almost no commits with 20% loss](loss-and-lag.md#large-batches-under-heavy-loss) |
 | b92fb47, beside the simulator on 14 to 20 cores | All 196 rounds made progress without an operator. The checker fell 90 s behind, and the log was trimmed past it at 289 of 305 million entries |
+| b92fb47, alone | Failed in round 214, after 29 minutes: no commit for 30 s. **Not fixed** |
 
-A check that ends with an error prints no violations, so neither run is evidence of their absence. That should be changed.
+In that round every link had 20% loss and a round trip of 40 ms, and two replicas were paused. The remaining majority needed a replica that
+had just restarted 449,000 entries behind. It fetched 151,000 of them in 30 s, so it was slow and not stuck. Its fetch window of 1 MiB, with
+several attempts for each round trip's losses, is the likely limit; that was not measured.
+
+A check that ends with an error prints no violations, and none of these runs reached the checker's report. So they are no evidence of the
+absence of violations. That should be changed.
