@@ -184,7 +184,7 @@ which have since been fixed in the product.
 
 All 28 seeded bugs were caught: 27 on commit 0a53896, and `rebuild-threshold-grows-too-fast` on d39659f.
 
-### The latest run
+### Later runs of 100,000
 
 Seeds 1 to 100,000 on commit 1d5a672 all passed, in 10.4 minutes with 28 jobs and 257 CPU-minutes. The medians were
 1,181 commands, 12 view changes and 58 faults. The slowest seed took 16 s of CPU time, and 5 paused their load. All 29

@@ -376,3 +376,11 @@ although `SegmentCatalog::load` had read the size 0. Only a read or the scrub, w
 16 MiB/s, finds a truncation, and an operator who waits for `normal` can replace the last intact copy meanwhile. A
 size check in `load` would find an empty segment without further I/O, and a read of each trailer any truncation.
 Neither is built. A reading of the product commits from 7d2fa77 to 8f30963 found no fault of correctness.
+
+## Two further changes to fault tests
+
+By reading, a reviewer who wrote neither found both at least as strict:
+
+- 447e443 adds a fault to the simulator and removes a probe's exemption. The other faults get about 5% fewer draws. With 1 or 3 replicas
+  the new fault does nothing but is counted, so counts of faults are slightly too high. The seeded bugs have not been run since.
+- 53280ae gives the fault runner more load workers. The rate, the limits and the seeds of the faults are unchanged.
