@@ -81,6 +81,13 @@ because an unanswered attempt on such a proxy holds back the seal for as long.
 The largest remaining cost in the soak is cache and TLB misses on the account and ID tables, a quarter
 of the time.
 
+## A check that ends early
+
+An error, such as `TRIMMED` or a failed worker, replaced the report, and the fault runner killed the load when it gave up. So
+exactly the runs that had failed hid their violations. Calling `finish()` anyway would be wrong: every reply beyond the last
+entry read would count as a lost write. A report now carries the error beside its counts. Violations are also printed when they
+are found, and the progress line has the counts, because a check can wait on an unavailable cluster until it is killed.
+
 ## Limits
 
 - Two attempts without replies on one connection are not ordered against each other: the first may

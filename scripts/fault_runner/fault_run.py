@@ -5,6 +5,7 @@ must be ready, with the same state hash. The exit status is 0 only if all of tha
 """
 
 import argparse
+import contextlib
 import json
 import random
 import shutil
@@ -22,6 +23,7 @@ LOG_BYTES_PER_COMMAND = 150
 PROGRESS_TIMEOUT_SECONDS = 30
 READINESS_TIMEOUT_SECONDS = 120
 CHECK_TIMEOUT_SECONDS = 600
+ABORTED_CHECK_TIMEOUT_SECONDS = 30
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -79,8 +81,19 @@ class FaultRun:
             "--wait", "sleep", "--workers", arguments.rate // 40_000 + 1, "--check", "stream",
             "--tolerate-unavailability", "--json", self.result_path)
 
-    def read_bench_output(self) -> str:
-        return self.cluster.get_log_path("bench").read_text(errors="replace")[-4000:]
+    def report_aborted_check(self) -> None:
+        """Ends the load, and prints the violations so far and how much was checked."""
+        if not self.bench:
+            return
+        self.bench.terminate()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.bench.wait(ABORTED_CHECK_TIMEOUT_SECONDS)
+        output = self.cluster.get_log_path("bench").read_text(errors="replace")
+        lines = output.splitlines()
+        count_lines = [line for line in lines if " violations" in line] or ["nothing was checked"]
+        print(f"the output of the load ends with:\n{output[-4000:]}")
+        print(f"the last state of the check: {count_lines[-1]}",
+              *(line for line in lines if line.startswith("violation: ")), sep="\n", flush=True)
 
     def wait_for_progress(self, proxies: list[str]) -> None:
         """Waits until each of `proxies` has reported a tail beyond the first that any reported."""
@@ -89,7 +102,7 @@ class FaultRun:
 
         def has_tail_advanced() -> bool:
             if self.bench and self.bench.poll() is not None:
-                raise RunFailure(f"the load ended early:\n{self.read_bench_output()}")
+                raise RunFailure("the load ended early")
             for proxy in sorted(pending):
                 if (tail := self.cluster.fetch_tail(proxy)) is not None:
                     tails.append(tail)
@@ -152,7 +165,7 @@ class FaultRun:
         assert self.bench
         self.bench.terminate()
         if self.bench.wait(CHECK_TIMEOUT_SECONDS) != 0:
-            raise RunFailure(f"the check failed:\n{self.read_bench_output()}")
+            raise RunFailure("the check failed")
         result = json.loads(self.result_path.read_text())
         return {key: result[key] for key in ("check", "errors", "view_changes")}
 
@@ -211,6 +224,7 @@ def main() -> int:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     log_event(f"seed {arguments.seed}")
     run = FaultRun(arguments)
+    summary = None
     try:
         summary = run.run_faults()
     except (RunFailure, subprocess.TimeoutExpired) as failure:
@@ -220,7 +234,11 @@ def main() -> int:
         print(f"the logs and the data are in {arguments.dir}")
         return 1
     finally:
-        run.kill_processes()
+        try:
+            if summary is None:
+                run.report_aborted_check()
+        finally:
+            run.kill_processes()
     for directory in (run.cluster.directory / "data", run.schedule.copy_directory):
         shutil.rmtree(directory, ignore_errors=True)
     log_event("PASSED")

@@ -64,7 +64,11 @@ class Benchmark {
       const Status clear_status = control_->clear_faults();
       if (status) status = clear_status;
     }
-    if (status) status = finish_run();
+    if (status) {
+      status = finish_run();
+    } else if (verifier_) {
+      status = check::convert_to_status(verifier_->abort_check(status.get_error()));
+    }
     if (!status && scratch_cluster_) scratch_cluster_->print_log_tails();
     CIDREL_RETURN_IF_ERROR(status);
     if (!options_.tolerates_lag && !options_.tolerates_unavailability &&
@@ -271,8 +275,9 @@ class Benchmark {
   Status finish_check() {
     print_progress("checking every reply against the log");
     const MonotonicTime start_time = read_monotonic_time();
-    CIDREL_ASSIGN_OR_RETURN(const check::CheckReport report, verifier_->finish());
-    result_["check"] = {{"attempts", report.attempt_count},
+    const check::CheckReport report = verifier_->finish();
+    result_["check"] = {{"complete", report.completion_status.is_ok()},
+                        {"attempts", report.attempt_count},
                         {"log_entries", report.log_entry_count},
                         {"final_retries", verifier_->get_sample_size()},
                         {"unverified", report.unverified_count},
@@ -289,7 +294,9 @@ class Benchmark {
   Status finish_run() {
     Status status;
     if (options_.measures_log_read) status = measure_log_read();
-    if (status && verifier_) status = finish_check();
+    if (verifier_) {
+      if (Status check_status = finish_check(); !check_status) status = std::move(check_status);
+    }
     if (status && failure_count_ > 0 && !options_.tolerates_unavailability) {
       status = make_error("{} commands were refused or unanswered: {}", failure_count_,
                           result_["errors"].dump());

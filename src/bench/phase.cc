@@ -34,9 +34,11 @@ Status Phase::handle_progress(MonotonicTime send_time, MonotonicTime receive_tim
     const Duration elapsed = receive_time - std::exchange(last_print_time_, receive_time);
     fmt::print(stderr, "{:<8}{:>5} s {}{}\n", Duration(second * 1s) <= warmup_ ? "warm-up" : label_,
                second, statistics_->take_progress_line(elapsed),
-               checks_during_load_
-                   ? fmt::format("   check lag {:.1f} s", convert_to_seconds(check_lag))
-                   : "");
+               checks_during_load_ ? fmt::format("   check lag {:.1f} s, {} entries, {} violations",
+                                                 convert_to_seconds(check_lag),
+                                                 verifier_->get_checked_entry_count(),
+                                                 verifier_->get_violation_count())
+                                   : "");
   }
   return verifier_ ? verifier_->seal(send_time) : Status();
 }

@@ -88,12 +88,12 @@ std::string format_summary(const Json& result) {
                            (result["valid"] == true ? "" : "; INVALID: the generator fell behind"));
   if (result.contains("check")) {
     const Json& check = result["check"];
-    add_line(
-        "check",
-        fmt::format("{} attempts against {} log entries in {:.1f} s: {} violations, {} unverified",
-                    check["attempts"].dump(), check["log_entries"].dump(),
-                    get_number(check, "seconds"), check["violation_count"].dump(),
-                    check["unverified"].dump()));
+    add_line("check",
+             fmt::format(
+                 "{} attempts against {} log entries in {:.1f} s: {} violations, {} unverified{}",
+                 check["attempts"].dump(), check["log_entries"].dump(),
+                 get_number(check, "seconds"), check["violation_count"].dump(),
+                 check["unverified"].dump(), check["complete"] == true ? "" : "; INCOMPLETE"));
     if (check.contains("max_lag_seconds")) {
       add_line("check lag", fmt::format("at most {:.1f} s", get_number(check, "max_lag_seconds")));
     }

@@ -94,14 +94,19 @@ void Verifier::enqueue_chunk(MonotonicTime seal_time) {
   chunk_added_.notify_one();
 }
 
-Result<check::CheckReport> Verifier::finish() {
+check::CheckReport Verifier::finish() {
   start_checking();
   const Status sample_status = retry_sample();
   enqueue_chunk(kNever);
-  CIDREL_RETURN_IF_ERROR(stop_checking());
+  if (const Status status = stop_checking(); !status) return abort_check(status.get_error());
   check::CheckReport report = checker_.finish();
-  if (report.violation_count == 0) CIDREL_RETURN_IF_ERROR(sample_status);
+  report.completion_status = sample_status;
   return report;
+}
+
+check::CheckReport Verifier::abort_check(const Error& error) {
+  std::ignore = stop_checking();  // `error` came first.
+  return checker_.make_partial_report(error);
 }
 
 Status Verifier::retry_sample() {
@@ -165,12 +170,24 @@ Status Verifier::parse_chunk(const Chunk& chunk, check::ParsedAttempts& attempts
 
 Status Verifier::check_attempts(check::ParsedAttempts& attempts, MonotonicTime seal_time) {
   checker_.add_attempts(attempts);
-  CIDREL_RETURN_IF_ERROR(feeder_.seal_and_feed(seal_time));
-  checked_time_ = seal_time;
-  return {};
+  Status status = feeder_.seal_and_feed(seal_time);
+  publish_findings();
+  if (status) checked_time_ = seal_time;
+  return status;
+}
+
+// Prints each violation at once, since the process may be killed before its final report.
+void Verifier::publish_findings() {
+  const check::CheckReport& report = checker_.get_report();
+  for (size_t index = violation_count_; index < report.violations.size(); ++index) {
+    fmt::print(stderr, "violation: {}\n", report.violations[index]);
+  }
+  violation_count_ = report.violation_count;
+  checked_entry_count_ = report.log_entry_count;
 }
 
 Result<std::span<const check::ParsedEntry>> Verifier::read_log_entries() {
+  publish_findings();  // The read blocks while the cluster is unavailable.
   CIDREL_ASSIGN_OR_RETURN(const ParallelLogReader::Page* page, log_reader_.read_page());
   if (log_writer_) {
     log_writer_->write_log_entries(page->encoding);

@@ -36,10 +36,14 @@ class Verifier {
   // Every attempt sent before `time` has been added. Returns an error once the check has failed.
   Status seal(MonotonicTime time);
   // Retries a sample of the acknowledged writes, then completes the check.
-  Result<check::CheckReport> finish();
+  check::CheckReport finish();
+  // Ends the check of a run that failed with `error`, and returns the findings so far.
+  check::CheckReport abort_check(const Error& error);
 
   // Every attempt sent before this time has been checked against the log.
   MonotonicTime get_checked_time() const { return checked_time_; }
+  uint64_t get_checked_entry_count() const { return checked_entry_count_; }
+  uint64_t get_violation_count() const { return violation_count_; }
   // True if more than a few seconds of work are queued.
   bool is_backlogged() const;
   Position get_start_position() const { return options_.start_position; }
@@ -60,6 +64,7 @@ class Verifier {
   Status check_chunks(const std::stop_token& stop);
   Status parse_chunk(const Chunk& chunk, check::ParsedAttempts& attempts);
   Status check_attempts(check::ParsedAttempts& attempts, MonotonicTime seal_time);
+  void publish_findings();
   Result<std::span<const check::ParsedEntry>> read_log_entries();
 
   // The caller's thread.
@@ -76,6 +81,8 @@ class Verifier {
   std::deque<Chunk> chunks_;
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<MonotonicTime> checked_time_;
+  std::atomic<uint64_t> checked_entry_count_ = 0;
+  std::atomic<uint64_t> violation_count_ = 0;
   Status status_;
 
   // The parsing thread.

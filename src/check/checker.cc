@@ -133,6 +133,8 @@ class HistoryChecker::Implementation {
     return report_;
   }
 
+  const CheckReport& get_report() const { return report_; }
+
  private:
   struct Acknowledgement {
     MonotonicTime time;
@@ -465,6 +467,13 @@ std::span<const ParsedEntry> HistoryChecker::add_log_entries(std::span<const Par
 }
 
 Position HistoryChecker::get_tail() const { return implementation_->get_tail(); }
+const CheckReport& HistoryChecker::get_report() const { return implementation_->get_report(); }
 CheckReport HistoryChecker::finish() { return implementation_->finish(); }
+
+CheckReport HistoryChecker::make_partial_report(const Error& error) const {
+  CheckReport report = get_report();
+  report.completion_status = error;
+  return report;
+}
 
 }  // namespace cidrel::check

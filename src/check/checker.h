@@ -37,9 +37,13 @@ class HistoryChecker {
   // The same for entries that are already parsed.
   std::span<const ParsedEntry> add_log_entries(std::span<const ParsedEntry> entries);
   Position get_tail() const;
+  const CheckReport& get_report() const;
 
   // Reports the replies that the log does not account for. No other call may follow.
   CheckReport finish();
+  // Returns the findings so far, for a check that `error` has ended. Unlike finish(), it does not
+  // take a reply beyond the added log entries for a lost write.
+  CheckReport make_partial_report(const Error& error) const;
 
  private:
   class Implementation;

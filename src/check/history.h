@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/result.h"
 #include "base/time.h"
 #include "base/types.h"
 
@@ -39,6 +40,8 @@ struct CheckReport {
   uint64_t unverified_count = 0;
   uint64_t violation_count = 0;
   std::vector<std::string> violations;  // The first few. Each names its kind and the commands.
+  // An Error if the check ended early. The other fields then cover the part that was checked.
+  Status completion_status;
 };
 
 }  // namespace cidrel::check

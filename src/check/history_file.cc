@@ -134,8 +134,13 @@ Result<Recording> Recording::open(const std::string& path, std::string_view form
   return recording;
 }
 
-Result<CheckReport> Recording::check_history(LogSource log) const {
+CheckReport Recording::check_history(LogSource log) const {
   HistoryChecker checker(options_);
+  const Status status = feed_checker(checker, std::move(log));
+  return status ? checker.finish() : checker.make_partial_report(status.get_error());
+}
+
+Status Recording::feed_checker(HistoryChecker& checker, LogSource log) const {
   LogFeeder<ByteView> feeder(checker, std::move(log));
   MonotonicTime sealed_time = MonotonicTime::min();
   RespReader reader(records_);
@@ -155,8 +160,7 @@ Result<CheckReport> Recording::check_history(LogSource log) const {
     }
     checker.add_attempt(*attempt);
   }
-  CIDREL_RETURN_IF_ERROR(feeder.seal_and_feed(kNever));
-  return checker.finish();
+  return feeder.seal_and_feed(kNever);
 }
 
 LogSource Recording::get_log_source() const {
@@ -164,9 +168,17 @@ LogSource Recording::get_log_source() const {
 }
 
 Status convert_to_status(const CheckReport& report) {
+  std::string findings = fmt::format("{} violations", report.violation_count);
+  if (report.violation_count > 0) {
+    findings += fmt::format(":\n  {}", fmt::join(report.violations, "\n  "));
+  }
+  if (!report.completion_status) {
+    return make_error("{}\nthe check is incomplete: {} attempts against {} log entries have {}",
+                      report.completion_status.get_error().message, report.attempt_count,
+                      report.log_entry_count, findings);
+  }
   if (report.violation_count == 0) return {};
-  return make_error("the history has {} violations:\n  {}", report.violation_count,
-                    fmt::join(report.violations, "\n  "));
+  return make_error("the history has {}", findings);
 }
 
 }  // namespace cidrel::check

@@ -43,14 +43,15 @@ class Recording {
   const CheckOptions& get_options() const { return options_; }
   // For a history: accepts log entries that no attempt accounts for, whatever its header says.
   void allow_other_clients() { options_.allows_other_clients = true; }
-  // For a history: checks it against `log`, which starts after `start_position`. An error means
-  // that the history or the log could not be read.
-  Result<CheckReport> check_history(LogSource log) const;
+  // For a history: checks it against `log`, which starts after `start_position`. The report is
+  // partial if the history or the log could not be read to its end.
+  CheckReport check_history(LogSource log) const;
   // For a log: returns a source of its entries. The recording must outlive it.
   LogSource get_log_source() const;
 
  private:
   static Result<Recording> open(const std::string& path, std::string_view format);
+  Status feed_checker(HistoryChecker& checker, LogSource log) const;
 
   std::string path_;
   std::shared_ptr<const char> mapping_;
@@ -58,7 +59,7 @@ class Recording {
   CheckOptions options_;
 };
 
-// Returns an error that lists the violations, if there are any.
+// Returns an error that lists the violations, if there are any or the check is incomplete.
 Status convert_to_status(const CheckReport& report);
 
 }  // namespace cidrel::check

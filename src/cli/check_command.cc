@@ -34,6 +34,7 @@ Result<check::CheckReport> check_recording(const CheckArguments& arguments) {
 
 Status run_check(const CheckArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const check::CheckReport report, check_recording(arguments));
+  if (!report.completion_status) return check::convert_to_status(report);
   fmt::print("{} attempts against {} log entries: {} violations, {} unverified\n",
              report.attempt_count, report.log_entry_count, report.violation_count,
              report.unverified_count);

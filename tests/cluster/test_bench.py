@@ -94,6 +94,16 @@ def test_fails_on_an_entry_that_it_did_not_send(shared_cluster):
     run_cidrel(*arguments, "--fault-command", f"{append} foreign-2 text", "--allow-other-clients")
 
 
+def test_reports_the_violations_of_a_run_that_ends_with_an_error(shared_cluster):
+    fault = f"redis-cli -p {shared_cluster.get_client_port()} LOG.APPEND foreign-3 text; exit 1"
+    result = run_cidrel("bench", *SMALL_LOAD, "--duration", 4, "--check", "stream", "--config",
+                        shared_cluster.config_path, "--fault-command", fault, check=False)
+    assert result.returncode == 1
+    _, report = result.stderr.split("the check is incomplete: ")
+    assert " log entries have 1 violations" in report
+    assert 'unsent command: the log has ["LOG.APPEND", "foreign-3"' in report
+
+
 def test_retries_through_other_proxies_until_interrupted(cluster, tmp_path):
     path = tmp_path / "result.json"
     arguments = (BINARY, "bench", *SMALL_LOAD, "--duration", 600, "--config", cluster.config_path,

@@ -59,15 +59,39 @@ TEST_F(RecordingTest, ChecksAWrittenHistory) {
   EXPECT_THAT(convert_to_status(*check_recording("")).get_error().message, HasSubstr("lost write"));
 }
 
+TEST_F(RecordingTest, ReportsTheViolationsBeforeALogError) {
+  write_history(6);
+  const Bytes entry = encode_entry("LOG.APPEND foreign x", "11 ok");
+  int read_count = 0;
+  const CheckReport report =
+      Recording::open_history(path_)->check_history([&]() -> Result<ByteView> {
+        if (++read_count > 1) return make_error("TRIMMED");
+        return ByteView(entry);
+      });
+  EXPECT_THAT(convert_to_status(report).get_error().message,
+              testing::AllOf(HasSubstr("TRIMMED"), HasSubstr("2 attempts against 1 log entries"),
+                             HasSubstr("foreign")));
+}
+
+TEST_F(RecordingTest, UnreadableLogIsAnErrorWithoutALostWrite) {
+  write_history(6);
+  const CheckReport report =
+      Recording::open_history(path_)->check_history([] { return make_error("TRIMMED"); });
+  EXPECT_EQ(report.violation_count, 0);
+  EXPECT_FALSE(convert_to_status(report));
+}
+
 TEST_F(RecordingTest, RejectsAnAttemptBeforeItsSeal) {
   write_history(4);
-  EXPECT_THAT(check_recording(log_).get_error().message, HasSubstr("before the seal at 5 ns"));
+  EXPECT_THAT(convert_to_status(*check_recording(log_)).get_error().message,
+              HasSubstr("before the seal at 5 ns"));
 }
 
 TEST_F(RecordingTest, RejectsATruncatedFile) {
   write_history(6);
   std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
-  EXPECT_THAT(check_recording(log_).get_error().message, HasSubstr("malformed attempt at byte"));
+  EXPECT_THAT(convert_to_status(*check_recording(log_)).get_error().message,
+              HasSubstr("malformed attempt at byte"));
 }
 
 TEST_F(RecordingTest, RejectsAnotherFormatOrVersion) {
