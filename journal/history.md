@@ -70,3 +70,11 @@ and also catches an archive that holds a log given up in an accepted loss.
 
 A restart drops the segments after the checkpoint rather than skipping the repeated appends, for the
 same reason: an accepted loss can give those positions other entries.
+
+## Truncated segments at start
+
+A start took each segment's size and read nothing, so a replica with a truncated one reported `normal`, and an operator could
+replace the disk with the last other copy. Neither the name nor a manifest records the expected size. The trailer shows truncation,
+but a read for each segment would make the restart time follow the log's length: a day at peak has about 86,000 segments. So the
+start checks the newest 128, and the repair job the others. Unchecked entries count as missing, which readiness already waits for.
+The simulator no longer counts a replica as faulty for as long as a truncated segment is unnoticed.

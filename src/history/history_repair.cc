@@ -30,7 +30,8 @@ HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
       options_(options) {}
 
 Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner) {
-  Result<bool> result = false;
+  Result<bool> result = catalog_.check_next_trailers();
+  if (!result || *result) return result;
   Position from = catalog_.get_summary().first_position;
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {

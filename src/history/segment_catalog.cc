@@ -43,9 +43,38 @@ Status SegmentCatalog::load(bool is_strict) {
         const auto file,
         file_system_.open_file(get_path(*range), OpenMode::kRead, Caching::kBuffered));
     CIDREL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-    insert_entry({{*range, size}});
+    insert_entry({{*range, size}, /*is_damaged=*/false, /*is_checked=*/false});
+    last_unchecked_position_ = range->last;
   }
+  if (!is_strict) CIDREL_RETURN_IF_ERROR(check_next_trailers());
   return {};
+}
+
+std::optional<PositionRange> SegmentCatalog::find_last_unchecked() {
+  const std::scoped_lock lock(mutex_);
+  for (auto entry = segments_.upper_bound(last_unchecked_position_); entry != segments_.begin();) {
+    last_unchecked_position_ = (--entry)->first;
+    if (!entry->second.is_checked) return entry->second.range;
+  }
+  return std::nullopt;
+}
+
+Result<bool> SegmentCatalog::check_next_trailers() {
+  for (size_t count = 0; count < kTrailersPerCheck; ++count) {
+    const std::optional<PositionRange> range = find_last_unchecked();
+    if (!range) return count > 0;
+    if (const Result<SegmentReader> reader = open_segment(*range); !reader) {
+      if (is_resource_exhaustion(reader.get_error())) return reader.get_error();
+      record_failure(*range, reader.get_error());
+    }
+    const std::scoped_lock lock(mutex_);
+    if (const auto entry = segments_.find(range->last); entry != segments_.end()) {
+      CatalogEntry checked = entry->second;
+      checked.is_checked = true;
+      insert_entry(checked);
+    }
+  }
+  return true;
 }
 
 Status SegmentCatalog::truncate(Position last_position, const std::string& archive_location,
@@ -301,14 +330,14 @@ void SegmentCatalog::insert_entry(const CatalogEntry& entry) {
   erase_entry(entry.range.last);
   segments_[entry.range.last] = entry;
   file_bytes_ += entry.file_bytes;
-  if (!entry.is_damaged) intact_entry_count_ += entry.range.get_count();
+  intact_entry_count_ += entry.count_intact_entries();
 }
 
 void SegmentCatalog::erase_entry(Position last_position) {
   const auto node = segments_.extract(last_position);
   if (!node) return;
   file_bytes_ -= node.mapped().file_bytes;
-  if (!node.mapped().is_damaged) intact_entry_count_ -= node.mapped().range.get_count();
+  intact_entry_count_ -= node.mapped().count_intact_entries();
 }
 
 }  // namespace cidrel

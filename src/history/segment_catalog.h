@@ -28,7 +28,7 @@ struct CatalogSummary {
   Position last_position;  // Of the newest segment.
   uint64_t segment_count = 0;
   uint64_t file_bytes = 0;
-  uint64_t intact_entry_count = 0;
+  uint64_t intact_entry_count = 0;  // In segments that are checked and not damaged.
 
   uint64_t count_missing(Position through) const {
     const uint64_t expected_count = PositionRange{first_position, through}.get_count();
@@ -38,17 +38,29 @@ struct CatalogSummary {
 
 struct CatalogEntry : SegmentInfo {
   bool is_damaged = false;
+  bool is_checked = true;  // False from load() until its trailer has been read.
+
+  uint64_t count_intact_entries() const {
+    return is_checked && !is_damaged ? range.get_count() : 0;
+  }
 };
 
 // The segments of one directory: 80 bytes of memory each. Thread-safe. A call that has a Status or
 // a Result blocks on the disk; the others hold a mutex that is never held across I/O.
 class SegmentCatalog {
  public:
+  static constexpr size_t kTrailersPerCheck = 128;
+
   SegmentCatalog(FileSystem& file_system, std::string directory)
       : file_system_(file_system), directory_(std::move(directory)) {}
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
+  // Without `is_strict`, it then calls check_next_trailers() once.
   Status load(bool is_strict);
+  // Reads the trailers and indexes of the next kTrailersPerCheck loaded segments, newest first, and
+  // so marks the truncated ones as damaged. Returns false if none was left. A segment's entries
+  // count as missing until then, so readiness waits for a long history, but the start does not.
+  Result<bool> check_next_trailers();
   // Before other threads use the catalog: sets aside the entries after `last_position`.
   Status truncate(Position last_position, const std::string& archive_location,
                   uint64_t block_bytes);
@@ -85,6 +97,7 @@ class SegmentCatalog {
   Status set_archived_position(Position position);
 
  private:
+  std::optional<PositionRange> find_last_unchecked();
   Result<SegmentReader> open_segment(PositionRange range);
   Status retire_file(PositionRange range, const IoPacing& pacing);
   void record_failure(PositionRange range, const Error& error);
@@ -98,6 +111,7 @@ class SegmentCatalog {
   mutable std::mutex mutex_;
   HistoryBounds bounds_;
   std::map<Position, CatalogEntry> segments_;  // By last position. The ranges are disjoint.
+  Position last_unchecked_position_;           // No later segment is unchecked.
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;
   std::multiset<Position> open_segments_;  // The last position of each reader's segment.

@@ -202,10 +202,7 @@ void ReplicaHost::restore_disk(const DiskImage& image) {
 void ReplicaHost::truncate_file(const std::string& path, uint64_t size) {
   world_.trace("{} has {} truncated to {} bytes", get_name(), path, size);
   crash();
-  const bool is_shortened = size < disk_.get_content(path).size();
   disk_.truncate_file(path, size);
-  // A start reads no history segment, so this damage stays unnoticed like a flipped bit.
-  if (is_shortened && path.ends_with(".segment")) truncated_segments_[path] = size;
   record_loss();
 }
 
@@ -281,12 +278,7 @@ bool ReplicaHost::may_be_incomplete() {
   if (has_unrepaired_loss_ && is_normal() && node_->get_history().get_missing_count() == 0 &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
-    std::erase_if(truncated_segments_, [this](const auto& segment) {
-      const auto& [path, size] = segment;
-      return std::ranges::count(disk_.list_files(), path) == 0 ||
-             disk_.get_content(path).size() > size;
-    });
-    has_unrepaired_loss_ = !damaged_files_.empty() || !truncated_segments_.empty();
+    has_unrepaired_loss_ = !damaged_files_.empty();
   }
   return has_unrepaired_loss_ ||
          (is_power_loss_armed_ && options_.durability == Durability::kMemory);

@@ -93,7 +93,6 @@ class ReplicaHost final : public Host {
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;
-  std::map<std::string, uint64_t> truncated_segments_;  // The remaining size, by path.
 };
 
 }  // namespace cidrel::simulation

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "history/segment_catalog.h"
 #include "unit/history/history_harness.h"
 
 namespace cidrel {
@@ -198,6 +199,28 @@ TEST_F(HistoryTest, ReadOfDamagedSegmentFailsUntilItIsRepaired) {
     ASSERT_TRUE(wait_until([&] { return get_history(0).get_missing_count() == 0; }));
   }
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {500}}));
+}
+
+TEST_F(HistoryTest, OpenFindsATruncatedSegment) {
+  start_cluster(500);
+  replicas[0].disk.truncate_file(list_segments(replicas[0].disk)[2], 100);
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_GT(get_history(0).get_missing_count(), 0);
+  ASSERT_TRUE(wait_until([&] { return get_history(0).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {500}}));
+}
+
+TEST_F(HistoryTest, LongHistoryCountsAsMissingUntilEveryTrailerIsChecked) {
+  options.segment_bytes = 256;
+  start_cluster(4000);
+  const std::vector<std::string> paths = list_segments(replicas[0].disk);
+  ASSERT_GT(paths.size(), 2 * SegmentCatalog::kTrailersPerCheck);
+  replicas[0].disk.truncate_file(paths[1], 100);
+  ASSERT_TRUE(open_replica(0));
+  replicas[0].runners.suspend_runners("history-scrub", scheduler.get_time() + 1h);
+  EXPECT_GT(get_history(0).get_missing_count(), 0);
+  ASSERT_TRUE(wait_until([&] { return get_history(0).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
 }
 
 TEST_F(HistoryTest, ScrubRepairsWhenEveryCopyHasAnotherDamagedBlock) {
