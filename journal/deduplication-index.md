@@ -195,8 +195,19 @@ held about 135 MB, 61 MB of it in one arena. The fill ran beside other work and 
 their peaks. The floor is log2(2^44 / N) + 1.44 bits and the run's tag, about 2.4 bytes. Not built: unary counts (0.08 bytes
 more), and block indexes outside the heap. `malloc_trim` would lock the ordering thread's arena and undo its prefaulting.
 
-Nothing bounds the count of runs while merges lag. They cost a descriptor each and no more memory per ID, and a pause
-for a whole merge would make every leader hand over, so I left it.
+## A bound on the count of runs
+
+Nothing bounded the count of runs while merges lagged, and one fill reached 419. Execution now pauses while 48 runs wait behind
+a tier's current merge.
+
+| Option | Why not |
+|---|---|
+| A bound on all runs | Deadlocks: a small window forbids merges, and only further execution expires runs. A failed merge is repeated only after a seal. |
+| A fixed bound on the runs behind a merge under way | After merges have failed for a while, the pause would last until the whole excess is merged. |
+| **That bound, but each merge admits at least 4 runs** | Chosen. A pause ends with one merge, which removes 15 or 16 runs. |
+
+Merge steps count as progress of blocked execution, so a leader does not resign over the pause. In practice only the first tier
+reaches the bound, where a merge has 200 MB: the tiers' merges take turns by bytes, so a later tier merges as fast as it is fed.
 
 ## Commit latency with a large index
 

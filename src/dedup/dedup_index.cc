@@ -250,10 +250,13 @@ Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) co
 
 bool DedupIndex::has_capacity() const {
   const Implementation& self = *implementation_;
-  return self.runs.count_unsearchable_seals() < self.context.get_options().max_unsearchable_seals;
+  return self.runs.count_unsearchable_seals() < self.context.get_options().max_unsearchable_seals &&
+         !self.merges.is_backlogged();
 }
 
 uint64_t DedupIndex::count_filter_updates() const { return implementation_->filter_update_count; }
+
+uint64_t DedupIndex::count_merge_steps() const { return implementation_->merges.get_step_count(); }
 
 void DedupIndex::expire_reservations(MonotonicTime now) {
   implementation_->lookups.expire_reservations(now);

@@ -66,8 +66,9 @@ class DedupIndex {
   // Call this several times a second, to release those whose commands have not returned.
   void expire_reservations(MonotonicTime now);
 
-  // False while filter updates lag, since sealed records stay in memory until a filter covers them.
-  // To bound that memory, the caller then inserts nothing. Background work alone ends this state.
+  // False while filter updates lag, since sealed records stay in memory until a filter covers them,
+  // and while merges lag. To bound that memory and the count of runs, the caller then inserts
+  // nothing. Background work alone ends this state.
   bool has_capacity() const;
   // Positions do not decrease, and are after the sealed ones. The record may be speculative, and
   // `key` may be present already.
@@ -98,6 +99,7 @@ class DedupIndex {
   // The searches of runs that have finished without an error.
   uint64_t count_disk_lookups() const;
   uint64_t count_filter_updates() const;
+  uint64_t count_merge_steps() const;
   uint64_t get_memory_bytes() const;
   uint64_t get_disk_bytes() const;
   // Whether a load, seal, merge or filter update is under way.

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kIoChunkBytes = 128 << 10;
 constexpr size_t kRunsPerRateDoubling = 4;
 constexpr size_t kMaxRateDoublings = 3;
+// The runs after a merge's inputs may be the inputs of this many further merges.
+constexpr size_t kMaxWaitingMerges = 3;
 
 }  // namespace
 
@@ -70,11 +72,32 @@ MergeScheduler::MergeScheduler(BackgroundContext& context, RunSet& runs,
 void MergeScheduler::start_merges() {
   if (!context_.get_fatal_status()) return;
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
-    TierState& state = tiers_[tier];
-    if (state.job != nullptr || state.has_failed || runs_.is_replacing_inputs(state.output_id))
-      continue;
+    if (tiers_[tier].has_failed || has_merge_under_way(tier)) continue;
     if (const auto inputs = choose_inputs(tier); !inputs.empty()) start_merge(tier, inputs);
   }
+}
+
+bool MergeScheduler::has_merge_under_way(uint32_t tier) const {
+  return tiers_[tier].job != nullptr || runs_.is_replacing_inputs(tiers_[tier].output_id);
+}
+
+// Runs before the inputs do not count: the size limit excludes them from merges.
+size_t MergeScheduler::count_waiting_runs(uint32_t tier) const {
+  const std::vector<RunSet::Member>& members = runs_.get_members(tier);
+  return members.end() - std::ranges::upper_bound(members, tiers_[tier].last_input_position, {},
+                                                  &RunSet::Member::get_last_position);
+}
+
+bool MergeScheduler::is_backlogged() const {
+  for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
+    const size_t max_count = tiers_[tier].max_waiting_run_count;
+    // The first condition only saves time: this is called for each batch.
+    if (runs_.get_members(tier).size() >= max_count && count_waiting_runs(tier) >= max_count &&
+        has_merge_under_way(tier)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void MergeScheduler::allow_failed_merges() {
@@ -108,6 +131,11 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
   const bool is_promoted = record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
   state.job->output_tier = is_promoted ? tier + 1 : tier;
   state.job->output_name = context_.generate_file_name();
+  state.last_input_position = inputs.back().get_last_position();
+  // A backlog beyond the bound, from a time when merges failed, must not pause execution until it
+  // is gone. Each merge then admits a quarter of the runs that it removes.
+  state.max_waiting_run_count = std::max(kMaxWaitingMerges * inputs.size(),
+                                         count_waiting_runs(tier) + (inputs.size() + 3) / 4);
   submit_step(tier);
 }
 
@@ -138,6 +166,7 @@ void MergeScheduler::submit_step(uint32_t tier) {
 
 void MergeScheduler::finish_step(uint32_t tier, const RunResult& result) {
   TierState& state = tiers_[tier];
+  ++step_count_;
   if (result && *result == nullptr) return submit_step(tier);
   if (result) {
     CIDREL_PROBE("dedup.merge_finished");

@@ -27,6 +27,10 @@ class MergeScheduler {
   void clear();
 
   bool is_merging() const;
+  // Whether a tier must get no further run before its current merge has replaced its inputs. It is
+  // false for a tier without a merge under way, so the end or the failure of that merge clears it.
+  bool is_backlogged() const;
+  uint64_t get_step_count() const { return step_count_; }
   uint64_t get_merged_bytes() const { return merged_bytes_; }
 
  private:
@@ -34,10 +38,14 @@ class MergeScheduler {
   struct TierState {
     std::shared_ptr<Job> job;
     RunId output_id = 0;  // Of the last merge.
+    Position last_input_position;
+    size_t max_waiting_run_count = SIZE_MAX;
     bool has_failed = false;
   };
 
   std::span<const RunSet::Member> choose_inputs(uint32_t tier) const;
+  bool has_merge_under_way(uint32_t tier) const;
+  size_t count_waiting_runs(uint32_t tier) const;
   void start_merge(uint32_t tier, std::span<const RunSet::Member> inputs);
   void submit_step(uint32_t tier);
   void finish_step(uint32_t tier, const RunResult& result);
@@ -49,6 +57,7 @@ class MergeScheduler {
   std::array<TierState, kTierCount - 1> tiers_;
   uint64_t size_limit_ = UINT64_MAX;
   uint64_t merged_bytes_ = 0;
+  uint64_t step_count_ = 0;
   std::unique_ptr<TaskRunner> runner_;
 };
 

@@ -83,9 +83,8 @@ bool RunSet::is_replacing_inputs(RunId id) const {
 
 RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run) {
   Tier& tier = tiers_[std::min(run->get_summary().tier, kTierCount - 1)];
-  const auto successor = std::ranges::upper_bound(
-      tier.members, run->get_summary().last_position, {},
-      [](const Member& member) { return member.get_summary().last_position; });
+  const auto successor = std::ranges::upper_bound(tier.members, run->get_summary().last_position,
+                                                  {}, &Member::get_last_position);
   return *tier.members.insert(successor,
                               {{++last_run_id_, std::move(run)}, tier.filter.advance_version()});
 }

@@ -24,6 +24,7 @@ class RunSet {
     bool is_from_seal = false;        // The recent tables hold its records until it is searchable.
 
     const RunSummary& get_summary() const { return identified.run->get_summary(); }
+    Position get_last_position() const { return get_summary().last_position; }
   };
   struct Match {
     size_t key_index;

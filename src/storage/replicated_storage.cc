@@ -164,7 +164,7 @@ bool ReplicatedStorage::execute(const LogPoint& point, const SharedBytes& payloa
 uint64_t ReplicatedStorage::get_wait_progress() const {
   if (!is_execution_blocked_) return dedup_index_.count_disk_lookups();
   return history_->get_written_segment_count() + checkpointer_.get_step_count() +
-         dedup_index_.count_filter_updates();
+         dedup_index_.count_filter_updates() + dedup_index_.count_merge_steps();
 }
 
 void ReplicatedStorage::commit(LogIndex index, View view) {

@@ -186,6 +186,45 @@ TEST(DedupIndexTest, LacksCapacityWhileFilterUpdatesAreStalled) {
   EXPECT_TRUE(model.check_all_keys());
 }
 
+// Seals runs of one record while the index has capacity. Returns their count.
+size_t seal_until_paused(IndexModel& model, size_t max_count) {
+  size_t count = 0;
+  for (; count < max_count && model.index->has_capacity(); ++count) {
+    model.insert(IndexModel::make_key(model.get_last_position().value));
+    model.seal();
+    model.scheduler.run_for(100ms);
+  }
+  return count;
+}
+
+TEST(DedupIndexTest, RunCountIsBoundedWhileMergesAreStalled) {
+  IndexModel model(1);
+  model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
+  EXPECT_EQ(seal_until_paused(model, 50), 4 * DedupOptions::make_tiny().merge_fan_in);
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_TRUE(model.index->has_capacity());
+  EXPECT_GT(model.index->count_merge_steps(), 0);
+  EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, FailedMergeEndsThePauseAndItsBacklogAdmitsFurtherRuns) {
+  IndexModel model(1);
+  model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
+  ASSERT_LT(seal_until_paused(model, 50), 50);
+  const std::string path = IndexModel::get_path(model.checkpoint_files.front());
+  ASSERT_TRUE(model.disk.rename_file(path, path + ".moved"));
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_EQ(seal_until_paused(model, 30), 30);
+
+  ASSERT_TRUE(model.disk.rename_file(path + ".moved", path));
+  model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
+  EXPECT_EQ(seal_until_paused(model, 30), 2);
+  const uint64_t step_count = model.index->count_merge_steps();
+  ASSERT_TRUE(model.scheduler.run_until([&] { return model.index->has_capacity(); }));
+  EXPECT_EQ(model.index->count_merge_steps(), step_count + 1);
+  EXPECT_TRUE(model.check_all_keys());
+}
+
 TEST(DedupIndexTest, OneFilterUpdateCoversSeveralSealsOfALargeFirstTier) {
   IndexModel model(1);
   model.window_size = 200;  // A quarter of it is less than a merge's output.
