@@ -284,6 +284,32 @@ TEST_F(BatchingTest, PipelineOfAlternatingReadsAndWritesMayOutlastTheTimeout) {
   EXPECT_TRUE(receive_bytes(id, 1s) == expected_replies);
 }
 
+TEST_F(BatchingTest, AdmissionLimitServesANewCommandBeforeOlderPipelines) {
+  start_proxy();
+  is_proxy_connected_ = false;
+  for (int index = 0; index < 8; ++index) {
+    const ConnectionId id = connect_client();
+    send_command(id, {"LOG.APPEND", "abandoned", ""});
+    scheduler_.run_for(30ms);
+    close_client(id);
+  }
+  is_proxy_connected_ = true;
+  scheduler_.run_for(200ms);
+
+  for (int connection_index = 0; connection_index < 50; ++connection_index) {
+    const ConnectionId id = connect_client();
+    for (int index = 0; index < 10; ++index) {
+      send_command(id, {"LOG.APPEND", "backlog", Bytes(20'000, 'x')});
+    }
+  }
+  scheduler_.run_for(1us);
+  const size_t earlier_batch_count = get_application().batches.size();
+  send_command(connect_client(), {"LOG.APPEND", "new", ""});
+  scheduler_.run_for(1s);
+  // One batch was in flight already.
+  EXPECT_EQ(get_application().batches.at(earlier_batch_count + 1).commands.front(), "new");
+}
+
 TEST_F(BatchingTest, DrainingAnswersAcceptedCommandsAndNoOthers) {
   start_proxy();
   const ConnectionId id = connect_client();
