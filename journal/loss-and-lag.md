@@ -54,6 +54,27 @@ is head-of-line blocking: a follower gets about 35,000 datagrams/s, a twentieth 
 repair takes about 100 us. By that estimate each follower is blocked a fifth of the time. Repeating each
 sync in the next datagram would close most gaps at twice the bytes; that is untried.
 
+## Catching up over a long, lossy path
+
+A run of random faults failed because the majority needed a replica that was 449,000 entries behind, with a round trip of 40 ms
+and 20% loss. It fetched 5,000 entries a second. Three limits were sized for a short path:
+
+- At most 1,024 payloads were missing at once, and a lost one waited until a whole window of later ones had arrived.
+- A round of key requests reached only 4,096 keys past the first gap, so the unluckiest datagram of each range set the pace.
+- The window shrinks with the queueing delay, and a path that has just become longer looks like a queue.
+
+| Option | Verdict |
+|---|---|
+| Copy the log over TCP | With 20% loss, TCP's congestion control delivers far less. Injected loss spares TCP, so it would only have passed the test. Not built. |
+| A larger fixed window | On a short path it only lengthens the holder's queue, which delays its votes. Not built. |
+| One burst in flight for each 4 ms of the round trip | Chosen, with the queueing delay ignored while no majority can commit without this replica. |
+
+A payload now also counts as lost a quarter of a timeout after a later one has arrived. On real processes, with that path and two
+replicas dead, a restarted follower went from 6,500 to 85,000 entries a second (one run each, beside other work). In the simulated
+scenario, which loses whole messages, 30,000 entries take 1.5 s, and 3.0 s with all the changes but one burst in flight.
+
+The cost: a holder whose link is the limit gets up to 12 MiB in its queue. That happens only while nothing can commit anyway.
+
 ## A follower that is seconds behind
 
 Followers were paused for 3 s at 300,000/s on separate machines. A machine there sends about 40,000

@@ -7,10 +7,12 @@
 namespace cidrel {
 namespace {
 
-// The keys that one round of requests covers, and the gaps among them that it asks for.
-constexpr uint64_t kMaxKeysPerRound = 4096;
-constexpr int kMaxRequestsPerRound = 16;
-constexpr uint64_t kMaxQueuedKeys = 4 * kMaxKeysPerRound;
+constexpr uint64_t kMaxKeysPerRequest = 4096;
+// For each burst of FetchPace: the gaps that one round of requests asks for, and how far it looks
+// ahead. A gap that takes several rounds then does not stop the requests behind it.
+constexpr uint64_t kRequestsPerBurst = 16;
+constexpr uint64_t kQueuedKeysPerBurst = 4 * kMaxKeysPerRequest;
+constexpr uint64_t kMaxQueuedKeys = FetchPace::kMaxBurstCount * kQueuedKeysPerBurst;
 constexpr uint64_t kMaxRepeatedKeys = 8 * kMaxKeysPerDatagram;
 constexpr Duration kMinLag = 50ms;
 // For the forwarded payloads that go with the answer to a small gap.
@@ -57,7 +59,7 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
   }
   context.last_key_request_time = context.now.monotonic;
   const LogIndex end_index =
-      std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRound),
+      std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRequest),
                context.log.get_last_index() + 1);
   if (context.state == ReplicaState::kNormal &&
       end_index - request.first_index <= kMaxKeysPerDatagram) {
@@ -124,15 +126,17 @@ void LogFetcher::poll() {
     timer_.reset();
   }
   const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
-  if (needs_keys && keys_.size() + kMaxKeysPerRound <= kMaxQueuedKeys &&
+  if (!needs_keys) return;
+  const uint64_t burst_count = choose_fetch_pace(context_, source_).burst_count;
+  if (keys_.size() + burst_count * kMaxKeysPerRequest <= burst_count * kQueuedKeysPerBurst &&
       context_.is_due(timer_.get_due_time())) {
-    request_missing_keys();
+    request_missing_keys(burst_count);
     timer_.record_attempt(context_.now.monotonic, peer.get_retry_timeout());
     context_.wake_at(timer_.get_due_time());
   }
 }
 
-void LogFetcher::request_missing_keys() {
+void LogFetcher::request_missing_keys(uint64_t burst_count) {
   LogIndex index = get_first_missing_index();
   // A long answer may still be queued at a busy source. Its last keys show whether it is lost.
   if (awaited_index_ > index + kMaxRepeatedKeys && detached_key_count_ < kMaxQueuedKeys) {
@@ -140,25 +144,32 @@ void LogFetcher::request_missing_keys() {
         PeerId{source_}, KeyRequest{context_.get_view(), *awaited_index_ + 1 - kMaxKeysPerDatagram,
                                     kMaxKeysPerDatagram});
   }
-  const LogIndex end_index = index + kMaxKeysPerRound;
-  int request_count = 0;
+  const LogIndex end_index = next_index_ + burst_count * kQueuedKeysPerBurst;
+  uint64_t remaining_key_count = burst_count * kMaxKeysPerRequest;
+  uint64_t request_count = 0;
+  const auto can_request = [&] {
+    return request_count == 0 ||
+           (request_count < burst_count * kRequestsPerBurst && remaining_key_count > 0 &&
+            index < end_index && index <= target_index_);
+  };
   const auto request_until = [&](LogIndex gap_end) {
-    context_.outbox.send(PeerId{source_}, KeyRequest{context_.get_view(), index,
-                                                     static_cast<uint32_t>(gap_end - index)});
-    awaited_index_ = std::min(gap_end - 1, std::max(target_index_, index - 1));
-    ++request_count;
+    while (index < gap_end && can_request()) {
+      const uint64_t count = std::min({gap_end - index, kMaxKeysPerRequest, remaining_key_count});
+      context_.outbox.send(PeerId{source_},
+                           KeyRequest{context_.get_view(), index, static_cast<uint32_t>(count)});
+      awaited_index_ = std::min(index + count - 1, std::max(target_index_, index - 1));
+      index = index + count;
+      remaining_key_count -= count;
+      ++request_count;
+    }
   };
   for (const auto& [first_index, keys] : detached_ranges_) {
-    if (first_index >= end_index || index > target_index_ || request_count == kMaxRequestsPerRound)
-      break;
-    if (first_index > index) request_until(first_index);
+    if (!can_request()) return;
+    request_until(std::min(first_index, end_index));
     index = std::max(index, first_index + keys.size());
   }
   // The answer ends with the source's log, so it does not reveal a new target that it leaves open.
-  if (request_count == 0 ||
-      (request_count < kMaxRequestsPerRound && index < end_index && index <= target_index_)) {
-    request_until(end_index);
-  }
+  request_until(end_index);
 }
 
 void LogFetcher::update_lag() {
@@ -179,10 +190,8 @@ void LogFetcher::update_lag() {
 ReplicaMask LogFetcher::find_other_holders() const {
   if (!is_lagging_) return 0;
   const ReplicaMask holders = ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
-    const Heartbeat& heartbeat = peer.heartbeat;
-    return peer.is_alive(context_.now.monotonic) && heartbeat.state == ReplicaState::kNormal &&
-           heartbeat.view == context_.get_view() && !heartbeat.is_lagging &&
-           heartbeat.base_index < next_index_ && heartbeat.sync_point >= next_index_;
+    return peer.is_current(context_.now.monotonic, context_.get_view()) &&
+           peer.heartbeat.base_index < next_index_ && peer.heartbeat.sync_point >= next_index_;
   });
   // A single other follower is in every commit's majority too, so it shares the load.
   return count_replicas(holders) == 1 ? holders | get_mask(source_) : holders;

@@ -46,7 +46,7 @@ class LogFetcher {
   // `first_index` is at most the first missing index.
   void append_keys(LogIndex first_index, const std::vector<OrderKey>& keys);
   bool has_key(LogIndex index) const;
-  void request_missing_keys();
+  void request_missing_keys(uint64_t burst_count);
   void update_lag();
   ReplicaMask find_other_holders() const;
   void request_state_transfer();

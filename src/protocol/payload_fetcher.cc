@@ -11,15 +11,11 @@ namespace {
 constexpr size_t kExpectedBytesPerAnswer = 32 << 10;
 constexpr size_t kMaxBytesPerAnswer = 128 << 10;
 
-// The answers in flight must fit the receiver's socket buffer. The window starts small, because the
-// sizes of the payloads are unknown at first.
-constexpr size_t kWindowBytes = 1 << 20;
-// Answers delay the holder's votes, so the window shrinks to a quarter as its queues grow.
-constexpr Duration kTolerableQueueingDelay = 2ms;
-constexpr size_t kMinWindow = 2;
+constexpr size_t kMinKeysPerBurst = 2;
+constexpr size_t kMaxKeysPerBurst = 1024;
+// The window starts small, because the sizes of the payloads are unknown at first.
 constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
-constexpr size_t kMaxWindow = 1024;
-// 100 MB/s: the time that a full window may take on top of the round trip.
+// 100 MB/s: the time that a burst may take on top of the round trip.
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
@@ -58,22 +54,26 @@ void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIn
     next_sweep_time_ = {};
   }
 
-  const bool is_sweep_due = next_sweep_time_ <= context_.now.monotonic;
-  if (is_sweep_due) remove_arrived_payloads();
+  const bool is_sweep_due = get_sweep_time() <= context_.now.monotonic;
+  if (is_sweep_due) {
+    pace_ = choose_fetch_pace(context_, other_holders == 0 ? source : last_holder_);
+    earliest_sweep_time_ = context_.now.monotonic + pace_.get_interval();
+    remove_arrived_payloads();
+  }
   add_slots(keys);
   if (is_sweep_due) send_due_requests(other_holders);
   // The first slot may have been outside the window at the last sweep.
   next_sweep_time_ = std::min(next_sweep_time_, slots_.front().timer.get_due_time());
-  context_.wake_at(next_sweep_time_);
+  context_.wake_at(get_sweep_time());
+}
+
+size_t PayloadFetcher::get_keys_per_burst() const {
+  return std::clamp<size_t>(pace_.burst_bytes / mean_payload_bytes_, kMinKeysPerBurst,
+                            kMaxKeysPerBurst);
 }
 
 size_t PayloadFetcher::get_window() const {
-  const Duration queueing_delay =
-      std::clamp(context_.peers[last_holder_].round_trip.get_queueing_delay(),
-                 kTolerableQueueingDelay, 4 * kTolerableQueueingDelay);
-  const size_t window_bytes = kWindowBytes * kTolerableQueueingDelay / queueing_delay;
-  return std::clamp<size_t>(window_bytes / mean_payload_bytes_, kMinWindow,
-                            std::min(kInitialWindow + fetched_count_, kMaxWindow));
+  return std::min(pace_.burst_count * get_keys_per_burst(), kInitialWindow + fetched_count_);
 }
 
 void PayloadFetcher::pop_slot() {
@@ -122,8 +122,9 @@ void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
 void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   const MonotonicTime now = context_.now.monotonic;
   const size_t count = std::min(missing_slot_numbers_.size(), get_window());
+  size_t remaining_count = std::min(count, get_keys_per_burst());
   const Duration transfer_time =
-      static_cast<int64_t>(count * mean_payload_bytes_) * kTransferTimePerByte;
+      static_cast<int64_t>(remaining_count * mean_payload_bytes_) * kTransferTimePerByte;
   const size_t keys_per_request =
       std::clamp<size_t>(kExpectedBytesPerAnswer / mean_payload_bytes_, 1, kMaxKeysPerDatagram);
 
@@ -143,35 +144,43 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   };
 
   // A timeout cannot tell a loss from a busy holder, and duplicates would keep that holder busy. So
-  // it repeats only each holder's last keys, whose answer shows that the earlier ones are lost.
+  // of several requests it repeats only the last keys, whose answer shows that the others are lost.
   const auto window = missing_slot_numbers_ | std::views::take(count);
-  PerReplica<size_t> queued_counts{};
+  PerReplica<size_t> unrepeatable_counts{};
   for (const uint64_t number : window) {
-    queued_counts[get_slot(number).holder] += may_be_queued(get_slot(number));
+    unrepeatable_counts[get_slot(number).holder] += may_be_queued(get_slot(number));
+  }
+  for (size_t& queued_count : unrepeatable_counts) {
+    queued_count = queued_count > std::max(keys_per_request, kMaxProbedKeys)
+                       ? queued_count - kMaxProbedKeys
+                       : 0;
   }
   next_sweep_time_ = kNever;
   for (const uint64_t number : window) {
     Slot& slot = get_slot(number);
+    const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
+    const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
     const bool is_queued = may_be_queued(slot);
-    const bool is_repeatable = !is_queued || queued_counts[slot.holder]-- <= kMaxProbedKeys;
-    if (slot.timer.get_due_time() <= now) {
-      const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
-      const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
-      // Answers may be reordered within a window, so they time out only once they stop arriving.
-      const HolderProgress& progress = progress_[slot.holder];
-      const bool is_arriving = slot.request_number > 0 && now < progress.arrival_time + timeout &&
-                               progress.request_number < slot.request_number + count;
-      if (is_arriving || !is_repeatable) {
-        slot.timer.reset((is_arriving ? progress.arrival_time : now) + timeout);
-      } else {
-        if (!is_queued) {
-          slot.holder = holder;
-          slot.request_number = ++request_count_;
-        }
-        slot.timer.record_attempt(now, timeout);
-        requests[holder].keys.push_back(slot.key);
-        if (requests[holder].keys.size() == keys_per_request) send_request(holder);
+    if (is_queued) {
+      const bool is_repeatable = unrepeatable_counts[slot.holder] == 0;
+      unrepeatable_counts[slot.holder] -= !is_repeatable;
+      const MonotonicTime due_time =
+          (is_repeatable ? progress_[slot.holder].arrival_time : now) + timeout;
+      if (slot.timer.get_due_time() <= now && now < due_time) slot.timer.reset(due_time);
+    } else if (slot.request_number > 0 && !std::exchange(slot.is_overtaken, true)) {
+      // A later request has been answered, so this one is lost unless it is merely reordered.
+      slot.timer.reset(now + timeout / 4);
+    }
+    if (slot.timer.get_due_time() <= now && remaining_count > 0) {
+      --remaining_count;
+      if (!is_queued) {
+        slot.holder = holder;
+        slot.request_number = ++request_count_;
+        slot.is_overtaken = false;
       }
+      slot.timer.record_attempt(now, timeout);
+      requests[holder].keys.push_back(slot.key);
+      if (requests[holder].keys.size() == keys_per_request) send_request(holder);
     }
     next_sweep_time_ = std::min(next_sweep_time_, slot.timer.get_due_time());
   }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/replica_context.h"
+#include "protocol/fetch_pace.h"
 #include "protocol/retry_timer.h"
 
 namespace cidrel {
@@ -35,6 +35,7 @@ class PayloadFetcher {
     RetryTimer timer;
     ReplicaIndex holder = 0;
     uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
+    bool is_overtaken = false;
   };
   struct HolderProgress {
     uint64_t request_number = 0;  // The highest that has been answered.
@@ -42,6 +43,8 @@ class PayloadFetcher {
   };
 
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
+  MonotonicTime get_sweep_time() const { return std::max(next_sweep_time_, earliest_sweep_time_); }
+  size_t get_keys_per_burst() const;
   size_t get_window() const;
   void pop_slot();
   void note_arrival(const Slot& slot);
@@ -65,7 +68,9 @@ class PayloadFetcher {
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;
+  FetchPace pace_;
   MonotonicTime next_sweep_time_;
+  MonotonicTime earliest_sweep_time_;
 };
 
 }  // namespace cidrel

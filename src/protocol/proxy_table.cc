@@ -94,16 +94,12 @@ void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
   session->held_sequences.erase(result.sequence);
 }
 
-// Without the fields that change, every copy is the same message, so its fragments add up at the
-// proxy. Otherwise all of them would have to arrive in one attempt.
+// Without timestamps and indexes, the copies are nearly always the same message, so their fragments
+// add up at the proxy. Otherwise all of them would have to arrive in one attempt.
 void ProxyTable::send_result_alone(const Session& session, const BatchResult& result) {
   CIDREL_PROBE("protocol.result_sent_alone");
-  transmit_reply(session, {.proxy_incarnation = session.reply.proxy_incarnation,
-                           .replica = static_cast<uint8_t>(context_.self),
-                           .state = context_.state,
-                           .view = context_.get_view(),
-                           .has_space = context_.execution.has_space(),
-                           .results = {result}});
+  Reply reply{.proxy_incarnation = session.reply.proxy_incarnation, .results = {result}};
+  transmit_reply(session, reply);
 }
 
 void ProxyTable::flush() {
@@ -116,13 +112,9 @@ void ProxyTable::flush() {
 
 void ProxyTable::send_reply(Session& session) {
   Reply& reply = session.reply;
-  reply.replica = static_cast<uint8_t>(context_.self);
-  reply.state = context_.state;
-  reply.view = context_.get_view();
   reply.durable_sync_point = durable_sync_point_;
   reply.commit_point = context_.log.get_commit_point();
   reply.commit_position = context_.execution.get_commit_position();
-  reply.has_space = context_.execution.has_space();
   reply.is_far_behind = is_far_behind_;
   reply.first_held_sequence.reset();
   if (!session.held_sequences.empty()) reply.first_held_sequence = *session.held_sequences.begin();
@@ -137,7 +129,11 @@ void ProxyTable::send_reply(Session& session) {
   session.result_bytes = 0;
 }
 
-void ProxyTable::transmit_reply(const Session& session, const Reply& reply) {
+void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
+  reply.replica = static_cast<uint8_t>(context_.self);
+  reply.state = context_.state;
+  reply.view = context_.get_view();
+  reply.has_space = context_.execution.has_space();
   if (session.address) context_.outbox.send(*session.address, reply);
   if (session.relay && policy_) {
     const Bytes encoded(context_.outbox.encode(reply));

@@ -60,7 +60,8 @@ class ProxyTable {
   void queue_session(Session& session);
   void send_reply(Session& session);
   void send_result_alone(const Session& session, const BatchResult& result);
-  void transmit_reply(const Session& session, const Reply& reply);
+  // Adds the replica's index, state, view and space.
+  void transmit_reply(const Session& session, Reply& reply);
 
   ReplicaContext& context_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;

@@ -6,10 +6,11 @@
 
 namespace cidrel {
 
-// Bounds a timeout that is derived from round trips. Those of an overload would otherwise set
-// timers that outlast it by seconds. An early timeout is cheap, since it sends only a probe or a
-// few keys.
-inline constexpr Duration kMaxFirstTimeout = 100ms;
+// The timeout has a bound, or the round trips of an overload would set timers that outlast it by
+// seconds. An early timeout is cheap, since it sends only a probe or a few keys.
+inline Duration compute_first_timeout(Duration round_trip) {
+  return std::min<Duration>(2 * round_trip, 100ms) + 300us;
+}
 
 // Exponential backoff. A new or reset timer is due at once.
 class RetryTimer {

@@ -68,7 +68,7 @@ MonotonicTime Submitter::get_next_submit_time() const {
          std::min(excess_count * kSpacingPerPendingBatch, kMaxBacklogSpacing);
 }
 
-uint64_t Submitter::get_batch_goal_bytes() const {
+uint64_t Submitter::get_target_batch_bytes() const {
   return window_bytes_ < options_.max_in_flight_bytes ? window_bytes_ / kMinBatchesPerWindow
                                                       : kMaxPayloadBytes;
 }
@@ -132,9 +132,7 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
 
 // When the leader's result is overdue.
 Duration Submitter::get_resend_timeout() const {
-  return hold_ +
-         std::min(monitor_.get_round_trip(get_leader()) * (relay_ ? 4 : 2), kMaxFirstTimeout) +
-         300us;
+  return hold_ + compute_first_timeout(monitor_.get_round_trip(get_leader()) * (relay_ ? 2 : 1));
 }
 
 // A second probe within one round trip would add only packets, at a time when they are scarce.

@@ -34,7 +34,7 @@ class Submitter {
   MonotonicTime get_next_submit_time() const;
   // The size at which a batch should end. Losses lower it: a batch arrives only once each of its
   // datagrams has, and several small ones recover at the same time.
-  uint64_t get_batch_goal_bytes() const;
+  uint64_t get_target_batch_bytes() const;
   // The payloads of the batches that have neither committed nor been abandoned.
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.

@@ -119,7 +119,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   RequestQueue requests;
   const size_t end_size = builder_.get_payload_size() +
                           std::min(admission_.get_free_bytes(submitter.get_pending_bytes()),
-                                   submitter.get_batch_goal_bytes());
+                                   submitter.get_target_batch_bytes());
   const size_t byte_quota =
       std::max(kMinByteQuota, std::min(end_size, kMaxPayloadBytes) / ready_count_);
   while (ready_count_ > 0 && builder_.get_payload_size() < end_size) {

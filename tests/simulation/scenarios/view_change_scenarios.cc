@@ -130,8 +130,8 @@ class LongLogScenario : public Scenario {
   }
 
   // Each is a batch of its own. Odd ones go through proxy 1, and even ones through proxy 0.
-  void send_credits(Duration spacing) {
-    for (int index = 0; index < kOutstandingCount; ++index) {
+  void send_credits(Duration spacing, int count = kOutstandingCount) {
+    for (int index = 0; index < count; ++index) {
       attempts_.push_back(&send_credit(index % 2, index));
       world_.run_for(spacing);
     }
@@ -227,6 +227,25 @@ TEST_P(LongLogScenario, FollowerCatchesUpOverASlowLossyLink) {
     return get_replica(4).get_status().sync_point.value >= uint64_t{kOutstandingCount};
   });
   EXPECT_LT(world_.get_time() - start_time, 2500ms);
+  EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
+  get_network().set_conditions({});
+}
+
+TEST_P(LongLogScenario, FollowerThatCommitsWaitForFillsALongLossyPath) {
+  constexpr int kMissedCount = 30'000;
+  options_.replica.protocol.log_memory_bytes = 64 << 20;
+  options_.replica.protocol.max_uncommitted_bytes = ProtocolOptions().max_uncommitted_bytes;
+  start_cluster();
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  send_credits(100us, kMissedCount);
+  get_replica(2).crash();
+  get_replica(3).crash();
+  get_network().remove_rule(isolation);
+  get_network().set_conditions({.delay = 20ms, .loss_probability = 0.2});
+  const MonotonicTime start_time = world_.get_time();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, kMissedCount);
+  EXPECT_LT(world_.get_time() - start_time, 2500ms);
+  EXPECT_GE(get_replica(4).get_status().sync_point.value, uint64_t{kMissedCount});
   EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
   get_network().set_conditions({});
 }
