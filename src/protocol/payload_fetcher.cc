@@ -85,7 +85,9 @@ void PayloadFetcher::pop_slot() {
 void PayloadFetcher::note_arrival(const Slot& slot) {
   if (slot.request_number == 0) return;
   HolderProgress& progress = progress_[slot.holder];
-  progress = {std::max(progress.request_number, slot.request_number), context_.now.monotonic};
+  progress.request_number = std::max(progress.request_number, slot.request_number);
+  progress.arrival_time = context_.now.monotonic;
+  if (slot.is_overtaken) progress.reordered_arrival_time = context_.now.monotonic;
 }
 
 bool PayloadFetcher::try_hold_batch(Slot& slot) {
@@ -161,16 +163,20 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
     const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
     const bool is_queued = may_be_queued(slot);
+    const HolderProgress& progress = progress_[slot.holder];
+    MonotonicTime postponed_time;
     if (is_queued) {
       const bool is_repeatable = unrepeatable_counts[slot.holder] == 0;
       unrepeatable_counts[slot.holder] -= !is_repeatable;
-      const MonotonicTime due_time =
-          (is_repeatable ? progress_[slot.holder].arrival_time : now) + timeout;
-      if (slot.timer.get_due_time() <= now && now < due_time) slot.timer.reset(due_time);
-    } else if (slot.request_number > 0 && !std::exchange(slot.is_overtaken, true)) {
-      // A later request has been answered, so this one is lost unless it is merely reordered.
-      slot.timer.reset(now + timeout / 4);
+      postponed_time = (is_repeatable ? progress.arrival_time : now) + timeout;
+    } else if (slot.request_number > 0) {
+      // A later request has been answered, so this one is lost unless answers are being reordered.
+      if (!std::exchange(slot.is_overtaken, true)) slot.timer.reset(now + timeout / 4);
+      if (progress.request_number < slot.request_number + count) {
+        postponed_time = progress.reordered_arrival_time + timeout;
+      }
     }
+    if (slot.timer.get_due_time() <= now && now < postponed_time) slot.timer.reset(postponed_time);
     if (slot.timer.get_due_time() <= now && remaining_count > 0) {
       --remaining_count;
       if (!is_queued) {

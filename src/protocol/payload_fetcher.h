@@ -40,6 +40,7 @@ class PayloadFetcher {
   struct HolderProgress {
     uint64_t request_number = 0;  // The highest that has been answered.
     MonotonicTime arrival_time;
+    MonotonicTime reordered_arrival_time;  // Of an answer that a later one had overtaken.
   };
 
   Slot& get_slot(uint64_t number) { return slots_[number - first_slot_number_]; }
