@@ -1,6 +1,7 @@
 #include "dedup/filter_shard.h"
 
 #include <bit>
+#include <cmath>
 
 #include "base/coverage.h"
 
@@ -35,24 +36,23 @@ class FilterShard::Builder {
   }
 
   std::optional<ReadFailure> build() {
-    constexpr uint32_t kChunkBucketBits = 11;
-    // A chunk consists of whole buckets, of the previous filter too.
-    uint32_t chunk_bits = get_remainder_bits(output_) + kChunkBucketBits;
-    if (previous_ != nullptr) chunk_bits = std::max(chunk_bits, get_remainder_bits(*previous_));
-    chunk_bits = std::min(chunk_bits, output_.local_prefix_bits_);
+    constexpr uint32_t kChunkBucketBits = 13;
+    const uint32_t chunk_bits =
+        std::min(get_remainder_bits() + kChunkBucketBits, output_.local_prefix_bits_);
     const uint64_t chunk_size = uint64_t{1} << chunk_bits;
     for (uint64_t end = chunk_size; end <= uint64_t{1} << output_.local_prefix_bits_;
          end += chunk_size) {
       values_.clear();
-      if (previous_ != nullptr) gather_previous_values(end);
+      if (previous_ != nullptr) gather_previous_values(end - chunk_size, end);
       for (AddedRun& added : added_runs_) {
         if (Status status = gather_added_values(added, end); !status) {
           return ReadFailure{added.run->get_file(), status.get_error()};
         }
       }
-      append_buckets(chunk_size >> get_remainder_bits(output_));
+      append_buckets(chunk_size >> get_remainder_bits());
     }
     std::ranges::sort(output_.overflow_);
+    output_.overflow_.shrink_to_fit();
     return std::nullopt;
   }
 
@@ -67,8 +67,17 @@ class FilterShard::Builder {
     PrefixCursor cursor;
   };
 
-  static uint32_t get_remainder_bits(const FilterShard& shard) {
-    return shard.entry_bits_ - shard.tag_bits_;
+  uint32_t get_remainder_bits() const { return output_.entry_bits_ - output_.tag_bits_; }
+
+  // A spare bit in each group costs as much as a 64-bit overflow value in 1 of 64 groups. So the
+  // capacity exceeds the mean count of entries by 2.2 standard deviations.
+  static uint32_t choose_group_bucket_count(double entries_per_bucket) {
+    uint32_t count = BucketGroup::kBitCount - 1;
+    for (; count > 1; --count) {
+      const double mean = count * entries_per_bucket;
+      if (count + mean + 2.2 * std::sqrt(mean) <= BucketGroup::kBitCount) break;
+    }
+    return count;
   }
 
   void choose_geometry(const ShardRange& range, uint64_t expected_count) {
@@ -77,48 +86,50 @@ class FilterShard::Builder {
     output_.tag_bits_ = std::bit_width(std::max<size_t>(output_.run_ids_.size(), 1) - 1);
     const uint32_t value_bits = output_.local_prefix_bits_ + output_.tag_bits_;
     CIDREL_ASSERT(output_.local_prefix_bits_ > 0 && value_bits < 64, "value_bits={}", value_bits);
-    // 2.1 to 4.25 entries per bucket minimize the sum of the groups' and the entries' bits.
-    uint32_t bucket_bits = std::bit_width(expected_count * 4 / 17);
+    // 0.55 to 1.1 entries per bucket minimize the sum of the groups' and the entries' bits.
+    uint32_t bucket_bits = std::bit_width(expected_count * 10 / 11);
     bucket_bits = std::max(bucket_bits, std::max(value_bits, kMaxEntryBits) - kMaxEntryBits);
     // Colliding keys share a bucket.
     bucket_bits = std::min(bucket_bits, range.collision_bits - range.shard_bits);
     output_.ignored_bits_ = output_.tag_bits_ + range.prefix_bits - range.collision_bits;
     output_.entry_bits_ = value_bits - bucket_bits;
     output_.entry_mask_ = (uint64_t{1} << output_.entry_bits_) - 1;
-    output_.groups_.resize(((uint64_t{1} << bucket_bits) + kGroupBuckets - 1) / kGroupBuckets);
+    CIDREL_ASSERT(bucket_bits <= 32, "bucket_bits={}", bucket_bits);
+    const uint64_t bucket_count = uint64_t{1} << bucket_bits;
+    output_.group_bucket_count_ = choose_group_bucket_count(static_cast<double>(expected_count) /
+                                                            static_cast<double>(bucket_count));
+    output_.groups_.resize((bucket_count - 1) / output_.group_bucket_count_ + 1);
     output_.entries_.reserve((expected_count + expected_count / 128) * output_.entry_bits_ / 8 +
                              64);
   }
 
-  void gather_previous_values(uint64_t end_prefix) {
+  void gather_previous_values(uint64_t begin_prefix, uint64_t end_prefix) {
     const FilterShard& previous = *previous_;
-    const uint64_t tag_mask = (uint64_t{1} << previous.tag_bits_) - 1;
+    const uint32_t previous_tag_bits = previous.tag_bits_;
+    const uint32_t tag_bits = output_.tag_bits_;
+    const uint64_t tag_mask = (uint64_t{1} << previous_tag_bits) - 1;
     const auto keep_value = [&](uint64_t value) {
-      if (const uint64_t tag = new_tags_[value & tag_mask]; tag != kRemovedTag) {
-        values_.push_back(value >> previous.tag_bits_ << output_.tag_bits_ | tag);
+      const uint64_t prefix = value >> previous_tag_bits;
+      const uint64_t tag = new_tags_[value & tag_mask];
+      if (tag != kRemovedTag && prefix >= begin_prefix && prefix < end_prefix) {
+        values_.push_back(prefix << tag_bits | tag);
       }
     };
-    // A loop over each bucket's entries would mispredict its end, so this marks the first entry of
-    // each bucket instead. An empty bucket's mark is overwritten by the next bucket's.
-    const uint64_t first_bucket = previous_bucket_index_;
-    previous_bucket_index_ = end_prefix >> get_remainder_bits(previous);
-    size_t entry_count = 0;
-    for (uint64_t bucket = first_bucket; bucket < previous_bucket_index_; ++bucket) {
-      if (entry_count >= bucket_marks_.size()) bucket_marks_.resize(2 * entry_count + 1);
-      bucket_marks_[entry_count] = bucket;
-      entry_count += previous.groups_[bucket / kGroupBuckets].get_count(bucket % kGroupBuckets);
+    const auto get_group_index = [&](uint64_t prefix) {
+      return (prefix << previous_tag_bits >> previous.entry_bits_) / previous.group_bucket_count_;
+    };
+    // The first and the last group extend into the adjacent chunks.
+    const uint64_t last_index = get_group_index(end_prefix - 1);
+    for (uint64_t index = get_group_index(begin_prefix); index <= last_index; ++index) {
+      const BucketGroup& group = previous.groups_[index];
+      const uint64_t first_bucket = index * previous.group_bucket_count_;
+      group.visit_entries([&](uint32_t bucket, uint32_t rank) {
+        keep_value((first_bucket + bucket) << previous.entry_bits_ |
+                   previous.load_entry(previous.get_bit_offset(group, rank)));
+      });
     }
-    bucket_marks_.resize(std::max(bucket_marks_.size(), entry_count));
-    // Marks left by earlier chunks are below `first_bucket`.
-    uint64_t bucket = first_bucket;
-    uint64_t bit_offset = previous_bit_offset_;
-    for (size_t index = 0; index < entry_count; ++index, bit_offset += previous.entry_bits_) {
-      bucket = std::max(bucket, bucket_marks_[index]);
-      keep_value(bucket << previous.entry_bits_ | previous.load_entry(bit_offset));
-    }
-    previous_bit_offset_ = bit_offset;
     while (previous_overflow_index_ < previous.overflow_.size() &&
-           previous.overflow_[previous_overflow_index_] >> previous.tag_bits_ < end_prefix) {
+           previous.overflow_[previous_overflow_index_] >> previous_tag_bits < end_prefix) {
       keep_value(previous.overflow_[previous_overflow_index_++]);
     }
   }
@@ -139,44 +150,56 @@ class FilterShard::Builder {
   void append_buckets(uint64_t bucket_count) {
     const uint32_t entry_bits = output_.entry_bits_;
     const uint64_t first_bucket = next_bucket_index_;
-    bucket_ranges_.assign(bucket_count, {});
-    for (const uint64_t value : values_) ++bucket_ranges_[(value >> entry_bits) - first_bucket].end;
-
-    uint32_t chunk_entry_count = 0;
-    for (BucketRange& range : bucket_ranges_) {
-      const uint32_t count = std::min(range.end, kMaxBucketEntries);
-      Group& group = output_.groups_[next_bucket_index_ / kGroupBuckets];
-      const uint32_t index_in_group = next_bucket_index_++ % kGroupBuckets;
-      if (index_in_group == 0) group.first_entry = entry_count_ + chunk_entry_count;
-      group.counts[index_in_group / 2] |= count << (index_in_group % 2 * 4);
-      range = {chunk_entry_count, chunk_entry_count + count};
-      chunk_entry_count += count;
-    }
-
-    sorted_entries_.resize(chunk_entry_count);
+    next_bucket_index_ += bucket_count;
+    bucket_offsets_.assign(bucket_count, 0);
+    for (const uint64_t value : values_) ++bucket_offsets_[(value >> entry_bits) - first_bucket];
+    for (uint32_t sum = 0; uint32_t& offset : bucket_offsets_) sum += std::exchange(offset, sum);
+    sorted_values_.resize(values_.size());
+    // Each offset advances to the end of its bucket.
     for (const uint64_t value : values_) {
-      BucketRange& range = bucket_ranges_[(value >> entry_bits) - first_bucket];
-      if (range.next < range.end) [[likely]] {
-        sorted_entries_[range.next++] = value & output_.entry_mask_;
-      } else {
-        CIDREL_PROBE("dedup.filter_bucket_overflow");
-        output_.overflow_.push_back(value);
-      }
+      sorted_values_[bucket_offsets_[(value >> entry_bits) - first_bucket]++] = value;
     }
-    pack_entries();
+
+    const uint32_t group_bucket_count = output_.group_bucket_count_;
+    uint32_t begin_offset = 0;
+    for (uint64_t index = first_bucket / group_bucket_count;
+         index * group_bucket_count < next_bucket_index_; ++index) {
+      if (index * group_bucket_count >= first_bucket)
+        output_.groups_[index].set_first_entry(entry_count_);
+      const uint64_t end_bucket = std::min((index + 1) * group_bucket_count, next_bucket_index_);
+      const uint32_t end_offset = bucket_offsets_[end_bucket - 1 - first_bucket];
+      append_to_group(index,
+                      std::span(sorted_values_).subspan(begin_offset, end_offset - begin_offset));
+      begin_offset = end_offset;
+    }
   }
 
-  void pack_entries() {
+  void append_to_group(uint64_t group_index, std::span<const uint64_t> values) {
+    BucketGroup& group = output_.groups_[group_index];
+    uint32_t rank = entry_count_ - group.get_first_entry();
+    if (const size_t free_count = output_.get_group_capacity() - rank; values.size() > free_count) {
+      CIDREL_PROBE("dedup.filter_bucket_overflow");
+      std::ranges::copy(values.subspan(free_count), std::back_inserter(output_.overflow_));
+      values = values.first(free_count);
+    }
+    const uint64_t first_bucket = group_index * output_.group_bucket_count_;
+    for (const uint64_t value : values)
+      group.add_entry((value >> output_.entry_bits_) - first_bucket, rank++);
+    pack_entries(values);
+  }
+
+  void pack_entries(std::span<const uint64_t> values) {
+    const uint64_t entry_mask = output_.entry_mask_;
     const uint32_t entry_bits = output_.entry_bits_;
     const uint64_t bit_offset = uint64_t{entry_count_} * entry_bits;
-    CIDREL_ASSERT(sorted_entries_.size() <= UINT32_MAX - entry_count_);
-    entry_count_ += sorted_entries_.size();
-    output_.entries_.resize(uint64_t{entry_count_} * entry_bits / 8 + sizeof(uint64_t));
+    CIDREL_ASSERT(values.size() <= UINT32_MAX - entry_count_);
+    entry_count_ += values.size();
+    output_.entries_.resize(uint64_t{entry_count_} * entry_bits / 8 + kPaddingBytes);
     uint8_t* destination = &output_.entries_[bit_offset / 8];
     uint64_t word = *destination;
     uint32_t word_bits = bit_offset % 8;
-    for (const uint64_t entry : sorted_entries_) {
-      word |= entry << word_bits;
+    for (const uint64_t value : values) {
+      word |= (value & entry_mask) << word_bits;
       word_bits += entry_bits;
       std::memcpy(destination, &word, sizeof(word));
       destination += word_bits / 8;
@@ -185,11 +208,6 @@ class FilterShard::Builder {
     }
   }
 
-  struct BucketRange {
-    uint32_t next = 0;
-    uint32_t end = 0;
-  };
-
   const FilterShard* previous_;
   FilterShard& output_;
   uint32_t dropped_bits_;  // Of the prefixes on disk.
@@ -197,16 +215,13 @@ class FilterShard::Builder {
   std::vector<uint64_t> new_tags_;  // By the previous filter's tag.
   std::vector<AddedRun> added_runs_;
 
-  uint64_t previous_bucket_index_ = 0;
-  uint64_t previous_bit_offset_ = 0;
   size_t previous_overflow_index_ = 0;
   uint64_t next_bucket_index_ = 0;
   uint32_t entry_count_ = 0;
 
-  std::vector<uint64_t> bucket_marks_;
   std::vector<uint64_t> values_;
-  std::vector<BucketRange> bucket_ranges_;
-  std::vector<uint64_t> sorted_entries_;
+  std::vector<uint32_t> bucket_offsets_;
+  std::vector<uint64_t> sorted_values_;
 };
 
 std::shared_ptr<const FilterShard> FilterShard::build(const ShardRange& range,
@@ -219,7 +234,8 @@ std::shared_ptr<const FilterShard> FilterShard::build(const ShardRange& range,
 }
 
 uint64_t FilterShard::get_memory_bytes() const {
-  return groups_.size() * sizeof(Group) + entries_.size() + overflow_.capacity() * sizeof(uint64_t);
+  return groups_.size() * sizeof(BucketGroup) + entries_.size() +
+         overflow_.capacity() * sizeof(uint64_t);
 }
 
 }  // namespace cidrel

@@ -1,14 +1,13 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cstdint>
 #include <memory>
 #include <vector>
 
 #include "base/huge_page_allocator.h"
 #include "base/prefetch.h"
+#include "dedup/bucket_group.h"
 #include "dedup/run.h"
 
 namespace cidrel {
@@ -40,8 +39,9 @@ class FilterShard {
  public:
   struct Bucket {
     uint64_t value;  // Of the key, with tag 0.
-    uint64_t bit_offset;
-    uint32_t entry_count;
+    const BucketGroup* group;
+    uint32_t index_in_group;
+    uint32_t first_rank;
   };
 
   // Returns the filter of `runs`. Those that `previous`, which may be null, lacks are read from
@@ -52,20 +52,18 @@ class FilterShard {
                                                   std::optional<ReadFailure>& failure);
 
   // A lookup has three steps, so that a caller can overlap the cache misses of many.
-  void prefetch_group(const DedupKey& key) const {
-    prefetch_line(&groups_[(get_value(key) >> entry_bits_) / kGroupBuckets]);
-  }
-  Bucket locate_bucket(const DedupKey& key) const {
+  Bucket locate_group(const DedupKey& key) const {
     const uint64_t value = get_value(key);
-    const uint64_t bucket_index = value >> entry_bits_;
-    const Group& group = groups_[bucket_index / kGroupBuckets];
-    const uint32_t index_in_group = bucket_index % kGroupBuckets;
-    const Bucket bucket{
-        value, uint64_t{group.first_entry + group.sum_counts(index_in_group)} * entry_bits_,
-        group.get_count(index_in_group)};
-    prefetch_line(&entries_[bucket.bit_offset / 8]);
-    prefetch_line(&entries_[(bucket.bit_offset + bucket.entry_count * entry_bits_) / 8]);
-    return bucket;
+    const auto bucket_index = static_cast<uint32_t>(value >> entry_bits_);
+    const BucketGroup* group = &groups_[bucket_index / group_bucket_count_];
+    prefetch_line(group);
+    return {value, group, bucket_index % group_bucket_count_, 0};
+  }
+  void locate_entries(Bucket& bucket) const {
+    bucket.first_rank = bucket.group->find_first_rank(bucket.index_in_group);
+    const uint8_t* entry = &entries_[get_bit_offset(*bucket.group, bucket.first_rank) / 8];
+    prefetch_line(entry);
+    prefetch_line(entry + kPaddingBytes - 1);
   }
   // Calls `visit(RunId, bool may_hold_key)` for each key that collides with the bucket's key.
   template <typename Visitor>
@@ -74,13 +72,15 @@ class FilterShard {
       visit(run_ids_[difference & ((uint64_t{1} << tag_bits_) - 1)], difference >> tag_bits_ == 0);
     };
     const uint64_t first_match = bucket.value & entry_mask_;
-    for (uint32_t index = 0; index < bucket.entry_count; ++index) {
-      const uint64_t difference = load_entry(bucket.bit_offset + index * entry_bits_) ^ first_match;
+    uint32_t rank = bucket.first_rank;
+    for (; rank < get_group_capacity() && bucket.group->has_entry(bucket.index_in_group, rank);
+         ++rank) {
+      const uint64_t difference = load_entry(get_bit_offset(*bucket.group, rank)) ^ first_match;
       if (difference >> ignored_bits_ == 0) [[unlikely]] {
         visit_difference(difference);
       }
     }
-    if (bucket.entry_count == kMaxBucketEntries) [[unlikely]] {
+    if (rank == get_group_capacity()) [[unlikely]] {
       for (auto value =
                std::ranges::lower_bound(overflow_, bucket.value >> ignored_bits_ << ignored_bits_);
            value != overflow_.end() && (*value ^ bucket.value) >> ignored_bits_ == 0; ++value) {
@@ -94,34 +94,13 @@ class FilterShard {
  private:
   class Builder;
 
-  static constexpr uint32_t kGroupBuckets = 120;
-  static constexpr uint32_t kMaxBucketEntries = 15;
+  // After the last entry. A lookup rarely reads more than this from the start of its bucket.
+  static constexpr size_t kPaddingBytes = 16;
 
-  // The entry counts of kGroupBuckets buckets, in 4 bits each.
-  struct alignas(kCacheLineBytes) Group {
-    std::array<uint8_t, kGroupBuckets / 2> counts{};
-    uint32_t first_entry = 0;
-
-    uint32_t get_count(uint32_t index) const { return counts[index / 2] >> (index % 2 * 4) & 15; }
-    // Returns the sum of the counts before `index`.
-    uint32_t sum_counts(uint32_t index) const {
-      using Vector = uint8_t __attribute__((vector_size(16)));
-      constexpr Vector kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
-      constexpr uint64_t kBytes = 0x00ff00ff00ff00ff;
-      const auto end_offset = static_cast<uint8_t>(index / 2);
-      Vector offsets = kOffsets;
-      Vector sums{};  // Each is at most 120, so two fit in a byte.
-      for (const Vector& pairs : std::bit_cast<std::array<Vector, 4>>(*this)) {
-        sums += ((pairs & 15) + (pairs >> 4)) & std::bit_cast<Vector>(offsets < end_offset);
-        offsets += 16;
-      }
-      const auto words = std::bit_cast<std::array<uint64_t, 2>>(sums);
-      const uint64_t word = words[0] + words[1];
-      return ((((word & kBytes) + (word >> 8 & kBytes)) * 0x0001000100010001) >> 48) +
-             (counts[index / 2] & 15) * (index % 2);
-    }
-  };
-
+  uint32_t get_group_capacity() const { return BucketGroup::kBitCount - group_bucket_count_; }
+  uint64_t get_bit_offset(const BucketGroup& group, uint32_t rank) const {
+    return uint64_t{group.get_first_entry() + rank} * entry_bits_;
+  }
   // A value is a prefix without the shard's bits, followed by a tag. Its low `entry_bits_` bits are
   // the entry, and the others are the bucket's index.
   uint64_t get_value(const DedupKey& key) const {
@@ -139,9 +118,10 @@ class FilterShard {
   uint32_t ignored_bits_ = 0;  // The low bits of a value, in which colliding keys may differ.
   uint32_t entry_bits_ = 0;
   uint64_t entry_mask_ = 0;
-  HugePageVector<Group> groups_;
+  uint32_t group_bucket_count_ = 0;
+  HugePageVector<BucketGroup> groups_;
   HugePageVector<uint8_t> entries_;
-  std::vector<uint64_t> overflow_;  // Sorted values that did not fit in their bucket.
+  std::vector<uint64_t> overflow_;  // Sorted values that did not fit in their group.
   std::vector<RunId> run_ids_;      // By tag.
 };
 

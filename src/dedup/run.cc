@@ -209,24 +209,39 @@ PrefixCursor::PrefixCursor(const Run& run, uint64_t first_prefix)
       next_block_index_(find_first_block(run.get_summary().prefix_blocks,
                                          first_prefix >> (kMaxPrefixBits - kIndexPrefixBits))) {}
 
+// A filter is built with a cursor for each run, and the heap would keep the memory of their blocks
+// if those were decoded as a whole.
+Status PrefixCursor::decode_prefixes() {
+  constexpr size_t kMaxDecodedCount = 1024;
+  if (block_offset_ == block_.size()) {
+    CIDREL_ASSIGN_OR_RETURN(
+        block_, run_->read_block(run_->get_summary().prefix_blocks[next_block_index_++]));
+    block_offset_ = 0;
+    if (block_.empty()) return make_format_error(*run_);
+  }
+  prefixes_.resize(kMaxDecodedCount);
+  size_t count = 0;
+  uint64_t prefix = block_offset_ == 0 ? 0 : last_prefix_;
+  ByteReader block(ByteView(block_).substr(block_offset_));
+  while (count < kMaxDecodedCount && !block.get_remainder().empty()) {
+    const uint64_t difference = block.read_varint();
+    prefix += difference;
+    if (!block.is_ok() || (difference | prefix) >> kMaxPrefixBits != 0)
+      return make_format_error(*run_);
+    prefixes_[count++] = prefix;
+  }
+  prefixes_.resize(count);
+  if (prefixes_.front() < std::exchange(last_prefix_, prefix)) return make_format_error(*run_);
+  block_offset_ = block_.size() - block.get_remainder().size();
+  next_prefix_index_ = std::ranges::lower_bound(prefixes_, first_prefix_) - prefixes_.begin();
+  return {};
+}
+
 Result<std::span<const uint64_t>> PrefixCursor::read_below(uint64_t end_prefix) {
-  const std::vector<RunBlock>& blocks = run_->get_summary().prefix_blocks;
-  while (next_prefix_index_ == prefixes_.size() && next_block_index_ < blocks.size()) {
-    CIDREL_ASSIGN_OR_RETURN(const Bytes payload, run_->read_block(blocks[next_block_index_++]));
-    const uint64_t lowest_prefix = prefixes_.empty() ? 0 : prefixes_.back();
-    prefixes_.clear();
-    next_prefix_index_ = 0;
-    uint64_t prefix = 0;
-    for (ByteReader block(payload); !block.get_remainder().empty();) {
-      const uint64_t difference = block.read_varint();
-      prefix += difference;
-      if (!block.is_ok() || (difference | prefix) >> kMaxPrefixBits != 0 ||
-          prefix < lowest_prefix) {
-        return make_format_error(*run_);
-      }
-      if (prefix >= first_prefix_) prefixes_.push_back(prefix);
-    }
-    if (payload.empty()) return make_format_error(*run_);
+  while (next_prefix_index_ == prefixes_.size() &&
+         (block_offset_ < block_.size() ||
+          next_block_index_ < run_->get_summary().prefix_blocks.size())) {
+    CIDREL_RETURN_IF_ERROR(decode_prefixes());
   }
   const auto remainder = std::span<const uint64_t>(prefixes_).subspan(next_prefix_index_);
   const size_t count = std::ranges::lower_bound(remainder, end_prefix) - remainder.begin();

@@ -157,9 +157,14 @@ class PrefixCursor {
   Result<std::span<const uint64_t>> read_below(uint64_t end_prefix);
 
  private:
+  Status decode_prefixes();
+
   const Run* run_;
   uint64_t first_prefix_;
   size_t next_block_index_;
+  Bytes block_;
+  size_t block_offset_ = 0;
+  uint64_t last_prefix_ = 0;
   std::vector<uint64_t> prefixes_;
   size_t next_prefix_index_ = 0;
 };

@@ -47,13 +47,11 @@ void RunSet::find_matches(std::span<const DedupKey> keys, std::vector<Match>& ma
       for (const TierFilter* filter : std::span(filters.data(), filter_count)) {
         const FilterShard* shard = filter->get_shard(keys[key_index]);
         if (shard == nullptr) continue;
-        shard->prefetch_group(keys[key_index]);
-        storage[probe_count].shard = shard;
-        storage[probe_count++].key_index = key_index;
+        storage[probe_count++] = {shard, key_index, shard->locate_group(keys[key_index])};
       }
     }
     const std::span probes(storage.data(), probe_count);
-    for (Probe& probe : probes) probe.bucket = probe.shard->locate_bucket(keys[probe.key_index]);
+    for (Probe& probe : probes) probe.shard->locate_entries(probe.bucket);
     for (const Probe& probe : probes) {
       probe.shard->visit_matches(probe.bucket, [&](RunId id, bool may_hold_key) {
         matches.push_back({probe.key_index, id, may_hold_key});
