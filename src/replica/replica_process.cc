@@ -100,6 +100,10 @@ class ReplicaService final : public NodeService {
       return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
                          count);
     }
+    // Otherwise a rolling restart could leave no replica that can execute.
+    if (!node_.get_application().is_state_loaded()) {
+      return "the replica votes, but is still loading its state or its deduplication index";
+    }
     return std::nullopt;
   }
 

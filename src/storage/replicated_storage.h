@@ -71,6 +71,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
 
   const StateSummary& get_committed_summary() const { return executor_.get_committed(); }
   CheckpointStore& get_checkpoint_store() { return *store_; }
+  bool is_state_loaded() const { return !is_loading_ && dedup_index_.is_loaded(); }
   History& get_history() const { return *history_; }
   uint64_t get_disk_reserve_bytes() const { return space_monitor_.get_disk_reserve_bytes(); }
   std::string describe_shortage() const { return space_monitor_.describe_shortage(); }

@@ -136,6 +136,16 @@ TEST_F(ReplicatedStorageTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) 
   EXPECT_TRUE(matches_reference());
 }
 
+TEST_F(ReplicatedStorageTest, StateIsNotLoadedUntilTheFiltersAreBuilt) {
+  commit_checkpointed_log(200);
+  ASSERT_TRUE(open_storage());
+  runner_factory.suspend_runners("dedup-filter", scheduler.get_time() + 2s);
+  run_for(1s);
+  EXPECT_FALSE(storage->is_state_loaded());
+  run_for(2s);
+  EXPECT_TRUE(storage->is_state_loaded());
+}
+
 TEST_F(ReplicatedStorageTest, WarnsAndThenRefusesBeforeMemoryRunsOut) {
   const auto set_available_memory = [this](uint64_t bytes) {
     memory = {.available_bytes = bytes, .total_bytes = 1600};
