@@ -98,9 +98,12 @@ class FilterShard::Builder {
     const uint64_t bucket_count = uint64_t{1} << bucket_bits;
     output_.group_bucket_count_ = choose_group_bucket_count(static_cast<double>(expected_count) /
                                                             static_cast<double>(bucket_count));
-    output_.groups_.resize((bucket_count - 1) / output_.group_bucket_count_ + 1);
-    output_.entries_.reserve((expected_count + expected_count / 128) * output_.entry_bits_ / 8 +
-                             64);
+    const uint64_t group_bytes =
+        ((bucket_count - 1) / output_.group_bucket_count_ + 1) * sizeof(BucketGroup);
+    output_.storage_.reserve(
+        group_bytes + (expected_count + expected_count / 128) * output_.entry_bits_ / 8 + 64);
+    output_.storage_.resize(group_bytes);
+    output_.first_entry_bit_ = 8 * group_bytes;
   }
 
   void gather_previous_values(uint64_t begin_prefix, uint64_t end_prefix) {
@@ -121,7 +124,7 @@ class FilterShard::Builder {
     // The first and the last group extend into the adjacent chunks.
     const uint64_t last_index = get_group_index(end_prefix - 1);
     for (uint64_t index = get_group_index(begin_prefix); index <= last_index; ++index) {
-      const BucketGroup& group = previous.groups_[index];
+      const BucketGroup& group = previous.get_group(index);
       const uint64_t first_bucket = index * previous.group_bucket_count_;
       group.visit_entries([&](uint32_t bucket, uint32_t rank) {
         keep_value((first_bucket + bucket) << previous.entry_bits_ |
@@ -165,7 +168,7 @@ class FilterShard::Builder {
     for (uint64_t index = first_bucket / group_bucket_count;
          index * group_bucket_count < next_bucket_index_; ++index) {
       if (index * group_bucket_count >= first_bucket)
-        output_.groups_[index].set_first_entry(entry_count_);
+        output_.get_group(index).set_first_entry(entry_count_);
       const uint64_t end_bucket = std::min((index + 1) * group_bucket_count, next_bucket_index_);
       const uint32_t end_offset = bucket_offsets_[end_bucket - 1 - first_bucket];
       append_to_group(index,
@@ -175,7 +178,7 @@ class FilterShard::Builder {
   }
 
   void append_to_group(uint64_t group_index, std::span<const uint64_t> values) {
-    BucketGroup& group = output_.groups_[group_index];
+    BucketGroup& group = output_.get_group(group_index);
     uint32_t rank = entry_count_ - group.get_first_entry();
     if (const size_t free_count = output_.get_group_capacity() - rank; values.size() > free_count) {
       CIDREL_PROBE("dedup.filter_bucket_overflow");
@@ -191,11 +194,11 @@ class FilterShard::Builder {
   void pack_entries(std::span<const uint64_t> values) {
     const uint64_t entry_mask = output_.entry_mask_;
     const uint32_t entry_bits = output_.entry_bits_;
-    const uint64_t bit_offset = uint64_t{entry_count_} * entry_bits;
+    const uint64_t bit_offset = output_.first_entry_bit_ + uint64_t{entry_count_} * entry_bits;
     CIDREL_ASSERT(values.size() <= UINT32_MAX - entry_count_);
     entry_count_ += values.size();
-    output_.entries_.resize(uint64_t{entry_count_} * entry_bits / 8 + kPaddingBytes);
-    uint8_t* destination = &output_.entries_[bit_offset / 8];
+    output_.storage_.resize((bit_offset + values.size() * entry_bits) / 8 + kPaddingBytes);
+    uint8_t* destination = &output_.storage_[bit_offset / 8];
     uint64_t word = *destination;
     uint32_t word_bits = bit_offset % 8;
     for (const uint64_t value : values) {
@@ -234,8 +237,7 @@ std::shared_ptr<const FilterShard> FilterShard::build(const ShardRange& range,
 }
 
 uint64_t FilterShard::get_memory_bytes() const {
-  return groups_.size() * sizeof(BucketGroup) + entries_.size() +
-         overflow_.capacity() * sizeof(uint64_t);
+  return storage_.size() + overflow_.capacity() * sizeof(uint64_t);
 }
 
 }  // namespace cidrel

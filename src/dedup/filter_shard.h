@@ -55,13 +55,13 @@ class FilterShard {
   Bucket locate_group(const DedupKey& key) const {
     const uint64_t value = get_value(key);
     const auto bucket_index = static_cast<uint32_t>(value >> entry_bits_);
-    const BucketGroup* group = &groups_[bucket_index / group_bucket_count_];
+    const BucketGroup* group = &get_group(bucket_index / group_bucket_count_);
     prefetch_line(group);
     return {value, group, bucket_index % group_bucket_count_, 0};
   }
   void locate_entries(Bucket& bucket) const {
     bucket.first_rank = bucket.group->find_first_rank(bucket.index_in_group);
-    const uint8_t* entry = &entries_[get_bit_offset(*bucket.group, bucket.first_rank) / 8];
+    const uint8_t* entry = &storage_[get_bit_offset(*bucket.group, bucket.first_rank) / 8];
     prefetch_line(entry);
     prefetch_line(entry + kPaddingBytes - 1);
   }
@@ -97,9 +97,15 @@ class FilterShard {
   // After the last entry. A lookup rarely reads more than this from the start of its bucket.
   static constexpr size_t kPaddingBytes = 16;
 
+  const BucketGroup& get_group(uint64_t index) const {
+    return reinterpret_cast<const BucketGroup*>(storage_.data())[index];
+  }
+  BucketGroup& get_group(uint64_t index) {
+    return reinterpret_cast<BucketGroup*>(storage_.data())[index];
+  }
   uint32_t get_group_capacity() const { return BucketGroup::kBitCount - group_bucket_count_; }
   uint64_t get_bit_offset(const BucketGroup& group, uint32_t rank) const {
-    return uint64_t{group.get_first_entry() + rank} * entry_bits_;
+    return first_entry_bit_ + uint64_t{group.get_first_entry() + rank} * entry_bits_;
   }
   // A value is a prefix without the shard's bits, followed by a tag. Its low `entry_bits_` bits are
   // the entry, and the others are the bucket's index.
@@ -108,7 +114,7 @@ class FilterShard {
   }
   uint64_t load_entry(uint64_t bit_offset) const {
     uint64_t word = 0;
-    std::memcpy(&word, &entries_[bit_offset / 8], sizeof(word));
+    std::memcpy(&word, &storage_[bit_offset / 8], sizeof(word));
     return word >> (bit_offset % 8) & entry_mask_;
   }
 
@@ -119,8 +125,9 @@ class FilterShard {
   uint32_t entry_bits_ = 0;
   uint64_t entry_mask_ = 0;
   uint32_t group_bucket_count_ = 0;
-  HugePageVector<BucketGroup> groups_;
-  HugePageVector<uint8_t> entries_;
+  uint64_t first_entry_bit_ = 0;
+  // The groups and then the entries. Each further block would waste part of a huge page.
+  HugePageVector<uint8_t> storage_;
   std::vector<uint64_t> overflow_;  // Sorted values that did not fit in their group.
   std::vector<RunId> run_ids_;      // By tag.
 };

@@ -22,13 +22,6 @@ bool decode_record(ByteReader& block, KeyedRecord& entry) {
   return block.read(entry.record.fingerprint, entry.record.reply);
 }
 
-// Returns the index of the first block that can hold a key which starts with `prefix` or more.
-size_t find_first_block(const std::vector<RunBlock>& blocks, uint64_t prefix) {
-  const size_t index =
-      std::ranges::lower_bound(blocks, prefix, {}, &RunBlock::first_prefix) - blocks.begin();
-  return index == 0 ? 0 : index - 1;
-}
-
 Result<BlockFileReader> open_reader(FileSystem& file_system, const std::string& path,
                                     const BlockFileDigest& digest) {
   CIDREL_ASSIGN_OR_RETURN(auto reader, BlockFileReader::open(file_system, path, kRunFormat));
@@ -39,14 +32,35 @@ Result<BlockFileReader> open_reader(FileSystem& file_system, const std::string& 
   return reader;
 }
 
+std::optional<RunSummary> decode_run_summary(ByteView metadata) {
+  ByteReader input(metadata);
+  RunSummary summary;
+  input.read(summary.tier, summary.record_count, summary.first_position, summary.last_position);
+  summary.record_blocks = read_block_index(input);
+  summary.prefix_blocks = read_block_index(input);
+  if (!input.is_ok() || !input.get_remainder().empty()) return std::nullopt;
+  return summary;
+}
+
 }  // namespace
+
+Bytes encode_run_summary(const RunSummary& summary) {
+  Bytes metadata;
+  metadata.reserve(sizeof(summary) + (summary.record_blocks.size() + summary.prefix_blocks.size()) *
+                                         sizeof(RunBlock));
+  ByteWriter output(metadata);
+  output.write(summary.tier, summary.record_count, summary.first_position, summary.last_position);
+  write_block_index(output, summary.record_blocks);
+  write_block_index(output, summary.prefix_blocks);
+  return metadata;
+}
 
 Result<std::shared_ptr<const Run>> Run::open(FileSystem& file_system, const std::string& directory,
                                              const DedupFile& file) {
   std::string path = join_path(directory, file.name);
   CIDREL_ASSIGN_OR_RETURN(auto reader, open_reader(file_system, path, file.digest));
   CIDREL_ASSIGN_OR_RETURN(const Bytes metadata, reader.read_metadata());
-  std::optional<RunSummary> summary = decode_value<RunSummary>(metadata);
+  std::optional<RunSummary> summary = decode_run_summary(metadata);
   // The record count sizes a filter, so the file's size must bound it.
   if (!summary || summary->record_count > file.digest.size / sizeof(DedupKey)) {
     return make_system_error(EBADMSG, "deduplication run {} has malformed metadata", path);
@@ -90,7 +104,7 @@ Result<Bytes> Run::read_block(const RunBlock& block) const {
 }
 
 Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const {
-  const std::vector<RunBlock>& blocks = summary_.record_blocks;
+  const BlockIndex& blocks = summary_.record_blocks;
   const uint64_t ignored_mask = UINT64_MAX >> collision_bits;
   const uint64_t first_word = key.low & ~ignored_mask;
   const uint64_t last_word = key.low | ignored_mask;
@@ -164,7 +178,7 @@ Status RunWriter::append(const KeyedRecord& entry) {
   return {};
 }
 
-Status RunWriter::flush_block(OpenBlock& block, std::vector<RunBlock>& block_index) {
+Status RunWriter::flush_block(OpenBlock& block, BlockIndex& block_index) {
   if (block.payload.get_size() == 0) return {};
   CIDREL_ASSIGN_OR_RETURN(const BlockLocation location,
                           output_.append_block(block.payload.get_view()));
@@ -177,7 +191,8 @@ Result<std::shared_ptr<const Run>> RunWriter::finish(uint32_t tier) {
   summary_.tier = tier;
   CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));
   CIDREL_RETURN_IF_ERROR(flush_block(records_, summary_.record_blocks));
-  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest, output_.finish(encode_values(summary_)));
+  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
+                          output_.finish(encode_run_summary(summary_)));
   // Run::open() would copy the block index several times, and the heap would keep that memory.
   std::string path = join_path(directory_, name_);
   CIDREL_ASSIGN_OR_RETURN(auto reader, open_reader(*file_system_, path, digest));
@@ -189,7 +204,7 @@ RecordCursor::RecordCursor(std::shared_ptr<const Run> run, size_t chunk_bytes)
     : run_(std::move(run)), scanner_(run_->get_reader(), {.chunk_bytes = chunk_bytes}) {}
 
 Result<bool> RecordCursor::advance() {
-  const std::vector<RunBlock>& blocks = run_->get_summary().record_blocks;
+  const BlockIndex& blocks = run_->get_summary().record_blocks;
   while (block_.get_remainder().empty()) {
     if (next_block_index_ == blocks.size()) return false;
     const bool is_record_block = scanner_.get_offset() == blocks[next_block_index_].offset;

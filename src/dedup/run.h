@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/append_buffer.h"
+#include "dedup/block_index.h"
 #include "dedup/record.h"
 #include "disk/block_file.h"
 
@@ -24,22 +25,16 @@ namespace cidrel {
 inline constexpr uint32_t kMaxPrefixBits = 52;
 inline constexpr BlockFormat kRunFormat{"dedup", 2};
 
-struct RunBlock {
-  uint64_t offset = 0;
-  uint32_t size = 0;
-  uint32_t first_prefix = 0;  // The first 32 bits of the block's first key.
-  CIDREL_FIELDS(offset, size, first_prefix)
-};
-
 struct RunSummary {
   uint32_t tier = 0;
   uint64_t record_count = 0;
   Position first_position;
   Position last_position;
-  std::vector<RunBlock> record_blocks;
-  std::vector<RunBlock> prefix_blocks;
-  CIDREL_FIELDS(tier, record_count, first_position, last_position, record_blocks, prefix_blocks)
+  BlockIndex record_blocks;
+  BlockIndex prefix_blocks;
 };
+
+Bytes encode_run_summary(const RunSummary& summary);
 
 struct KeyedRecord {
   DedupKey key;
@@ -114,7 +109,7 @@ class RunWriter {
 
   RunWriter(FileSystem& file_system, std::string directory, std::string name, uint32_t block_bytes,
             BlockFileWriter output);
-  Status flush_block(OpenBlock& block, std::vector<RunBlock>& block_index);
+  Status flush_block(OpenBlock& block, BlockIndex& block_index);
 
   FileSystem* file_system_;
   std::string directory_;

@@ -37,7 +37,7 @@ void load_run(ByteReader& input) {
     (flags % 2 == 0 ? summary.record_blocks : summary.prefix_blocks)
         .push_back({location.offset, location.size, uint32_t{flags} / 2 << 25});
   }
-  file.digest = *writer->finish(encode_values(summary));
+  file.digest = *writer->finish(encode_run_summary(summary));
   // Several copies start a merge.
   model.index->reset({file, file, file});
   model.scheduler.run_for(10ms);
