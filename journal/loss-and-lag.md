@@ -73,7 +73,15 @@ A payload now also counts as lost a quarter of a timeout after a later one has a
 replicas dead, a restarted follower went from 6,500 to 85,000 entries a second (one run each, beside other work). In the simulated
 scenario, which loses whole messages, 30,000 entries take 1.5 s, and 3.0 s with all the changes but one burst in flight.
 
-The cost: a holder whose link is the limit gets up to 12 MiB in its queue. That happens only while nothing can commit anyway.
+The cost: a holder whose link is the limit gets up to 12 MiB in its queue. That happens only while commits wait for a lagging replica.
+
+Two mistakes followed. With answers out of order, the prompt repeat fetched 3.8 times the gap in the scenario of
+[two lagging followers](overload.md#two-lagging-followers), so it is postponed while overtaken answers keep arriving. And a review
+found an older fault that the longer lookahead exposed: stored ranges of keys can overlap, the fetcher looked only in the last one
+for the answer to its probe, and so it probed forever. A round now ends when a sync covers its last key.
+
+We had blamed the overload fixes for a worse p99 of `lossy`. Four pairs on a quieter host gave 1.5 to 2.1 ms with those fixes and
+without these changes, which is what the build before them had. So that regression was probably the host's.
 
 ## A follower that is seconds behind
 

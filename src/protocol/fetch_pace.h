@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <numeric>
 
 #include "protocol/replica_context.h"
 
@@ -21,8 +22,13 @@ struct FetchPace {
 
 inline FetchPace choose_fetch_pace(const ReplicaContext& context, ReplicaIndex holder) {
   constexpr Duration kTolerableQueueingDelay = 2ms;
-  const ReplicaMask current_peers = context.peers.select(
-      [&](const Peer& peer) { return peer.is_current(context.now.monotonic, context.get_view()); });
+  // A leader with a long queue makes every follower report a lag, so their indexes count too.
+  const LogIndex midpoint{std::midpoint(context.log.get_sync_point().value,
+                                        context.peers[holder].heartbeat.sync_point.value)};
+  const ReplicaMask current_peers = context.peers.select([&](const Peer& peer) {
+    return peer.is_voting(context.now.monotonic, context.get_view()) &&
+           (!peer.heartbeat.is_lagging || peer.heartbeat.sync_point > midpoint);
+  });
   // Answers delay the holder's votes, so bursts shrink to a quarter as its queues grow. A path that
   // has just become longer looks like a queue, though. So nothing is held back while no majority
   // can commit without this replica.

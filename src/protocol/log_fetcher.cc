@@ -77,7 +77,10 @@ LogFetcher::LogFetcher(ReplicaContext& context, ReplicaIndex source, LogIndex fi
     : context_(context), source_(source), next_index_(first_index), payload_fetcher_(context) {}
 
 void LogFetcher::handle_sync(const Sync& sync) {
-  if (!sync.keys.empty() && sync.first_index <= awaited_index_) timer_.cancel_backoff();
+  if (!sync.keys.empty() && sync.first_index <= awaited_index_) {
+    timer_.cancel_backoff();
+    if (awaited_index_ < sync.first_index + sync.keys.size()) finish_round();
+  }
   if (!previous_hash_ && sync.first_index == next_index_) previous_hash_ = sync.previous_hash;
   if (sync.first_index >= next_index_ + kMaxQueuedKeys) return;
   if (sync.first_index > get_first_missing_index()) {
@@ -106,12 +109,9 @@ void LogFetcher::append_keys(LogIndex first_index, const std::vector<OrderKey>& 
   keys_.insert(keys_.end(), keys.begin() + static_cast<ptrdiff_t>(known_count), keys.end());
 }
 
-bool LogFetcher::has_key(LogIndex index) const {
-  if (index < get_first_missing_index()) return previous_hash_.has_value();
-  auto range = detached_ranges_.upper_bound(index);
-  if (range == detached_ranges_.begin()) return false;
-  --range;
-  return index < range->first + range->second.size();
+void LogFetcher::finish_round() {
+  awaited_index_.reset();
+  timer_.reset();
 }
 
 void LogFetcher::poll() {
@@ -121,10 +121,8 @@ void LogFetcher::poll() {
     request_state_transfer();
   }
   update_lag();
-  if (awaited_index_ && has_key(*awaited_index_)) {
-    awaited_index_.reset();
-    timer_.reset();
-  }
+  if (awaited_index_ && previous_hash_ && awaited_index_ < get_first_missing_index())
+    finish_round();
   const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
   if (!needs_keys) return;
   const uint64_t burst_count = choose_fetch_pace(context_, source_).burst_count;
@@ -139,7 +137,7 @@ void LogFetcher::poll() {
 void LogFetcher::request_missing_keys(uint64_t burst_count) {
   LogIndex index = get_first_missing_index();
   // A long answer may still be queued at a busy source. Its last keys show whether it is lost.
-  if (awaited_index_ > index + kMaxRepeatedKeys && detached_key_count_ < kMaxQueuedKeys) {
+  if (awaited_index_ > index + kMaxRepeatedKeys) {
     return context_.outbox.send(
         PeerId{source_}, KeyRequest{context_.get_view(), *awaited_index_ + 1 - kMaxKeysPerDatagram,
                                     kMaxKeysPerDatagram});
@@ -190,8 +188,9 @@ void LogFetcher::update_lag() {
 ReplicaMask LogFetcher::find_other_holders() const {
   if (!is_lagging_) return 0;
   const ReplicaMask holders = ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
-    return peer.is_current(context_.now.monotonic, context_.get_view()) &&
-           peer.heartbeat.base_index < next_index_ && peer.heartbeat.sync_point >= next_index_;
+    return peer.is_voting(context_.now.monotonic, context_.get_view()) &&
+           !peer.heartbeat.is_lagging && peer.heartbeat.base_index < next_index_ &&
+           peer.heartbeat.sync_point >= next_index_;
   });
   // A single other follower is in every commit's majority too, so it shares the load.
   return count_replicas(holders) == 1 ? holders | get_mask(source_) : holders;

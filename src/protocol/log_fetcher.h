@@ -45,7 +45,7 @@ class LogFetcher {
   LogIndex get_first_missing_index() const { return next_index_ + keys_.size(); }
   // `first_index` is at most the first missing index.
   void append_keys(LogIndex first_index, const std::vector<OrderKey>& keys);
-  bool has_key(LogIndex index) const;
+  void finish_round();
   void request_missing_keys(uint64_t burst_count);
   void update_lag();
   ReplicaMask find_other_holders() const;

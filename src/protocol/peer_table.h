@@ -27,10 +27,9 @@ struct Peer {
   bool is_participating() const {
     return heartbeat.state == ReplicaState::kNormal || heartbeat.state == ReplicaState::kViewChange;
   }
-  // Whether the peer votes in `view` without a backlog.
-  bool is_current(MonotonicTime now, View view) const {
+  bool is_voting(MonotonicTime now, View view) const {
     return is_alive(now) && heartbeat.state == ReplicaState::kNormal && heartbeat.view == view &&
-           !heartbeat.is_lagging && !heartbeat.suspects_leader;
+           !heartbeat.suspects_leader;
   }
   // How long to wait for an answer from the peer before asking again.
   Duration get_retry_timeout() const {

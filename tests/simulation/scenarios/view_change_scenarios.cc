@@ -250,6 +250,32 @@ TEST_P(LongLogScenario, FollowerThatCommitsWaitForFillsALongLossyPath) {
   get_network().set_conditions({});
 }
 
+TEST_P(LongLogScenario, FollowerFillsTwoDistantGapsAfterItsRequestsWereLost) {
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  options_.replica.protocol.log_memory_bytes = 64 << 20;
+  start_cluster();
+  const LogIndex first_gap = get_replica(0).get_status().last_index + 10;
+  const LogIndex second_gap = first_gap + 400;
+  const auto covers_gap = [=](const Message& message) {
+    const Sync& sync = std::get<Sync>(message);
+    return std::ranges::any_of(std::array{first_gap, second_gap}, [&](LogIndex index) {
+      return sync.first_index <= index && index < sync.first_index + sync.keys.size();
+    });
+  };
+  get_network().add_rule(
+      {.destinations = get_replica_mask(4), .types = kMessageTypes<Sync>, .predicate = covers_gap});
+  get_network().add_rule({.sources = get_replica_mask(4), .types = kMessageTypes<KeyRequest>});
+  send_credits(1ms, 500);
+  ASSERT_LT(get_replica(4).get_status().sync_point, first_gap);
+
+  // The answer to the follower's probe overlaps the short ranges before the second gap.
+  get_network().remove_all_rules();
+  wait_until(
+      "the follower to catch up",
+      [&] { return get_replica(4).get_status().sync_point > second_gap; }, 1s);
+  EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
+}
+
 TEST_P(LongLogScenario, S19_ViewChangeRebuildsFastCommitsFromUnsyncedLogs) {
   options_.replica.protocol.max_uncommitted_bytes = 16 << 20;
   start_cluster();
