@@ -9,17 +9,22 @@ namespace cidrel {
 
 BackgroundContext::BackgroundContext(const DedupOptions& options, FileSystem& file_system,
                                      std::string directory, TaskRunnerFactory& runner_factory,
-                                     uint64_t unique_seed)
+                                     uint64_t unique_seed, SpareFilePool* spare_files)
     : options_(options),
       file_system_(file_system),
       directory_(std::move(directory)),
       unique_seed_(unique_seed),
+      spare_files_(spare_files),
       // Its tasks are short, and a late spare table slows down the owner.
       memory_runner_(
           runner_factory.create_runner("dedup-memory", TaskPriority::kLatencySensitive)) {}
 
 std::string BackgroundContext::generate_file_name() {
   return fmt::format("dedup-{:016x}-r{}", unique_seed_, ++file_count_);
+}
+
+std::string BackgroundContext::take_spare_path(uint64_t expected_bytes) const {
+  return spare_files_ != nullptr ? spare_files_->take_path(expected_bytes) : std::string();
 }
 
 void BackgroundContext::retire_run(std::shared_ptr<const Run> run) {

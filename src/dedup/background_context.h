@@ -7,23 +7,26 @@
 #include "base/background_task.h"
 #include "dedup/options.h"
 #include "dedup/run.h"
+#include "disk/spare_file_pool.h"
 
 namespace cidrel {
 
 // What the parts of the index share to run background tasks and to report their outcomes. Used on
-// the owner's thread, except for the const functions, which only read constants.
+// the owner's thread, except for the const functions, which are thread-safe.
 class BackgroundContext {
  public:
   // The pause before a failed task is repeated.
   static constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 
   BackgroundContext(const DedupOptions& options, FileSystem& file_system, std::string directory,
-                    TaskRunnerFactory& runner_factory, uint64_t unique_seed);
+                    TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files);
 
   const DedupOptions& get_options() const { return options_; }
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_directory() const { return directory_; }
   std::string generate_file_name();
+  // See SpareFilePool::take_path().
+  std::string take_spare_path(uint64_t expected_bytes) const;
 
   // Runs `work`, then passes its result to `completion`. If cancel_tasks() was called in between,
   // the result goes to `discard` instead.
@@ -78,6 +81,7 @@ class BackgroundContext {
   FileSystem& file_system_;
   const std::string directory_;
   const uint64_t unique_seed_;
+  SpareFilePool* const spare_files_;  // May be null.
   uint64_t file_count_ = 0;
   uint64_t epoch_ = 0;
   std::vector<RetiredFile> retired_files_;

@@ -12,6 +12,7 @@
 #include "dedup/options.h"
 #include "dedup/record.h"
 #include "disk/block_file.h"
+#include "disk/spare_file_pool.h"
 
 namespace cidrel {
 
@@ -26,9 +27,10 @@ namespace cidrel {
 class DedupIndex {
  public:
   // Starts empty. `directory` exists, and may be shared. New files are named "dedup-*", and
-  // `unique_seed`, which is random per process start, makes those names unique.
+  // `unique_seed`, which is random per process start, makes those names unique. They overwrite files
+  // of `spare_files`, if that is set.
   DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
-             TaskRunnerFactory& runner_factory, uint64_t unique_seed);
+             TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files = nullptr);
   ~DedupIndex();
 
   // Replaces the content by `files`, the result of a seal() on any replica, or none. They load in

@@ -30,6 +30,9 @@ class SortedRecords {
     sort_by_high_half(sort_keys_);
   }
 
+  // In the tables, where a record is slightly larger than in a run.
+  uint64_t get_byte_count() const { return range_starts_.back() * sizeof(uint64_t); }
+
   // Replaces `records` by those with the next prefix, in a run's order. Returns false at the end.
   bool take_group(std::vector<KeyedRecord>& records) {
     constexpr size_t kPrefetchDistance = 32;
@@ -71,10 +74,10 @@ class SortedRecords {
 RunResult write_run(const BackgroundContext& context, const std::string& name,
                     const std::vector<RecentRange>& ranges, const IoPacing& pacing) {
   if (ranges.empty()) return nullptr;
+  SortedRecords sorted(ranges);
   CIDREL_ASSIGN_OR_RETURN(
       auto writer, RunWriter::create(context.get_file_system(), context.get_directory(), name,
-                                     context.get_options().block_bytes, pacing));
-  SortedRecords sorted(ranges);
+                                     context.get_options().block_bytes, pacing, context.take_spare_path(sorted.get_byte_count())));
   for (std::vector<KeyedRecord> records; sorted.take_group(records);) {
     for (const KeyedRecord& record : records) CIDREL_RETURN_IF_ERROR(writer.append(record));
   }

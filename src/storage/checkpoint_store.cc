@@ -17,7 +17,7 @@ constexpr uint64_t kRemovalSeconds = 20;
 
 CheckpointStore::CheckpointStore(FileSystem& file_system, std::string directory,
                                  uint64_t unique_seed)
-    : file_system_(file_system), directory_(std::move(directory)), unique_seed_(unique_seed) {}
+    : file_system_(file_system), directory_(std::move(directory)), unique_seed_(unique_seed), spare_files_(file_system, directory_) {}
 
 std::string CheckpointStore::generate_file_name(std::string_view prefix) {
   const std::lock_guard lock(mutex_);
@@ -89,9 +89,16 @@ void CheckpointStore::reinstate_files(const std::vector<CheckpointFile>& files) 
   for (const CheckpointFile& file : files) retired_sizes_.erase(file.name);
 }
 
+void CheckpointStore::limit_spare_files(uint64_t max_bytes) {
+  const CheckpointPin published = pin_published();
+  const uint64_t published_bytes =
+      published ? sum_file_sizes(published->state_files) + sum_file_sizes(published->dedup_files) : 0;
+  spare_files_.set_capacity(std::min(max_bytes, published_bytes));
+}
+
 bool CheckpointStore::has_retired_files() const {
   const std::lock_guard lock(mutex_);
-  return !retired_sizes_.empty();
+  return !retired_sizes_.empty() || spare_files_.has_surplus();
 }
 
 uint64_t CheckpointStore::count_retired_bytes() const {
@@ -119,10 +126,11 @@ Status CheckpointStore::remove_retired_files(TaskRunner* runner) {
   while (true) {
     const IoPacing pacing{
         runner, std::max(kMinRemovalBytesPerSecond, count_retired_bytes() / kRemovalSeconds)};
+    CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus(pacing));
     const std::string name = take_removable_name();
     if (name.empty()) return {};
     CIDREL_PROBE("storage.retired_file_removed");
-    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, get_path(name), pacing));
+    CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(get_path(name), pacing));
   }
 }
 

@@ -7,11 +7,12 @@
 #include <string>
 #include <vector>
 
+#include "disk/spare_file_pool.h"
 #include "storage/manifest.h"
 
 namespace cidrel {
 
-// No file of a manifest is removed while a pin of it exists.
+// No file of a manifest is removed or overwritten while a pin of it exists.
 using CheckpointPin = std::shared_ptr<const Manifest>;
 
 // The checkpoint directory: one manifest and immutable files. It decides when a file is removed.
@@ -24,6 +25,7 @@ class CheckpointStore {
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_directory() const { return directory_; }
   std::string get_path(std::string_view name) const { return join_path(directory_, name); }
+  SpareFilePool& get_spare_files() { return spare_files_; }
   // Returns a name that no replica has used: "<prefix>-<seed>-<counter>".
   std::string generate_file_name(std::string_view prefix);
 
@@ -46,8 +48,12 @@ class CheckpointStore {
   void retire_files(const std::vector<CheckpointFile>& files);
   // Cancels the retirement of `files`, which have become part of the live state.
   void reinstate_files(const std::vector<CheckpointFile>& files);
+  // Limits the spare files to `max_bytes`, and to the size of the published checkpoint.
+  void limit_spare_files(uint64_t max_bytes);
+  // Spare files beyond their limit count as retired.
   bool has_retired_files() const;
-  // Blocks. Removes the retired files that no pin protects, with pauses unless `runner` is null.
+  // Blocks. Makes spare files of the retired files that no pin protects, and removes those beyond
+  // the limit, with pauses unless `runner` is null.
   Status remove_retired_files(TaskRunner* runner);
 
  private:
@@ -58,6 +64,7 @@ class CheckpointStore {
   FileSystem& file_system_;
   const std::string directory_;
   const uint64_t unique_seed_;
+  SpareFilePool spare_files_;
 
   std::mutex publication_mutex_;  // Held during I/O, so only background threads take it.
   std::atomic<uint64_t> epoch_ = 0;

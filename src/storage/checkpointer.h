@@ -76,6 +76,7 @@ class Checkpointer {
   bool was_disk_full_ = false;
   MonotonicTime retry_time_;
   Status fatal_status_;
+  uint64_t last_file_bytes_ = 0;
   uint64_t written_count_ = 0;
   uint64_t published_count_ = 0;
   std::unique_ptr<TaskRunner> runner_;

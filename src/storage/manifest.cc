@@ -51,4 +51,10 @@ Status write_manifest(FileSystem& file_system, const std::string& directory,
                              encode_manifest(manifest));
 }
 
+uint64_t sum_file_sizes(std::span<const CheckpointFile> files) {
+  uint64_t size = 0;
+  for (const CheckpointFile& file : files) size += file.digest.size;
+  return size;
+}
+
 }  // namespace cidrel

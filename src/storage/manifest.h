@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -42,5 +43,7 @@ Result<Manifest> decode_manifest(ByteView encoded);
 Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory);
 Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest);
+
+uint64_t sum_file_sizes(std::span<const CheckpointFile> files);
 
 }  // namespace cidrel

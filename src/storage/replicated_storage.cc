@@ -87,7 +87,7 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
       store_(std::move(store)),
       history_(std::move(history)),
       dedup_index_(dedup_options, environment.file_system, store_->get_directory(),
-                   environment.runner_factory, environment.boot_nonce),
+                   environment.runner_factory, environment.boot_nonce, &store_->get_spare_files()),
       executor_(commands_, hasher_, dedup_index_),
       state_files_(options_, *store_, environment.runner_factory,
                    [this](const Error& error) { handle_merge_error(error); }),
@@ -383,6 +383,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
 
   store_->retire_files(dedup_index_.take_obsolete_files());
+  store_->limit_spare_files(space_monitor_.get_spare_disk_bytes());
   if (is_removing_files_ || !store_->has_retired_files()) return;
   is_removing_files_ = true;
   submit_with_result(
@@ -423,6 +424,8 @@ void ReplicatedStorage::report_metrics(MetricSink& sink) const {
   checkpointer_.report_metrics(sink);
   exchange_.report_metrics(sink);
   space_monitor_.report_metrics(sink);
+  sink.add_gauge({"checkpoint_spare_bytes", "Size of the obsolete files that are kept for reuse."},
+                 static_cast<double>(store_->get_spare_files().get_byte_count()));
 }
 
 }  // namespace cidrel

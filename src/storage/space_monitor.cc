@@ -97,6 +97,11 @@ uint64_t SpaceMonitor::get_usable_disk_bytes() const {
   return subtract_saturating(disk_.available_bytes, disk_.reserve_bytes / 2);
 }
 
+uint64_t SpaceMonitor::get_spare_disk_bytes() const {
+  return std::min(subtract_saturating(disk_.available_bytes, 5 * disk_.reserve_bytes) / 4,
+                  4 * kGibibyte);
+}
+
 void SpaceMonitor::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"has_space", "1 while the replica has room for new writes."},
                  has_space() ? 1 : 0);

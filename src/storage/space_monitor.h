@@ -37,6 +37,8 @@ class SpaceMonitor {
   uint64_t get_disk_reserve_bytes() const { return disk_.reserve_bytes; }
   // The disk space that a merge may take temporarily.
   uint64_t get_usable_disk_bytes() const;
+  // The disk space that spare files may take. It reaches 0 before the disk is low.
+  uint64_t get_spare_disk_bytes() const;
   void report_metrics(MetricSink& sink) const;
 
  private:

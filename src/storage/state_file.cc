@@ -7,12 +7,12 @@ namespace {
 
 class StateFileWriter {
  public:
-  static Result<StateFileWriter> create(const StateFileTarget& target) {
+  static Result<StateFileWriter> create(const StateFileTarget& target, uint64_t expected_bytes) {
     std::string name = target.store.generate_file_name("state");
     CIDREL_ASSIGN_OR_RETURN(
         BlockFileWriter output,
         BlockFileWriter::create(target.store.get_file_system(), target.store.get_path(name),
-                                kStateFileFormat, target.pacing));
+                                kStateFileFormat, target.pacing, target.store.get_spare_files().take_path(expected_bytes)));
     return StateFileWriter(std::move(output), std::move(name), target.block_bytes);
   }
 
@@ -138,8 +138,8 @@ Status visit_newest_mutations(FileSystem& file_system, const std::string& direct
 }  // namespace
 
 Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
-                                        const StateFileTarget& target) {
-  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target));
+                                        const StateFileTarget& target, uint64_t expected_bytes) {
+  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target, expected_bytes));
   CIDREL_RETURN_IF_ERROR(
       buffer.visit_newest([&writer](Mutation mutation) { return writer.add(mutation); }));
   return writer.finish();
@@ -147,7 +147,8 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
 
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
                                          const StateFileTarget& target) {
-  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target));
+  // In a state of constant size, a merge drops about half of its input.
+  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target, sum_file_sizes(inputs) / 2));
   IoPacing read_pacing = target.pacing;
   read_pacing.bytes_per_second *= 4;
   CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
@@ -190,12 +191,6 @@ Result<std::unique_ptr<StateTable>> update_state_table(
                              directory);
   }
   return table;
-}
-
-uint64_t sum_file_sizes(std::span<const CheckpointFile> files) {
-  uint64_t size = 0;
-  for (const CheckpointFile& file : files) size += file.digest.size;
-  return size;
 }
 
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

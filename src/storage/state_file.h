@@ -24,8 +24,9 @@ struct StateFileTarget {
   IoPacing pacing;
 };
 
+// `expected_bytes` estimates the file's size, to choose a spare file to overwrite.
 Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
-                                        const StateFileTarget& target);
+                                        const StateFileTarget& target, uint64_t expected_bytes = 0);
 
 // `inputs` are consecutive, oldest first. `is_base` says that no older file exists, so that
 // tombstones can be dropped.
@@ -45,8 +46,6 @@ Result<std::unique_ptr<StateTable>> update_state_table(
     std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
     const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
     ChunkSupply* supply = nullptr);
-
-uint64_t sum_file_sizes(std::span<const CheckpointFile> files);
 
 // Opens a file of a checkpoint, and fails with EBADMSG unless its trailer has the expected digest.
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,
