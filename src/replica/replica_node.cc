@@ -35,6 +35,7 @@ ReplicaNodeOptions ReplicaNodeOptions::make_tiny() {
           .wal = {.buffer_bytes = 4 << 20, .segment_bytes = 64 << 10, .flush_bytes = 16 << 10},
           .storage = {.checkpoint_interval_bytes = 8 << 10,
                       .state_block_bytes = 256,
+                      .merge_fan_in = 4,
                       .max_pending_checkpoints = 4,
                       .maintenance_interval = 5ms,
                       .transfer = TransferOptions::make_tiny()},

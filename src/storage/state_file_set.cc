@@ -8,17 +8,15 @@
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxMergeInputs = 32;
-// The merge rate is multiplied once for every so many files.
-constexpr size_t kFilesPerRateStep = 8;
+constexpr size_t kMaxMergeInputs = 64;
 
 }  // namespace
 
-MergePlan plan_merge(std::span<const CheckpointFile> files) {
+MergePlan plan_merge(std::span<const CheckpointFile> files, size_t fan_in) {
   uint64_t newer_bytes = sum_file_sizes(files);
-  for (size_t index = 0; index + 1 < files.size(); ++index) {
+  for (size_t index = 0; index + fan_in / 2 <= files.size(); ++index) {
     newer_bytes -= files[index].digest.size;
-    if (newer_bytes < files[index].digest.size * (index == 0 ? 1 : 3)) continue;
+    if (newer_bytes < files[index].digest.size * (index == 0 ? 1 : fan_in - 1)) continue;
     if (files.size() - index <= kMaxMergeInputs) return {index, files.size()};
     // After a long merge, the backlog of small files is reduced first.
     return {files.size() - kMaxMergeInputs, files.size()};
@@ -46,11 +44,11 @@ void StateFileSet::add_file(CheckpointFile file) {
   update_rate_factor();
 }
 
-void StateFileSet::update_rate_factor() { rate_factor_ = 1 + files_.size() / kFilesPerRateStep; }
+void StateFileSet::update_rate_factor() { rate_factor_ = 1 + files_.size() / options_.merge_fan_in; }
 
 void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
   if (is_merging_ || has_damaged_file_) return;
-  const MergePlan plan = plan_merge(files_);
+  const MergePlan plan = plan_merge(files_, options_.merge_fan_in);
   const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
   if (inputs.empty() || sum_file_sizes(inputs) > usable_disk_bytes) return;
   is_merging_ = true;

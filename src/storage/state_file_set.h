@@ -17,10 +17,11 @@ struct MergePlan {
   size_t end = 0;
 };
 
-// Size-tiered: a file is merged with all newer ones once they hold three times its bytes, or, for
-// the oldest file, as many bytes. So a mutation is rewritten a logarithmic number of times, and the
-// files hold about twice the state at most.
-MergePlan plan_merge(std::span<const CheckpointFile> files);
+// Size-tiered: a file is merged with all newer ones once they hold `fan_in` - 1 times its bytes,
+// or, for the oldest file, as many bytes. A merge has at least `fan_in` / 2 inputs. So a mutation
+// is rewritten a logarithmic number of times, and that many files or more hold about twice the
+// state at most. `fan_in` is at least 4.
+MergePlan plan_merge(std::span<const CheckpointFile> files, size_t fan_in);
 
 // The state files of the live state, which it merges in the background. Not thread-safe.
 class StateFileSet {

@@ -18,6 +18,7 @@ struct StorageOptions {
 
   // Only tests change the rest.
   uint64_t state_block_bytes = uint64_t{64} << 10;
+  uint64_t merge_fan_in = 16;  // See plan_merge().
   uint64_t max_pending_checkpoints = 8;
   // Of space measurements, of retries on a full disk, and of requested checkpoints.
   Duration maintenance_interval = 100ms;
