@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "disk/file_util.h"
+#include "disk/spare_file_pool.h"
 #include "net/event_loop.h"
 #include "support/temporary_directory.h"
 
@@ -47,6 +48,18 @@ TEST_P(PosixFileSystemTest, SymbolicLinkCountsAsAnotherName) {
     const auto file = *file_system_->open_file(get_path(name), OpenMode::kRead, Caching::kBuffered);
     EXPECT_EQ(file->has_more_links_than(1), name == "link");
   }
+}
+
+TEST_P(PosixFileSystemTest, FileWithAnotherLinkIsNotRecycled) {
+  ASSERT_TRUE(replace_file_atomically(*file_system_, get_path("target"), "x"));
+  std::filesystem::create_hard_link(get_path("target"), get_path("hard"));
+  std::filesystem::create_symlink(get_path("target"), get_path("symbolic"));
+  SpareFilePool pool(*file_system_, directory_.get_path());
+  pool.set_capacity(100);
+  ASSERT_TRUE(pool.recycle_file(get_path("hard"), {}));
+  ASSERT_TRUE(pool.recycle_file(get_path("symbolic"), {}));
+  EXPECT_THAT(*file_system_->list_directory(directory_.get_path()), ElementsAre("target"));
+  EXPECT_EQ(*read_whole_file(*file_system_, get_path("target")), "x");
 }
 
 TEST(DiskQuotaTest, LowestLimitBoundsTheSpace) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/coverage.h"
 #include "history/history_tools.h"
 #include "support/metric_table.h"
 #include "unit/storage/storage_harness.h"
@@ -101,6 +102,25 @@ TEST_F(ReplicatedStorageTest, RefusesAnotherRequestIdKey) {
   commit_checkpointed_log(10);
   EXPECT_THAT(open_storage("fedcba9876543210").get_error().message,
               HasSubstr("another request ID key"));
+  ASSERT_TRUE(open_storage());
+  EXPECT_TRUE(matches_reference());
+}
+
+TEST_F(ReplicatedStorageTest, ReusesRetiredFilesAndFreesThemBeforeTheDiskIsLow) {
+  options.storage.disk_reserve_bytes = 1 << 20;
+  ASSERT_TRUE(open_storage());
+  const uint64_t old_reuse_count = get_probe_hit_counts().at("disk.spare_file_reused");
+  commit_checkpointed_log(1500);
+  const auto metrics = collect_metric_table(*storage);
+  EXPECT_GT(get_probe_hit_counts().at("disk.spare_file_reused") - old_reuse_count,
+            metrics.at("checkpoints_total"));
+  EXPECT_GT(metrics.at("checkpoint_spare_bytes"), 0);
+  EXPECT_LE(metrics.at("checkpoint_spare_bytes"),
+            sum_file_sizes(storage->get_checkpoint_store().pin_published()->list_files()));
+
+  file_system.set_capacity(file_system.get_used_bytes() + 4 * options.storage.disk_reserve_bytes);
+  run_for(200ms);
+  EXPECT_THAT(list_checkpoint_files("spare"), testing::IsEmpty());
   ASSERT_TRUE(open_storage());
   EXPECT_TRUE(matches_reference());
 }

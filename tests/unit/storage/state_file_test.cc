@@ -56,7 +56,7 @@ TEST(MergePlanTest, BoundsTheFileCountAndTheWriteAmplification) {
   // No key repeats, which is the worst case.
   for (uint64_t count = 0; count < kFileCount; ++count) {
     files.push_back({.digest = {.size = 1}});
-    for (MergePlan plan; (plan = plan_merge(files)).end != 0;) {
+    for (MergePlan plan; (plan = plan_merge(files, StorageOptions().merge_fan_in)).end != 0;) {
       for (; files.size() > plan.begin + 1; files.pop_back()) {
         files[plan.begin].digest.size += files.back().digest.size;
       }
@@ -64,8 +64,15 @@ TEST(MergePlanTest, BoundsTheFileCountAndTheWriteAmplification) {
     }
     max_file_count = std::max(max_file_count, files.size());
   }
-  EXPECT_LE(max_file_count, 24);
-  EXPECT_LE(merged_bytes, 8 * kFileCount);
+  EXPECT_LE(max_file_count, 48);
+  EXPECT_LE(merged_bytes, 4 * kFileCount);
+}
+
+TEST(MergePlanTest, SmallStateIsNotRewrittenAfterEachCheckpoint) {
+  std::vector<CheckpointFile> files(7, {.digest = {.size = 1}});
+  EXPECT_EQ(plan_merge(files, 16).end, 0);
+  files.push_back(files.back());
+  EXPECT_EQ(plan_merge(files, 16).end, 8);
 }
 
 TEST(CheckpointStoreTest, RemovesARetiredFileOnlyWhenNoPinNamesIt) {
