@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/time.h"
 
 // Every access to storage goes through these interfaces. Unless stated otherwise a call may block,
 // so it belongs in a component's open function or in a TaskRunner's work, and is thread-safe. An
@@ -41,6 +42,8 @@ class File {
   virtual Result<uint64_t> get_size() const = 0;
   // Tells whether more than `name_count` names, such as an operator's hard link, may refer to it.
   virtual bool has_more_links_than(uint64_t /*name_count*/) const { return false; }
+  // Exempts the file from the effect of FileSystem::record_awaited_flush(). Not thread-safe.
+  virtual void exempt_from_suspension() {}
 };
 
 enum class OpenMode {
@@ -109,6 +112,9 @@ class FileSystem {
   // `wake_owner` is called, on any thread, after each completion has become available.
   virtual std::unique_ptr<DurableWriteQueue> create_write_queue(
       size_t depth, std::function<void()> wake_owner) = 0;
+  // Reports a durable write that a commit waited for. While such writes are unusually slow, bulk
+  // I/O may be suspended; see flush_priority.h. For one thread. It never blocks.
+  virtual void record_awaited_flush(MonotonicTime /*start_time*/, MonotonicTime /*end_time*/) {}
 
   // With `create_size`, replaces the region `name` by a new one of that many zero bytes. Without,
   // maps the existing region, or fails with ENOENT. Names are shared by the whole machine.

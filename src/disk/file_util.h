@@ -73,6 +73,7 @@ class SequentialFileWriter {
                        const IoPacing& pacing);
   ~SequentialFileWriter();
 
+  void exempt_from_suspension() { file_->exempt_from_suspension(); }
   Status append(ByteView data);
   uint64_t get_size() const { return written_bytes_ + buffered_bytes_; }
   // A non-empty `path` overrides the path given to create(), within the same directory.

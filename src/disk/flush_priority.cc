@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <thread>
-#include <vector>
+#include <utility>
 
 #include "clock/software_clock.h"
 
@@ -13,38 +13,6 @@ constexpr int kSlowFactor = 3;
 constexpr int kAverageSampleCount = 256;
 constexpr int kTimePerSuspendedTime = 4;
 constexpr Duration kMaxBudget = 50ms;
-
-class RecordingWriteQueue final : public DurableWriteQueue {
- public:
-  RecordingWriteQueue(std::unique_ptr<DurableWriteQueue> queue,
-                      std::shared_ptr<FlushPriority> priority)
-      : queue_(std::move(queue)), priority_(std::move(priority)) {}
-
-  void submit(File& file, uint64_t offset, ByteView data, uint64_t tag) override {
-    writes_.push_back({tag, read_monotonic_time()});
-    queue_->submit(file, offset, data, tag);
-  }
-
-  std::optional<WriteCompletion> take_completion() override {
-    std::optional<WriteCompletion> completion = queue_->take_completion();
-    if (completion) {
-      const auto write = std::ranges::find(writes_, completion->tag, &Write::tag);
-      priority_->record_flush(write->start_time, read_monotonic_time());
-      writes_.erase(write);
-    }
-    return completion;
-  }
-
- private:
-  struct Write {
-    uint64_t tag = 0;
-    MonotonicTime start_time;
-  };
-
-  std::unique_ptr<DurableWriteQueue> queue_;
-  std::shared_ptr<FlushPriority> priority_;
-  std::vector<Write> writes_;
-};
 
 }  // namespace
 
@@ -67,11 +35,6 @@ void FlushPriority::wait_while_suspended() const {
   for (Duration rest; (rest = get_suspension_end() - read_monotonic_time()) > 0ns;) {
     std::this_thread::sleep_for(rest);
   }
-}
-
-std::unique_ptr<DurableWriteQueue> record_flushes(std::unique_ptr<DurableWriteQueue> queue,
-                                                  std::shared_ptr<FlushPriority> priority) {
-  return std::make_unique<RecordingWriteQueue>(std::move(queue), std::move(priority));
 }
 
 }  // namespace cidrel

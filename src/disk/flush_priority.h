@@ -1,10 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <memory>
 
 #include "base/time.h"
-#include "disk/file_system.h"
 
 namespace cidrel {
 
@@ -26,9 +24,5 @@ class FlushPriority {
   Duration budget_{};
   MonotonicTime last_flush_time_{};
 };
-
-// Returns `queue`, with each of its writes recorded in `priority`.
-std::unique_ptr<DurableWriteQueue> record_flushes(std::unique_ptr<DurableWriteQueue> queue,
-                                                  std::shared_ptr<FlushPriority> priority);
 
 }  // namespace cidrel

@@ -101,6 +101,8 @@ class PosixFile final : public File {
     return ::fstat(descriptor_, &status) != 0 || status.st_nlink > name_count;
   }
 
+  void exempt_from_suspension() override { flush_priority_.reset(); }
+
  private:
   void yield_to_flushes() const {
     if (flush_priority_) flush_priority_->wait_while_suspended();
@@ -231,11 +233,15 @@ class PosixFileSystem final : public FileSystem {
                                                         std::function<void()> wake_owner) override {
     if (watcher_) {
       auto queue = create_uring_write_queue(depth, *watcher_);
-      if (queue) return record_flushes(*std::move(queue), flush_priority_);
+      if (queue) return *std::move(queue);
       log_event(LogLevel::kWarning, "io_uring_unavailable",
                 "{}; flushes use threads, which are slower", queue.get_error().message);
     }
     return create_threaded_write_queue(depth, write_durably, wake_owner);
+  }
+
+  void record_awaited_flush(MonotonicTime start_time, MonotonicTime end_time) override {
+    flush_priority_->record_flush(start_time, end_time);
   }
 
   Result<std::unique_ptr<SharedMemory>> map_shared_memory(

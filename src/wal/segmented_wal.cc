@@ -212,6 +212,7 @@ class OpenWal final : public SegmentedWal {
     flush.is_complete = true;
     const Duration flush_time = now - flush.start_time;
     flush_histogram_.record(flush_time);
+    if (is_flush_awaited()) environment_.file_system.record_awaited_flush(flush.start_time, now);
     // The cap keeps one stall from delaying the flushes after it.
     typical_flush_time_ +=
         (std::min(flush_time, 2 * typical_flush_time_) - typical_flush_time_) / 8;

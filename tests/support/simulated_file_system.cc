@@ -90,6 +90,8 @@ class SimulatedFileSystem::OpenFile : public File {
     return inode_->get_content().size();
   }
 
+  void exempt_from_suspension() override { ++disk_.exempt_file_count_; }
+
   Status write_durably(uint64_t offset, ByteView data) {
     CIDREL_RETURN_IF_ERROR(begin_write(offset, data));
     if (disk_.take_failure(disk_.sync_failure_countdown_)) {

@@ -217,6 +217,18 @@ TEST_F(WalTest, MemoryModeSurvivesPowerLossAfterCleanShutdownOnly) {
   EXPECT_THAT(reopen_and_list_gaps(Durability::kMemory), ElementsAre(1));
 }
 
+TEST_F(WalTest, ReportsOnlyAwaitedFlushesToTheFileSystem) {
+  write_log(3, Durability::kMemory);
+  EXPECT_EQ(disk.get_awaited_flush_time(), 0ns);
+  write_log(3, Durability::kDisk);
+  EXPECT_GT(disk.get_awaited_flush_time(), 0ns);
+}
+
+TEST_F(WalTest, NewSegmentsAreExemptFromTheSuspensionOfBulkIo) {
+  ASSERT_TRUE(open_log());
+  EXPECT_EQ(disk.get_exempt_file_count(), 2);
+}
+
 TEST_F(WalTest, MemoryTailDoesNotMatchOldCopyOfDirectory) {
   for (const bool is_copy_from_same_run : {true, false}) {
     restore_disk({});
