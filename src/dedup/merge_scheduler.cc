@@ -8,7 +8,7 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kIoChunkBytes = 128 << 10;
-constexpr size_t kRunsPerRateDoubling = 4;
+constexpr size_t kRunsPerRateDoubling = 2;
 constexpr size_t kMaxRateDoublings = 3;
 // The runs after a merge's inputs may be the inputs of this many further merges.
 constexpr size_t kMaxWaitingMerges = 3;
@@ -139,17 +139,19 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
   submit_step(tier);
 }
 
-// The rate rises with the count of runs by which a tier exceeds a merge's inputs. Beyond that there
-// are no pauses, since on a busy machine each one lasts far longer than requested.
+// A merge need only end before the next is due, and a faster one delays flushes more. So the rate
+// rises once a tier holds over half of the next merge's inputs. After kMaxRateDoublings there are
+// no pauses, since on a busy machine each one lasts far longer than requested.
 IoPacing MergeScheduler::choose_pacing() const {
   const DedupOptions& options = context_.get_options();
-  size_t run_count = options.merge_fan_in;
+  const size_t usual_run_count = options.merge_fan_in + options.merge_fan_in / 2;
+  size_t run_count = usual_run_count;
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
     if (tiers_[tier].job != nullptr) {
       run_count = std::max(run_count, runs_.get_members(tier).size());
     }
   }
-  const size_t doubling_count = (run_count - options.merge_fan_in) / kRunsPerRateDoubling;
+  const size_t doubling_count = (run_count - usual_run_count) / kRunsPerRateDoubling;
   if (doubling_count > kMaxRateDoublings) return {};
   return {runner_.get(), options.merge_bytes_per_second << doubling_count};
 }

@@ -8,7 +8,7 @@ namespace cidrel {
 
 // Local tuning. Replicas may differ in every value except `collision_prefix_bits`.
 struct DedupOptions {
-  uint64_t merge_bytes_per_second = uint64_t{32} << 20;
+  uint64_t merge_bytes_per_second = uint64_t{16} << 20;
 
   // The remaining values are not in the configuration file. Tests make them small.
   uint32_t table_record_count = 1 << 18;  // Capacity of one table of recent records.
