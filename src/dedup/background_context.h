@@ -19,7 +19,8 @@ class BackgroundContext {
   static constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
 
   BackgroundContext(const DedupOptions& options, FileSystem& file_system, std::string directory,
-                    TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files);
+                    TaskRunnerFactory& runner_factory, uint64_t unique_seed,
+                    SpareFilePool* spare_files);
 
   const DedupOptions& get_options() const { return options_; }
   FileSystem& get_file_system() const { return file_system_; }

@@ -31,8 +31,10 @@ struct Candidates {
 class DedupIndex::Implementation {
  public:
   Implementation(const DedupOptions& options, FileSystem& file_system, std::string directory,
-                 TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files)
-      : context(options, file_system, std::move(directory), runner_factory, unique_seed, spare_files),
+                 TaskRunnerFactory& runner_factory, uint64_t unique_seed,
+                 SpareFilePool* spare_files)
+      : context(options, file_system, std::move(directory), runner_factory, unique_seed,
+                spare_files),
         recent(context),
         runs(context, runner_factory, [this] { handle_filter_update(); }),
         lookups(context, runner_factory),
@@ -171,7 +173,8 @@ class DedupIndex::Implementation {
 };
 
 DedupIndex::DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
-                       TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files)
+                       TaskRunnerFactory& runner_factory, uint64_t unique_seed,
+                       SpareFilePool* spare_files)
     : implementation_(std::make_unique<Implementation>(options, file_system, std::move(directory),
                                                        runner_factory, unique_seed, spare_files)) {}
 

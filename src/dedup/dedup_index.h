@@ -27,10 +27,11 @@ namespace cidrel {
 class DedupIndex {
  public:
   // Starts empty. `directory` exists, and may be shared. New files are named "dedup-*", and
-  // `unique_seed`, which is random per process start, makes those names unique. They overwrite files
-  // of `spare_files`, if that is set.
+  // `unique_seed`, which is random per process start, makes those names unique. They overwrite
+  // files of `spare_files`, if that is set.
   DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
-             TaskRunnerFactory& runner_factory, uint64_t unique_seed, SpareFilePool* spare_files = nullptr);
+             TaskRunnerFactory& runner_factory, uint64_t unique_seed,
+             SpareFilePool* spare_files = nullptr);
   ~DedupIndex();
 
   // Replaces the content by `files`, the result of a seal() on any replica, or none. They load in

@@ -43,8 +43,9 @@ struct MergeScheduler::Job {
     }
     // The last two tiers hold nearly all records, so their block indexes determine the memory.
     const uint32_t block_bytes = context.get_options().block_bytes * (output_tier >= 2 ? 2 : 1);
-    CIDREL_ASSIGN_OR_RETURN(auto output, RunWriter::create(file_system, context.get_directory(),
-                                                           output_name, block_bytes, {}, context.take_spare_path(input_bytes)));
+    CIDREL_ASSIGN_OR_RETURN(
+        auto output, RunWriter::create(file_system, context.get_directory(), output_name,
+                                       block_bytes, {}, context.take_spare_path(input_bytes)));
     merger.emplace(inputs, std::move(output), output_tier, kIoChunkBytes);
     return {};
   }

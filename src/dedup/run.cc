@@ -131,8 +131,8 @@ Result<RunWriter> RunWriter::create(FileSystem& file_system, const std::string& 
                                     const std::string& name, uint32_t block_bytes,
                                     const IoPacing& pacing, const std::string& reused_path) {
   CIDREL_ASSIGN_OR_RETURN(
-      auto output,
-      BlockFileWriter::create(file_system, join_path(directory, name), kRunFormat, pacing, reused_path));
+      auto output, BlockFileWriter::create(file_system, join_path(directory, name), kRunFormat,
+                                           pacing, reused_path));
   return RunWriter(file_system, directory, name, block_bytes, std::move(output));
 }
 

@@ -17,7 +17,10 @@ constexpr uint64_t kRemovalSeconds = 20;
 
 CheckpointStore::CheckpointStore(FileSystem& file_system, std::string directory,
                                  uint64_t unique_seed)
-    : file_system_(file_system), directory_(std::move(directory)), unique_seed_(unique_seed), spare_files_(file_system, directory_) {}
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      unique_seed_(unique_seed),
+      spare_files_(file_system, directory_) {}
 
 std::string CheckpointStore::generate_file_name(std::string_view prefix) {
   const std::lock_guard lock(mutex_);
@@ -92,7 +95,8 @@ void CheckpointStore::reinstate_files(const std::vector<CheckpointFile>& files) 
 void CheckpointStore::limit_spare_files(uint64_t max_bytes) {
   const CheckpointPin published = pin_published();
   const uint64_t published_bytes =
-      published ? sum_file_sizes(published->state_files) + sum_file_sizes(published->dedup_files) : 0;
+      published ? sum_file_sizes(published->state_files) + sum_file_sizes(published->dedup_files)
+                : 0;
   spare_files_.set_capacity(std::min(max_bytes, published_bytes));
 }
 

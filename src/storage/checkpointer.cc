@@ -64,12 +64,13 @@ void Checkpointer::write_state_part(const std::shared_ptr<PendingCheckpoint>& ch
   submit_with_result(
       *runner_,
       [buffer = checkpoint->buffer,
- expected_bytes = std::min(last_file_bytes_, checkpoint->buffer->get_size()),
+       expected_bytes = std::min(last_file_bytes_, checkpoint->buffer->get_size()),
        target = StateFileTarget{store_, options_.state_block_bytes,
                                 pace_by_backlog(*runner_, kWriteBytesPerSecond,
                                                 pending_.size() - 1)}]() -> Result<OptionalFile> {
         if (buffer->get_size() == 0) return OptionalFile();
-        CIDREL_ASSIGN_OR_RETURN(CheckpointFile file, write_state_file(*buffer, target, expected_bytes));
+        CIDREL_ASSIGN_OR_RETURN(CheckpointFile file,
+                                write_state_file(*buffer, target, expected_bytes));
         buffer->clear();
         return OptionalFile(std::move(file));
       },
@@ -82,9 +83,9 @@ void Checkpointer::write_state_part(const std::shared_ptr<PendingCheckpoint>& ch
         }
         ++written_count_;
         if (*file) {
-last_file_bytes_ = (*file)->digest.size;
-state_files_.add_file(**file);
-}
+          last_file_bytes_ = (*file)->digest.size;
+          state_files_.add_file(**file);
+        }
         checkpoint->state_part = store_.pin_manifest({.state_files = state_files_.get_files()});
         spare_buffer_ = std::move(checkpoint->buffer);
       });

@@ -12,7 +12,8 @@ class StateFileWriter {
     CIDREL_ASSIGN_OR_RETURN(
         BlockFileWriter output,
         BlockFileWriter::create(target.store.get_file_system(), target.store.get_path(name),
-                                kStateFileFormat, target.pacing, target.store.get_spare_files().take_path(expected_bytes)));
+                                kStateFileFormat, target.pacing,
+                                target.store.get_spare_files().take_path(expected_bytes)));
     return StateFileWriter(std::move(output), std::move(name), target.block_bytes);
   }
 
@@ -137,8 +138,8 @@ Status visit_newest_mutations(FileSystem& file_system, const std::string& direct
 
 }  // namespace
 
-Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
-                                        const StateFileTarget& target, uint64_t expected_bytes) {
+Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const StateFileTarget& target,
+                                        uint64_t expected_bytes) {
   CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target, expected_bytes));
   CIDREL_RETURN_IF_ERROR(
       buffer.visit_newest([&writer](Mutation mutation) { return writer.add(mutation); }));
@@ -148,7 +149,8 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
                                          const StateFileTarget& target) {
   // In a state of constant size, a merge drops about half of its input.
-  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target, sum_file_sizes(inputs) / 2));
+  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer,
+                          StateFileWriter::create(target, sum_file_sizes(inputs) / 2));
   IoPacing read_pacing = target.pacing;
   read_pacing.bytes_per_second *= 4;
   CIDREL_RETURN_IF_ERROR(visit_newest_mutations(

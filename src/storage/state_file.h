@@ -25,8 +25,8 @@ struct StateFileTarget {
 };
 
 // `expected_bytes` estimates the file's size, to choose a spare file to overwrite.
-Result<CheckpointFile> write_state_file(const MutationBuffer& buffer,
-                                        const StateFileTarget& target, uint64_t expected_bytes = 0);
+Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const StateFileTarget& target,
+                                        uint64_t expected_bytes = 0);
 
 // `inputs` are consecutive, oldest first. `is_base` says that no older file exists, so that
 // tombstones can be dropped.

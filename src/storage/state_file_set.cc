@@ -44,7 +44,9 @@ void StateFileSet::add_file(CheckpointFile file) {
   update_rate_factor();
 }
 
-void StateFileSet::update_rate_factor() { rate_factor_ = 1 + files_.size() / options_.merge_fan_in; }
+void StateFileSet::update_rate_factor() {
+  rate_factor_ = 1 + files_.size() / options_.merge_fan_in;
+}
 
 void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
   if (is_merging_ || has_damaged_file_) return;
