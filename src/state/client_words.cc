@@ -11,7 +11,7 @@ Result<uint64_t> parse_number(std::string_view name, ByteView word, uint64_t min
   const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
   if (error != std::errc() || end != word.data() + word.size() || value < minimum ||
       value > maximum) {
-    return make_error("{} must be an integer from {} to {} in decimal digits, got {}", name,
+    return make_error("{} must be an integer in decimal digits, from {} to {}, but is {}", name,
                       minimum, maximum, quote_client_text(word));
   }
   return value;

@@ -55,12 +55,9 @@ Status parse_argument(const ArgumentSpec& spec, ByteView word, Argument& argumen
     return make_error("{} must have {} to {} bytes, but has {}", spec.name, spec.minimum,
                       spec.maximum, word.size());
   }
-  const auto [end, error] = std::from_chars(word.begin(), word.end(), argument.integer);
-  if (error == std::errc() && end == word.end() && is_within_bounds(spec, argument.integer)) {
-    return {};
-  }
-  return make_error("{} must be an integer in decimal digits, from {} to {}, but is {}", spec.name,
-                    spec.minimum, spec.maximum, quote_client_text(word));
+  CIDREL_ASSIGN_OR_RETURN(argument.integer,
+                          parse_number(spec.name, word, spec.minimum, spec.maximum));
+  return {};
 }
 
 Status parse_command(const CommandSpec& spec, std::span<const ByteView> words,
