@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -104,6 +105,10 @@ class BlockScanner {
  public:
   explicit BlockScanner(BlockFileReader reader, const IoPacing& pacing = {}, uint64_t offset = 0);
 
+  // Makes `runner`, which outlives the scanner, read one chunk ahead. The scanner submits no
+  // completions, and performs a read itself if `runner` has not started it.
+  void enable_read_ahead(TaskRunner& runner) { read_ahead_runner_ = &runner; }
+
   // Returns the next payload, valid until the next call, or nothing after the last data block.
   Result<std::optional<ByteView>> read_next();
   // The offset of the block that read_next() will return.
@@ -112,6 +117,8 @@ class BlockScanner {
  private:
   friend class BlockFileReader;
   Result<ByteView> load_bytes(size_t size);
+  // Returns a deferred read of the chunk after `buffer_`. The first thread that waits performs it.
+  std::shared_future<Result<Bytes>> defer_chunk_read() const;
 
   BlockFileReader reader_;
   IoPacing pacing_;
@@ -119,6 +126,8 @@ class BlockScanner {
   uint64_t buffer_offset_;
   uint64_t running_checksum_ = 0;
   Bytes buffer_;
+  TaskRunner* read_ahead_runner_ = nullptr;
+  std::shared_future<Result<Bytes>> next_chunk_;
 };
 
 // Checks the content of a file of any kind against its digest while that content is being copied.

@@ -380,7 +380,8 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
   space_monitor_.start_measurement(executor_.get_table().get_arena().get_live_bytes(),
                                    dedup_index_.get_memory_bytes());
-  state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
+  // A merge would compete with the load for the disk.
+  if (!is_loading_) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
 
   store_->retire_files(dedup_index_.take_obsolete_files());
   store_->limit_spare_files(space_monitor_.get_spare_disk_bytes());

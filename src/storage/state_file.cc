@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/chunk_supply.h"
+
 namespace cidrel {
 namespace {
 
@@ -118,7 +120,7 @@ class CursorHeap {
 template <typename Visitor>
 Status visit_newest_mutations(FileSystem& file_system, const std::string& directory,
                               std::span<const CheckpointFile> files, const IoPacing& pacing,
-                              const Visitor& visit) {
+                              TaskRunner* read_ahead_runner, const Visitor& visit) {
   std::vector<StateFileCursor> cursors;
   cursors.reserve(files.size());
   CursorHeap heap;
@@ -126,6 +128,7 @@ Status visit_newest_mutations(FileSystem& file_system, const std::string& direct
     CIDREL_ASSIGN_OR_RETURN(BlockFileReader reader,
                             open_checkpoint_file(file_system, directory, file, kStateFileFormat));
     cursors.push_back({file.name, BlockScanner(std::move(reader), pacing)});
+    if (read_ahead_runner != nullptr) cursors.back().scanner.enable_read_ahead(*read_ahead_runner);
     CIDREL_RETURN_IF_ERROR(cursors.back().advance());
     heap.insert(cursors.back());
   }
@@ -154,7 +157,7 @@ Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs,
   IoPacing read_pacing = target.pacing;
   read_pacing.bytes_per_second *= 4;
   CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
-      target.store.get_file_system(), target.store.get_directory(), inputs, read_pacing,
+      target.store.get_file_system(), target.store.get_directory(), inputs, read_pacing, nullptr,
       [&](Mutation mutation) {
         return is_base && mutation.get_record().is_tombstone() ? Status() : writer.add(mutation);
       }));
@@ -166,23 +169,25 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const Manifest& manifest,
                                                      const IoPacing& pacing,
                                                      TaskRunnerFactory* runner_factory) {
-  std::optional<ChunkSupply> supply;
-  if (runner_factory != nullptr && sum_file_sizes(manifest.state_files) > MemoryChunk::kBytes) {
-    supply.emplace(*runner_factory);
-  }
   return update_state_table(std::make_unique<StateTable>(), 0, file_system, directory, manifest,
-                            pacing, supply ? &*supply : nullptr);
+                            pacing, runner_factory);
 }
 
 Result<std::unique_ptr<StateTable>> update_state_table(
     std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
     const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
-    ChunkSupply* supply) {
+    TaskRunnerFactory* runner_factory) {
+  const auto files = std::span(manifest.state_files).subspan(applied_file_count);
+  std::optional<ChunkSupply> supply;
+  std::unique_ptr<TaskRunner> read_ahead_runner;
+  if (runner_factory != nullptr && sum_file_sizes(files) > MemoryChunk::kBytes) {
+    supply.emplace(*runner_factory);
+    read_ahead_runner = runner_factory->create_runner("load-read", TaskPriority::kLatencySensitive);
+  }
   // In hash order, the table is filled one segment at a time, within the cache.
   CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
-      file_system, directory, std::span(manifest.state_files).subspan(applied_file_count), pacing,
-      [&](Mutation mutation) {
-        if (supply != nullptr && table->get_arena().needs_spare_chunk()) {
+      file_system, directory, files, pacing, read_ahead_runner.get(), [&](Mutation mutation) {
+        if (supply && table->get_arena().needs_spare_chunk()) {
           table->get_arena().set_spare_chunk(supply->take_chunk());
         }
         table->apply(mutation, nullptr);

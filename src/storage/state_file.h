@@ -6,7 +6,6 @@
 
 #include "state/state_table.h"
 #include "storage/checkpoint_store.h"
-#include "storage/chunk_supply.h"
 #include "storage/mutation_buffer.h"
 
 // A state file is a block file of mutations (see state/record.h), strictly sorted by TableKey. The
@@ -33,8 +32,8 @@ Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const Stat
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
                                          const StateFileTarget& target);
 
-// Fails with EBADMSG unless the result has the manifest's table hash. With `runner_factory`, which
-// only its owner's thread may pass, a large table loads faster.
+// Fails with EBADMSG unless the result has the manifest's table hash. With `runner_factory` a large
+// table loads faster. Its runners get no completions, so any thread may pass it.
 Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
@@ -45,7 +44,7 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
 Result<std::unique_ptr<StateTable>> update_state_table(
     std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
     const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
-    ChunkSupply* supply = nullptr);
+    TaskRunnerFactory* runner_factory = nullptr);
 
 // Opens a file of a checkpoint, and fails with EBADMSG unless its trailer has the expected digest.
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,
