@@ -295,7 +295,11 @@ class Benchmark {
     Status status;
     if (options_.measures_log_read) status = measure_log_read();
     if (verifier_) {
-      if (Status check_status = finish_check(); !check_status) status = std::move(check_status);
+      if (const Status check_status = finish_check(); status) {
+        status = check_status;
+      } else if (!check_status) {
+        status = make_error("{}\n{}", status.get_error().message, check_status.get_error().message);
+      }
     }
     if (status && failure_count_ > 0 && !options_.tolerates_unavailability) {
       status = make_error("{} commands were refused or unanswered: {}", failure_count_,

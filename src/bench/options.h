@@ -62,7 +62,6 @@ struct BenchOptions {
   double hot_proxy_share = 0;
   uint64_t worker_count = 0;  // 0: by the rate and the number of cores.
   std::string wait_mode = "auto";
-  // Gives each worker a core that nothing else of the run uses. See journal/load-generator.md.
   double client_timeout_seconds = 10;
   uint64_t seed = 0;  // 0: random.
   WorkloadOptions workload;

@@ -96,11 +96,16 @@ void Verifier::enqueue_chunk(MonotonicTime seal_time) {
 
 check::CheckReport Verifier::finish() {
   start_checking();
-  const Status sample_status = retry_sample();
+  std::optional<std::string> violation;
+  const Status sample_status = retry_sample(violation);
   enqueue_chunk(kNever);
-  if (const Status status = stop_checking(); !status) return abort_check(status.get_error());
-  check::CheckReport report = checker_.finish();
-  report.completion_status = sample_status;
+  const Status status = stop_checking();
+  check::CheckReport report = status ? checker_.finish() : abort_check(status.get_error());
+  if (status) report.completion_status = sample_status;
+  if (violation) {
+    ++report.violation_count;
+    report.violations.push_back(*std::move(violation));
+  }
   return report;
 }
 
@@ -109,7 +114,7 @@ check::CheckReport Verifier::abort_check(const Error& error) {
   return checker_.make_partial_report(error);
 }
 
-Status Verifier::retry_sample() {
+Status Verifier::retry_sample(std::optional<std::string>& violation) {
   RequestEncoder encoder;
   for (const AcknowledgedWrite& write : sample_) {
     Bytes command;
@@ -124,9 +129,10 @@ Status Verifier::retry_sample() {
     append_record(open_records_, record);
     // The checker may no longer remember the ID.
     if (options_.dedup_retention_commands == 0 && attempt.reply != write.reply) {
-      return make_error("wrong reply: a retry of {} got {}; expected {}",
-                        check::describe_value(command), check::describe_value(attempt.reply),
-                        check::describe_value(write.reply));
+      violation = fmt::format("wrong reply: a retry of {} got {}; expected {}",
+                              check::describe_value(command), check::describe_value(attempt.reply),
+                              check::describe_value(write.reply));
+      break;
     }
   }
   return {};

@@ -60,7 +60,7 @@ class Verifier {
   };
 
   void enqueue_chunk(MonotonicTime seal_time);
-  Status retry_sample();
+  Status retry_sample(std::optional<std::string>& violation);
   Status check_chunks(const std::stop_token& stop);
   Status parse_chunk(const Chunk& chunk, check::ParsedAttempts& attempts);
   Status check_attempts(check::ParsedAttempts& attempts, MonotonicTime seal_time);
