@@ -208,7 +208,7 @@ Status HistoryStaging::promote_segment(const CatalogEntry& staged, TaskRunner& r
       file_system.rename_file(staged_.get_path(staged.range), catalog_.get_path(staged.range));
   if (renamed) {
     CIDREL_RETURN_IF_ERROR(file_system.sync_directory(catalog_.get_directory()));
-    CIDREL_RETURN_IF_ERROR(catalog_.add_segment(staged));
+    CIDREL_RETURN_IF_ERROR(catalog_.add_segment(staged, staged.is_checked));
   } else if (renamed.get_error().error_number != ENOENT) {
     return renamed;
   }

@@ -177,11 +177,14 @@ std::optional<CatalogEntry> SegmentCatalog::find_missing(Position from, Position
   return std::nullopt;
 }
 
-Status SegmentCatalog::add_segment(const SegmentInfo& segment) {
+Status SegmentCatalog::add_segment(const SegmentInfo& segment, bool is_checked) {
   {
     const std::scoped_lock lock(mutex_);
     if (segment.range.first >= bounds_.first_position) {
-      insert_entry({segment});
+      insert_entry({segment, /*is_damaged=*/false, is_checked});
+      if (!is_checked) {
+        last_unchecked_position_ = std::max(last_unchecked_position_, segment.range.last);
+      }
       return {};
     }
   }

@@ -79,7 +79,7 @@ class SegmentCatalog {
   std::optional<CatalogEntry> find_missing(Position from, Position through) const;
 
   // Adds a published file, or replaces the damaged one with the same range.
-  Status add_segment(const SegmentInfo& segment);
+  Status add_segment(const SegmentInfo& segment, bool is_checked = true);
   // Forgets a segment, and deletes its file if that still exists.
   Status remove_segment(PositionRange range, const IoPacing& pacing);
   // Reads from one segment. An Error other than a shortage marks it as damaged. A position in no
