@@ -71,6 +71,7 @@ class DedupIndex::Implementation {
     if (!is_loaded) {
       if (!unopened_files.empty() || !runs.are_all_searchable()) return;
       is_loaded = true;
+      runs.finish_load();
       runs.remove_runs_through(expired_position);
       runs.start_filter_updates();
       sealer.resume();

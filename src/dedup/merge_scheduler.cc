@@ -95,7 +95,8 @@ bool MergeScheduler::is_backlogged() const {
     // The first condition only saves time: this is called for each batch.
     if (runs_.get_members(tier).size() >= max_count && count_waiting_runs(tier) >= max_count &&
         has_merge_under_way(tier)) {
-      return true;
+      // A finished merge waits for a filter update, and a failed update waits for a repair.
+      if (tiers_[tier].job != nullptr || !runs_.has_failed_filter_update()) return true;
     }
   }
   return false;

@@ -17,6 +17,7 @@ DedupOptions DedupOptions::make_tiny() {
           .collision_prefix_bits = 13,
           .last_tier_prefix_bits = 15,
           .filter_shard_size_bits = 7,
+          .records_per_loading_thread = 128,
           .block_bytes = 256,
           .merge_step_bytes = 2048,
           .max_cached_lookups = 8};

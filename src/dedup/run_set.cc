@@ -131,9 +131,11 @@ std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
           std::exchange(tier.filter, TierFilter(context_.get_options(), tier_index)));
     }
     tier.filter.abandon_all_updates();
+    tier.failed_version = 0;
     for (Member& member : tier.members) member.is_from_seal = false;
   }
   for (FilterRunner& runner : filter_runners_) runner.is_busy = false;
+  is_loading_ = true;
   return files;
 }
 
@@ -152,10 +154,21 @@ bool RunSet::can_postpone_first_tier() const {
              });
 }
 
+size_t RunSet::choose_runner_count() const {
+  if (!is_loading_) return kFilterRunnerCount;
+  uint64_t record_count = 0;
+  for (const Tier& tier : tiers_) {
+    for (const Member& member : tier.members) record_count += member.get_summary().record_count;
+  }
+  return std::min(
+      kFilterRunnerCount + record_count / context_.get_options().records_per_loading_thread,
+      kMaxFilterRunnerCount);
+}
+
 void RunSet::start_filter_updates() {
   if (!context_.get_fatal_status()) return;
   const uint32_t first_tier = can_postpone_first_tier() ? 1 : 0;
-  for (FilterRunner& runner : filter_runners_) {
+  for (FilterRunner& runner : std::span(filter_runners_).first(choose_runner_count())) {
     // Recent tables are freed only after an update of the first tier, so one runner is kept for it.
     const uint32_t tier_count = &runner == &filter_runners_.front() ? 1 : kTierCount;
     for (uint32_t tier = first_tier; tier < tier_count && !runner.is_busy; ++tier) {
@@ -186,6 +199,7 @@ void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter
         TierFilter& filter = tiers_[tier].filter;
         if (result.failure) {
           filter.abandon_update(range);
+          tiers_[tier].failed_version = version;
           context_.report_read_failure(*result.failure);
           // No peer can repair a merge's output that is in no checkpoint, but its inputs remain.
           remove_runs_if([&](const Member& member) {
@@ -241,6 +255,12 @@ bool RunSet::are_all_searchable() const {
 
 bool RunSet::is_updating_filters() const {
   return std::ranges::any_of(filter_runners_, &FilterRunner::is_busy);
+}
+
+bool RunSet::has_failed_filter_update() const {
+  return std::ranges::any_of(tiers_, [](const Tier& tier) {
+    return tier.failed_version > tier.filter.get_complete_version();
+  });
 }
 
 std::vector<DedupFile> RunSet::list_files() const {

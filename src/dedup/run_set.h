@@ -51,6 +51,8 @@ class RunSet {
   // Retires every run that is not among `files`, and returns the files that have no run. The
   // context's tasks have been cancelled.
   std::vector<DedupFile> retain_files(std::vector<DedupFile> files);
+  // retain_files() begins a load.
+  void finish_load() { is_loading_ = false; }
   void start_filter_updates();
 
   // In the order of their last positions.
@@ -64,16 +66,21 @@ class RunSet {
   size_t count_unsearchable_seals() const;
   bool are_all_searchable() const;
   bool is_updating_filters() const;
+  // Whether a damaged run has kept some filter from becoming complete.
+  bool has_failed_filter_update() const;
   // Returns files that hold each record once.
   std::vector<DedupFile> list_files() const;
   uint64_t get_memory_bytes() const;
 
  private:
   static constexpr size_t kFilterRunnerCount = 5;
+  // Nothing executes during a load, which is bound by the CPU.
+  static constexpr size_t kMaxFilterRunnerCount = 13;
 
   struct Tier {
     TierFilter filter;
     std::vector<Member> members;
+    uint64_t failed_version = 0;  // Of the last update that failed.
   };
   struct FilterRunner {
     std::unique_ptr<TaskRunner> runner;
@@ -82,6 +89,7 @@ class RunSet {
 
   const Member* find_member(RunId id) const;
   Member& insert_member(std::shared_ptr<const Run> run);
+  size_t choose_runner_count() const;
   bool can_postpone_first_tier() const;
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   void remove_replaced_runs(uint32_t tier);
@@ -91,7 +99,8 @@ class RunSet {
   std::function<void()> handle_filter_update_;
   std::vector<Tier> tiers_;
   RunId last_run_id_ = 0;
-  std::array<FilterRunner, kFilterRunnerCount> filter_runners_;
+  bool is_loading_ = false;
+  std::array<FilterRunner, kMaxFilterRunnerCount> filter_runners_;
 };
 
 }  // namespace cidrel

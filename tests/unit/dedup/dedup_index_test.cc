@@ -225,6 +225,27 @@ TEST(DedupIndexTest, FailedMergeEndsThePauseAndItsBacklogAdmitsFurtherRuns) {
   EXPECT_TRUE(model.check_all_keys());
 }
 
+TEST(DedupIndexTest, FailedFilterUpdateEndsThePauseForAMerge) {
+  IndexModel model(1);
+  model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
+  seal_until_paused(model, 4 * DedupOptions::make_tiny().merge_fan_in - 1);
+  model.runners.suspend_runners("dedup-filter", model.scheduler.get_time() + 10s);
+  ASSERT_EQ(seal_until_paused(model, 2), 1);
+  model.disk.truncate_file(IndexModel::get_path(model.checkpoint_files.back()), 0);
+  model.scheduler.run_for(20s);
+  EXPECT_TRUE(model.index->has_capacity());
+}
+
+TEST(DedupIndexTest, LoadBuildsManyShardsInParallel) {
+  IndexModel model(1);
+  fill_index(model, 200);
+  model.restart_after_power_loss();
+  model.runners.suspend_runners("dedup-filter", model.scheduler.get_time() + 10s);
+  model.scheduler.run_for(5s);
+  EXPECT_GE(model.runners.get_pending_count(), 12);
+  EXPECT_TRUE(model.check_all_keys());
+}
+
 TEST(DedupIndexTest, OneFilterUpdateCoversSeveralSealsOfALargeFirstTier) {
   IndexModel model(1);
   model.window_size = 200;  // A quarter of it is less than a merge's output.
