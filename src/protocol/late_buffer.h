@@ -18,7 +18,7 @@ class LateBuffer {
     if (std::exchange(batch->is_in_late_buffer, true)) return;
     bytes_ += batch->get_memory_bytes();
     batches_.emplace_back(std::move(batch), now);
-    drop_unneeded(now);
+    drop_oldest(now, has_capacity() ? kMaxDropsPerAdd : kMaxDropsWithoutCapacity);
   }
 
   // A replica that is behind keeps this many bytes of any age, so that it need only fetch what it
@@ -35,28 +35,37 @@ class LateBuffer {
     if (is_backlog_full_) backlog_start_time_ = now;
   }
 
+  // Call every few milliseconds.
   void drop_unneeded(MonotonicTime now) {
-    for (size_t count = 0; !batches_.empty(); ++count) {
-      const auto& [batch, arrival] = batches_.front();
-      const bool has_capacity = bytes_ <= std::max(max_bytes_, backlog_bytes_);
-      const bool is_backlog = bytes_ <= backlog_bytes_;
-      const bool is_expected =
-          now - arrival < kMinAge || ((is_backlog || now - arrival < kMaxLeaderDelay) &&
-                                      arrival >= backlog_start_time_ && !is_first_overtaken());
-      // Freeing a whole backlog at once would stall the ordering thread.
-      if ((has_capacity && !batch->was_synced && is_expected) || count == kMaxDropsPerCall) return;
-      batch->is_in_late_buffer = false;
-      bytes_ -= batch->get_memory_bytes();
-      batches_.pop_front();
-    }
+    drop_oldest(now, has_capacity() ? kMaxDropsPerTick : kMaxDropsWithoutCapacity);
   }
 
  private:
   static constexpr Duration kMinAge = 500ms;
   // A leader with a long queue orders a batch late, and fetches from it would lengthen that queue.
   static constexpr Duration kMaxLeaderDelay = 10s;
-  static constexpr size_t kMaxDropsPerCall = 1024;
+  // One batch that is never synced retains all later ones for kMinAge. Freeing each takes about
+  // 2 us of cache misses, and one loop iteration may add hundreds, so an addition frees only a few.
+  static constexpr size_t kMaxDropsPerAdd = 2;
+  static constexpr size_t kMaxDropsPerTick = 256;
+  static constexpr size_t kMaxDropsWithoutCapacity = 1024;
   static constexpr size_t kMaxReorderDistance = 4096;
+
+  bool has_capacity() const { return bytes_ <= std::max(max_bytes_, backlog_bytes_); }
+
+  void drop_oldest(MonotonicTime now, size_t max_count) {
+    for (size_t count = 0; count < max_count && !batches_.empty(); ++count) {
+      const auto& [batch, arrival] = batches_.front();
+      const bool is_backlog = bytes_ <= backlog_bytes_;
+      const bool is_expected =
+          now - arrival < kMinAge || ((is_backlog || now - arrival < kMaxLeaderDelay) &&
+                                      arrival >= backlog_start_time_ && !is_first_overtaken());
+      if (has_capacity() && !batch->was_synced && is_expected) return;
+      batch->is_in_late_buffer = false;
+      bytes_ -= batch->get_memory_bytes();
+      batches_.pop_front();
+    }
+  }
 
   // The leader has ordered a much later arrival, so it will probably never order the first.
   bool is_first_overtaken() const {
