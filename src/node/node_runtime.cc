@@ -15,6 +15,7 @@
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/replica_directory.h"
+#include "node/loop_stall_monitor.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -105,6 +106,7 @@ class NodeRuntime::Implementation {
 
   Status run(NodeService& service) {
     service_ = &service;
+    status_sources_.insert(status_sources_.begin(), {loop_.get(), &service});
     rpc_server_->start();
     log_event(LogLevel::kInfo, "node_started", "serving at {} as process {}", node_.address,
               getpid());
@@ -115,6 +117,7 @@ class NodeRuntime::Implementation {
       const MonotonicTime flush_time = transport_->try_flush_messages(now.monotonic)
                                            ? kNever
                                            : read_monotonic_time() + kFlushRetryDelay;
+      stall_monitor_.record_iteration(now.monotonic, wake_time);
       return std::min({wake_time, flush_time, transport_->get_next_delivery_time()});
     });
     transport_->flush_messages();
@@ -129,45 +132,41 @@ class NodeRuntime::Implementation {
 
   // For other threads. A `function` that has not started by the timeout still runs later.
   template <typename T>
-  Result<T> call_on_loop(Duration timeout, std::function<Result<T>()> function) {
+  Result<T> call_on_loop(EventLoop& loop, Duration timeout, std::function<Result<T>()> function) {
     const auto promise = std::make_shared<std::promise<Result<T>>>();
     std::future<Result<T>> future = promise->get_future();
     if (pending_call_count_ < kMaxPendingLoopCalls) {
       ++pending_call_count_;
-      loop_->post([this, promise, task = std::move(function)] {
+      loop.post([this, promise, task = std::move(function)] {
         --pending_call_count_;
         promise->set_value(task());
       });
     }
     if (future.wait_for(timeout) == std::future_status::ready) return future.get();
-    return make_error("the event loop of {} did not respond within {} ms", node_.name,
+    return make_error("{} of {} did not respond within {} ms", &loop == loop_.get() ? "the event loop" : "a worker thread", node_.name,
                       timeout / 1ms);
   }
 
   Result<json> fetch_status(Duration timeout) {
-    return call_on_loop<json>(timeout, [this] {
-      const std::optional<std::string> unreadiness = service_->describe_unreadiness();
-      json status{{"name", node_.name},
-                  {"zone", node_.zone},
-                  {"reachable", true},
-                  {"pid", getpid()},
-                  {"ready", !unreadiness},
-                  {"reason", unreadiness.value_or("")},
-                  {"key_fingerprints", transport_->get_key_ring().list_fingerprints()}};
-      service_->add_status_fields(status);
-      return status;
-    });
+    json status{{"name", node_.name}, {"zone", node_.zone}, {"reachable", true},
+                {"pid", getpid()},    {"ready", true},      {"reason", ""}};
+    for (const BoundStatusSource& bound : status_sources_) {
+      CIDREL_ASSIGN_OR_RETURN(status, call_on_loop<json>(*bound.loop, timeout, [=, this] {
+        return extend_status(*bound.source, status);
+      }));
+    }
+    return status;
   }
 
   Result<MetricSnapshot> fetch_metrics(Duration timeout) {
-    return call_on_loop<MetricSnapshot>(timeout, [this] {
-      MetricSnapshot snapshot;
-      service_->report_metrics(snapshot);
-      loop_->report_metrics(snapshot);
-      transport_->report_metrics(snapshot);
-      rpc_server_->report_metrics(snapshot);
-      return snapshot;
-    });
+    MetricSnapshot snapshot;
+    for (const BoundStatusSource& bound : status_sources_) {
+      const Result<MetricSnapshot> part = call_on_loop<MetricSnapshot>(
+          *bound.loop, timeout, [=, this] { return collect_metrics(*bound.source); });
+      if (!part) return part.get_error();
+      part->report_metrics(snapshot);
+    }
+    return snapshot;
   }
 
   // `handler` runs on a thread of the RPC server.
@@ -185,6 +184,35 @@ class NodeRuntime::Implementation {
  private:
   friend class NodeRuntime;
 
+  struct BoundStatusSource {
+    EventLoop* loop;
+    const StatusSource* source;
+  };
+
+  json extend_status(const StatusSource& source, json status) const {
+    if (const auto reason = source.describe_unreadiness(); reason && status["ready"] == true) {
+      status["ready"] = false;
+      status["reason"] = *reason;
+    }
+    source.add_status_fields(status);
+    if (&source == service_) {
+      status["key_fingerprints"] = transport_->get_key_ring().list_fingerprints();
+    }
+    return status;
+  }
+
+  MetricSnapshot collect_metrics(const StatusSource& source) const {
+    MetricSnapshot snapshot;
+    source.report_metrics(snapshot);
+    if (&source == service_) {
+      loop_->report_metrics(snapshot);
+      stall_monitor_.report_metrics(snapshot);
+      transport_->report_metrics(snapshot);
+      rpc_server_->report_metrics(snapshot);
+    }
+    return snapshot;
+  }
+
   void register_common_methods() {
     register_json_method("status", [this](const json&) { return fetch_status(kAdminTimeout); });
     register_json_method("metrics", [this](const json&) -> Result<json> {
@@ -198,7 +226,7 @@ class NodeRuntime::Implementation {
     register_json_method("fault", [this](const json& request) -> Result<json> {
       CIDREL_ASSIGN_OR_RETURN(const FaultPlan plan, FaultPlan::parse(format_json(request)));
       CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(
-          kAdminTimeout, [this, plan] { return fault_injector_->merge_plan(plan); }));
+          *loop_, kAdminTimeout, [this, plan] { return fault_injector_->merge_plan(plan); }));
       return json::object();
     });
   }
@@ -233,7 +261,7 @@ class NodeRuntime::Implementation {
     rpc_server_->set_key_ring(key_ring);
     replica_directory_->set_key_ring(key_ring);
     replica_directory_->set_replicas(config.replicas);
-    return call_on_loop<std::monostate>(kAdminTimeout, [this, config, key_ring] {
+    return call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, config, key_ring] {
       transport_->set_key_ring(key_ring);
       log_event(LogLevel::kInfo, "configuration_reloaded", "key fingerprints: {}",
                 fmt::join(key_ring.list_fingerprints(), ", "));
@@ -248,6 +276,8 @@ class NodeRuntime::Implementation {
   JsonLogWriter log_writer_;
   SoftwareClock clock_;
   NodeService* service_ = nullptr;
+  std::vector<BoundStatusSource> status_sources_;  // Constant while run() serves.
+  LoopStallMonitor stall_monitor_;
   Status exit_status_;
   bool is_shutting_down_ = false;
   std::atomic<int> pending_call_count_ = 0;
@@ -306,7 +336,7 @@ void NodeRuntime::register_admin_method(std::string_view method, AdminHandler ha
   Implementation* runtime = implementation_.get();
   runtime->register_json_method(method, [runtime,
                                          loop_handler = std::move(handler)](const json& request) {
-    return runtime->call_on_loop<json>(kAdminTimeout, [loop_handler, request]() -> Result<json> {
+    return runtime->call_on_loop<json>(*runtime->loop_, kAdminTimeout, [loop_handler, request]() -> Result<json> {
       try {
         return loop_handler(request);
       } catch (const json::exception& exception) {
@@ -314,6 +344,10 @@ void NodeRuntime::register_admin_method(std::string_view method, AdminHandler ha
       }
     });
   });
+}
+
+void NodeRuntime::add_status_source(EventLoop& loop, const StatusSource& source) {
+  implementation_->status_sources_.push_back({&loop, &source});
 }
 
 Status NodeRuntime::run(NodeService& service) {

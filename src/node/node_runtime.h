@@ -16,21 +16,25 @@
 
 namespace cidrel {
 
-// The role of a process: replica or proxy. Every call is made on the loop's thread.
-class NodeService {
+// Contributes to a node's status and metrics.
+class StatusSource {
  public:
-  virtual ~NodeService() = default;
+  virtual ~StatusSource() = default;
 
-  virtual void handle_message(ClockReading now, PeerId source, ByteView message) = 0;
-  // Ends each loop iteration; the transport is flushed afterwards. Returns the latest time for the
-  // next call. Call EventLoop::mark_busy() when the iteration served clients.
-  virtual MonotonicTime poll(ClockReading now) = 0;
-
-  // Adds the role's fields to the `status` object.
+  // Adds fields to the `status` object, or replaces those of an earlier source.
   virtual void add_status_fields(nlohmann::json& status) const = 0;
   // Returns why the node does not serve, or nothing if it is ready.
   virtual std::optional<std::string> describe_unreadiness() const = 0;
   virtual void report_metrics(MetricSink& sink) const = 0;
+};
+
+// The role of a process: replica or proxy. Every call is made on the loop's thread.
+class NodeService : public StatusSource {
+ public:
+  virtual void handle_message(ClockReading now, PeerId source, ByteView message) = 0;
+  // Ends each loop iteration; the transport is flushed afterwards. Returns the latest time for the
+  // next call. Call EventLoop::mark_busy() when the iteration served clients.
+  virtual MonotonicTime poll(ClockReading now) = 0;
 
   // On the first SIGTERM or SIGINT. The service drains, then calls NodeRuntime::stop(). A second
   // signal stops the loop at once.
@@ -75,13 +79,16 @@ class NodeRuntime {
   // `handler` runs on the loop's thread, and may throw on a malformed request. AdminClient calls
   // it.
   void register_admin_method(std::string_view method, AdminHandler handler);
+  // Call it before run(). `source` is called after the service, on the thread that runs `loop`, and
+  // must exist until that loop has stopped.
+  void add_status_source(EventLoop& loop, const StatusSource& source);
 
   // Serves until stop(), and returns its argument. The RPC server has stopped by then.
   Status run(NodeService& service);
   // Ends run() after the current iteration. The first error is kept.
   void stop(Status status = {});
 
-  // For other threads. Each waits at most `timeout` for the loop's thread, and fails if that is
+  // For other threads. Each waits at most `timeout` for each loop's thread, and fails if that is
   // stalled or not running. `sink` is called on the caller's thread, with a snapshot.
   Result<nlohmann::json> fetch_status(Duration timeout);
   Status fetch_metrics(MetricSink& sink, Duration timeout);

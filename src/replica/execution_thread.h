@@ -22,6 +22,7 @@ class ExecutionThread {
 
   // For the storage. Its runners must be destroyed after stop() and before this object.
   TaskRunnerFactory& get_runner_factory() { return runner_factory_; }
+  EventLoop& get_event_loop() { return *loop_; }
   void start(ReplicaNode& node);
   void stop();
 

@@ -127,9 +127,12 @@ Status ReplicaNode::close() {
   return wal_->close();
 }
 
-void ReplicaNode::report_metrics(MetricSink& sink) const {
+void ReplicaNode::report_ordering_metrics(MetricSink& sink) const {
   replica_->report_metrics(sink);
   wal_->report_metrics(sink);
+}
+
+void ReplicaNode::report_storage_metrics(MetricSink& sink) const {
   const auto lock = lock_storage();
   storage_->report_metrics(sink);
 }

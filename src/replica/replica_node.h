@@ -69,7 +69,9 @@ class ReplicaNode {
   Status close();
 
   ReplicaStatus get_status() const { return replica_->get_status(); }
-  void report_metrics(MetricSink& sink) const;
+  void report_ordering_metrics(MetricSink& sink) const;
+  // For any thread. It waits for the storage mutex.
+  void report_storage_metrics(MetricSink& sink) const;
 
   Replica& get_replica() const { return *replica_; }
   const ExecutionPipeline& get_execution() const { return *execution_; }

@@ -12,6 +12,7 @@
 #include "replica/execution_thread.h"
 #include "replica/replica_config.h"
 #include "replica/replica_status_json.h"
+#include "replica/storage_status_source.h"
 
 namespace cidrel {
 namespace {
@@ -69,24 +70,8 @@ class ReplicaService final : public NodeService {
   }
 
   void add_status_fields(json& status) const override {
-    const auto lock = node_.lock_storage();
-    const ReplicatedStorage& storage = node_.get_application();
-    const StateDigest digest = storage.get_newest_digest();
     add_replica_status_fields(node_.get_status(), status);
-    // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
-    // the missing entries.
-    if (node_.get_history().get_missing_count() > 0) status["state"] = "recovering";
     status["data_dir"] = runtime_.get_node_config().data_directory;
-    status["checkpoint_index"] = storage.get_checkpoint().point.index.value;
-    status["digest_index"] = digest.index.value;
-    status["digest"] = format_hash(digest.hash);
-    // Of the state at commit_point.
-    const StateSummary& summary = storage.get_committed_summary();
-    status["state_hash"] = format_hash(summary.table_hash + summary.request_hash);
-    status["has_space"] = storage.has_space();
-    if (!storage.has_space()) status["space_shortage"] = storage.describe_shortage();
-    if (std::string transfer = storage.describe_transfer(); !transfer.empty())
-      status["state_transfer"] = std::move(transfer);
   }
 
   std::optional<std::string> describe_unreadiness() const override {
@@ -95,20 +80,11 @@ class ReplicaService final : public NodeService {
     if (status.state != ReplicaState::kNormal || !status.reason.empty()) {
       return std::move(status.reason);
     }
-    const auto lock = node_.lock_storage();
-    if (const uint64_t count = node_.get_history().get_missing_count(); count > 0) {
-      return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
-                         count);
-    }
-    // Otherwise a rolling restart could leave no replica that can execute.
-    if (!node_.get_application().is_state_loaded()) {
-      return "the replica votes, but is still loading its state or its deduplication index";
-    }
     return std::nullopt;
   }
 
   void report_metrics(MetricSink& sink) const override {
-    node_.report_metrics(sink);
+    node_.report_ordering_metrics(sink);
     execution_thread_.report_metrics(sink);
   }
 
@@ -122,10 +98,6 @@ class ReplicaService final : public NodeService {
   }
 
  private:
-  static std::string format_hash(Hash128 hash) {
-    return fmt::format("{:016x}{:016x}", hash.high, hash.low);
-  }
-
   // The successor may need this replica's log, so it stays until the new view has started.
   void stop_after_handover(MonotonicTime now) {
     if (node_.get_status().state == ReplicaState::kNormal) return runtime_.stop();
@@ -212,6 +184,8 @@ Status run_replica_process(const Config& config, std::string_view name,
         record_state_machine_name(*file_system, directory, state_machine.get_name()));
   }
   ReplicaService service(*runtime, *node, *execution_thread);
+  const StorageStatusSource storage_status(*node);
+  runtime->add_status_source(execution_thread->get_event_loop(), storage_status);
   execution_thread->start(*node);
   const Status status = runtime->run(service);
   execution_thread->stop();

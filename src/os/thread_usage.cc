@@ -1,0 +1,41 @@
+#include "os/thread_usage.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace cidrel {
+namespace {
+
+Duration convert_to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
+
+// The second field of the file, in nanoseconds.
+Duration read_run_queue_time(const Descriptor& scheduler_statistics) {
+  std::array<char, 64> text{};
+  const ssize_t size = pread(scheduler_statistics.get(), text.data(), text.size(), 0);
+  char* end = text.data() + std::max<ssize_t>(size, 0);
+  const char* separator = std::find(text.data(), end, ' ');
+  int64_t nanoseconds = 0;
+  if (separator != end) std::from_chars(separator + 1, end, nanoseconds);
+  return Duration(nanoseconds);
+}
+
+}  // namespace
+
+ThreadUsageReader::ThreadUsageReader()
+    : scheduler_statistics_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+ThreadUsage ThreadUsageReader::read_usage() const {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return {.cpu_time = convert_to_duration(usage.ru_utime) + convert_to_duration(usage.ru_stime),
+          .run_queue_time = read_run_queue_time(scheduler_statistics_),
+          .block_count = usage.ru_nvcsw,
+          .page_fault_count = usage.ru_minflt + usage.ru_majflt};
+}
+
+}  // namespace cidrel

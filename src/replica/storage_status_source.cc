@@ -1,0 +1,46 @@
+#include "replica/storage_status_source.h"
+
+#include <nlohmann/json.hpp>
+
+namespace cidrel {
+namespace {
+
+std::string format_hash(Hash128 hash) { return fmt::format("{:016x}{:016x}", hash.high, hash.low); }
+
+}  // namespace
+
+void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
+  const auto lock = node_.lock_storage();
+  const ReplicatedStorage& storage = node_.get_application();
+  const StateDigest digest = storage.get_newest_digest();
+  // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
+  // the missing entries.
+  if (node_.get_history().get_missing_count() > 0) status["state"] = "recovering";
+  status["checkpoint_index"] = storage.get_checkpoint().point.index.value;
+  status["digest_index"] = digest.index.value;
+  status["digest"] = format_hash(digest.hash);
+  // `state_hash` is of the state at `commit_position`, which may have advanced since the ordering
+  // thread reported it.
+  const StateSummary& summary = storage.get_committed_summary();
+  status["commit_position"] = storage.get_commit_position().value;
+  status["state_hash"] = format_hash(summary.table_hash + summary.request_hash);
+  status["has_space"] = storage.has_space();
+  if (!storage.has_space()) status["space_shortage"] = storage.describe_shortage();
+  if (std::string transfer = storage.describe_transfer(); !transfer.empty())
+    status["state_transfer"] = std::move(transfer);
+}
+
+std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
+  const auto lock = node_.lock_storage();
+  if (const uint64_t count = node_.get_history().get_missing_count(); count > 0) {
+    return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
+                       count);
+  }
+  // Otherwise a rolling restart could leave no replica that can execute.
+  if (!node_.get_application().is_state_loaded()) {
+    return "the replica votes, but is still loading its state or its deduplication index";
+  }
+  return std::nullopt;
+}
+
+}  // namespace cidrel

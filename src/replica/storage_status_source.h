@@ -1,0 +1,22 @@
+#pragma once
+
+#include "node/node_runtime.h"
+#include "replica/replica_node.h"
+
+namespace cidrel {
+
+// The part of a replica's status and metrics that needs the storage mutex. It runs on the execution
+// thread, so that the ordering thread never waits for execution on behalf of a monitor.
+class StorageStatusSource final : public StatusSource {
+ public:
+  explicit StorageStatusSource(const ReplicaNode& node) : node_(node) {}
+
+  void add_status_fields(nlohmann::json& status) const override;
+  std::optional<std::string> describe_unreadiness() const override;
+  void report_metrics(MetricSink& sink) const override { node_.report_storage_metrics(sink); }
+
+ private:
+  const ReplicaNode& node_;
+};
+
+}  // namespace cidrel
