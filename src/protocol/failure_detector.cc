@@ -3,56 +3,73 @@
 namespace cidrel {
 namespace {
 
-// A longer delay is a failure, not a property of the machine to adapt to.
-constexpr Duration kMaxAdaptedDelay = 200ms;
+// With equal stalls in succession, a follower reports at least half of the leader's.
+constexpr int kMinStallRatio = 3;
 // A replica starts a view change this much later for each better candidate.
 constexpr Duration kCandidateStagger = 6ms;
 
 }  // namespace
 
 FailureDetector::FailureDetector(ReplicaContext& context)
-    : context_(context), last_decay_time_(context.now.monotonic) {
+    : context_(context), adaptive_timeout_(context.options.leader_timeout, context.now.monotonic) {
   reset_for_new_view();
 }
 
 void FailureDetector::reset_for_new_view() {
   view_start_time_ = last_leader_message_ = last_commit_time_ = context_.now.monotonic;
-  waiting_since_.reset();
+  if (get_waiting_duration() > context_.options.leader_timeout) replaced_leader_ = awaited_leader_;
+  awaited_leader_.reset();
   majority_since_.reset();
   suspects_leader_ = false;
 }
 
 void FailureDetector::note_leader_message() {
-  if (waiting_since_) note_delay(context_.now.monotonic - *waiting_since_);
-  waiting_since_.reset();
+  adaptive_timeout_.record_silence(context_.now.monotonic, get_waiting_duration());
+  awaited_leader_.reset();
   last_leader_message_ = context_.now.monotonic;
 }
 
+void FailureDetector::note_waiting() {
+  if (awaited_leader_) return;
+  const ReplicaIndex leader = context_.get_leader();
+  awaited_leader_ = {leader, context_.peers[leader].heartbeat.boot_nonce, context_.now.monotonic};
+}
+
 void FailureDetector::note_own_stall(Duration lateness) {
-  note_delay(lateness);
+  adaptive_timeout_.record_delay(lateness);
   // The leader's messages may be waiting in the socket, so this time is not its silence.
   const MonotonicTime now = context_.now.monotonic;
   last_leader_message_ = std::min(last_leader_message_ + lateness, now);
   view_start_time_ = std::min(view_start_time_ + lateness, now);
   if (lateness > kPeerTimeout / 2) view_start_time_ = now;
-  if (waiting_since_) waiting_since_ = std::min(*waiting_since_ + lateness, now);
+  if (awaited_leader_) awaited_leader_->since = std::min(awaited_leader_->since + lateness, now);
 }
 
-void FailureDetector::note_delay(Duration delay) {
-  if (delay < kMaxAdaptedDelay) peak_delay_ = std::max(peak_delay_, delay);
+Duration FailureDetector::get_waiting_duration() const {
+  return awaited_leader_ ? context_.now.monotonic - awaited_leader_->since : 0ns;
+}
+
+// If the same process speaks again, it had not failed.
+void FailureDetector::record_silence_of_replaced_leader() {
+  if (!replaced_leader_) return;
+  const Peer& peer = context_.peers[replaced_leader_->replica];
+  if (!peer.last_receive_time || *peer.last_receive_time <= replaced_leader_->since) return;
+  if (peer.heartbeat.boot_nonce == replaced_leader_->boot_nonce) {
+    adaptive_timeout_.record_silence(context_.now.monotonic,
+                                     *peer.last_receive_time - replaced_leader_->since);
+  }
+  replaced_leader_.reset();
 }
 
 Duration FailureDetector::get_timeout() const {
-  return std::max(context_.options.leader_timeout, 2 * peak_delay_) +
+  return adaptive_timeout_.get_timeout() +
          2 * context_.peers[context_.get_leader()].round_trip.get_median();
 }
 
-bool FailureDetector::is_leader_overdue() const {
-  return waiting_since_ && context_.now.monotonic - *waiting_since_ >= 2ms;
-}
+bool FailureDetector::is_leader_overdue() const { return get_waiting_duration() >= 2ms; }
 
 bool FailureDetector::is_leader_silent() const {
-  return waiting_since_ && context_.now.monotonic - *waiting_since_ >= kMaxAdaptedDelay;
+  return get_waiting_duration() >= kMaxAdaptedDelay;
 }
 
 ReplicaMask FailureDetector::get_connected_peers() const {
@@ -89,12 +106,18 @@ bool FailureDetector::is_leader_unable_to_commit() {
          count_replicas(suspecting_peers | current_followers) >= context_.quorums.get_fault_limit();
 }
 
-void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {
+// Replicas that share a disk stall together, and would otherwise resign in turn.
+bool FailureDetector::has_better_successor(Duration outage_duration) const {
+  return (get_connected_peers() & context_.peers.select([&](const Peer& peer) {
+           return peer.heartbeat.can_lead &&
+                  peer.heartbeat.delays.recent_stall < outage_duration / kMinStallRatio;
+         })) != 0;
+}
+
+void FailureDetector::update(bool is_unable_to_serve, Duration outage_duration) {
   const MonotonicTime now = context_.now.monotonic;
-  if (now - last_decay_time_ >= 100ms) {
-    last_decay_time_ = now;
-    peak_delay_ -= peak_delay_ / 32;
-  }
+  record_silence_of_replaced_leader();
+  adaptive_timeout_.expire_records(now);
 
   const Metadata& metadata = context_.metadata.get();
   const ReplicaMask trimmed_peers = context_.peers.select([&](const Peer& peer) {
@@ -102,8 +125,9 @@ void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {
            get_epoch(peer.heartbeat.last_normal_view) == get_epoch(metadata.view) &&
            peer.heartbeat.base_index > context_.log.get_commit_point();
   });
-  can_lead_ = !is_stalled && trimmed_peers == 0 &&
-              get_epoch(metadata.last_normal_view) == get_epoch(metadata.view);
+  const bool has_current_log =
+      trimmed_peers == 0 && get_epoch(metadata.last_normal_view) == get_epoch(metadata.view);
+  can_lead_ = has_current_log && outage_duration == 0ns;
 
   const Duration idle_timeout = get_timeout() + kPeerTimeout;
   if (context_.get_leader() == context_.self) {
@@ -113,8 +137,8 @@ void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {
     }
     const bool has_lost_majority =
         now - last_leader_message_ > get_timeout() && now - view_start_time_ > idle_timeout;
-    suspects_leader_ = is_unable_to_serve || !can_lead_ || has_lost_majority;
-    waiting_since_.reset();
+    suspects_leader_ = is_unable_to_serve || !has_current_log || has_lost_majority || has_better_successor(outage_duration);
+    awaited_leader_.reset();
     return;
   }
   const Peer& leader = context_.peers[context_.get_leader()];
@@ -125,7 +149,7 @@ void FailureDetector::update(bool is_unable_to_serve, bool is_stalled) {
        (leader.heartbeat.view == context_.get_view() && leader.heartbeat.suspects_leader));
   suspects_leader_ = is_leader_unable_to_commit() || has_resigned ||
                      now - last_leader_message_ > idle_timeout ||
-                     (waiting_since_ && now - *waiting_since_ > get_timeout());
+                     get_waiting_duration() > get_timeout();
 }
 
 std::optional<View> FailureDetector::choose_view(bool is_lagging) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/adaptive_timeout.h"
 #include "protocol/replica_context.h"
 
 namespace cidrel {
@@ -19,13 +20,13 @@ class FailureDetector {
   void reset_for_new_view();
   void note_leader_message();
   // A batch has arrived, or a view change is under way, so the leader is expected to speak soon.
-  void note_waiting() { waiting_since_ = waiting_since_.value_or(context_.now.monotonic); }
+  void note_waiting();
   // This replica ran `lateness` later than it asked to.
   void note_own_stall(Duration lateness);
 
   // `is_unable_to_serve` matters if this replica leads the view or is its candidate.
-  // `is_stalled`: its disk or its application has made no progress for a long time.
-  void update(bool is_unable_to_serve, bool is_stalled);
+  // `outage_duration` is that of StallDetector.
+  void update(bool is_unable_to_serve, Duration outage_duration);
   // Returns a view for this replica to lead, if it should start a view change now.
   std::optional<View> choose_view(bool is_lagging);
   // Returns the best follower to hand leadership to.
@@ -40,7 +41,16 @@ class FailureDetector {
   Duration get_timeout() const;
 
  private:
-  void note_delay(Duration delay);
+  // The process of a leader, and the time since which a message from it is expected.
+  struct AwaitedLeader {
+    ReplicaIndex replica = 0;
+    uint64_t boot_nonce = 0;
+    MonotonicTime since;
+  };
+
+  Duration get_waiting_duration() const;
+  void record_silence_of_replaced_leader();
+  bool has_better_successor(Duration outage_duration) const;
   ReplicaMask get_connected_peers() const;
   ReplicaMask get_suspecting_peers() const;
   bool is_leader_unable_to_commit();
@@ -50,11 +60,10 @@ class FailureDetector {
   MonotonicTime last_leader_message_;
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
-  std::optional<MonotonicTime> waiting_since_;
+  std::optional<AwaitedLeader> awaited_leader_;
+  std::optional<AwaitedLeader> replaced_leader_;  // It was awaited when its view ended.
   std::optional<MonotonicTime> majority_since_;
-  // The longest recent delay that was no failure. The timeout stays above it.
-  Duration peak_delay_{};
-  MonotonicTime last_decay_time_;
+  AdaptiveTimeout adaptive_timeout_;
   bool suspects_leader_ = false;
   bool can_lead_ = false;
 };

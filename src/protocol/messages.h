@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 3;
+inline constexpr uint8_t kMessageVersion = 4;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 36;
@@ -112,7 +112,8 @@ struct Reply {
 struct MachineDelays {
   Duration majority_round_trip{};  // To the farthest replica of its nearest majority, or 0.
   Duration flush_time{};
-  CIDREL_FIELDS(majority_round_trip, flush_time)
+  Duration recent_stall{};  // See StallDetector::get_recent_stall().
+  CIDREL_FIELDS(majority_round_trip, flush_time, recent_stall)
 };
 
 // Sent all to all. It drives failure detection, pre-vote, clock estimation, the detection of old

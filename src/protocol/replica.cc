@@ -23,13 +23,13 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       executor_(context_, proxies_),
       compactor_(context_),
       disk_marks_(context_),
+      stall_detector_(context_),
       failure_detector_(context_),
       slow_leader_detector_(context_),
       divergence_detector_(context_),
       recovery_responder_(context_),
       next_tick_time_(now.monotonic),
-      scheduled_tick_time_(now.monotonic),
-      last_disk_progress_time_(now.monotonic) {
+      scheduled_tick_time_(now.monotonic) {
   if (!context_.metadata.get().is_complete) start_recovery("the disk is empty or incomplete");
 }
 
@@ -107,13 +107,13 @@ void Replica::tick() {
   if (leader_) leader_->tick();
   hand_over_if_slow();
 
-  const bool has_stall = is_stalled();
+  stall_detector_.update(executor_.get_blocked_duration());
   if (is_participating()) {
     const bool was_suspecting = failure_detector_.suspects_leader();
     if (view_change_) failure_detector_.note_waiting();
     failure_detector_.update(
         follower_ || (view_change_ && view_change_->get_idle_duration() > kCandidateTimeout),
-        has_stall);
+        stall_detector_.get_outage_duration());
     if (failure_detector_.suspects_leader() != was_suspecting) {
       needs_heartbeat_round_ = true;
       if (!was_suspecting) {
@@ -176,18 +176,6 @@ void Replica::hand_over_if_slow() {
             "whose flush takes {} us instead of {}",
             *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
             other.flush_time / 1us, own.flush_time / 1us);
-}
-
-bool Replica::is_stalled() {
-  const WriteAheadLog& wal = context_.wal;
-  const WalSequence durable_sequence = wal.get_durable_sequence();
-  if (wal.has_capacity() &&
-      (durable_sequence != last_durable_sequence_ || durable_sequence == wal.get_last_sequence())) {
-    last_disk_progress_time_ = context_.now.monotonic;
-  }
-  last_durable_sequence_ = durable_sequence;
-  return std::max(context_.now.monotonic - last_disk_progress_time_,
-                  executor_.get_blocked_duration()) > context_.options.disk_stall_timeout;
 }
 
 bool Replica::is_participating() const {

@@ -13,6 +13,7 @@
 #include "protocol/log_compactor.h"
 #include "protocol/recovery.h"
 #include "protocol/slow_leader_detector.h"
+#include "protocol/stall_detector.h"
 #include "protocol/view_change.h"
 
 namespace cidrel {
@@ -73,7 +74,6 @@ class Replica {
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
   void update_buffers();
   void hand_over_if_slow();
-  bool is_stalled();
   void confirm_state();
   bool is_participating() const;
 
@@ -98,6 +98,7 @@ class Replica {
   LogExecutor executor_;
   LogCompactor compactor_;
   DiskMarks disk_marks_;
+  StallDetector stall_detector_;
   FailureDetector failure_detector_;
   SlowLeaderDetector slow_leader_detector_;
   DivergenceDetector divergence_detector_;
@@ -119,8 +120,6 @@ class Replica {
   bool needs_heartbeat_round_ = true;
   ReplicaMask heartbeat_requesters_ = 0;
   MonotonicTime busy_until_;
-  WalSequence last_durable_sequence_;
-  MonotonicTime last_disk_progress_time_;
 };
 
 }  // namespace cidrel

@@ -151,6 +151,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .digest = context_.execution.get_summary().digests.back(),
                       .own_mark = disk_marks_.get_own_mark(),
                       .recorded_marks = metadata.peer_marks};
+  heartbeat.delays.recent_stall = stall_detector_.get_recent_stall();
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;

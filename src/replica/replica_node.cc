@@ -127,6 +127,11 @@ Status ReplicaNode::close() {
   return wal_->close();
 }
 
+void ReplicaNode::report_metrics(MetricSink& sink) const {
+  report_ordering_metrics(sink);
+  report_storage_metrics(sink);
+}
+
 void ReplicaNode::report_ordering_metrics(MetricSink& sink) const {
   replica_->report_metrics(sink);
   wal_->report_metrics(sink);

@@ -69,6 +69,8 @@ class ReplicaNode {
   Status close();
 
   ReplicaStatus get_status() const { return replica_->get_status(); }
+  // Both of the following.
+  void report_metrics(MetricSink& sink) const;
   void report_ordering_metrics(MetricSink& sink) const;
   // For any thread. It waits for the storage mutex.
   void report_storage_metrics(MetricSink& sink) const;
