@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstdint>
 #include <mutex>
@@ -22,8 +23,15 @@ size_t round_up_to_huge_pages(size_t byte_count) {
   return (byte_count + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
 }
 
+// Four sizes for each doubling, so that a buffer whose size varies finds its previous mapping.
+size_t get_mapping_size(size_t byte_count) {
+  const size_t step = std::max(std::bit_floor(byte_count) / 4, kHugePageBytes);
+  return (byte_count + step - 1) / step * step;
+}
+
 // Keeps freed mappings. A new one costs a fault for each page, and mmap and munmap take the
-// address space's lock from every other thread.
+// address space's lock from every other thread. A hypervisor that reclaims free pages may also stop
+// the machine's network meanwhile (journal/failure-detection.md).
 class MappingCache {
  public:
   // Returns null if there is no mapping of this size.
@@ -53,7 +61,7 @@ class MappingCache {
   }
 
  private:
-  static constexpr size_t kMaxCachedBytes = size_t{64} << 20;
+  static constexpr size_t kMaxCachedBytes = size_t{256} << 20;
 
   std::mutex mutex_;
   std::vector<std::span<char>> mappings_;  // Oldest first.
@@ -69,7 +77,7 @@ MappingCache& get_mapping_cache() {
 
 void* allocate_huge_block(size_t byte_count) {
   if (byte_count < kMinMappedBytes) return ::operator new(byte_count, kCacheLineAlignment);
-  const size_t block_bytes = round_up_to_huge_pages(byte_count);
+  const size_t block_bytes = get_mapping_size(byte_count);
   if (char* block = get_mapping_cache().take_mapping(block_bytes)) return block;
   // A huge page must be aligned, and mmap aligns only to small pages.
   auto* mapping =
@@ -100,8 +108,7 @@ void free_huge_block(void* block, size_t byte_count) {
   if (byte_count < kMinMappedBytes) {
     ::operator delete(block, kCacheLineAlignment);
   } else {
-    get_mapping_cache().return_mapping(
-        {static_cast<char*>(block), round_up_to_huge_pages(byte_count)});
+    get_mapping_cache().return_mapping({static_cast<char*>(block), get_mapping_size(byte_count)});
   }
 }
 
