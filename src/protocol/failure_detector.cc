@@ -137,7 +137,8 @@ void FailureDetector::update(bool is_unable_to_serve, Duration outage_duration) 
     }
     const bool has_lost_majority =
         now - last_leader_message_ > get_timeout() && now - view_start_time_ > idle_timeout;
-    suspects_leader_ = is_unable_to_serve || !has_current_log || has_lost_majority || has_better_successor(outage_duration);
+    suspects_leader_ = is_unable_to_serve || !has_current_log || has_lost_majority ||
+                       has_better_successor(outage_duration);
     awaited_leader_.reset();
     return;
   }

@@ -7,6 +7,9 @@ namespace {
 
 // The replica ticks and sends heartbeats more often for this long after a batch.
 constexpr Duration kBusyPeriod = 100ms;
+// A leader that is silent to the follower too is stalled, not cut off from the proxy. Relayed
+// copies would only fill its socket buffer, and double its backlog.
+constexpr Duration kMaxRelaySilence = kIdleHeartbeatInterval * 3 / 2;
 
 }  // namespace
 
@@ -35,9 +38,10 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
 
 void Replica::note_proxy_message(std::optional<PeerId> source, const ProxyHeader& header) {
   proxies_.note_message(header, source);
-  if (source && header.relay == context_.self && follower_ &&
-      context_.get_leader() != context_.self) {
-    context_.outbox.send(PeerId{context_.get_leader()}, Relayed{current_message_});
+  if (!source || header.relay != context_.self || !follower_) return;
+  const ReplicaIndex leader = context_.get_leader();
+  if (context_.peers[leader].last_receive_time > context_.now.monotonic - kMaxRelaySilence) {
+    context_.outbox.send(PeerId{leader}, Relayed{current_message_});
   }
 }
 

@@ -114,5 +114,19 @@ TEST_P(FailureDetectionScenario, FailoverStaysFastAfterOneSilenceAndAfterRestart
   }
 }
 
+TEST_P(FailureDetectionScenario, FollowersRelayNothingToASilentLeader) {
+  start_loaded_cluster(Durability::kDisk);
+  // Without each other's heartbeats, the followers cannot change the view.
+  const HostMask followers = get_replica_mask(1, 2, 3, 4);
+  get_network().partition_hosts(followers, followers);
+  const RuleId relays = get_network().add_rule({.types = kMessageTypes<Relayed>});
+  get_replica(0).pause_for(300ms);
+  world_.run_for(100ms);
+  const uint64_t relay_count = get_network().get_match_count(relays);
+  ASSERT_GT(relay_count, 0u);
+  world_.run_for(190ms);
+  EXPECT_EQ(get_network().get_match_count(relays), relay_count);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
