@@ -12,10 +12,10 @@
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
 #include "node/loop_placement.h"
+#include "node/loop_stall_monitor.h"
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/replica_directory.h"
-#include "node/loop_stall_monitor.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -143,7 +143,8 @@ class NodeRuntime::Implementation {
       });
     }
     if (future.wait_for(timeout) == std::future_status::ready) return future.get();
-    return make_error("{} of {} did not respond within {} ms", &loop == loop_.get() ? "the event loop" : "a worker thread", node_.name,
+    return make_error("{} of {} did not respond within {} ms",
+                      &loop == loop_.get() ? "the event loop" : "a worker thread", node_.name,
                       timeout / 1ms);
   }
 
@@ -152,8 +153,8 @@ class NodeRuntime::Implementation {
                 {"pid", getpid()},    {"ready", true},      {"reason", ""}};
     for (const BoundStatusSource& bound : status_sources_) {
       CIDREL_ASSIGN_OR_RETURN(status, call_on_loop<json>(*bound.loop, timeout, [=, this] {
-        return extend_status(*bound.source, status);
-      }));
+                                return extend_status(*bound.source, status);
+                              }));
     }
     return status;
   }
@@ -334,16 +335,17 @@ RpcRegistry& NodeRuntime::get_rpc_registry() { return *implementation_->rpc_serv
 
 void NodeRuntime::register_admin_method(std::string_view method, AdminHandler handler) {
   Implementation* runtime = implementation_.get();
-  runtime->register_json_method(method, [runtime,
-                                         loop_handler = std::move(handler)](const json& request) {
-    return runtime->call_on_loop<json>(*runtime->loop_, kAdminTimeout, [loop_handler, request]() -> Result<json> {
-      try {
-        return loop_handler(request);
-      } catch (const json::exception& exception) {
-        return make_error("malformed request: {}", exception.what());
-      }
-    });
-  });
+  runtime->register_json_method(
+      method, [runtime, loop_handler = std::move(handler)](const json& request) {
+        return runtime->call_on_loop<json>(
+            *runtime->loop_, kAdminTimeout, [loop_handler, request]() -> Result<json> {
+              try {
+                return loop_handler(request);
+              } catch (const json::exception& exception) {
+                return make_error("malformed request: {}", exception.what());
+              }
+            });
+      });
 }
 
 void NodeRuntime::add_status_source(EventLoop& loop, const StatusSource& source) {

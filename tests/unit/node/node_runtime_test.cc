@@ -1,0 +1,83 @@
+#include "node/node_runtime.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "config/secrets.h"
+#include "node/metric_snapshot.h"
+#include "support/temporary_directory.h"
+
+namespace cidrel {
+namespace {
+
+class IdleService final : public NodeService {
+ public:
+  void handle_message(ClockReading, PeerId, ByteView) override {}
+  MonotonicTime poll(ClockReading) override { return kNever; }
+  void add_status_fields(nlohmann::json& status) const override { status["service_field"] = 1; }
+  std::optional<std::string> describe_unreadiness() const override { return std::nullopt; }
+  void report_metrics(MetricSink& sink) const override { sink.add_gauge({"service_gauge", ""}, 1); }
+  void begin_shutdown(ClockReading) override {}
+};
+
+class LockingSource final : public StatusSource {
+ public:
+  void add_status_fields(nlohmann::json& status) const override {
+    const std::lock_guard lock(mutex);
+    status["source_field"] = 2;
+  }
+  std::optional<std::string> describe_unreadiness() const override { return "source is unready"; }
+  void report_metrics(MetricSink& sink) const override { sink.add_gauge({"source_gauge", ""}, 2); }
+
+  mutable std::mutex mutex;
+};
+
+TEST(NodeRuntimeTest, BlockedStatusSourceFailsTheRequestButDoesNotBlockTheEventLoop) {
+  const TemporaryDirectory directory;
+  const Config config = *parse_config(R"(
+      cluster_id = "0123456789abcdef0123456789abcdef"
+      [[replicas]]
+      name = "replica-0"
+      zone = "a"
+      address = "127.0.0.1:1"
+      data_dir = "replica-0")",
+                                      directory.get_path() + "/cluster.toml");
+  ASSERT_TRUE(create_missing_secrets(config));
+  Config ephemeral_config = config;
+  ephemeral_config.replicas[0].address = "127.0.0.1:0";
+  const auto runtime = *NodeRuntime::create(ephemeral_config, "replica-0");
+  const auto worker_loop = *EventLoop::create(PollMode::kOff);
+  const LockingSource source;
+  runtime->add_status_source(*worker_loop, source);
+
+  const std::jthread worker([&] { worker_loop->run([] { return kNever; }); });
+  const std::jthread monitor([&] {
+    {
+      const std::lock_guard lock(source.mutex);
+      EXPECT_FALSE(runtime->fetch_status(100ms));
+      const auto has_run = std::make_shared<std::promise<void>>();
+      const std::future<void> future = has_run->get_future();
+      runtime->get_event_loop().post([has_run] { has_run->set_value(); });
+      EXPECT_EQ(future.wait_for(1min), std::future_status::ready);
+    }
+    const nlohmann::json status = *runtime->fetch_status(1min);
+    EXPECT_EQ(status.at("service_field"), 1);
+    EXPECT_EQ(status.at("source_field"), 2);
+    EXPECT_EQ(status.at("ready"), false);
+    EXPECT_EQ(status.at("reason"), "source is unready");
+    MetricSnapshot metrics;
+    EXPECT_TRUE(runtime->fetch_metrics(metrics, 1min));
+    EXPECT_EQ(metrics.convert_to_json().at("service_gauge"), 1);
+    EXPECT_EQ(metrics.convert_to_json().at("source_gauge"), 2);
+    runtime->get_event_loop().stop();
+    worker_loop->stop();
+  });
+  IdleService service;
+  EXPECT_TRUE(runtime->run(service));
+}
+
+}  // namespace
+}  // namespace cidrel
