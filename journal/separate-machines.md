@@ -140,7 +140,9 @@ entries behind, because its last round had taken 25 s, and then gained only abou
 The faster one was 2.1 million behind, was ready after 9 s, and stayed over a million behind for another 16 s.
 A replica that is ready can therefore still delay a failover by seconds.
 
-## Unexplained
+## View changes at the start
+
+[failure-detection.md](failure-detection.md) has the cause, which we found later. These were the observations and guesses.
 
 On an earlier build, in two fault-free runs and in both runs with a leader limited to 400 disk operations/s
 and 400 Mbit/s, the leader fell silent about 1.2 s into the load and lost its view.
@@ -152,7 +154,7 @@ checkpoint. No later view change in these runs lacked a fault or a logged handov
 
 We then sampled the ordering thread's kernel stack every 2 ms during the first seconds of 14 of those starts,
 and none had a view change. In the last three, which also sampled the socket's queue, the longest time in which it
-only grew was 49 ms, on a follower, of which 14 ms were spent waiting for a core. So the cause is unknown. First
+only grew was 49 ms, on a follower, of which 14 ms were spent waiting for a core. So the cause was unknown. First
 touches of memory that the host has not backed yet would fit, but we have no evidence for them.
 
 On b92fb47, with other machines, it happened in 1 of 5 starts, and once more while the audit read the log. Three
