@@ -151,7 +151,8 @@ class NodeRuntime::Implementation {
   Result<json> fetch_status(Duration timeout) {
     json status{{"name", node_.name}, {"zone", node_.zone}, {"reachable", true},
                 {"pid", getpid()},    {"ready", true},      {"reason", ""}};
-    for (const BoundStatusSource& bound : status_sources_) {
+    CIDREL_ASSIGN_OR_RETURN(const StatusSources sources, fetch_status_sources(timeout));
+    for (const BoundStatusSource& bound : sources) {
       CIDREL_ASSIGN_OR_RETURN(status, call_on_loop<json>(*bound.loop, timeout, [=, this] {
                                 return extend_status(*bound.source, status);
                               }));
@@ -161,7 +162,8 @@ class NodeRuntime::Implementation {
 
   Result<MetricSnapshot> fetch_metrics(Duration timeout) {
     MetricSnapshot snapshot;
-    for (const BoundStatusSource& bound : status_sources_) {
+    CIDREL_ASSIGN_OR_RETURN(const StatusSources sources, fetch_status_sources(timeout));
+    for (const BoundStatusSource& bound : sources) {
       const Result<MetricSnapshot> part = call_on_loop<MetricSnapshot>(
           *bound.loop, timeout, [=, this] { return collect_metrics(*bound.source); });
       if (!part) return part.get_error();
@@ -189,6 +191,12 @@ class NodeRuntime::Implementation {
     EventLoop* loop;
     const StatusSource* source;
   };
+  using StatusSources = std::vector<BoundStatusSource>;
+
+  // A request can precede run(), which completes the list.
+  Result<StatusSources> fetch_status_sources(Duration timeout) {
+    return call_on_loop<StatusSources>(*loop_, timeout, [this] { return status_sources_; });
+  }
 
   json extend_status(const StatusSource& source, json status) const {
     if (const auto reason = source.describe_unreadiness(); reason && status["ready"] == true) {
@@ -277,7 +285,7 @@ class NodeRuntime::Implementation {
   JsonLogWriter log_writer_;
   SoftwareClock clock_;
   NodeService* service_ = nullptr;
-  std::vector<BoundStatusSource> status_sources_;  // Constant while run() serves.
+  StatusSources status_sources_;
   LoopStallMonitor stall_monitor_;
   Status exit_status_;
   bool is_shutting_down_ = false;
