@@ -20,7 +20,7 @@ amplification means tiered merging and so dozens of runs, while cheap lookups wa
 | One filter without run tags | 1 to 3 | A hit must then read a block of every run. |
 | A ribbon or fuse retrieval structure holding the run | 2 or 3 | Cannot be updated without reading all keys again. |
 | One-line buckets with overflow to a second level | 1 | About 4.4 bits of overhead per key, and a fixed geometry. |
-| Elias-Fano with unary counts | 2 | The smallest (2.6 bits of overhead), but needs a select over 480 bits for each tier. |
+| Elias-Fano with unary counts | 2 | The smallest (2.6 bits of overhead), but needs a select over 480 bits for each tier. Adopted later: see "Resident memory". |
 | **A static quotient filter per tier, 4-bit counts, run tags** | 2 per tier | Chosen: 3.4 bits of overhead, and the rank is one multiplication. |
 
 The filter stores a fixed-length key prefix, so it can be decoded and rebuilt from itself plus the
@@ -142,6 +142,18 @@ Alternating within one run, with new IDs as the control, showed more than that p
 a KiB, 10,000 reads of 12 KiB take 20% of the device's time, and aligned reads of 4 KiB would still take 17%. So smaller blocks cannot
 close the gap, and the blocks of 16 KiB in large runs, which this run did not read, should make it 23%.
 
+A later test agrees. Blocks of 512 bytes stand in for aligned ones, since nearly every read is then 4 KiB. In alternating runs of 16 s:
+
+| Blocks | p50 with and without old retries | p99 | p99 in the even and odd periods |
+|---|---|---|---|
+| 8 KiB | 2.37 and 1.90 ms: 25% | 9.2 and 7.8 ms: 17% | 50% and -8% |
+| 8 KiB | 2.02 and 1.45 ms: 40% | 15.6 and 11.0 ms: 42% | 45% and 46% |
+| 512 B | 1.85 and 1.37 ms: 35% | 7.3 and 5.4 ms: 35% | 40% and 35% |
+
+The 17% is noise, as its halves show, and smaller reads gain nothing that these runs resolve. Two further runs, with 4 and 6 proxies instead
+of 8, were overloaded in both phases. One read for each retry is the floor, so the target needs a device with spare requests. Reading through
+the page cache should pass this test, whose IDs share one small run, but would not help at 500 million IDs; it was not built.
+
 ## More old retries than the disk can read
 
 By reading the code, the limit of 64 deferrals was a cliff. It did not take 16,384 outstanding retries: any
@@ -192,8 +204,46 @@ which keeps more. Four changes, measured only together:
 Filters and block indexes fell from 2.76-2.85 to 2.69-2.78 bytes per ID, as expected. The resident size fell from
 3.13-3.22 to 3.05-3.08, **not to the 2.97 that I expected, and misses the target of 3**. After the restart, the heaps
 held about 135 MB, 61 MB of it in one arena. The fill ran beside other work and had up to 419 runs, which may have raised
-their peaks. The floor is log2(2^44 / N) + 1.44 bits and the run's tag, about 2.4 bytes. Not built: unary counts (0.08 bytes
-more), and block indexes outside the heap. `malloc_trim` would lock the ordering thread's arena and undo its prefaulting.
+their peaks. The floor is log2(2^44 / N) + 1.44 bits and the run's tag, about 2.4 bytes.
+`malloc_trim` would lock the ordering thread's arena and undo its prefaulting.
+
+Three further runs of 500 million IDs, on tmpfs, met the target, and a fourth missed it again. Each cell is before and after the restart and a merge:
+
+| Version | Filters and block indexes | Resident |
+|---|---|---|
+| As above | 2.78, 2.69 | 3.04, 3.02 |
+| Unary counts; prefixes are decoded 1,024 at a time, not by the block | 2.69, 2.59 | 3.01, 2.94 |
+| Also block indexes in their own mappings, one block for a shard, and 8 more loading threads | 2.69, 2.59 | 2.90, 2.87 |
+| Also a cache of freed mappings of 256 MiB instead of 64, with size classes (the current code) | 2.69, 2.59 | **3.31, 3.40** |
+
+- A group has 480 bits: a 0 for each bucket and a 1 for each entry. Each shard chooses the buckets per group from its load, with
+  room for 2.2 standard deviations. The prefixes, and so the false positives, are the same.
+- I expected the second row to suffice. A map of the process showed why it did not: the groups of each of 32 shards now had 3.7 MB
+  and took two huge pages, and the heaps had about 120 MB, 52 MB of it in one arena, for 25 MB of block indexes.
+- In three alternating pairs of runs with 30 million IDs on a quiet machine, the fill cost 145, 180 and 187 ns per ID against 149,
+  158 and 169 ns before. After the restart, batches of 8 cost 215 to 271 ns against 155 to 219 ns.
+- In those runs 3 or 4 of the 8 phases had a batch of 7 to 10 ms, against 0 or 1 before. I did not find the cause. In a traced run the thread was not
+  switched out for 4 ms during any of three such batches, and one preceded the first filter, so I suspect page faults.
+- The larger cache shortens network stalls on virtual machines (failure-detection.md), and was kept for that. It is a fixed cost, but
+  **with it the process misses the target of 3**. Its growth explains 0.40 bytes. The further 0.13 in the last cell may be resident tails
+  of reused mappings. Not tried: releasing mappings that have been unused for some seconds.
+
+## Start with a large index
+
+Five replicas with 500 million IDs committed nothing for 6.5 s, and went through several views. The guess was that the resignations
+or the threads' low priority caused the delay. Neither did. On tmpfs the first commit came after 2.63 s, 6 ms after the view change
+that the first loaded replica began. Each of a replica's four filter threads had run for 2.4 to 2.7 s, and waited for a core for at
+most 1.5 ms. The load is bound by the CPU, at 20 ns per ID. From one disk, five replicas also read 10 GB, which takes at least 3.3 s.
+
+| Option | Outcome |
+|---|---|
+| Count the load as progress, so that the leader does not resign | Not built. A loading leader would keep its role while another replica could serve. |
+| Up to 12 threads for the large tiers instead of 4 | Built. One index loads in 0.71 s instead of 1.72 s, and five on one machine commit after 1.68 s. Not measured on a disk. |
+| A loading replica is not ready | Built. A rolling restart could otherwise leave all replicas loading. |
+
+The first version used the further threads for every load. A scenario's replica with 30,000 IDs then caught up in two transfers
+instead of three, and the scenario failed since it no longer retained a run. The count of threads now follows the count of IDs,
+which also spares a small index their heaps. The scenario is unchanged.
 
 ## A bound on the count of runs
 
@@ -206,6 +256,7 @@ a tier's current merge.
 | A fixed bound on the runs behind a merge under way | After merges have failed for a while, the pause would last until the whole excess is merged. |
 | **That bound, but each merge admits at least 4 runs** | Chosen. A pause ends with one merge, which removes 15 or 16 runs. |
 
+A finished merge whose filter update fails on a damaged run pauses nothing either, since a repair may need execution.
 Merge steps count as progress of blocked execution, so a leader does not resign over the pause. In practice only the first tier
 reaches the bound, where a merge has 200 MB: the tiers' merges take turns by bytes, so a later tier merges as fast as it is fed.
 
