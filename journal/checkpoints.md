@@ -102,7 +102,69 @@ already doubled the p99 of five durable writers. One replica on the same disk se
 A second `disk` run, after bulk I/O had begun to yield to slow flushes, gave 1,136 / 631 us at p50. Its even periods had a p99.9
 of 9.9 / 2.7 ms. Its odd ones had 273 / 3.2 ms, from stalls at 25 and 30 s, with a gap of 55 ms and no view change. I did not
 find their cause. An ungated run on the earlier build also had a gap of 90 ms. So the limits of 20% and 10 ms are missed with
-five replicas on one disk. Recycling files and a merge policy with less I/O remain untried.
+five replicas on one disk. The next section reduces that work.
 
 The first durable measurement of the large state had a p99 of 6.0 / 1.8 ms. My loop spun without yielding, and nothing
 polled the interrupt's core; the table has the run with both corrected.
+
+## Less background I/O
+
+I traced the background threads' block requests for 32 s of `peak` with `disk`, and regressed the p50 and p99 of each 10 ms on
+their counts. The sources are correlated, so only the large terms are reliable. Rates are for five replicas.
+
+| Source | Requests/s | MB/s | Added to p50, us | Added to p99, us |
+|---|---|---|---|---|
+| Discards of removed files | 160 | 55 | 140 | 564 |
+| Deduplication seals | 412 | 53 | 58 | 188 |
+| State merges, reads and writes | 549 | 71 | 58 | 231 |
+| Index merges, reads and writes | 519 | 68 | 53 | 160 |
+| State files | 206 | 25 | 44 | 82 |
+| Filter updates, with their CPU time | 151 | 10 | 29 | 255 |
+| Constant | | | 931 | 1,584 |
+
+A discard of 0.35 MB cost as much as six writes of 128 KiB. Each of these rows adds one change, in one run of 40 s:
+
+| Change | Order | Steal, s | p50, us | p99, ms | p99.9, ms | Longest gap, ms |
+|---|---|---|---|---|---|---|
+| None | 1 | 0.57 | 1,262 | 6.2 | 16.1 | 16.0 |
+| Retired files are overwritten | 3 | 0.45 | 1,098 | 4.2 | 10.4 | 11.8 |
+| State merges of 16 files, not 4 | 4 | 0.20 | 909 | 3.5 | 5.3 | 5.2 |
+| Index merges spread out | 2 | 0.20 | 909 | 2.5 | 4.4 | 4.1 |
+
+The better runs also had less steal time, so the table may overstate the gains. The request counts do not depend on the host.
+
+- **Overwriting** (`disk/spare_file_pool.h`) left about 5 discards a second, mostly replaced manifests. It needed no salt in
+  the checksums: the index retires a run only after its last reader, merges and transfers hold pins, and the scrubber checks the
+  digest of the whole file. It costs disk space, 0.7 GB next to a checkpoint of 0.9 GB with 10 million accounts. No run was long
+  enough to show the reuse of the index's larger tiers.
+- **The wider merge** took state merges from 71 to 45 MB/s. In the worst case a byte is rewritten 3.7 times instead of up to 8,
+  and there are up to 47 files instead of 24. A restart with 10 million accounts answered after 2.1 s, with the read-ahead of
+  state-transfer.md.
+- **An index merge** ran at 32 MiB/s and doubled that after 4 of the 16 checkpoints that it may take. The p50 of those seconds was
+  1.3 to 1.8 ms, against 0.75. It now starts at 16 MiB/s, and no second exceeded 1.13 ms. That run first doubled the rate at 28
+  runs. The committed rule doubles it at 26, 28 and 30, so that the pauses still end at 32.
+
+Not adopted:
+
+- Discards of 1.4 MB instead of 0.35 added 55 us to p50 instead of 140. Overwriting left few to enlarge.
+- Other write sizes, and more flushes in flight; see disk-roofline.md.
+- A longer checkpoint interval was not measured. It could reduce only the two rows of the state, and a restart would replay more.
+
+**The target is still missed.** With the gate and 200 MB of history, active / suspended:
+
+| Build | Steal, s | p50, us | p99.9, ms |
+|---|---|---|---|
+| Before | 3.8 | 1,675 / 907 | 29.9 / 9.0 |
+| After | 0.1 | 1,166 / 800 | 21.1 / 4.0 |
+| After, traced | 3.3 | 2,159 / 1,157 | 23.9 / 11.4 |
+
+These runs show no gain in the ratio. The trace had 105 discards a second from the history: with that retention, a full and a
+partial segment alternate, and its one spare file rarely fits. A trial with the pool, two segments of capacity and the size of
+the second-last segment as the estimate left 21. Its latency is unknown, because that run had 9.5 s of steal time.
+
+The roofline is the bytes that must be written. Seals, state files and one merge of each ID are about 185 MB/s next to 445 MB/s of
+logs and history. By the first table they add about a fifth to p50 and a third to p99, so 20% at p99.9 is unlikely with five
+replicas on this disk.
+
+I first took stalls of 50 to 250 ms for page faults in the hypervisor. A profile of one such run showed another benchmark's threads
+on the reserved cores.

@@ -124,7 +124,24 @@ a rate limit of the virtual disk.
 To bound what recycling state files and runs could gain, one build never removed them. Three pairs of
 `soak` were dominated by the same stalls, and showed nothing. In the trace, discards took about 15% of the
 device's time; a file system mounted without `discard` issues none. Recycling would let a reader of a retired
-run see another run's blocks with valid checksums unless every descriptor is tracked, so we left it.
+run see another run's blocks with valid checksums unless every descriptor is tracked, so we left it at first. It was built later; see
+checkpoints.md.
+
+The suspension at first timed each flush a second time, applied only with io_uring, and also delayed new log segments, which
+flushes depend on. The log now reports its own times, and its segments are exempt. The effect was not measured by itself.
+
+## Three settings within one run
+
+One run of `peak` drew three settings at random for each 50 ms, the same on all replicas, so slow changes of the host cancel.
+These are geometric means of the p50 of each 10 ms, in us. Another process disturbed the tail, so only p50 is given.
+
+| Setting | Values | p50 |
+|---|---|---|
+| Background write size | 32, 64, **128**, 256, 512 KiB | 1,672; 1,643; 1,662; 1,759; 2,030 |
+| Flushes in flight | 1, **2**, 3, 4 | 1,649; 1,639; 1,858; 1,867 |
+| Suspension of bulk I/O | off, **on** | 1,750; 1,759 |
+
+The defaults stay.
 
 ## Wrong guesses
 

@@ -230,3 +230,21 @@ code differed by 1 s in the transfer and by 2 s in all, so only the larger steps
   the old code's run at 10 million it rose from 0.53 ms to 348 ms. Polling `cidrel status` ten times a
   second seemed to raise the p99 by itself (2.9 and 5.0 ms, against 0.4 to 1.6), so the benchmark now
   polls the follower's metrics.
+
+## The time after the copy
+
+With `disk` and 10 million credits, a profile of the emptied replica showed 3.0 s of loading and 2.8 s of replay. The loader
+was on a core for only about 55% of its time, and read each 1 MiB synchronously while a merge read the same files. The replay
+saturates the execution thread at about 2.3 times the load, so a second of loading costs about 1.75 s.
+
+A thread now reads one chunk of each file ahead, and state merges wait for the load. The two were measured only together.
+
+| Version | Transfer | After the copy | Until current |
+|---|---|---|---|
+| Before | 6.5 s | 5.7 s | 12.2 s, 139 MB/s |
+| After, on a contended host | 7.3 s | 3.7 s, of which 2.2 s loading | 11.0 s, 150 MB/s |
+| The same, a second run | 8.3 s | 4.8 s | 13.1 s, 131 MB/s |
+
+The target of 200 MB/s allows 8.5 s, and is still missed. The load takes 1.5 s of CPU time, mostly in `StateTable::apply` and the
+merge of the files. With its replay, that leaves about 3.3 s after the copy, or at most 170 MB/s. Fetching the state files first
+and loading them during the rest of the copy should meet the target, and was not built.
