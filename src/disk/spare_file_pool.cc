@@ -32,12 +32,15 @@ bool SpareFilePool::exceeds_limits() const {
 }
 
 Status SpareFilePool::recycle_file(const std::string& path, const IoPacing& pacing) {
-  const std::optional<uint64_t> size = get_reusable_size(file_system_, path);
   std::string spare_path =
       join_path(directory_, fmt::format("spare-{}{}", ++name_count_, kTemporarySuffix));
-  if (!size || *size > capacity_bytes_ || !file_system_.rename_file(path, spare_path)) {
+  if (!file_system_.rename_file(path, spare_path)) {
     return remove_file_gradually(file_system_, path, pacing);
   }
+  // After the rename, no further link to `path` can appear.
+  const std::optional<uint64_t> size = get_reusable_size(file_system_, spare_path);
+  if (!size || *size > capacity_bytes_)
+    return remove_file_gradually(file_system_, spare_path, pacing);
   // Otherwise a power loss could bring back the name with other content.
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   const std::lock_guard lock(mutex_);

@@ -263,10 +263,11 @@ class OpenHistory final : public History {
                             bool is_urgent, TaskRunner& runner) {
     const IoPacing pacing{is_urgent ? nullptr : &runner, kWriteBytesPerSecond};
     if (!writer_) {
+      // A checkpoint ends a segment early, so full and partial segments often alternate.
       CIDREL_ASSIGN_OR_RETURN(
           writer_, SegmentWriter::create(catalog_.get_file_system(), catalog_.get_directory(),
                                          chunks.front()->get_first_position(), pacing,
-                                         catalog_.take_spare_path()));
+                                         catalog_.take_spare_path(second_last_file_bytes_)));
     }
     for (const auto& chunk : chunks) {
       recent_.get_pool().refill_buffers();
@@ -275,6 +276,7 @@ class OpenHistory final : public History {
     }
     if (chunks.back()->ends_segment) {
       CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment, writer_->finish());
+      second_last_file_bytes_ = std::exchange(last_file_bytes_, segment.file_bytes);
       CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment));
     }
     return true;
@@ -343,6 +345,8 @@ class OpenHistory final : public History {
 
   // Used by the background steps.
   std::optional<SegmentWriter> writer_;
+  uint64_t last_file_bytes_ = 0;
+  uint64_t second_last_file_bytes_ = 0;
   bool are_orphans_removed_ = false;
   HistoryRepair repair_;
   HistoryStaging staging_;

@@ -37,7 +37,9 @@ Result<bool> HistoryRetention::trim_oldest_segment(TaskRunner& runner) {
   const uint64_t backlog_count =
       (summary.file_bytes - options_.retention_bytes - oldest->file_bytes) / options_.segment_bytes;
   const IoPacing pacing = pace_by_backlog(runner, kTrimBytesPerSecond, backlog_count);
-  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(oldest->range.last + 1, pacing));
+  // Trimming and writing do not strictly alternate, so one spare segment would not suffice.
+  const uint64_t max_spare_bytes = 2 * options_.segment_bytes;
+  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(oldest->range.last + 1, pacing, max_spare_bytes));
   return true;
 }
 

@@ -132,9 +132,10 @@ Status SegmentCatalog::clear(const IoPacing& pacing) {
   {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
-    spare_path_.clear();
     bounds_ = {.archive_location = bounds_.archive_location};
   }
+  spare_files_.set_capacity(0);
+  CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus(pacing));
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
     if (name == kArchiveMarkerName) continue;
@@ -224,31 +225,18 @@ Result<SegmentReader> SegmentCatalog::open_segment(PositionRange range) {
 
 Status SegmentCatalog::retire_file(PositionRange range, const IoPacing& pacing) {
   const std::string path = get_path(range);
-  const std::string spare_path = path + std::string(kTemporarySuffix);
-  std::unique_lock lock(mutex_);
-  const bool has_spare = !spare_path_.empty();
-  lock.unlock();
-  if (has_spare || !file_system_.rename_file(path, spare_path)) {
+  const std::string retired_path = path + std::string(kTemporarySuffix);
+  if (!file_system_.rename_file(path, retired_path)) {
     return remove_file_gradually(file_system_, path, pacing);
   }
-  // Otherwise a power loss could bring back the name with other content.
-  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  const auto file = file_system_.open_file(spare_path, OpenMode::kRead, Caching::kBuffered);
-  const bool is_reusable = file && !(*file)->has_more_links_than(1);
-  lock.lock();
-  // A reader could take a block of the next content for one of its own segment.
-  if (is_reusable && !open_segments_.contains(range.last)) {
-    CIDREL_PROBE("history.segment_recycled");
-    spare_path_ = spare_path;
-    return {};
-  }
+  std::unique_lock lock(mutex_);
+  const bool has_reader = open_segments_.contains(range.last);
   lock.unlock();
-  return remove_file_gradually(file_system_, spare_path, pacing);
-}
-
-std::string SegmentCatalog::take_spare_path() {
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(spare_path_, {});
+  // A reader could take a block of the next content for one of its own segment.
+  if (has_reader) return remove_file_gradually(file_system_, retired_path, pacing);
+  CIDREL_PROBE("history.segment_recycled");
+  CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(retired_path, pacing));
+  return spare_files_.remove_surplus(pacing);
 }
 
 Result<HistoryPage> SegmentCatalog::read(const HistoryReadRequest& request) {
@@ -291,7 +279,9 @@ void SegmentCatalog::record_failure(PositionRange range, const Error& error) {
   log_event(LogLevel::kWarning, "history_damaged", "{}", error.message);
 }
 
-Status SegmentCatalog::trim_before(Position first_position, const IoPacing& pacing) {
+Status SegmentCatalog::trim_before(Position first_position, const IoPacing& pacing,
+                                   uint64_t max_spare_bytes) {
+  spare_files_.set_capacity(max_spare_bytes);
   std::vector<PositionRange> ranges;
   {
     const std::scoped_lock lock(mutex_);

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "disk/spare_file_pool.h"
 #include "history/segment_file.h"
 
 namespace cidrel {
@@ -52,7 +53,9 @@ class SegmentCatalog {
   static constexpr size_t kTrailersPerCheck = 128;
 
   SegmentCatalog(FileSystem& file_system, std::string directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+      : file_system_(file_system),
+        directory_(std::move(directory)),
+        spare_files_(file_system, directory_) {}
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
   // Without `is_strict`, it then calls check_next_trailers() once.
@@ -89,11 +92,13 @@ class SegmentCatalog {
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes);
   Status verify_segment(PositionRange range, const IoPacing& pacing);
 
-  // Deletes the segments before `first_position`, which is not inside a segment. It may keep one
-  // file as a spare, because overwriting costs the disk far less than freeing and allocating.
-  Status trim_before(Position first_position, const IoPacing& pacing);
-  // Returns the path of the spare file, which the caller must reuse, or an empty string.
-  std::string take_spare_path();
+  // Deletes the segments before `first_position`, which is not inside a segment. It keeps up to
+  // `max_spare_bytes` of deleted files as spare files.
+  Status trim_before(Position first_position, const IoPacing& pacing, uint64_t max_spare_bytes = 0);
+  // See SpareFilePool::take_path().
+  std::string take_spare_path(uint64_t expected_bytes) {
+    return spare_files_.take_path(expected_bytes);
+  }
   Status set_archived_position(Position position);
 
  private:
@@ -115,7 +120,7 @@ class SegmentCatalog {
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;
   std::multiset<Position> open_segments_;  // The last position of each reader's segment.
-  std::string spare_path_;
+  SpareFilePool spare_files_;
 };
 
 }  // namespace cidrel

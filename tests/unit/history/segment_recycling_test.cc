@@ -9,6 +9,8 @@
 namespace cidrel {
 namespace {
 
+constexpr uint64_t kMaxSpareBytes = 1 << 20;
+
 // Runs a function at the first pause of a task.
 struct InterruptingRunner : TaskRunner {
   void submit(std::function<void()> /*work*/, std::function<void()> /*completion*/) override {}
@@ -42,8 +44,8 @@ class SegmentRecyclingTest : public testing::Test {
 
 TEST_F(SegmentRecyclingTest, AShorterSegmentOverwritesTheTrimmedFile) {
   write_segment(1, 1000, "old");
-  ASSERT_TRUE(catalog.trim_before({1001}, {}));
-  const std::string spare_path = catalog.take_spare_path();
+  ASSERT_TRUE(catalog.trim_before({1001}, {}, kMaxSpareBytes));
+  const std::string spare_path = catalog.take_spare_path(kMaxSpareBytes);
   ASSERT_TRUE(std::filesystem::exists(spare_path));
   const PositionRange range = write_segment(1001, 2, "new", spare_path);
   EXPECT_FALSE(std::filesystem::exists(spare_path));
@@ -52,21 +54,32 @@ TEST_F(SegmentRecyclingTest, AShorterSegmentOverwritesTheTrimmedFile) {
   EXPECT_EQ(catalog.read({range.first})->entries, entry + entry);
 }
 
+TEST_F(SegmentRecyclingTest, FullAndPartialSegmentsEachGetAFileOfTheirSize) {
+  const uint64_t full_bytes =
+      std::filesystem::file_size(catalog.get_path(write_segment(1, 1000, "old")));
+  const uint64_t partial_bytes =
+      std::filesystem::file_size(catalog.get_path(write_segment(1001, 300, "old")));
+  ASSERT_TRUE(catalog.trim_before({1301}, {}, kMaxSpareBytes));
+  for (const uint64_t file_bytes : {partial_bytes, full_bytes}) {
+    EXPECT_EQ(std::filesystem::file_size(catalog.take_spare_path(file_bytes)), file_bytes);
+  }
+}
+
 TEST_F(SegmentRecyclingTest, AFileWithAHardLinkIsNotReused) {
   const std::string path = catalog.get_path(write_segment(1, 10, "old"));
   std::filesystem::create_hard_link(path, path + ".link");
-  ASSERT_TRUE(catalog.trim_before({11}, {}));
-  EXPECT_EQ(catalog.take_spare_path(), "");
+  ASSERT_TRUE(catalog.trim_before({11}, {}, kMaxSpareBytes));
+  EXPECT_EQ(catalog.take_spare_path(kMaxSpareBytes), "");
   EXPECT_TRUE(verify_block_file(*file_system, path + ".link"));
 }
 
 TEST_F(SegmentRecyclingTest, AFileWithAReaderIsNotReused) {
   const PositionRange range = write_segment(1, 10, "old");
   InterruptingRunner runner;
-  runner.interruption = [&] { EXPECT_TRUE(catalog.trim_before({11}, {})); };
+  runner.interruption = [&] { EXPECT_TRUE(catalog.trim_before({11}, {}, kMaxSpareBytes)); };
   EXPECT_TRUE(catalog.verify_segment(range, {&runner}));
   EXPECT_EQ(catalog.get_summary().segment_count, 0);
-  EXPECT_EQ(catalog.take_spare_path(), "");
+  EXPECT_EQ(catalog.take_spare_path(kMaxSpareBytes), "");
 }
 
 }  // namespace
