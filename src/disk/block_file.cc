@@ -175,7 +175,7 @@ Result<std::optional<ByteView>> BlockScanner::read_next() {
   return std::optional(block.substr(kBlockHeaderBytes));
 }
 
-std::shared_future<Result<Bytes>> BlockScanner::defer_chunk_read() const {
+BlockScanner::ChunkRead BlockScanner::defer_chunk_read() const {
   return std::async(std::launch::deferred,
                     [file = reader_.file_, offset = buffer_offset_ + buffer_.size(),
                      size = pacing_.chunk_bytes] { return read_file_range(*file, offset, size); });
@@ -188,14 +188,19 @@ Result<ByteView> BlockScanner::load_bytes(size_t size) {
   while (buffer_offset_ + buffer_.size() < offset_ + size) {
     buffer_.erase(0, offset_ - buffer_offset_);
     buffer_offset_ = offset_;
-    const auto read = next_chunk_.valid() ? std::exchange(next_chunk_, {}) : defer_chunk_read();
+    const auto read = next_chunk_ ? *std::exchange(next_chunk_, {}) : defer_chunk_read();
     CIDREL_RETURN_IF_ERROR(read.get());
     const Bytes& chunk = *read.get();
     if (chunk.empty()) return make_damage_error(reader_.name_, "block", offset_);
     buffer_ += chunk;
     if (read_ahead_runner_ != nullptr && buffer_offset_ + buffer_.size() < reader_.get_data_end()) {
-      next_chunk_ = defer_chunk_read();
-      read_ahead_runner_->submit([next_chunk = next_chunk_] { next_chunk.wait(); }, {});
+      next_chunk_ = std::make_shared<const ChunkRead>(defer_chunk_read());
+      // A task that runs late must not keep its chunk in memory until then.
+      read_ahead_runner_->submit(
+          [weak_read = std::weak_ptr(next_chunk_)] {
+            if (const auto pending_read = weak_read.lock()) pending_read->wait();
+          },
+          {});
     }
     CIDREL_RETURN_IF_ERROR(pacing_.pause_after(chunk.size()));
   }

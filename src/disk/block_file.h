@@ -116,9 +116,11 @@ class BlockScanner {
 
  private:
   friend class BlockFileReader;
+  using ChunkRead = std::shared_future<Result<Bytes>>;
+
   Result<ByteView> load_bytes(size_t size);
   // Returns a deferred read of the chunk after `buffer_`. The first thread that waits performs it.
-  std::shared_future<Result<Bytes>> defer_chunk_read() const;
+  ChunkRead defer_chunk_read() const;
 
   BlockFileReader reader_;
   IoPacing pacing_;
@@ -127,7 +129,7 @@ class BlockScanner {
   uint64_t running_checksum_ = 0;
   Bytes buffer_;
   TaskRunner* read_ahead_runner_ = nullptr;
-  std::shared_future<Result<Bytes>> next_chunk_;
+  std::shared_ptr<const ChunkRead> next_chunk_;
 };
 
 // Checks the content of a file of any kind against its digest while that content is being copied.
