@@ -39,7 +39,7 @@ of freed huge blocks was too small for one checkpoint's buffers, and matched onl
 The last two rows also had new merge policies for state files and the index. In a repeat of the second row, two hosts
 were overloaded, and the others had 9 to 24 ms.
 
-Wrong guesses: the scrapes, first touches of memory, and a wait for a core. The leader logged no stall in any run, so we
+Wrong guesses: the scrapes, first touches of memory, and a wait for a core. The leader logged no stall in these runs, so we
 did not raise its scheduling weight; background threads are already at niceness 10. Status requests no longer make the
 ordering thread wait for the storage mutex, but that was in every run here, and we did not measure it by itself.
 
@@ -61,6 +61,10 @@ machines, whose followers reached timeouts of 90 to 205 ms.
 
 The first long silence of a new cluster still changes its leader, as it did in one of three starts that came 12 s after the
 deletion of a previous cluster.
+
+With 40 proxies on other machines, runs of 8 and 14 minutes had no view change by suspicion, four lone suspicions each, and
+a p99 of 27 ms. Three power losses of the leader then took 106, 120 and 192 ms, against 75, 92 and 125 ms with the old
+timeout. The hosts withheld 0.2 to 1 core from each replica, and the most affected one still logged 61 and 15 loop stalls.
 
 ## Leaders that resigned in turn
 

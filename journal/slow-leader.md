@@ -29,4 +29,8 @@ queue made every follower report that it lagged, and lagging followers were excl
 compared with the best follower instead. A simulated scenario reproduces this and passes; we did not meet
 such a host again.
 
+Later runs had seven handovers in 22 minutes, each with round trips 2.1 to 6.6 times and flushes 1.9 to 6.5 times the
+successor's. Twice the role returned to the machine that had first given it up, and left it again within 35 s. The hosts'
+load varies, and part of the difference may be the leader's own work; we did not separate the two.
+
 A leader with only a slow network, or only a slow processor, is not replaced.
