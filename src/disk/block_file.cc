@@ -9,19 +9,20 @@
 namespace cidrel {
 namespace {
 
-constexpr uint32_t kLayoutVersion = 1;
+constexpr uint32_t kLayoutVersion = 2;
 constexpr size_t kKindBytes = 8;
-constexpr size_t kTrailerBytes = 40;
+constexpr size_t kTrailerBytes = 48;
 
 // Followed by its own checksum. Every layout version must keep `layout_version` at this distance
 // from the end of the file, and the checksum's extent.
 struct Trailer {
   std::array<char, kKindBytes> kind{};
+  uint64_t salt = 0;
   uint64_t metadata_offset = 0;
   uint64_t running_checksum = 0;
   uint32_t version = 0;
   uint32_t layout_version = kLayoutVersion;
-  CIDREL_FIELDS(kind, metadata_offset, running_checksum, version, layout_version)
+  CIDREL_FIELDS(kind, salt, metadata_offset, running_checksum, version, layout_version)
 };
 
 struct BlockHeader {
@@ -46,10 +47,15 @@ BlockHeader decode_block_header(ByteView block) {
   return header;
 }
 
-bool is_valid_block(ByteView block, uint64_t offset) {
+uint64_t compute_block_checksum(ByteView payload, uint64_t offset, uint64_t salt) {
+  return compute_checksum(payload, offset == 0 ? 0 : salt + offset);
+}
+
+bool is_valid_block(ByteView block, uint64_t offset, uint64_t salt) {
   const BlockHeader header = decode_block_header(block);
   return block.size() == kBlockHeaderBytes + header.payload_size &&
-         header.checksum == compute_checksum(block.substr(kBlockHeaderBytes), offset);
+         (offset > 0 || header.checksum == salt) &&
+         header.checksum == compute_block_checksum(block.substr(kBlockHeaderBytes), offset, salt);
 }
 
 }  // namespace
@@ -71,8 +77,9 @@ Result<BlockFileWriter> BlockFileWriter::create(FileSystem& file_system, const s
 Result<BlockLocation> BlockFileWriter::append_block(ByteView payload) {
   CIDREL_ASSERT(payload.size() <= std::numeric_limits<uint32_t>::max() - kBlockHeaderBytes);
   const uint64_t offset = get_size();
-  const BlockHeader header{compute_checksum(payload, offset),
+  const BlockHeader header{compute_block_checksum(payload, offset, salt_),
                            static_cast<uint32_t>(payload.size())};
+  if (offset == 0) salt_ = header.checksum;
   running_checksum_ = extend_running_checksum(running_checksum_, header.checksum);
   CIDREL_RETURN_IF_ERROR(output_->append(encode_values(header)));
   CIDREL_RETURN_IF_ERROR(output_->append(payload));
@@ -81,7 +88,7 @@ Result<BlockLocation> BlockFileWriter::append_block(ByteView payload) {
 
 Result<BlockFileDigest> BlockFileWriter::finish(ByteView metadata, const std::string& path) {
   CIDREL_ASSIGN_OR_RETURN(const BlockLocation location, append_block(metadata));
-  Trailer trailer{{}, location.offset, running_checksum_, version_};
+  Trailer trailer{{}, salt_, location.offset, running_checksum_, version_};
   std::ranges::copy(kind_, trailer.kind.begin());
   const uint64_t checksum = compute_checksum(encode_values(trailer));
   CIDREL_RETURN_IF_ERROR(output_->append(encode_values(trailer, checksum)));
@@ -125,6 +132,7 @@ Result<BlockFileReader> BlockFileReader::open(std::shared_ptr<const File> file, 
   reader.file_ = std::move(file);
   reader.name_ = std::move(name);
   reader.digest_ = {size, checksum};
+  reader.salt_ = trailer.salt;
   reader.metadata_offset_ = trailer.metadata_offset;
   reader.running_checksum_ = trailer.running_checksum;
   return reader;
@@ -140,7 +148,7 @@ Result<Bytes> BlockFileReader::read_block(BlockLocation location) const {
     return make_damage_error(name_, "block location", location.offset);
   }
   CIDREL_ASSIGN_OR_RETURN(Bytes block, read_file_range(*file_, location.offset, location.size));
-  if (!is_valid_block(block, location.offset)) {
+  if (!is_valid_block(block, location.offset, salt_)) {
     return make_damage_error(name_, "block", location.offset);
   }
   block.erase(0, kBlockHeaderBytes);
@@ -169,7 +177,8 @@ Result<std::optional<ByteView>> BlockScanner::read_next() {
   const BlockHeader header = decode_block_header(header_bytes);
   CIDREL_ASSIGN_OR_RETURN(const ByteView block,
                           load_bytes(kBlockHeaderBytes + header.payload_size));
-  if (!is_valid_block(block, offset_)) return make_damage_error(reader_.name_, "block", offset_);
+  if (!is_valid_block(block, offset_, reader_.salt_))
+    return make_damage_error(reader_.name_, "block", offset_);
   running_checksum_ = extend_running_checksum(running_checksum_, header.checksum);
   offset_ += block.size();
   return std::optional(block.substr(kBlockHeaderBytes));
@@ -216,9 +225,10 @@ uint64_t BlockStreamVerifier::get_unit_size(ByteView bytes) const {
 bool BlockStreamVerifier::verify_unit(ByteView unit) {
   const uint64_t offset = std::exchange(offset_, offset_ + unit.size());
   if (offset + kTrailerBytes < digest_.size) {
-    running_checksum_ =
-        extend_running_checksum(running_checksum_, decode_block_header(unit).checksum);
-    return offset_ + kTrailerBytes <= digest_.size && is_valid_block(unit, offset);
+    const uint64_t block_checksum = decode_block_header(unit).checksum;
+    if (offset == 0) salt_ = block_checksum;
+    running_checksum_ = extend_running_checksum(running_checksum_, block_checksum);
+    return offset_ + kTrailerBytes <= digest_.size && is_valid_block(unit, offset, salt_);
   }
   Trailer trailer;
   uint64_t checksum = 0;

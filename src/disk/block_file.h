@@ -12,8 +12,11 @@
 // manifests all have this layout, so transfer, scrubbing and verification need not know them:
 //
 //   file    = block* metadata_block trailer
-//   block   = checksum:u64 payload_size:u32 payload     (the checksum covers the offset too)
-//   trailer = kind, versions, offset of the metadata block, digest of all blocks, checksum
+//   block   = checksum:u64 payload_size:u32 payload     (the checksum covers offset and salt too)
+//   trailer = kind, salt, offset of the metadata block, digest of all blocks, versions, checksum
+//
+// The salt is the first block's checksum. So if the disk loses a write to a reused file, the blocks
+// of its previous content are invalid, while equal contents still give equal files.
 //
 // The first block is at offset 0 and there is no padding. So blocks with payloads of
 // 4096 - kBlockHeaderBytes bytes are aligned, and block `i` is BlockLocation{4096 * i, 4096}.
@@ -64,6 +67,7 @@ class BlockFileWriter {
   std::unique_ptr<SequentialFileWriter> output_;
   std::string kind_;
   uint32_t version_;
+  uint64_t salt_ = 0;
   uint64_t running_checksum_ = 0;
 };
 
@@ -96,6 +100,7 @@ class BlockFileReader {
   std::shared_ptr<const File> file_;
   std::string name_;
   BlockFileDigest digest_;
+  uint64_t salt_ = 0;
   uint64_t metadata_offset_ = 0;
   uint64_t running_checksum_ = 0;
 };
@@ -148,6 +153,7 @@ class BlockStreamVerifier {
 
   BlockFileDigest digest_;
   uint64_t offset_ = 0;  // Of the first unit that has not been verified.
+  uint64_t salt_ = 0;
   uint64_t running_checksum_ = 0;
   Bytes partial_unit_;
 };

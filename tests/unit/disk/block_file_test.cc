@@ -55,6 +55,23 @@ TEST_F(BlockFileTest, ReadsBlocksByLocationAndInOrder) {
   EXPECT_EQ(*scanner.read_next(), std::nullopt);
 }
 
+TEST_F(BlockFileTest, BlockOfAnotherFileAtTheSameOffsetIsDamage) {
+  ASSERT_TRUE(write_file({"old 0", "old 1", "old 2"}));
+  const Bytes old_content = disk_.get_content("/file");
+  const BlockFileDigest digest = *write_file({"new 0", "new 1", "new 2"});
+  for (const BlockLocation& location : locations_) {
+    Bytes content = disk_.get_content("/file");
+    content.replace(location.offset, location.size, old_content, location.offset, location.size);
+    const auto reader =
+        *BlockFileReader::open(std::make_shared<MemoryFile>(content), "copy", kFormat);
+    const Result<Bytes> payload = reader.read_block(location);
+    ASSERT_FALSE(payload);
+    EXPECT_EQ(payload.get_error().error_number, EBADMSG);
+    EXPECT_FALSE(BlockScanner(reader, kSmallChunks, location.offset).read_next());
+    EXPECT_FALSE(BlockStreamVerifier(digest).append(content));
+  }
+}
+
 TEST_F(BlockFileTest, ReadsAheadWithoutDependingOnTheRunner) {
   std::vector<Bytes> payloads;
   for (const char content : {'a', 'b', 'c', 'd'}) {
@@ -108,10 +125,11 @@ TEST_F(BlockFileTest, StreamVerifierDetectsEveryBitFlipForAnyChunkSize) {
 }
 
 TEST_F(BlockFileTest, DetectsValidBlockFromAnotherFile) {
-  ASSERT_TRUE(write_file({"aaaa", "bbbb"}));
-  const Bytes first_block = disk_.get_content("/file").substr(0, locations_[0].size);
-  ASSERT_TRUE(write_file({"cccc", "bbbb"}));
-  const Bytes mixed = first_block + disk_.get_content("/file").substr(first_block.size());
+  // With equal first blocks, the files have the same salt.
+  ASSERT_TRUE(write_file({"same", "aaaa", "bbbb"}));
+  const Bytes first_blocks = disk_.get_content("/file").substr(0, locations_[2].offset);
+  ASSERT_TRUE(write_file({"same", "cccc", "bbbb"}));
+  const Bytes mixed = first_blocks + disk_.get_content("/file").substr(first_blocks.size());
   EXPECT_THAT(verify_content(mixed).get_error().message, HasSubstr("digest"));
 }
 
