@@ -13,16 +13,15 @@ constexpr uint32_t kLayoutVersion = 2;
 constexpr size_t kKindBytes = 8;
 constexpr size_t kTrailerBytes = 48;
 
-// Followed by its own checksum. Every layout version must keep `layout_version` at this distance
-// from the end of the file, and the checksum's extent.
+// Between the salt, which each block verifies, and its own checksum. Every layout version must keep
+// `layout_version` at this distance from the end of the file, and the checksum's extent.
 struct Trailer {
   std::array<char, kKindBytes> kind{};
-  uint64_t salt = 0;
   uint64_t metadata_offset = 0;
   uint64_t running_checksum = 0;
   uint32_t version = 0;
   uint32_t layout_version = kLayoutVersion;
-  CIDREL_FIELDS(kind, salt, metadata_offset, running_checksum, version, layout_version)
+  CIDREL_FIELDS(kind, metadata_offset, running_checksum, version, layout_version)
 };
 
 struct BlockHeader {
@@ -88,10 +87,10 @@ Result<BlockLocation> BlockFileWriter::append_block(ByteView payload) {
 
 Result<BlockFileDigest> BlockFileWriter::finish(ByteView metadata, const std::string& path) {
   CIDREL_ASSIGN_OR_RETURN(const BlockLocation location, append_block(metadata));
-  Trailer trailer{{}, salt_, location.offset, running_checksum_, version_};
+  Trailer trailer{{}, location.offset, running_checksum_, version_};
   std::ranges::copy(kind_, trailer.kind.begin());
   const uint64_t checksum = compute_checksum(encode_values(trailer));
-  CIDREL_RETURN_IF_ERROR(output_->append(encode_values(trailer, checksum)));
+  CIDREL_RETURN_IF_ERROR(output_->append(encode_values(salt_, trailer, checksum)));
   CIDREL_RETURN_IF_ERROR(output_->finish(path));
   return BlockFileDigest{get_size(), checksum};
 }
@@ -110,7 +109,8 @@ Result<BlockFileReader> BlockFileReader::open(std::shared_ptr<const File> file, 
   CIDREL_ASSIGN_OR_RETURN(const Bytes bytes, read_file_range(*file, trailer_offset, kTrailerBytes));
   Trailer trailer;
   uint64_t checksum = 0;
-  if (!ByteReader(bytes).read(trailer, checksum) ||
+  uint64_t salt = 0;
+  if (!ByteReader(bytes).read(salt, trailer, checksum) ||
       checksum != compute_checksum(encode_values(trailer))) {
     return make_damage_error(name, "trailer", trailer_offset);
   }
@@ -132,7 +132,7 @@ Result<BlockFileReader> BlockFileReader::open(std::shared_ptr<const File> file, 
   reader.file_ = std::move(file);
   reader.name_ = std::move(name);
   reader.digest_ = {size, checksum};
-  reader.salt_ = trailer.salt;
+  reader.salt_ = salt;
   reader.metadata_offset_ = trailer.metadata_offset;
   reader.running_checksum_ = trailer.running_checksum;
   return reader;
@@ -232,8 +232,9 @@ bool BlockStreamVerifier::verify_unit(ByteView unit) {
   }
   Trailer trailer;
   uint64_t checksum = 0;
-  return ByteReader(unit).read(trailer, checksum) && checksum == digest_.checksum &&
-         checksum == compute_checksum(encode_values(trailer)) &&
+  uint64_t salt = 0;
+  return ByteReader(unit).read(salt, trailer, checksum) && salt == salt_ &&
+         checksum == digest_.checksum && checksum == compute_checksum(encode_values(trailer)) &&
          trailer.running_checksum == running_checksum_;
 }
 

@@ -13,7 +13,7 @@
 //
 //   file    = block* metadata_block trailer
 //   block   = checksum:u64 payload_size:u32 payload     (the checksum covers offset and salt too)
-//   trailer = kind, salt, offset of the metadata block, digest of all blocks, versions, checksum
+//   trailer = salt, kind, offset of the metadata block, digest of all blocks, versions, checksum
 //
 // The salt is the first block's checksum. So if the disk loses a write to a reused file, the blocks
 // of its previous content are invalid, while equal contents still give equal files.

@@ -26,7 +26,7 @@ class SpareFilePool {
   bool has_surplus() const;
 
   // Blocks. Moves `path` into the pool, or removes it if it exceeds the capacity or has another
-  // link. A reader that still has the file open may get valid blocks of another file, so only one
+  // link. A reader that still has the file open may get the blocks of another file, so only one
   // that verifies the digest of the whole file may remain.
   Status recycle_file(const std::string& path, const IoPacing& pacing);
   // Blocks. Removes the oldest spare files while has_surplus().

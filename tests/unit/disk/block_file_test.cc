@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/hash.h"
 #include "disk/memory_file.h"
 #include "support/simulated_file_system.h"
 #include "support/simulated_task_runner.h"
@@ -69,6 +70,17 @@ TEST_F(BlockFileTest, BlockOfAnotherFileAtTheSameOffsetIsDamage) {
     EXPECT_EQ(payload.get_error().error_number, EBADMSG);
     EXPECT_FALSE(BlockScanner(reader, kSmallChunks, location.offset).read_next());
     EXPECT_FALSE(BlockStreamVerifier(digest).append(content));
+  }
+}
+
+// A replica discards damaged files, so another layout must never look like damage.
+TEST_F(BlockFileTest, LastFortyBytesIdentifyAnotherLayoutVersion) {
+  for (const uint32_t layout_version : {1U, 3U}) {
+    const Bytes trailer = Bytes(28, 't') + encode_values(layout_version);
+    const Status status =
+        verify_content(Bytes(100, 'b') + trailer + encode_values(compute_checksum(trailer)));
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.get_error().error_number, EPROTO);
   }
 }
 
