@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <bit>
 #include <cerrno>
-#include <chrono>
 #include <cstdint>
 #include <mutex>
 #include <new>
@@ -35,16 +34,14 @@ size_t get_mapping_size(size_t byte_count) {
 // the machine's network meanwhile (journal/failure-detection.md).
 class MappingCache {
  public:
-  // Returns the newest mapping of this size, so that surplus ones expire, or null.
+  // Returns null if there is no mapping of this size.
   char* take_mapping(size_t byte_count) {
     const std::lock_guard lock(mutex_);
-    const auto found =
-        std::find_if(mappings_.rbegin(), mappings_.rend(),
-                     [&](const Mapping& mapping) { return mapping.bytes.size() == byte_count; });
-    if (found == mappings_.rend()) return nullptr;
-    char* data = found->bytes.data();
+    const auto found = std::ranges::find(mappings_, byte_count, &std::span<char>::size);
+    if (found == mappings_.end()) return nullptr;
+    char* data = found->data();
     cached_bytes_ -= byte_count;
-    mappings_.erase(std::prev(found.base()));
+    mappings_.erase(found);
     return data;
   }
 
@@ -53,12 +50,9 @@ class MappingCache {
     if (const std::lock_guard lock(mutex_); mapping.size() > kMaxCachedBytes / 2) {
       evicted.push_back(mapping);
     } else {
-      const auto now = std::chrono::steady_clock::now();
-      mappings_.push_back({mapping, now + kMaxIdleDuration});
-      cached_bytes_ += mapping.size();
-      while (cached_bytes_ > kMaxCachedBytes ||
-             (evicted.empty() && mappings_.front().expiry_time < now)) {
-        cached_bytes_ -= evicted.emplace_back(mappings_.front().bytes).size();
+      mappings_.push_back(mapping);
+      for (cached_bytes_ += mapping.size(); cached_bytes_ > kMaxCachedBytes;) {
+        cached_bytes_ -= evicted.emplace_back(mappings_.front()).size();
         mappings_.erase(mappings_.begin());
       }
     }
@@ -68,16 +62,9 @@ class MappingCache {
 
  private:
   static constexpr size_t kMaxCachedBytes = size_t{256} << 20;
-  // A growing structure leaves sizes behind that nothing needs again.
-  static constexpr std::chrono::seconds kMaxIdleDuration{10};
-
-  struct Mapping {
-    std::span<char> bytes;
-    std::chrono::steady_clock::time_point expiry_time;
-  };
 
   std::mutex mutex_;
-  std::vector<Mapping> mappings_;  // Oldest first.
+  std::vector<std::span<char>> mappings_;  // Oldest first.
   size_t cached_bytes_ = 0;
 };
 

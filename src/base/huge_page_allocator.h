@@ -7,7 +7,7 @@ namespace cidrel {
 
 // Returns memory aligned to a cache line. A block of 1 MiB or more has its own mapping, on huge
 // pages where the kernel has them, and is reused after it is freed: the process keeps up to 256 MiB
-// of such blocks, and gradually returns those that were not reused for 10 s to the system.
+// of such blocks, and returns the oldest to the system.
 void* allocate_huge_block(size_t byte_count);
 void free_huge_block(void* block, size_t byte_count);
 
