@@ -39,6 +39,9 @@ of freed huge blocks was too small for one checkpoint's buffers, and matched onl
 The last two rows also had new merge policies for state files and the index. In a repeat of the second row, two hosts
 were overloaded, and the others had 9 to 24 ms.
 
+The cache raises the resident size at 500 million request IDs from 2.9 to 3.3 bytes for each. Releasing mappings that had not been reused for 10 s
+(4315565) left it at 3.31, probably because a growing filter refills the cache within that time, and was removed.
+
 Wrong guesses: the scrapes, first touches of memory, and a wait for a core. The leader logged no stall in these runs, so we
 did not raise its scheduling weight; background threads are already at niceness 10. Status requests no longer make the
 ordering thread wait for the storage mutex, but that was in every run here, and we did not measure it by itself.
@@ -78,8 +81,9 @@ stall, including flushes that nothing waits for, and a leader resigns only if it
 | The same, `disk` | 3 | 0 |
 | 100, 300 and 700 ms for each operation, 15 s each, `memory` | 92 | 1; 2 with another seed |
 
-The new scenario for the last row first demanded none, and now allows four: a leader still yields to a follower that has
-had no recent stall.
+The new scenario for the last row first demanded none, and then allowed four. An unrelated change of file sizes shifted its schedule to five
+and seven. Several flushes in flight hide a slow disk from the stall detector, so a leader yielded to a follower that stalled 14 ms later. A successor's
+flush must now also take under a sixteenth of the leader's stall. Twelve seeds then had no view change, and the scenario demands none again.
 
 ## A marginal scenario
 

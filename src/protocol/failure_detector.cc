@@ -5,6 +5,9 @@ namespace {
 
 // With equal stalls in succession, a follower reports at least half of the leader's.
 constexpr int kMinStallRatio = 3;
+// A checkpoint or a new segment takes up to about this many flushes in sequence. A follower with
+// slow flushes will stall for that long too, even if it has not done so yet.
+constexpr int kMaxFlushesPerStall = 16;
 // A replica starts a view change this much later for each better candidate.
 constexpr Duration kCandidateStagger = 6ms;
 
@@ -110,7 +113,8 @@ bool FailureDetector::is_leader_unable_to_commit() {
 bool FailureDetector::has_better_successor(Duration outage_duration) const {
   return (get_connected_peers() & context_.peers.select([&](const Peer& peer) {
            return peer.heartbeat.can_lead &&
-                  peer.heartbeat.delays.recent_stall < outage_duration / kMinStallRatio;
+                  peer.heartbeat.delays.recent_stall < outage_duration / kMinStallRatio &&
+                  peer.heartbeat.delays.flush_time < outage_duration / kMaxFlushesPerStall;
          })) != 0;
 }
 

@@ -64,8 +64,7 @@ TEST_P(FailureDetectionScenario, LeadersDoNotResignInTurnWhileAllDisksAreSlow) {
     }
     world_.run_for(15s);
   }
-  // A leader that waits for a new segment still yields to a follower that has had no stall.
-  EXPECT_LE(cluster_->get_view_count(), 5u);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(50us, 10us);
 }
 
