@@ -168,3 +168,20 @@ replicas on this disk.
 
 I first took stalls of 50 to 250 ms for page faults in the hypervisor. A profile of one such run showed another benchmark's threads
 on the reserved cores.
+
+## Lost writes in recycled files
+
+An independent review found that recycling had weakened the checksums. A block's checksum covered only its payload and offset, and runs of equal
+records have equal offsets. So if the disk lost a write, a lookup could accept a block of the file's previous content and miss a request ID. In a new
+file that block had read as zeros.
+
+| Option | Verdict |
+|---|---|
+| Compare a block's first key with the run's index | No format change, but it leaves history segments exposed. Not built. |
+| A random salt for each file | Replicas' files would differ, and repair and transfer rely on equal ones. Not built. |
+| The first block's checksum as the salt | Chosen. A copy can still be verified as it arrives. |
+
+Two state files can share a first block, but their load is checked against the table's hash.
+
+The first version put the salt inside the trailer's checksum. That changed the extent by which another layout is recognized, so a directory of the
+previous build looked damaged, and its replicas deleted their checkpoints. The same reviewer caught it. The salt now precedes those 40 bytes, and a test pins them.

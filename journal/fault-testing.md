@@ -213,11 +213,11 @@ Seed 1 with `disk`, 6 proxies, 3,000 connections and 60 s of retention, on one 3
 |---|---|
 | 7d2fa77 | Failed in round 136, after 21 minutes: [almost no commits with 20% loss](loss-and-lag.md#large-batches-under-heavy-loss) |
 | b92fb47, beside the simulator on 14 to 20 cores | All 196 rounds made progress without an operator. The checker fell 90 s behind, and the log was trimmed past it at 289 of 305 million entries |
-| b92fb47, alone | Failed in round 214, after 29 minutes: no commit for 30 s. **Not fixed** |
+| b92fb47, alone | Failed in round 214, after 29 minutes: no commit for 30 s, while a needed replica [caught up too slowly](loss-and-lag.md#catching-up-over-a-long-lossy-path) |
+| e4918c4 | Passed: 172 rounds, 359 faults, 293 view changes, and 532 million attempts checked against 376 million entries without a violation (3 unverified) |
 
-In that round every link had 20% loss and a round trip of 40 ms, and two replicas were paused. The remaining majority needed a replica that
-had just restarted 449,000 entries behind. It fetched 151,000 of them in 30 s, so it was slow and not stuck. Its fetch window of 1 MiB, with
-several attempts for each round trip's losses, is the likely limit; that was not measured.
+None of the first three reached the checker's report, and a check that ended with an error then printed no violations. It now does.
 
-A check that ends with an error prints no violations, and none of these runs reached the checker's report. So they are no evidence of the
-absence of violations. That should be changed.
+In the last run, progress took at most 10.1 s and readiness 40 s, and the directory reached 35 GB. An average of 209,000 writes a second committed, of 240,000
+offered. Its rounds were longer, so it ended before round 214; that case was reproduced and fixed apart from the runner. An earlier start on 4315565 was
+abandoned after two minutes for two further fixes, and we deleted its data while it still ran, so it has no result.

@@ -81,7 +81,9 @@ found an older fault that the longer lookahead exposed: stored ranges of keys ca
 for the answer to its probe, and so it probed forever. A round now ends when a sync covers its last key.
 
 We had blamed the overload fixes for a worse p99 of `lossy`. Four pairs on a quieter host gave 1.5 to 2.1 ms with those fixes and
-without these changes, which is what the build before them had. So that regression was probably the host's.
+without these changes, which is what the build before them had. So that regression may have been the host's. With these changes, 14 runs had 1.4 to 18 ms,
+and 8 met the target of 3 ms. Four were paired with the runs above, and were worse in three pairs, so they gained nothing there and a cost is not
+excluded. In the one slow run whose timeline we read, a pause of 7 ms took 40 ms to drain, probably because its large batches lost fragments.
 
 ## A follower that is seconds behind
 
