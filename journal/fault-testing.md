@@ -214,7 +214,7 @@ Seed 1 with `disk`, 6 proxies, 3,000 connections and 60 s of retention, on one 3
 | 7d2fa77 | Failed in round 136, after 21 minutes: [almost no commits with 20% loss](loss-and-lag.md#large-batches-under-heavy-loss) |
 | b92fb47, beside the simulator on 14 to 20 cores | All 196 rounds made progress without an operator. The checker fell 90 s behind, and the log was trimmed past it at 289 of 305 million entries |
 | b92fb47, alone | Failed in round 214, after 29 minutes: no commit for 30 s, while a needed replica [caught up too slowly](loss-and-lag.md#catching-up-over-a-long-lossy-path) |
-| e4918c4 | Passed: 172 rounds, 359 faults, 293 view changes, and 532 million attempts checked against 376 million entries without a violation (3 unverified) |
+| e4918c4 | Passed: 172 rounds, 361 faults, 293 view changes, and 532 million attempts checked against 376 million entries without a violation (3 unverified) |
 
 None of the first three reached the checker's report, and a check that ended with an error then printed no violations. It now does.
 
