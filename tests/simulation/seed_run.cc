@@ -194,8 +194,12 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
 // or adopting a checkpoint every 20 ms has not been fast enough.
 void require_normal_replicas(Cluster& cluster, Workload& workload) {
   constexpr Duration kPeriod = 500ms;
+  // A replica that was cut off is still normal in its old view when the partition ends.
   const auto are_replicas_normal = [&] {
-    return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal);
+    return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal) &&
+           std::ranges::all_of(cluster.get_replicas(), [&](const ReplicaHost& replica) {
+             return replica.get_status().view == cluster.get_replica(0).get_status().view;
+           });
   };
   Duration timeout = 20s;
   bool may_pause =
