@@ -384,3 +384,77 @@ By reading, a reviewer who wrote neither found both at least as strict:
 - 447e443 adds a fault to the simulator and removes a probe's exemption. The other faults get about 5% fewer draws. With 1 or 3 replicas
   the new fault does nothing but is counted, so counts of faults are slightly too high. The seeded bugs have not been run since.
 - 53280ae gives the fault runner more load workers. The rate, the limits and the seeds of the faults are unchanged.
+
+## The check of commits e4918c4 to 66803c6
+
+A model that wrote none of the product read the changes since 379ec5a to the manual, `src/disk`, `src/os`, `src/storage`,
+`src/history`, `src/wal`, `src/node`, `src/replica`, the deduplication runs and the failure detector. It did not read the
+fetchers, the filters or the merge scheduler. A reused file's old name is durably gone before the first write, and its new name
+appears after truncation and a sync. Without `/proc/thread-self/schedstat` or `getrusage`, a log message only shows zeros.
+
+6. **A lost write to a reused file made retries execute twice.** A block's checksum covered only its payload and offset,
+   and runs with equal record sizes have equal block offsets. So the previous content passed as valid, where a new
+   file would have read as zeros. We copied 128 KiB of one run into another on a running leader: 12 of 1,600 retries got
+   new positions, and the leader's state hash differed. With zeros instead, none did. Checksums now have a salt for each file (d166610), and the
+   same copy is reported as damage, with no wrong reply.
+7. **That fix made the previous layout look like damage.** It lengthened the trailer's checksummed extent. Started on
+   directories of the previous build, the replicas dropped their checkpoints and asked for `cidrel accept-loss`. Since 35d5f15 the start
+   fails with both versions in its error, and no file changes.
+
+### Runs
+
+The machines and the load of 300,000/s are those of the previous checks. `storage.disk_reserve_bytes` was 200 MB, because the
+default would leave no room for spare files on these disks of 8 GiB. Each row is a single run on a new cluster. Run 1 used the unchanged audit.
+Runs 2 to 6 used its clients and checker, while five further machines read the log during the load, before it was trimmed.
+They then read all retained entries again, the generators' included, and found equal checksums. The 6,049 `TRIMMED`
+replies that named a later position than the requested one were left out of the records.
+
+| Run | Commit | Settings | Faults | Seconds | Committed | Gap | Attempts | Log entries | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | d166610 | | Power loss on the leader, on two, and on all five | 70 | 298,771 | 3.3 s | 329,054 | 16,823,329 | 0 |
+| 2 | 35d5f15 | Retention | Power loss on the leader, on two, and three times on all five | 210 | 299,998 | 4.5 s | 916,752 | 50,284,688 | 0 |
+| 3 | 35d5f15 | Retention | The leader's zone cut off for 8 s. A follower paused for 3 s, 20% loss between the zones for 20 s, and meanwhile power loss on two other followers | 150 | 287,540 | 8.3 s | 289,936 | 34,245,935 | 0 |
+| 4 | 35d5f15 | Retention | The leader's machine destroyed and replaced | 170 | 300,001 | 159 ms | 720,284 | 40,712,047 | 0 |
+| 5 | 35d5f15 | `memory` | `SIGKILL` for all five; power loss on the leader, and on two | 70 | 244,372 | 17.9 s | 293,711 | 15,728,356 | 0 |
+| 6 | 66803c6 | Retention | The leader's zone cut off for 5 s; power loss on the leader, on all five, and on two; the leader's machine destroyed and replaced | 200 | 299,955 | 2.9 s | 1,101,658 | 48,169,108 | 0 |
+
+"Retention" is 10 million IDs and 1.5 GB of log, or 1.2 GB in run 6. After every run, all replicas were `normal` with one position
+and one state hash, and `cidrel verify` accepted all five directories after a `SIGKILL`. At every power loss but one, which
+interrupted a transfer, the replica had 7 to 73 spare checkpoint files. Up to 14 spare history segments existed too. These power
+losses keep direct writes, so they could not have shown finding 6.
+
+Finding 5 remains, and is the largest weakness seen:
+
+- In run 5, a follower that had restarted 19 s earlier was still 3 million entries behind when two others lost power. Nothing
+  committed during its transfer of 17 s.
+- In run 3, commits waited about 8 s for the paused follower. A follower of the zone that had been cut off, on a host with much
+  stolen CPU time, needed a second transfer 5 s after its first, lost power during that one, and was current only after the load.
+- Transfers took 43 to 63 s. In run 4 the replacement was ready after 64 s, and still 1.2 million entries behind 55 s later.
+
+On one machine, `cidrel bench` offered 300,000/s, and the audit's fault episodes were 3 s apart:
+
+| Commit | Durability | Generator's connections and pipeline | Faults | Attempts | Log entries | Violations |
+|---|---|---|---|---|---|---|
+| 35d5f15 | `disk` | 64, 32 | 10 | 723,038 | 3,107,223 | 0 |
+| 35d5f15 | `memory` | 64, 32 | 7 | 684,135 | 4,712,193 | 0 |
+
+The first of these committed only 80,704/s. That looked like an overload that outlasts its outage. But `--bench-rate` uses 64
+connections, and each write that follows a read costs its connection a round trip. On separate machines, 80 such connections
+reached a fifth of the offered rate before any fault.
+
+Three runs gave no verdict. One machine could not read the log as fast as it grew, and got `TRIMMED`. Two local runs reached
+the script's timeout inside the checker, before their records were saved.
+
+### Changes to tests
+
+| Change | Verdict | Reason |
+|---|---|---|
+| `DetectsValidBlockFromAnotherFile` uses files with equal first blocks (d166610) | As strict | Only those still reach the digest's comparison. A new test covers different first blocks. |
+| `LeadersDoNotResignInTurnWhileAllDisksAreSlow` allows no view change (66803c6) | Stricter | It allowed four. A leader whose disk stops still resigns, because its stall grows without bound. |
+| After the faults, all replicas must be normal in one view (60227eb) | A stricter condition; the test was wrong | In seed 63200, r2 was normal in view 5 when the faults ended, and learned of view 6 only 8 ms later, so the wait ended at once. With 16 KiB of catch-up memory it then adopted a checkpoint every 10 ms and never caught up, which the guarantees exclude. Such seeds now get the existing pause of the load and the timeout of 20 s, which they had missed by accident. This one is normal within 3 ms of the pause. A follower that is cut off within one view can still end the wait early. |
+
+### The manual
+
+On 2 cores of a busy machine, with other ports, these worked: the quick start, `status`, `config check`, `reload`, `doctor`, `check`,
+`verify`, the new metrics, and the repair of a truncated segment at a start. So did `dedup_benchmark` and the restart
+measurement, at a small size. The example of `bench --history` found no violation, but exited with 1 because its generator fell behind.
