@@ -47,7 +47,7 @@ deadlines. Two pairs with the placement recorded refuted that: the cores, batch 
 was 186 and 207 us against 190 and 190. Nine further pairs on two other hosts gave -9 to +37%, with a median of +8%.
 The code is the same once `auto` forwards, and runs of one mode differ by more, so a small real cost is neither shown nor excluded.
 
-## The last comparison
+## The comparison with `1d5a672`
 
 `baseline` (10 s) and `1d5a672efdf8` (60 s) alternately, three times each, with every reply checked and no violation:
 
@@ -63,6 +63,23 @@ six runs on `b92fb47` and sampled `/proc/diskstats`. One collapsed, from about 4
 to 4.8 ms while its rate fell from 600 to 490 MB/s, and the backlog drained at 956 MB/s when it recovered. That points to the
 virtual disk and not to the checker's memory, which we had suspected. With `memory`, a stalled disk blocks execution on all five
 replicas at once, which would explain leaders resigning in turn; we have no logs of that run.
+
+## The last comparison
+
+`baseline` (fb5a1df807b7, 8 s) and `e4918c4` (60 s) alternately, three times each, with every reply checked. None had a violation, a failed
+command or a view change. In five of the six runs of `baseline` the generator fell behind.
+
+| Durability | Commit | p50 | p99 |
+|---|---|---|---|
+| `memory` | `baseline` | 36, 29, 16 ms | 136, 145, 91 ms |
+| | `e4918c4` | 332, 332, 299 us | 4.0, 1.9, 1.0 ms |
+| `disk` | `baseline` | 64, 38, 44 ms | 273, 153, 161 ms |
+| | `e4918c4` | 1.66, 1.52, 1.49 ms | 8.8 ms, 23 ms, 4.5 s |
+
+The last `disk` run built a backlog again, with its longest gap at 52 s; its disk was not sampled. `docs/performance.md` has six runs of `66803c6`
+on another host, with worse tails in `memory` and no backlog. That commit adds the salt of block checksums, a stricter rule for resigning, and removes
+the expiry of cached mappings. The two were not timed on one host, so a cost of those changes is not excluded. Neither series reached the 0.9 ms that
+[recycling files](checkpoints.md) gave in single unchecked runs of 40 s.
 
 ## Where the time went at `96fcede`
 

@@ -5,8 +5,8 @@ proxies and the generator share the cores and one disk. Hosts differ by up to a 
 
 | Target | Measured | Bound, and what is left | Trials |
 |---|---|---|---|
-| `peak`, `memory`: 250 us, p99 1 ms | 332 to 438 us checked; 186 to 397 us in short runs | Met only in short runs on the fastest hosts. The leader's ordering thread is 80% busy with a flat profile. Gaps in the vCPUs' time alone put the p99 at 0.8 to 3 ms | [forwarding](forwarding.md), [batch spacing](batch-spacing.md), [cores](core-reservation.md) |
-| `peak`, `disk`: 550 us | 1.8 ms over 60 s; 1.2 to 1.4 ms over 6 s | 600 to 750 us on this disk. With checkpoints and merges suspended it was 631 to 714 us, so the rest is their I/O in the one queue. Writing less of it needs a state store without merges | [disk](disk-roofline.md), [checkpoints](checkpoints.md) |
+| `peak`, `memory`: 250 us, p99 1 ms | 348 to 389 us checked; 186 to 397 us in short runs | Met only in short runs on the fastest hosts. The leader's ordering thread is 80% busy with a flat profile. Gaps in the vCPUs' time alone put the p99 at 0.8 to 3 ms | [forwarding](forwarding.md), [batch spacing](batch-spacing.md), [cores](core-reservation.md) |
+| `peak`, `disk`: 550 us | 1.3 to 2.3 ms over 60 s; 0.9 ms in the best run of 40 s | 600 to 750 us on this disk. With checkpoints and merges suspended it was 631 to 714 us, so the rest is their I/O in the one queue. Files are now recycled and merged less often. Writing still less needs a state store without merges | [disk](disk-roofline.md), [checkpoints](checkpoints.md) |
 | `light`, `memory`: 60 us | 71 to 85 us | 62 us: five sends and four receives at the proxy | [forwarding](forwarding.md#the-roofline-of-light) |
 | `light`, `disk`: a flush + 100 us | 414 to 430 us | Five concurrent durable writes take 266 to 300 us, so it is missed by 15 to 65 us | [disk](disk-roofline.md#unit-costs) |
 | `proxies`: 500 and 900 us | 496 to 746 us; 1.5 to 1.8 ms | Forty proxies take turns on ten cores. With `disk`, the bound of `peak` applies | [pooled cores](core-reservation.md#pooled-cores) |
@@ -14,7 +14,7 @@ proxies and the generator share the cores and one disk. Hosts differ by up to a 
 | `customer`: 900 and 1,300 us | 1.2 to 1.4 ms; 2.2 to 2.9 ms | Forty pooled proxies with fan-out took 647 us without any delay, so a round trip makes 1.05 ms. Proxies on hosts of their own do not share cores | [forwarding](forwarding.md) |
 | `throughput`: 2 and 1 million/s | 0.80 to 1.13; 0.56 to 0.65 million/s | One thread executes a write in 0.6 us at best. A million/s with `disk` needs 1.75 GB/s of a 1.4 GB/s device | [execution](execution-cost.md) |
 | `late`, `memory`: 1.2 times `peak` | 1.0 to 1.65 times | A delayed sync blocks a follower until the gap is repaired. Sending each sync twice is untried | [loss](loss-and-lag.md#gaps-at-a-follower) |
-| `lossy`: p99 3 and 4 ms | 2.0 to 12 ms, met in four of six runs; 3.9 to 22 ms | With `disk`, the p99 of `peak` is already 3.1 to 4.3 ms. In three alternating pairs, `3645a21` had 1.7 to 2.4 and 3.3 to 7.5 ms against 2.7 to 12 and 7.4 to 20 ms, so the [overload fixes](overload.md) probably cost some of it. We did not find which | [disk](disk-roofline.md) |
+| `lossy`: p99 3 and 4 ms | 2.0 to 12 ms, met in four of six runs; 3.9 to 22 ms | With `disk`, the p99 of `peak` is already 3.1 to 4.3 ms. In three alternating pairs, `3645a21` had 1.7 to 2.4 and 3.3 to 7.5 ms against 2.7 to 12 and 7.4 to 20 ms, but [later runs](loss-and-lag.md#catching-up-over-a-long-lossy-path) did not confirm a regression | [disk](disk-roofline.md) |
 | Fast path, `disk`: 90% and 99% | 76 to 86%; 94 to 95% | A commit takes whichever quorum is complete first. We expect that a majority's sync sometimes beats the fourth flush, but did not count that | [write path](wal-write-path.md) |
 | `auto` within 5% | A median of 8% at `peak` with `memory`; -5 to +31% with `disk` | Runs of one mode differ by more. Other profiles were compared only once | [ordering](ordering-selection.md), [baseline](baseline.md) |
 | Separate machines: 1.5 round trips + a flush | 2.3 to 2.9 loaded round trips | Jitter rules out the fast path, so a commit takes three hops and a flush, after half a batch spacing that the packet limit forces | [separate machines](separate-machines.md) |
