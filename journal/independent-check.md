@@ -437,10 +437,13 @@ On one machine, `cidrel bench` offered 300,000/s, and the audit's fault episodes
 |---|---|---|---|---|---|---|
 | 35d5f15 | `disk` | 64, 32 | 10 | 723,038 | 3,107,223 | 0 |
 | 35d5f15 | `memory` | 64, 32 | 7 | 684,135 | 4,712,193 | 0 |
+| 66803c6 | `disk` | 4,000, 4 | 6 | 195,682 | 5,218,190 | 0 |
+| 66803c6 | `memory` | 4,000, 4 | 5 | 482,241 | 5,462,318 | 0 |
 
 The first of these committed only 80,704/s. That looked like an overload that outlasts its outage. But `--bench-rate` uses 64
 connections, and each write that follows a read costs its connection a round trip. On separate machines, 80 such connections
-reached a fifth of the offered rate before any fault.
+reached a fifth of the offered rate before any fault. The last two rows overrode that setting, and committed 300,000/s before
+their first fault. They averaged 216,061/s over 27 s and 299,980/s over 20 s.
 
 Three runs gave no verdict. One machine could not read the log as fast as it grew, and got `TRIMMED`. Two local runs reached
 the script's timeout inside the checker, before their records were saved.
