@@ -18,3 +18,27 @@ proxies and the generator share the cores and one disk. Hosts differ by up to a 
 | Fast path, `disk`: 90% and 99% | 76 to 86%; 94 to 95% | A commit takes whichever quorum is complete first. We expect that a majority's sync sometimes beats the fourth flush, but did not count that | [write path](wal-write-path.md) |
 | `auto` within 5% | A median of 8% at `peak` with `memory`; -5 to +31% with `disk` | Runs of one mode differ by more. Other profiles were compared only once | [ordering](ordering-selection.md), [baseline](baseline.md) |
 | Separate machines: 1.5 round trips + a flush | 2.3 to 2.9 loaded round trips | Jitter rules out the fast path, so a commit takes three hops and a flush, after half a batch spacing that the packet limit forces | [separate machines](separate-machines.md) |
+
+## All profiles on 66803c6, on a slow host
+
+One run of 6 s each. The host had slowed down: 379ec5a took 114 us for `light`, against 71 to 85 us earlier. So these do not replace the manual's table.
+
+| p50 / p99 | `memory` | `disk` |
+|---|---|---|
+| `peak` | 364 us / 2.6 ms | 2.3 / 15 ms |
+| `light` | 101 / 252 us | 598 us / 1.5 ms |
+| `proxies` | 532 us / 1.5 ms | 2.1 / 23 ms |
+| `zones` | 811 us / 1.9 ms | 2.3 / 6.6 ms |
+| `customer` | 1.4 / 3.6 ms | 2.7 / 24 ms |
+| `late` | 549 us / 7.4 ms | 2.4 / 44 ms |
+| `lossy` | 876 us / 24 ms | 2.9 / 45 ms |
+| `zone-down` | 356 us / 2.9 ms | 1.3 / 9.6 ms |
+| Gap when the leader is killed, paused, cut off | 30, 18, 47 ms | 36, 38, 23 ms |
+| Median normal again after | 354, 937, 463 ms | 399, 154, 155 ms |
+| `throughput` | 1.12 million/s | 0.41 million/s |
+
+`LOG.READ` gave 1.07 million entries a second from a log of about a million, and 0.60 million from one of 5.2 million.
+
+To tell the host from the code, 379ec5a and 66803c6 then took turns. With `disk`, the p50 of `peak` went from 2.2, 2.4 and 3.2 ms to 1.7, 2.0 and 2.2 ms, and the
+p99 from 31 to 37 ms to 10 to 25 ms. With `memory` the p50 went from 389, 471, 406 and 389 us to 479, 565, 373 and 438 us. That is worse in three pairs of four, so
+a cost of about 10% is possible; both builds had a p99 of 7 to 41 ms there.
