@@ -208,7 +208,7 @@ With those two corrected (8f30963), seeds 1 to 100,000 all passed and every prob
 On 66803c6, all 29 seeded bugs were caught, and seed 63200 failed while it waited for the fast path. Its leader kept about 5 ms of log, less than a
 transfer round, which is the case in which the load pauses. But a replica that had been cut off was still normal in its old view when the faults ended, so the
 wait for normal replicas returned at once and that rule was skipped. The wait now demands one view (60227eb). The product still cannot catch up in that
-configuration until the load pauses.
+configuration until the load pauses. Seeds 1 to 100,000 then all passed and every probe fired, with medians of 1,186 commands and 11 view changes.
 
 ## Thirty minutes at 300,000/s
 
