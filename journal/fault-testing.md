@@ -226,3 +226,5 @@ None of the first three reached the checker's report, and a check that ended wit
 In the last run, progress took at most 10.1 s and readiness 40 s, and the directory reached 35 GB. An average of 209,000 writes a second committed, of 240,000
 offered. Its rounds were longer, so it ended before round 214; that case was reproduced and fixed apart from the runner. An earlier start on 4315565 was
 abandoned after two minutes for two further fixes, and we deleted its data while it still ran, so it has no result.
+
+On 66803c6, seed 2 with `memory` and the same load passed a run of 3 minutes: 49 faults, and 53 million attempts without a violation (6 unverified).
