@@ -26,7 +26,17 @@ class TaskRunner {
   virtual bool pause_for(Duration duration) = 0;
 };
 
-enum class TaskPriority { kLatencySensitive, kBackground };
+// The order in which runners get the disk. Those from kCheckpoint on also have a low CPU priority.
+enum class TaskPriority {
+  kLatencySensitive,  // The write-ahead log, and other work that is never delayed.
+  kCatchUp,           // Fetching, serving or loading what a replica lacks.
+  kLookup,            // Reads that a client waits for.
+  kCheckpoint,        // Writes that release memory or the write-ahead log.
+  kMerge,             // Merges, compression and the removal of files.
+  kArchive,
+  kScrub,
+  kBackground,  // Work without bulk I/O.
+};
 
 class TaskRunnerFactory {
  public:

@@ -27,7 +27,7 @@ class ThreadTaskRunner final : public TaskRunner {
   ThreadTaskRunner(EventLoop& loop, std::string_view name, TaskPriority priority)
       : loop_(loop), thread_([this, thread_name = std::string(name), priority] {
           set_thread_name(thread_name);
-          if (priority == TaskPriority::kBackground) lower_thread_priority();
+          if (priority >= TaskPriority::kCheckpoint) lower_thread_priority();
           run_tasks();
         }) {}
 

@@ -8,9 +8,8 @@
 
 namespace cidrel {
 
-// Creates runners that each own a named thread, and deliver completions through `loop`. A
-// kBackground runner has a low CPU priority. Runners are destroyed before the loop, and on the
-// loop's thread unless all their completions are empty.
+// Creates runners that each own a named thread, and deliver completions through `loop`. Runners are
+// destroyed before the loop, and on the loop's thread unless all their completions are empty.
 class ThreadTaskRunnerFactory final : public TaskRunnerFactory {
  public:
   explicit ThreadTaskRunnerFactory(EventLoop& loop) : loop_(loop) {}
