@@ -1,1 +1,1 @@
-cidrel_add_library(bench cidrel_check cidrel_node OpenSSL::SSL archive::nghttp2)
+cidrel_add_library(bench cidrel_check cidrel_node cidrel_proxy OpenSSL::SSL archive::nghttp2)

@@ -6,6 +6,7 @@
 #include "bench/floor_server.h"
 #include "bench/log_reader.h"
 #include "bench/phase.h"
+#include "bench/quorum_floor.h"
 #include "bench/resource_monitor.h"
 #include "bench/scratch_cluster.h"
 #include "bench/summary.h"
@@ -17,6 +18,9 @@ namespace {
 
 constexpr uint64_t kStreamingIdWindow = 10'000'000;
 constexpr Duration kSampleInterval = 2s;
+// Fortieths of the duration: before the followers are killed, while they are away, from their
+// restart to the kill of the leader, and afterwards.
+constexpr std::array<int64_t, 4> kZoneReturnSteps{5, 20, 8, 7};
 
 Duration convert_to_duration(double seconds) { return Duration(std::llround(seconds * 1e9)); }
 
@@ -27,6 +31,12 @@ bool sleep_until(MonotonicTime time, const std::stop_token& stop) {
   std::condition_variable_any().wait_for(lock, stop, time - read_monotonic_time(),
                                          [] { return false; });
   return !stop.stop_requested();
+}
+
+LoadProtocol get_load_protocol(std::string_view target) {
+  if (target == "etcd") return LoadProtocol::kEtcd;
+  if (target == "replicas") return LoadProtocol::kBatches;
+  return target == "quorum-floor" ? LoadProtocol::kQuorumFloor : LoadProtocol::kResp;
 }
 
 Json convert_options_to_json(const BenchOptions& options) {
@@ -53,8 +63,9 @@ Json convert_options_to_json(const BenchOptions& options) {
 
 class Benchmark {
  public:
-  explicit Benchmark(BenchOptions options)
+  Benchmark(BenchOptions options, const StateMachine& state_machine)
       : options_(std::move(options)),
+        state_machine_(state_machine),
         warmup_(convert_to_duration(options_.warmup_seconds)),
         duration_(convert_to_duration(options_.duration_seconds)) {}
 
@@ -92,6 +103,11 @@ class Benchmark {
     if (control_) CIDREL_RETURN_IF_ERROR(control_->inject_standing_faults(options_));
     plan_.steps = {{warmup_ + duration_, options_.rate}};
     if (options_.overload_factor > 0) CIDREL_RETURN_IF_ERROR(plan_overload());
+    if (options_.has_fault("zone-return")) {
+      plan_.steps = {{warmup_, options_.rate}};
+      for (const int64_t share : kZoneReturnSteps)
+        plan_.steps.push_back({duration_ * share / 40, options_.rate});
+    }
     return run_measurement();
   }
 
@@ -101,6 +117,15 @@ class Benchmark {
       floor_servers_.resize(options_.proxy_count);
       for (FloorServer& server : floor_servers_) {
         CIDREL_ASSIGN_OR_RETURN(server, start_floor_server(options_.wait_mode == "spin"));
+        client.addresses.push_back(server.address);
+      }
+    } else if (options_.target == "quorum-floor" && client.addresses.empty()) {
+      floor_servers_.resize(options_.replica_count);
+      const QuorumFloorOptions server_options{.data_directory = options_.data_directory,
+                                              .durability = options_.durability,
+                                              .wait_mode = options_.wait_mode};
+      for (FloorServer& server : floor_servers_) {
+        CIDREL_ASSIGN_OR_RETURN(server, start_quorum_floor_server(server_options));
         client.addresses.push_back(server.address);
       }
     } else if (client.config_path.empty() && client.addresses.empty()) {
@@ -122,19 +147,26 @@ class Benchmark {
   Status prepare_plan() {
     const size_t word_count = options_.workload.account_count / 64 + 1;
     funded_words_ = allocate_shared_array<std::atomic<uint64_t>>(word_count);
-    plan_ = {.speaks_etcd = options_.target == "etcd",
+    plan_ = {.protocol = get_load_protocol(options_.target),
+             .config = control_ ? &control_->get_config() : nullptr,
+             .state_machine = &state_machine_,
              .workload = options_.workload,
              .funded = {funded_words_.get(), word_count},
              .run_seed = options_.seed,
-             .worker_count = options_.worker_count,
+             .worker_count = options_.worker_count + options_.dedicated_proxy_count,
              .connection_count = options_.connection_count,
              .idle_connection_count = options_.idle_connection_count,
              .pipeline_depth = options_.pipeline_depth,
              .hot_proxy_share = options_.hot_proxy_share,
+             .dedicated_proxy_count = options_.dedicated_proxy_count,
              .spins = options_.wait_mode == "spin",
              .client_timeout = convert_to_duration(options_.client_timeout_seconds),
              .tolerates_unavailability = options_.tolerates_unavailability};
     CIDREL_ASSIGN_OR_RETURN(plan_.endpoints, resolve_endpoints(options_.client));
+    if (plan_.endpoints.servers.size() <= plan_.dedicated_proxy_count) {
+      return make_error("the profile {} needs more than {} proxies, got {}", options_.profile,
+                        plan_.dedicated_proxy_count, plan_.endpoints.servers.size());
+    }
     result_["options"]["proxies"] = plan_.endpoints.servers.size();
     return {};
   }
@@ -159,6 +191,8 @@ class Benchmark {
   Status run_preload() {
     LoadPlan plan = plan_;
     plan.is_preload = true;
+    plan.dedicated_proxy_count = 0;
+    if (plan.protocol == LoadProtocol::kBatches) plan.protocol = LoadProtocol::kResp;
     plan.steps = {{24h, 0}};
     plan.connection_count = 16 * plan.worker_count;
     plan.idle_connection_count = 0;
@@ -185,13 +219,16 @@ class Benchmark {
 
   Status run_measurement() {
     Phase phase = create_phase("run", plan_, warmup_);
+    StageBreakdown stages((options_.rate > 0 ? options_.rate : kAssumedClosedLoopRate) *
+                          convert_to_seconds(warmup_ + duration_));
+    if (control_) control_->start_tracing(stages);
     std::optional<ResourceMonitor> monitor;
     MonotonicTime start_time;
     Result<MonotonicTime> fault_time = kNever;
     {
       std::jthread monitor_thread;
       std::jthread fault_thread;
-      CIDREL_RETURN_IF_ERROR(phase.run([&](MonotonicTime time, const std::vector<pid_t>& pids) {
+      const auto handle_start = [&](MonotonicTime time, const std::vector<pid_t>& pids) {
         start_time = time;
         monitor.emplace(control_.get(), time);
         monitor->add_process("recorder", ::getpid());
@@ -202,9 +239,13 @@ class Benchmark {
         monitor_thread = std::jthread(
             [&, time](const std::stop_token& stop) { sample_resources(*monitor, time, stop); });
         fault_thread = std::jthread([&, time](const std::stop_token& stop) {
-          fault_time = inject_timed_fault(time + warmup_ + duration_ / 2, stop);
+          fault_time =
+              options_.has_fault("zone-return")
+                  ? run_zone_return(time, stop)
+                  : inject_timed_fault(time + warmup_ + duration_ / 2, options_.faults, stop);
         });
-      }));
+      };
+      CIDREL_RETURN_IF_ERROR(phase.run(handle_start, &stages));
     }
     CIDREL_RETURN_IF_ERROR(fault_time);
 
@@ -223,6 +264,8 @@ class Benchmark {
     }
     result_.update(statistics.to_json());
     result_.update(monitor->finish_measurement());
+    if (control_) control_->finish_tracing(plan_.endpoints, stages);
+    result_["median_stages_us"] = stages.compute_median_stages();
     failure_count_ = statistics.get_failure_count();
     max_check_lag_ = phase.get_max_check_lag();
     return {};
@@ -246,10 +289,25 @@ class Benchmark {
     }
   }
 
+  // Returns when the leader was killed, or kNever.
+  Result<MonotonicTime> run_zone_return(MonotonicTime time, const std::stop_token& stop) {
+    time += warmup_ + plan_.steps[1].duration;
+    if (!sleep_until(time, stop)) return kNever;
+    print_progress("killing the followers");
+    CIDREL_RETURN_IF_ERROR(control_->kill_followers());
+    time += plan_.steps[2].duration;
+    if (!sleep_until(time, stop)) return kNever;
+    print_progress("restarting the followers");
+    CIDREL_RETURN_IF_ERROR(control_->restart_followers());
+    return inject_timed_fault(time + plan_.steps[3].duration, {"kill-leader"}, stop);
+  }
+
   // Returns when the fault was injected, or kNever.
-  Result<MonotonicTime> inject_timed_fault(MonotonicTime time, const std::stop_token& stop) {
-    const auto fault = std::ranges::find_if(options_.faults, is_leader_fault);
-    const bool is_command = fault == options_.faults.end();
+  Result<MonotonicTime> inject_timed_fault(MonotonicTime time,
+                                           const std::vector<std::string>& faults,
+                                           const std::stop_token& stop) {
+    const auto fault = std::ranges::find_if(faults, is_leader_fault);
+    const bool is_command = fault == faults.end();
     if ((is_command && options_.fault_command.empty()) || !sleep_until(time, stop)) return kNever;
     std::function<Status()> inject = [this] {
       return run_program("/bin/sh", {"sh", "-c", options_.fault_command});
@@ -321,6 +379,7 @@ class Benchmark {
   }
 
   BenchOptions options_;
+  const StateMachine& state_machine_;
   const Duration warmup_;
   const Duration duration_;
   std::ofstream json_file_;
@@ -338,11 +397,11 @@ class Benchmark {
 
 }  // namespace
 
-Status run_benchmark(BenchOptions options) {
+Status run_benchmark(BenchOptions options, const StateMachine& state_machine) {
   CIDREL_RETURN_IF_ERROR(validate_options(options));
   CIDREL_RETURN_IF_ERROR(resolve_defaults(options));
   install_signal_handlers();
-  return Benchmark(std::move(options)).run();
+  return Benchmark(std::move(options), state_machine).run();
 }
 
 }  // namespace cidrel::bench

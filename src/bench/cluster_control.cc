@@ -1,6 +1,7 @@
 #include "bench/cluster_control.h"
 
 #include <csignal>
+#include <future>
 #include <set>
 
 #include "bench/process.h"
@@ -11,11 +12,8 @@ namespace cidrel::bench {
 namespace {
 
 constexpr Duration kCallTimeout = 500ms;
+constexpr Duration kTraceTimeout = 2s;
 constexpr int kLateMicroseconds = 200;
-
-bool has_fault(const BenchOptions& options, std::string_view fault) {
-  return std::ranges::count(options.faults, fault) > 0;
-}
 
 Status send_signal(pid_t pid, int signal) {
   if (::kill(pid, signal) != 0) return make_system_error(errno, "cannot signal process {}", pid);
@@ -25,8 +23,8 @@ Status send_signal(pid_t pid, int signal) {
 }  // namespace
 
 std::vector<std::string> list_fault_names() {
-  return {"skew",         "spikes",     "loss",        "kill-followers", "kill-leader",
-          "pause-leader", "cut-leader", "stop-leader", "transfer-leader"};
+  return {"skew",        "spikes",       "loss",       "kill-followers", "zone-return",
+          "kill-leader", "pause-leader", "cut-leader", "stop-leader",    "transfer-leader"};
 }
 
 bool is_leader_fault(std::string_view fault) { return fault.ends_with("-leader"); }
@@ -62,7 +60,7 @@ bool ClusterControl::is_local(const NodeConfig& node) {
 
 Status ClusterControl::inject_standing_faults(const BenchOptions& options) {
   CIDREL_RETURN_IF_ERROR(inject_network_faults(options));
-  if (has_fault(options, "skew")) {
+  if (options.has_fault("skew")) {
     // Four offsets, so that the nodes of each of the three zones disagree among themselves too.
     constexpr std::array kSigns = {0, 1, -1, 1};
     size_t index = 0;
@@ -72,25 +70,60 @@ Status ClusterControl::inject_standing_faults(const BenchOptions& options) {
           run_fault_command({"clock", node.name, fmt::format("--offset-us={}", offset_us)}));
     }
   }
-  if (has_fault(options, "kill-followers")) {
-    const std::vector<nlohmann::json> statuses = call_nodes("status");
-    CIDREL_ASSIGN_OR_RETURN(const size_t leader, find_leader(statuses));
-    const size_t count = config_.replicas.size();
-    for (size_t distance = 1; distance <= count / 2; ++distance) {
-      const size_t replica = (leader + distance) % count;
-      CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
-      CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGKILL));
-    }
+  return options.has_fault("kill-followers") ? kill_followers() : Status();
+}
+
+Status ClusterControl::kill_followers() {
+  const std::vector<nlohmann::json> statuses = call_nodes("status");
+  CIDREL_ASSIGN_OR_RETURN(const size_t leader, find_leader(statuses));
+  const size_t count = config_.replicas.size();
+  for (size_t distance = 1; distance <= count / 2; ++distance) {
+    const size_t replica = (leader + distance) % count;
+    CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
+    CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGKILL));
+    killed_followers_.push_back(config_.replicas[replica].name);
   }
   return {};
 }
 
+Status ClusterControl::restart_followers() {
+  std::vector<std::future<Status>> starts;
+  for (const std::string& name : std::exchange(killed_followers_, {})) {
+    starts.push_back(std::async(std::launch::async, [this, name] {
+      return run_subcommand({"cluster", "start-node", "--dir", config_.get_directory(), name});
+    }));
+  }
+  for (std::future<Status>& start : starts) CIDREL_RETURN_IF_ERROR(start.get());
+  return {};
+}
+
+void ClusterControl::start_tracing(const StageBreakdown& stages) const {
+  admin_->call_all(config_.proxies, "trace", {{"sample_interval", stages.get_sample_interval()}},
+                   kCallTimeout);
+}
+
+void ClusterControl::finish_tracing(const Endpoints& endpoints, StageBreakdown& stages) const {
+  const auto responses =
+      admin_->call_all(config_.proxies, "trace", {{"sample_interval", 0}}, kTraceTimeout);
+  for (size_t index = 0; index < responses.size(); ++index) {
+    const NodeConfig& proxy = config_.proxies[index];
+    const Result<SocketAddress> address = SocketAddress::resolve(proxy.client_address);
+    if (!responses[index] || !address) continue;
+    const auto server = std::ranges::find(endpoints.servers, *address, &Endpoint::address);
+    for (const nlohmann::json& words : responses[index]->at("traces")) {
+      stages.add_trace(std::bit_cast<CommandTrace>(words.get<CommandTraceWords>()),
+                       static_cast<uint16_t>(server - endpoints.servers.begin()),
+                       address->is_loopback());
+    }
+  }
+}
+
 Status ClusterControl::inject_network_faults(const BenchOptions& options) {
   std::vector<std::string> conditions;
-  if (has_fault(options, "spikes")) {
+  if (options.has_fault("spikes")) {
     conditions = {"--spike-probability=0.05", fmt::format("--spike-us={}", kLateMicroseconds)};
   }
-  if (has_fault(options, "loss"))
+  if (options.has_fault("loss"))
     conditions.insert(conditions.end(), {"--loss=0.01", "--reorder=0.05"});
   const auto set_link = [&](const std::string& from, const std::string& to, uint64_t delay_us) {
     std::vector<std::string> arguments = {"network", from, to,

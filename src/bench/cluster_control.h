@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "bench/options.h"
+#include "bench/stage_breakdown.h"
 #include "node/admin_client.h"
 
 namespace cidrel::bench {
@@ -21,6 +22,14 @@ class ClusterControl {
   // True if `node` runs on this machine, so that its process ID and directory are meaningful.
   static bool is_local(const NodeConfig& node);
 
+  // A proxy that does not answer one of these two calls contributes no traces.
+  void start_tracing(const StageBreakdown& stages) const;
+  void finish_tracing(const Endpoints& endpoints, StageBreakdown& stages) const;
+
+  // Kills as many followers as the cluster tolerates.
+  Status kill_followers();
+  // Starts them again. The configuration file is that of `cidrel cluster start`.
+  Status restart_followers();
   // Injects the faults that last for the whole run.
   Status inject_standing_faults(const BenchOptions& options);
   // Returns the action that carries out a fault of the present leader.
@@ -38,6 +47,7 @@ class ClusterControl {
   std::unique_ptr<AdminClient> admin_;
   bool has_injected_faults_ = false;
   pid_t paused_pid_ = 0;
+  std::vector<std::string> killed_followers_;
 };
 
 std::vector<std::string> list_fault_names();

@@ -2,9 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include <numbers>
-#include <numeric>
-
 #include "check/resp.h"
 #include "clock/software_clock.h"
 
@@ -25,41 +22,21 @@ constexpr size_t kReadBufferBytes = size_t{64} << 10;
 
 }  // namespace
 
-std::vector<uint16_t> assign_proxies(size_t count, size_t proxy_count, double hot_share) {
-  std::vector<double> weights(proxy_count, 1);
-  for (size_t proxy = 1; proxy < proxy_count; ++proxy) {
-    weights[proxy] += static_cast<double>(proxy) / static_cast<double>(proxy_count - 1);
-  }
-  if (hot_share > 0 && proxy_count > 1) {
-    weights[0] = std::reduce(weights.begin() + 1, weights.end()) * hot_share / (1 - hot_share);
-  }
-  std::partial_sum(weights.begin(), weights.end(), weights.begin());
-  // Multiples of the golden ratio spread evenly, also when each worker takes every nth.
-  std::vector<uint16_t> proxies(count);
-  for (size_t index = 0; index < count; ++index) {
-    const double fraction = std::fmod(static_cast<double>(index) * std::numbers::phi, 1.0);
-    proxies[index] = std::ranges::lower_bound(weights, fraction * weights.back()) - weights.begin();
-  }
-  return proxies;
-}
-
-ConnectionPool::ConnectionPool(const LoadPlan& plan, size_t worker_index, ReplyListener& listener)
+ConnectionPool::ConnectionPool(const LoadPlan& plan, const WorkerShare& share,
+                               ReplyListener& listener)
     : plan_(plan),
       listener_(listener),
-      random_(plan.run_seed + worker_index),
+      random_(plan.run_seed + share.first_connection_id),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      next_connection_id_((uint64_t{plan.phase} << 48) + (uint64_t{worker_index} << 32)),
+      active_count_(share.active_count),
+      untried_count_(share.proxies.size()),
+      next_connection_id_(share.first_connection_id),
       handshake_counts_(plan.endpoints.servers.size()),
       read_buffer_(kReadBufferBytes) {
-  const std::vector<uint16_t> proxies =
-      assign_proxies(plan.connection_count + plan.idle_connection_count,
-                     plan.endpoints.servers.size(), plan.hot_proxy_share);
-  for (size_t index = worker_index; index < proxies.size(); index += plan.worker_count) {
+  for (const uint16_t proxy : share.proxies) {
     reopen_timers_.push_back({.index = static_cast<uint32_t>(connections_.size())});
-    connections_.push_back({.proxy = proxies[index]});
-    active_count_ += index < plan.connection_count ? 1 : 0;
+    connections_.push_back({.proxy = proxy});
   }
-  untried_count_ = connections_.size();
 }
 
 std::optional<ConnectionPool::Route> ConnectionPool::draw_route(uint16_t avoided_proxy) {
@@ -139,8 +116,9 @@ void ConnectionPool::open_connection(uint32_t index, MonotonicTime now) {
   const Endpoints& endpoints = plan_.endpoints;
   Connection& connection = connections_[index];
   connection.id = ++next_connection_id_;
-  connection.session =
-      plan_.speaks_etcd ? create_etcd_session() : create_resp_session(endpoints.handshake_command);
+  connection.session = plan_.protocol == LoadProtocol::kEtcd
+                           ? create_etcd_session()
+                           : create_resp_session(endpoints.handshake_command);
   ++handshake_counts_[connection.proxy];
   Result<Stream> stream =
       Stream::connect(endpoints.servers[connection.proxy], endpoints.tls_context.get());
@@ -157,10 +135,8 @@ void ConnectionPool::open_connection(uint32_t index, MonotonicTime now) {
 
 void ConnectionPool::close_connection(uint32_t index, const Error& cause) {
   Connection& connection = connections_[index];
-  if (!first_error_) {
-    first_error_ = make_error(
-        "{}: {}", plan_.endpoints.servers[connection.proxy].address.to_string(), cause.message);
-  }
+  record_error(make_error("{}: {}", plan_.endpoints.servers[connection.proxy].address.to_string(),
+                          cause.message));
   const MonotonicTime now = read_monotonic_time();
   for (const uint64_t token : connection.session->list_unanswered_tokens()) {
     if (token != kHandshakeToken) listener_.handle_reply(token, {}, now);
@@ -177,7 +153,8 @@ Status ConnectionPool::handle_event(Connection& connection, uint32_t events) {
     CIDREL_RETURN_IF_ERROR(deliver_input(connection, {read_buffer_.data(), size}));
   }
   // HTTP/2 answers some frames by itself.
-  return connection.has_output || plan_.speaks_etcd ? write_output(connection) : Status();
+  return connection.has_output || plan_.protocol == LoadProtocol::kEtcd ? write_output(connection)
+                                                                        : Status();
 }
 
 Status ConnectionPool::deliver_input(Connection& connection, ByteView input) {

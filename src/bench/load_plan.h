@@ -6,7 +6,14 @@
 #include "bench/endpoints.h"
 #include "bench/workload.h"
 
+namespace cidrel {
+class StateMachine;
+struct Config;
+}  // namespace cidrel
+
 namespace cidrel::bench {
+
+enum class LoadProtocol : uint8_t { kResp, kEtcd, kBatches, kQuorumFloor };
 
 struct RateStep {
   Duration duration{};
@@ -16,7 +23,11 @@ struct RateStep {
 // One phase of load, with connections of its own.
 struct LoadPlan {
   Endpoints endpoints;
-  bool speaks_etcd = false;
+  LoadProtocol protocol = LoadProtocol::kResp;
+  // For LoadProtocol::kBatches.
+  const Config* config = nullptr;
+  const StateMachine* state_machine = nullptr;
+
   std::vector<RateStep> steps;
   // Sends the preload's credits in place of the workload, and ends after the last.
   bool is_preload = false;
@@ -33,9 +44,25 @@ struct LoadPlan {
   // for each connection in flight.
   size_t pipeline_depth = 1;
   double hot_proxy_share = 0;
+  // Each of the first proxies has one of the first workers to itself, and the mean load of a proxy.
+  size_t dedicated_proxy_count = 0;
   bool spins = false;  // Polls instead of sleeping, which saves a wake-up on each send and reply.
   Duration client_timeout = 10s;
   bool tolerates_unavailability = false;
 };
+
+// One worker's part of a LoadPlan.
+struct WorkerShare {
+  double rate_share = 0;
+  std::vector<uint16_t> proxies;  // Of each connection, the active ones first.
+  size_t active_count = 0;
+  uint64_t first_connection_id = 0;  // The next 2^32 IDs are the worker's.
+};
+
+WorkerShare compute_worker_share(const LoadPlan& plan, size_t worker_index);
+
+// Returns the proxy of each of `count` connections. Traffic follows the connections: the last proxy
+// has twice as many as the first, unless the first is to have `hot_share` of all.
+std::vector<uint16_t> assign_proxies(size_t count, size_t proxy_count, double hot_share);
 
 }  // namespace cidrel::bench

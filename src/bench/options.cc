@@ -19,7 +19,6 @@ constexpr size_t kMinCoresToSpin = 8;
 constexpr size_t kReservedDescriptors = 64;
 // A longer history is checked during the run, in bounded memory.
 constexpr double kMaxDeferredCommands = 50e6;
-constexpr double kAssumedClosedLoopRate = 2e6;
 
 size_t choose_worker_count(const BenchOptions& options, size_t core_count) {
   const size_t max_count = std::max<size_t>(core_count / 4, 1);
@@ -31,6 +30,10 @@ size_t choose_worker_count(const BenchOptions& options, size_t core_count) {
 }
 
 }  // namespace
+
+bool BenchOptions::has_fault(std::string_view fault) const {
+  return std::ranges::count(faults, fault) > 0;
+}
 
 Status resolve_defaults(BenchOptions& options) {
   const size_t core_count = count_available_cores();
@@ -53,7 +56,7 @@ Status resolve_defaults(BenchOptions& options) {
         std::min(std::max(choose_worker_count(options, core_count), min_process_count),
                  options.connection_count);
   }
-  if (options.target != "cidrel") options.check_mode = "off";
+  if (!options.targets_cluster()) options.check_mode = "off";
   if (options.check_mode == "auto") {
     const double rate = options.rate > 0 ? options.rate : kAssumedClosedLoopRate;
     options.check_mode =
@@ -66,6 +69,15 @@ Status resolve_defaults(BenchOptions& options) {
         "one, and can open {}",
         options.worker_count, options.connection_count, options.idle_connection_count,
         descriptor_budget);
+  }
+  if (options.dedicated_proxy_count > 0 &&
+      (options.proxy_count <= options.dedicated_proxy_count ||
+       options.connection_count < options.proxy_count * options.worker_count)) {
+    return make_error(
+        "the profile {} needs more than {} proxies, and {} connections for each; got {} proxies "
+        "and {} connections",
+        options.profile, options.dedicated_proxy_count, options.worker_count, options.proxy_count,
+        options.connection_count);
   }
   return {};
 }
@@ -86,10 +98,10 @@ Status validate_options(const BenchOptions& options) {
   if (options.target == "etcd" && !has_addresses) {
     return make_error("--target etcd requires --address");
   }
-  if (options.target == "cidrel" && options.profile.empty() && !has_config && !has_addresses) {
+  if (options.targets_cluster() && options.profile.empty() && !has_config && !has_addresses) {
     return make_error("expected --profile to start a local cluster, or --config or --address");
   }
-  const bool has_nodes = options.target == "cidrel" && (has_config || !has_addresses);
+  const bool has_nodes = options.targets_cluster() && (has_config || !has_addresses);
   if (!has_nodes && (!options.faults.empty() || options.zone_round_trip_us > 0)) {
     return make_error("faults and zones require a local cluster or --config");
   }
@@ -97,7 +109,23 @@ Status validate_options(const BenchOptions& options) {
     return make_error("the settings {} apply only to a local cluster",
                       fmt::join(options.settings, ", "));
   }
-  const bool is_checked = options.target == "cidrel" && options.check_mode != "off";
+  if ((has_config || has_addresses) && options.has_fault("zone-return")) {
+    return make_error(
+        "the fault zone-return requires a local cluster, without --config or --address");
+  }
+  if (options.has_fault("zone-return") && options.overload_factor > 0) {
+    return make_error("the fault zone-return cannot be combined with the profile overload");
+  }
+  if (options.target == "replicas" &&
+      (!has_nodes || options.pipeline_depth > 1 || options.zone_round_trip_us > 0)) {
+    return make_error(
+        "--target replicas requires a local cluster or --config, and excludes --pipeline and "
+        "--zone-rtt-us");
+  }
+  if (options.dedicated_proxy_count > 0 && options.target != "cidrel") {
+    return make_error("the profile {} requires --target cidrel", options.profile);
+  }
+  const bool is_checked = options.targets_cluster() && options.check_mode != "off";
   if (!is_checked && (!options.history_path.empty() || !options.log_path.empty())) {
     return make_error("--history and --save-log require --target cidrel and a check");
   }

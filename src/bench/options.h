@@ -8,6 +8,9 @@
 
 namespace cidrel::bench {
 
+// Commands per second, where the size of a closed-loop run has to be estimated.
+inline constexpr double kAssumedClosedLoopRate = 2e6;
+
 // Shares are fractions of all commands. The remainder are ledger writes.
 struct WorkloadOptions {
   uint64_t account_count = 10'000'000;
@@ -36,12 +39,13 @@ struct ClientOptions {
 // The defaults are the `peak` profile.
 struct BenchOptions {
   std::string profile;
-  std::string target = "cidrel";  // Or "floor" or "etcd".
+  std::string target = "cidrel";  // Or "replicas", "floor", "quorum-floor" or "etcd".
   ClientOptions client;
 
   // The local cluster, which is started if `client` names none.
   uint64_t replica_count = 5;
-  uint64_t proxy_count = 0;  // 0: by the number of cores.
+  uint64_t proxy_count = 0;            // 0: by the number of cores.
+  uint64_t dedicated_proxy_count = 0;  // See LoadPlan.
   uint64_t base_port = 7400;
   std::string durability = "disk";
   std::string data_directory = "/var/tmp";
@@ -77,6 +81,9 @@ struct BenchOptions {
   std::string history_path;
   std::string log_path;
   bool is_quiet = false;
+
+  bool targets_cluster() const { return target == "cidrel" || target == "replicas"; }
+  bool has_fault(std::string_view fault) const;
 };
 
 // Replaces the values that stand for "automatic" by ones that suit this machine.

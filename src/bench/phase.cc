@@ -4,7 +4,8 @@
 
 namespace cidrel::bench {
 
-Status Phase::run(StartHandler start_handler) {
+Status Phase::run(StartHandler start_handler, StageBreakdown* stages) {
+  stages_ = stages;
   start_handler_ = std::move(start_handler);
   CIDREL_RETURN_IF_ERROR(run_load(plan_, *this));
   statistics_->close_intervals(kNever);
@@ -19,7 +20,7 @@ void Phase::handle_start(MonotonicTime start_time, const std::vector<pid_t>& wor
 }
 
 void Phase::handle_record(const AttemptRecord& record, ByteView reply) {
-  statistics_->add_record(record, reply);
+  if (statistics_->add_record(record, reply) && stages_) stages_->add_record(record);
   if (verifier_) verifier_->add_record(record, reply);
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "bench/load_runner.h"
+#include "bench/stage_breakdown.h"
 #include "bench/statistics.h"
 #include "bench/verifier.h"
 
@@ -22,7 +23,8 @@ class Phase final : LoadObserver {
         verifier_(verifier),
         checks_during_load_(checks_during_load) {}
 
-  Status run(StartHandler start_handler = {});
+  // `stages`, if it is not null, receives the timed commands.
+  Status run(StartHandler start_handler = {}, StageBreakdown* stages = nullptr);
   // After a successful run().
   const Statistics& get_statistics() const { return *statistics_; }
   // The longest time by which the streaming check was behind the load.
@@ -40,6 +42,7 @@ class Phase final : LoadObserver {
   Verifier* verifier_;
   bool checks_during_load_;
   StartHandler start_handler_;
+  StageBreakdown* stages_ = nullptr;
   std::unique_ptr<Statistics> statistics_;
   MonotonicTime start_time_;
   MonotonicTime last_print_time_;

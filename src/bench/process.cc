@@ -9,6 +9,8 @@
 #include <atomic>
 #include <csignal>
 
+#include "net/core_reservation.h"
+
 namespace cidrel::bench {
 namespace {
 
@@ -49,7 +51,10 @@ Status run_program(const std::string& path, const std::vector<std::string>& argu
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
   pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, path.c_str(), &actions, nullptr, pointers.data(), environ);
+  int error = 0;
+  call_with_full_affinity([&] {
+    error = ::posix_spawn(&pid, path.c_str(), &actions, nullptr, pointers.data(), environ);
+  });
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return make_system_error(error, "cannot run {}", path);
   if (wait_for_exit(pid) != 0) return make_error("`{}` failed", fmt::join(arguments, " "));

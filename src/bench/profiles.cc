@@ -62,6 +62,22 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
          add_many_proxies(options);
          add_zones(options);
        }},
+      {"dedicated", [](BenchOptions& options) {
+         add_many_proxies(options);
+         add_zones(options);
+         options.dedicated_proxy_count = 3;
+       }},
+      {"shared-connections", [](BenchOptions& options) {
+         add_zones(options);
+         options.connection_count = 200;
+       }},
+      // The proxy serves only the check.
+      {"batch-rate", [](BenchOptions& options) {
+         options.target = "replicas";
+         options.connection_count = 40;
+         options.proxy_count = 1;
+         options.duration_seconds = 20;
+       }},
       {"throughput", [](BenchOptions& options) {
          use_saturating_writes(options);
          options.rate = 1'000'000;
@@ -75,6 +91,10 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
        }},
       {"lossy", [](BenchOptions& options) { options.faults = {"loss"}; }},
       {"zone-down", [](BenchOptions& options) { options.faults = {"kill-followers"}; }},
+      {"zone-return", [](BenchOptions& options) {
+         options.faults = {"zone-return"};
+         options.duration_seconds = 40;
+       }},
       {"failover", [](BenchOptions& options) { use_leader_fault(options, "kill-leader"); }},
       {"failover-pause", [](BenchOptions& options) { use_leader_fault(options, "pause-leader"); }},
       {"failover-cut", [](BenchOptions& options) { use_leader_fault(options, "cut-leader"); }},

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/metrics.h"
 #include "clock/software_clock.h"
@@ -20,6 +21,16 @@ uint64_t measure_directory(const std::string& directory) {
     if (::lstat(file->path().c_str(), &status) == 0) size += status.st_blocks * kBlockBytes;
   }
   return size;
+}
+
+// Returns the time for which the hypervisor has kept this machine's cores waiting.
+double read_steal_seconds() {
+  std::ifstream file("/proc/stat");
+  std::string label;
+  std::array<double, 8> ticks{};
+  file >> label;
+  for (double& value : ticks) file >> value;
+  return ticks.back() / static_cast<double>(::sysconf(_SC_CLK_TCK));
 }
 
 uint64_t get_counter(const nlohmann::json& status, const char* name) {
@@ -50,6 +61,8 @@ void ResourceMonitor::begin_measurement() {
       }
     }
   }
+  initial_metrics_time_ = read_monotonic_time();
+  initial_steal_seconds_ = read_steal_seconds();
 }
 
 void ResourceMonitor::take_sample() {
@@ -71,7 +84,9 @@ void ResourceMonitor::take_sample() {
 }
 
 Json ResourceMonitor::finish_measurement() {
-  Json result = {{"processes", Json::object()}};
+  const double seconds = convert_to_seconds(read_monotonic_time() - initial_metrics_time_);
+  Json result = {{"steal_cores", (read_steal_seconds() - initial_steal_seconds_) / seconds},
+                 {"processes", Json::object()}};
   for (const auto& [name, group] : groups_) {
     if (group.samples.size() < 2) continue;
     const Sample& first = group.samples.front();
@@ -85,11 +100,11 @@ Json ResourceMonitor::finish_measurement() {
       if (!group.data_directory.empty()) process["disk_bytes"].push_back(sample.disk_bytes);
     }
   }
-  if (!initial_statuses_.empty()) add_node_results(result);
+  if (!initial_statuses_.empty()) add_node_results(result, seconds);
   return result;
 }
 
-void ResourceMonitor::add_node_results(Json& result) const {
+void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   const std::vector<NodeConfig> nodes = control_->get_config().list_nodes();
   const std::vector<nlohmann::json> statuses = control_->call_nodes("status");
   const std::vector<nlohmann::json> metrics = control_->call_nodes("metrics");
@@ -110,7 +125,14 @@ void ResourceMonitor::add_node_results(Json& result) const {
     };
     fast_count += get_increase(initial, status, "fast_commits");
     slow_count += get_increase(initial, status, "slow_commits");
-    batch_count += get_increase(initial_metrics_[index], metrics[index], "replica_batches_total");
+    const uint64_t node_batch_count =
+        get_increase(initial_metrics_[index], metrics[index], "replica_batches_total");
+    batch_count += node_batch_count;
+    if (!status.is_null() && status.value("role", "") == "leader") {
+      result["leader"] = {
+          {"name", nodes[index].name},
+          {"batch_rate", std::round(static_cast<double>(node_batch_count) / seconds)}};
+    }
     late_batch_count +=
         get_increase(initial_metrics_[index], metrics[index], "replica_late_batches_total");
     initial_view = std::max(initial_view, get_counter(initial, "view"));

@@ -24,7 +24,7 @@ class ResourceMonitor {
   // Finds the nodes' processes, and reads their counters.
   void begin_measurement();
   void take_sample();
-  // Returns the fields "fast_path_share", "view_changes", "processes" and "nodes" of the result.
+  // Returns the fields of the result that describe the machine, the processes and the nodes.
   Json finish_measurement();
 
  private:
@@ -39,10 +39,12 @@ class ResourceMonitor {
     std::vector<Sample> samples;
   };
 
-  void add_node_results(Json& result) const;
+  void add_node_results(Json& result, double seconds) const;
 
   const ClusterControl* control_;
   MonotonicTime start_time_;
+  MonotonicTime initial_metrics_time_;
+  double initial_steal_seconds_ = 0;
   std::map<std::string, ProcessGroup> groups_;
   std::vector<nlohmann::json> initial_statuses_;
   std::vector<nlohmann::json> initial_metrics_;

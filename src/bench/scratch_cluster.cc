@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "bench/process.h"
+#include "config/config.h"
 #include "os/text_file.h"
 
 namespace cidrel::bench {
@@ -25,7 +26,21 @@ Result<std::unique_ptr<ScratchCluster>> ScratchCluster::start(const BenchOptions
   }
   for (const std::string& setting : options.settings) arguments.push_back("--set=" + setting);
   CIDREL_RETURN_IF_ERROR(run_subcommand(arguments));
+  CIDREL_RETURN_IF_ERROR(cluster->separate_proxies(options.dedicated_proxy_count));
   return cluster;
+}
+
+// A proxy whose host no other node has takes a core of its own, as it would on its own machine.
+Status ScratchCluster::separate_proxies(size_t proxy_count) const {
+  if (proxy_count == 0) return {};
+  CIDREL_ASSIGN_OR_RETURN(Config config, load_config(get_config_path()));
+  for (size_t index = 0; index < proxy_count; ++index) {
+    std::string& address = config.proxies[index].address;
+    address = fmt::format("127.0.0.{}{}", index + 2, address.substr(address.rfind(':')));
+  }
+  CIDREL_RETURN_IF_ERROR(write_text_file(config.path, format_config(config), 0644));
+  CIDREL_RETURN_IF_ERROR(run_subcommand({"cluster", "stop", "--dir=" + directory_}));
+  return run_subcommand({"cluster", "start", "--dir=" + directory_});
 }
 
 ScratchCluster::~ScratchCluster() {

@@ -21,6 +21,9 @@ class ScratchCluster {
   void print_log_tails() const;
 
  private:
+  // Restarts the cluster with a loopback address of its own for each of the first proxies.
+  Status separate_proxies(size_t proxy_count) const;
+
   std::string directory_;
   bool keeps_data_;
 };

@@ -52,6 +52,7 @@ Json LatencyDistribution::to_json() const {
 Statistics::Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration warmup)
     : start_time_(start_time),
       measurement_start_(start_time + warmup),
+      dedicated_proxy_count_(plan.dedicated_proxy_count),
       last_scheduled_time_(measurement_start_),
       class_latencies_(kRequestClassNames.size()),
       period_latencies_(kPeriodCount) {
@@ -65,7 +66,7 @@ Statistics::Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration 
   }
 }
 
-void Statistics::add_record(const AttemptRecord& record, ByteView reply) {
+bool Statistics::add_record(const AttemptRecord& record, ByteView reply) {
   const bool is_success = !reply.empty() && !reply.starts_with('-');
   if (is_success) {
     add_success(record, reply);
@@ -79,7 +80,7 @@ void Statistics::add_record(const AttemptRecord& record, ByteView reply) {
       record.scheduled_time >= measurement_start_) {
     send_lag_.record(record.send_time - record.scheduled_time);
   }
-  if (!record.is_final) return;
+  if (!record.is_final) return false;
 
   const bool has_succeeded = is_success && !record.has_failed_earlier;
   failure_count_ += has_succeeded ? 0 : 1;
@@ -95,14 +96,19 @@ void Statistics::add_record(const AttemptRecord& record, ByteView reply) {
     add_to(step->latency);
     step->backlog_end = std::max(step->backlog_end, record.receive_time);
   }
-  if (record.scheduled_time < measurement_start_) return;
+  if (record.scheduled_time < measurement_start_) return false;
   last_scheduled_time_ = std::max(last_scheduled_time_, record.scheduled_time);
   ++kind_counts_[static_cast<size_t>(record.request.kind)];
+  if (dedicated_proxy_count_ > 0 && record.proxy >= dedicated_proxy_count_) {
+    add_to(background_latency_);
+    return false;
+  }
   add_to(latency_);
   add_to(period_latencies_[std::min((record.scheduled_time - measurement_start_) / period_length_,
                                     kPeriodCount - 1)]);
   add_to(class_latencies_[static_cast<size_t>(record.request.request_class)]);
   if (LatencyDistribution* zone = proxy_zone_latencies_[record.proxy]) add_to(*zone);
+  return has_succeeded;
 }
 
 void Statistics::add_success(const AttemptRecord& record, ByteView reply) {
@@ -232,6 +238,7 @@ Json Statistics::to_json() const {
                {"longest_gap_start_seconds", convert_to_seconds(gap.first - start_time_)},
                {"declined", declined_count_},
                {"errors", error_counts_}};
+  if (dedicated_proxy_count_ > 0) json["background_latency"] = background_latency_.to_json();
   for (size_t index = 0; index < kind_counts_.size(); ++index) {
     if (kind_counts_[index] == 0) continue;
     json["mix"][std::string(get_command_name(static_cast<CommandKind>(index)))] =

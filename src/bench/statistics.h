@@ -23,11 +23,13 @@ struct LatencyDistribution {
 };
 
 // Summarizes the records of one phase. A command is measured if it was scheduled after the warm-up.
+// Where the plan has dedicated proxies, the reported latency is that of their commands.
 class Statistics {
  public:
   Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration warmup);
 
-  void add_record(const AttemptRecord& record, ByteView reply);
+  // Returns whether the record adds a success to the reported latency.
+  bool add_record(const AttemptRecord& record, ByteView reply);
   // Every reply before `receive_time` has been added.
   void close_intervals(MonotonicTime receive_time);
 
@@ -80,10 +82,12 @@ class Statistics {
 
   const MonotonicTime start_time_;
   const MonotonicTime measurement_start_;
+  const size_t dedicated_proxy_count_;
   MonotonicTime last_scheduled_time_;
   std::vector<Step> steps_;
 
   LatencyDistribution latency_;
+  LatencyDistribution background_latency_;  // Of the proxies that are not dedicated.
   LatencyDistribution recent_latency_;
   std::vector<LatencyDistribution> class_latencies_;
   Duration period_length_{};

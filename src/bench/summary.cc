@@ -19,6 +19,16 @@ std::string format_latency(const Json& latency) {
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 
+std::string format_stages(const Json& stages) {
+  std::vector<std::string> parts;
+  double sum = 0;
+  for (const auto& [name, microseconds] : stages.items()) {
+    parts.push_back(fmt::format("{} {:.0f}", name, microseconds.get<double>()));
+    sum += microseconds.get<double>();
+  }
+  return fmt::format("{} = {:.0f} us", fmt::join(parts, " + "), sum);
+}
+
 // One figure for each replica, and sums for the other kinds of process.
 std::string format_cpu(const Json& processes) {
   std::map<std::string, double> cores;
@@ -56,8 +66,25 @@ std::string format_summary(const Json& result) {
       add_line("  " + name + " ", format_latency(value));
     }
   }
+  if (result.contains("background_latency"))
+    add_line("other proxies", format_latency(result["background_latency"]));
+  if (const Json& faults = result["options"]["faults"];
+      std::count(faults.begin(), faults.end(), "zone-return") > 0) {
+    size_t step_index = 0;
+    for (const char* label : {"  all up", "  zone away", "  catching up", "  new leader"}) {
+      add_line(label, format_latency(result["steps"][++step_index]["latency"]));
+    }
+  }
+  if (const Json& stages = result["median_stages_us"]; !stages.empty())
+    add_line("median", format_stages(stages));
+  if (result.contains("leader")) {
+    add_line("leader",
+             fmt::format("{}, {:.0f} batches/s", result["leader"]["name"].get<std::string>(),
+                         get_number(result["leader"], "batch_rate")));
+  }
   if (!result["errors"].empty()) add_line("errors", result["errors"].dump());
-  if (result.contains("fast_path_share")) {
+  // Only proxies count commits by path.
+  if (result.contains("fast_path_share") && result["options"]["target"] == "cidrel") {
     add_line(
         "fast path",
         fmt::format("{:.1f}% of commits; {:.2f}% of batches late; {} view changes",
@@ -83,7 +110,9 @@ std::string format_summary(const Json& result) {
   if (result.contains("log_read_rate")) {
     add_line("LOG.READ", fmt::format("{:.0f} entries/s", get_number(result, "log_read_rate")));
   }
-  if (!result["processes"].empty()) add_line("CPU cores", format_cpu(result["processes"]));
+  if (!result["processes"].empty())
+    add_line("CPU cores", fmt::format("{}; steal {:.2f}", format_cpu(result["processes"]),
+                                      get_number(result, "steal_cores")));
   add_line("send lag", format_latency(result["send_lag"]) +
                            (result["valid"] == true ? "" : "; INVALID: the generator fell behind"));
   if (result.contains("check")) {

@@ -7,7 +7,9 @@
 #include <queue>
 
 #include "bench/attempt_record.h"
+#include "bench/batch_sources.h"
 #include "bench/connection_pool.h"
+#include "bench/quorum_floor.h"
 #include "check/resp.h"
 #include "clock/software_clock.h"
 
@@ -34,7 +36,7 @@ class Worker final : ReplyListener {
         pipe_(pipe),
         random_(compute_checksum(encode_values(plan.phase, index), plan.run_seed)),
         workload_(plan.workload, plan.run_seed, random_.draw_bits(), plan.funded),
-        pool_(plan, index, *this),
+        share_(compute_worker_share(plan, index)),
         max_backlog_(
             std::min(kMaxBacklogCommands, kMaxBacklogBytes / (plan.workload.command_bytes + 1))),
         next_preload_index_(index) {}
@@ -64,20 +66,29 @@ class Worker final : ReplyListener {
     bool operator<(const Retry& other) const { return time > other.time; }
   };
 
+  Result<std::unique_ptr<RequestChannel>> create_channel() {
+    if (plan_.protocol == LoadProtocol::kBatches) return create_batch_sources(plan_, share_, *this);
+    if (plan_.protocol == LoadProtocol::kQuorumFloor)
+      return connect_quorum_floor(plan_.endpoints, *this);
+    return std::unique_ptr<RequestChannel>(new ConnectionPool(plan_, share_, *this));
+  }
+
   Status open_connections() {
+    CIDREL_ASSIGN_OR_RETURN(channel_, create_channel());
     const MonotonicTime start = read_monotonic_time();
-    for (MonotonicTime now = start; !pool_.has_tried_all(); now = read_monotonic_time()) {
+    for (MonotonicTime now = start; !channel_->has_tried_all(); now = read_monotonic_time()) {
       if (plan_.tolerates_unavailability && now - start > plan_.client_timeout) break;
-      pool_.run_maintenance(now);
-      pool_.poll(1ms);
-      if (pool_.get_first_error() && !plan_.tolerates_unavailability) {
-        return *pool_.get_first_error();
+      channel_->run_maintenance(now);
+      channel_->poll(1ms);
+      if (channel_->get_first_error() && !plan_.tolerates_unavailability) {
+        return *channel_->get_first_error();
       }
     }
-    if (pool_.get_first_error() && !pool_.draw_route(kNoProxy)) return *pool_.get_first_error();
+    if (channel_->get_first_error() && !channel_->draw_route(kNoProxy))
+      return *channel_->get_first_error();
     append_record(records_, {.type = RecordType::kReady});
     flush_records();
-    while (control_.start_time.load() == MonotonicTime()) pool_.poll(1ms);
+    while (control_.start_time.load() == MonotonicTime()) channel_->poll(1ms);
     return {};
   }
 
@@ -88,7 +99,7 @@ class Worker final : ReplyListener {
     MonotonicTime next_maintenance;
     while (next_arrival_ != kNever || backlog_count_ > 0) {
       const MonotonicTime now = read_monotonic_time();
-      if (send_due_commands(now)) pool_.flush();
+      if (send_due_commands(now)) channel_->flush();
       if (now >= next_maintenance) {
         CIDREL_RETURN_IF_ERROR(run_maintenance(now));
         next_maintenance = now + kMaintenanceInterval;
@@ -98,7 +109,7 @@ class Worker final : ReplyListener {
       if (!retries_.empty()) wake_time = std::min(wake_time, retries_.top().time);
       const Duration timeout =
           plan_.spins ? 0ns : std::max<Duration>(wake_time - read_monotonic_time(), 0ns);
-      if (!pool_.poll(timeout) && plan_.spins && now < wake_time) ::sched_yield();
+      if (!channel_->poll(timeout) && plan_.spins && now < wake_time) ::sched_yield();
       if (records_.size() >= flush_threshold_) flush_records();
     }
     const MonotonicTime now = read_monotonic_time();
@@ -111,7 +122,7 @@ class Worker final : ReplyListener {
   bool is_closed_loop() const { return rate_ == 0; }
 
   bool is_window_full() const {
-    const size_t window = std::min(pool_.get_active_count() * plan_.pipeline_depth, max_backlog_);
+    const size_t window = std::min(share_.active_count * plan_.pipeline_depth, max_backlog_);
     return is_closed_loop() &&
            (control_.is_paused ||
             (backlog_count_ > 0 && backlog_count_ + plan_.pipeline_depth > window));
@@ -122,7 +133,7 @@ class Worker final : ReplyListener {
     while (true) {
       if (!is_closed_loop()) {
         const double mean_gap_ns =
-            1e9 * static_cast<double>(plan_.pipeline_depth * plan_.worker_count) / rate_;
+            1e9 * static_cast<double>(plan_.pipeline_depth) / (rate_ * share_.rate_share);
         next_arrival_ += Duration(std::llround(random_.draw_exponential(mean_gap_ns)));
       }
       if (next_arrival_ < step_end_) return;
@@ -150,13 +161,13 @@ class Worker final : ReplyListener {
          ++count) {
       const PendingCommand command = retries_.top().command;
       retries_.pop();
-      send_command(command, pool_.draw_route(command.record.proxy), now);
+      send_command(command, channel_->draw_route(command.record.proxy), now);
     }
     return count > 0;
   }
 
   void send_burst(MonotonicTime now) {
-    const std::optional<ConnectionPool::Route> burst_route = pool_.draw_route(kNoProxy);
+    const std::optional<RequestChannel::Route> burst_route = channel_->draw_route(kNoProxy);
     for (size_t index = 0; index < plan_.pipeline_depth; ++index) {
       RoutedRequest routed;
       if (plan_.is_preload) {
@@ -172,13 +183,14 @@ class Worker final : ReplyListener {
         continue;
       }
       const bool needs_other_proxy = burst_route && burst_route->proxy == routed.avoided_proxy;
-      const auto route = needs_other_proxy ? pool_.draw_route(routed.avoided_proxy) : burst_route;
+      const auto route =
+          needs_other_proxy ? channel_->draw_route(routed.avoided_proxy) : burst_route;
       if (route) workload_.record_send(routed.request, route->proxy);
       send_command(command, route, now);
     }
   }
 
-  void send_command(PendingCommand command, const std::optional<ConnectionPool::Route>& route,
+  void send_command(PendingCommand command, const std::optional<RequestChannel::Route>& route,
                     MonotonicTime now) {
     if (!route) return schedule_retry(command, now);
     command.record.proxy = route->proxy;
@@ -186,7 +198,7 @@ class Worker final : ReplyListener {
     command.record.send_time = now;
     command.connection_index = route->index;
     command.is_answered = false;
-    pool_.send_request(*route, command.record.request, first_token_ + in_flight_.size());
+    channel_->send_request(*route, command.record.request, first_token_ + in_flight_.size());
     in_flight_.push_back(command);
   }
 
@@ -227,11 +239,11 @@ class Worker final : ReplyListener {
 
   Status run_maintenance(MonotonicTime now) {
     if (control_.should_stop) stop_arrivals();
-    pool_.run_maintenance(now);
+    channel_->run_maintenance(now);
     while (!in_flight_.empty() &&
            (now >= drain_deadline_ ||
             now - in_flight_.front().record.send_time > plan_.client_timeout)) {
-      pool_.close_connection(in_flight_.front().connection_index, make_error("no reply"));
+      channel_->close_connection(in_flight_.front().connection_index, make_error("no reply"));
     }
     const MonotonicTime oldest_send =
         in_flight_.empty() ? now : in_flight_.front().record.send_time;
@@ -257,7 +269,8 @@ class Worker final : ReplyListener {
   int pipe_;
   Random random_;
   Workload workload_;
-  ConnectionPool pool_;
+  const WorkerShare share_;
+  std::unique_ptr<RequestChannel> channel_;
   size_t max_backlog_;
   uint64_t next_preload_index_;
 

@@ -1,6 +1,7 @@
 #include "bench/bench.h"
 #include "bench/cluster_control.h"
 #include "bench/profiles.h"
+#include "bench/quorum_floor.h"
 #include "cli/client_options.h"
 
 namespace cidrel {
@@ -44,9 +45,13 @@ class ProfileOverrides {
 };
 
 void add_cluster_options(ProfileOverrides& overrides) {
-  overrides.add_option("--target", &BenchOptions::target, "`floor` is a server that does no work")
-      .restrict_to_choices({"cidrel", "floor", "etcd"});
-  overrides.add_option("--replicas", &BenchOptions::replica_count, "Local replicas");
+  overrides
+      .add_option("--target", &BenchOptions::target,
+                  "`replicas` sends batches without proxies; `floor` servers do no work; "
+                  "`quorum-floor` servers only write")
+      .restrict_to_choices({"cidrel", "replicas", "floor", "quorum-floor", "etcd"});
+  overrides.add_option("--replicas", &BenchOptions::replica_count, "Local replicas")
+      .restrict_to_range(1, 7);
   overrides.add_option("--proxies", &BenchOptions::proxy_count, "Local proxies")
       .restrict_to_range(1, 1000);
   overrides.add_option("--base-port", &BenchOptions::base_port, "The local cluster's first port");
@@ -129,9 +134,23 @@ void add_result_options(ProfileOverrides& overrides) {
   overrides.add_option("--quiet", &BenchOptions::is_quiet, "Print no progress");
 }
 
+void register_quorum_floor_command(CliCommand& root) {
+  CliCommand command =
+      root.add_subcommand("quorum-floor", "Run one server for `bench --target quorum-floor`");
+  auto options = std::make_shared<bench::QuorumFloorOptions>();
+  command.add_option("--listen", &options->listen_address,
+                     "HOST:PORT; clients are not authenticated");
+  command.add_option("--data-dir", &options->data_directory, "A directory on the measured disk");
+  command.add_option("--durability", &options->durability, "`memory` answers without writing")
+      .restrict_to_choices({"disk", "memory"});
+  command.add_option("--wait", &options->wait_mode, "What the server does between arrivals")
+      .restrict_to_choices({"spin", "sleep"});
+  command.set_action([options] { return bench::run_quorum_floor_server(*options); });
+}
+
 }  // namespace
 
-void register_bench_command(CliCommand& root, const CliContext&) {
+void register_bench_command(CliCommand& root, const CliContext& context) {
   CliCommand command =
       root.add_subcommand("bench", "Generate load, measure latency and check every reply");
   auto profile = std::make_shared<std::string>();
@@ -146,12 +165,14 @@ void register_bench_command(CliCommand& root, const CliContext&) {
   add_load_options(*overrides);
   add_workload_options(*overrides);
   add_result_options(*overrides);
-  command.set_action([profile, client, overrides]() -> Status {
-    CIDREL_ASSIGN_OR_RETURN(BenchOptions options, bench::get_profile(*profile));
-    options.client = *client;
-    overrides->apply(options);
-    return bench::run_benchmark(options);
-  });
+  command.set_action(
+      [profile, client, overrides, &state_machine = context.state_machine]() -> Status {
+        CIDREL_ASSIGN_OR_RETURN(BenchOptions options, bench::get_profile(*profile));
+        options.client = *client;
+        overrides->apply(options);
+        return bench::run_benchmark(options, state_machine);
+      });
+  register_quorum_floor_command(root);
 }
 
 }  // namespace cidrel

@@ -89,6 +89,15 @@ CoreReservation::~CoreReservation() {
   set_affinity(0, list_usable_cores());
 }
 
+void call_with_full_affinity(const std::function<void()>& function) {
+  const std::lock_guard lock(placement_mutex);
+  cpu_set_t previous_set{};
+  sched_getaffinity(0, sizeof(previous_set), &previous_set);
+  set_affinity(0, list_usable_cores());
+  function();
+  sched_setaffinity(0, sizeof(previous_set), &previous_set);
+}
+
 void avoid_reserved_cores() {
   std::vector<int> shared_cores = list_usable_cores();
   for (const int core : list_usable_cores()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -39,5 +40,8 @@ class CoreReservation {
 // Restricts this process's threads without a reservation to the cores that no process has reserved.
 // It takes about 100 us, and should be called a few times a second.
 void avoid_reserved_cores();
+
+// Calls `function` with every usable core in the thread's affinity, for a new process to inherit.
+void call_with_full_affinity(const std::function<void()>& function);
 
 }  // namespace cidrel

@@ -86,22 +86,27 @@ void EventLoop::run(const IterationHook& hook) {
   prctl(PR_SET_TIMERSLACK, 1);
   MonotonicTime wake_time{};
   while (!is_stopped_) {
-    const int event_count = wait_for_events(wake_time);
-    for (const epoll_event& event : std::span(events_.data(), event_count)) {
-      const auto* registration = static_cast<const Registration*>(event.data.ptr);
-      if (!registration->is_removed) registration->handler(event.events);
-    }
-    // In epoll's list it may be behind thousands of other ready descriptors.
-    if (std::cmp_equal(event_count, events_.size()) && urgent_descriptor_ >= 0) {
-      registrations_[urgent_descriptor_]->handler(EPOLLIN);
-    }
-    if (is_woken_.load(std::memory_order_relaxed)) run_posted_tasks();
+    handle_events(wake_time);
     wake_time = hook();
-    removed_registrations_.clear();
-    ++iteration_count_;
   }
   poll_policy_.prepare_to_sleep(kNever);
   is_stopped_ = false;
+}
+
+bool EventLoop::handle_events(MonotonicTime wake_time) {
+  removed_registrations_.clear();
+  const int event_count = wait_for_events(wake_time);
+  for (const epoll_event& event : std::span(events_.data(), event_count)) {
+    const auto* registration = static_cast<const Registration*>(event.data.ptr);
+    if (!registration->is_removed) registration->handler(event.events);
+  }
+  // In epoll's list it may be behind thousands of other ready descriptors.
+  if (std::cmp_equal(event_count, events_.size()) && urgent_descriptor_ >= 0) {
+    registrations_[urgent_descriptor_]->handler(EPOLLIN);
+  }
+  if (is_woken_.load(std::memory_order_relaxed)) run_posted_tasks();
+  ++iteration_count_;
+  return event_count > 0;
 }
 
 int EventLoop::wait_for_events(MonotonicTime wake_time) {

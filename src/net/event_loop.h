@@ -61,6 +61,9 @@ class EventLoop {
   // the posted tasks, then `hook`. The first iteration does not wait.
   void run(const IterationHook& hook);
   void stop();
+  // For an owner with a loop of its own: one iteration without a hook, which waits until
+  // `wake_time` at most. Returns whether a descriptor was ready.
+  bool handle_events(MonotonicTime wake_time);
 
   void report_metrics(MetricSink& sink) const;
 

@@ -6,6 +6,7 @@ namespace cidrel {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr size_t kMaxSpareBufferCount = 256;
 
 size_t get_queued_size(ByteView frames) { return frames.size() + kDatagramOverheadBytes; }
 
@@ -35,8 +36,12 @@ void LinkEmulator::enqueue_datagram(MonotonicTime arrival_time, NodeId sender, P
   }
   const int copy_count = draw_event(conditions.duplicate_probability) ? 2 : 1;
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
-    queue_.push_back(
-        {last_arrival_time_ + draw_delay(conditions), arrival_count_++, source, Bytes(frames)});
+    queue_.push_back({last_arrival_time_ + draw_delay(conditions), arrival_count_++, source});
+    if (!spare_buffers_.empty()) {
+      queue_.back().frames = std::move(spare_buffers_.back());
+      spare_buffers_.pop_back();
+    }
+    queue_.back().frames.assign(frames);
     std::push_heap(queue_.begin(), queue_.end(), std::greater());
     queued_bytes_ += get_queued_size(frames);
   }
@@ -45,8 +50,11 @@ void LinkEmulator::enqueue_datagram(MonotonicTime arrival_time, NodeId sender, P
 void LinkEmulator::deliver_due_datagrams(MonotonicTime now, const FrameHandler& handler) {
   while (get_next_delivery_time() <= now) {
     std::pop_heap(queue_.begin(), queue_.end(), std::greater());
+    lateness_.record(now - queue_.back().delivery_time);
     handler(queue_.back().source, queue_.back().frames);
     queued_bytes_ -= get_queued_size(queue_.back().frames);
+    if (spare_buffers_.size() < kMaxSpareBufferCount)
+      spare_buffers_.push_back(std::move(queue_.back().frames));
     queue_.pop_back();
   }
 }
@@ -69,6 +77,9 @@ Duration LinkEmulator::draw_delay(const LinkConditions& conditions) {
 void LinkEmulator::report_metrics(MetricSink& sink) const {
   sink.add_counter({"network_injected_drops_total", "Datagrams dropped by fault injection."},
                    drop_count_);
+  sink.add_histogram({"network_injected_lateness_seconds",
+                      "From the end of a datagram's injected delay to its delivery."},
+                     lateness_);
 }
 
 }  // namespace cidrel

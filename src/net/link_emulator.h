@@ -74,10 +74,12 @@ class LinkEmulator {
   bool is_active_ = false;
   std::mt19937_64 random_;
   std::vector<DelayedDatagram> queue_;  // A min-heap.
+  std::vector<Bytes> spare_buffers_;
   size_t queued_bytes_ = 0;
   MonotonicTime last_arrival_time_{};
   uint64_t arrival_count_ = 0;
   uint64_t drop_count_ = 0;
+  Histogram lateness_;
 };
 
 }  // namespace cidrel

@@ -67,6 +67,12 @@ SocketAddress SocketAddress::to_wildcard() const {
   return result;
 }
 
+SocketAddress SocketAddress::to_ephemeral_port() const {
+  SocketAddress address = *this;
+  address.storage_.sin6_port = 0;
+  return address;
+}
+
 std::string SocketAddress::to_string() const {
   std::array<char, NI_MAXHOST> host{};
   getnameinfo(get_data(), get_size(), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);

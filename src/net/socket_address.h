@@ -27,6 +27,8 @@ class SocketAddress {
   bool is_loopback() const;
   // Returns the wildcard address of the same family, with the same port.
   SocketAddress to_wildcard() const;
+  // Returns the same address with port 0, for which bind() chooses a free port.
+  SocketAddress to_ephemeral_port() const;
   std::string to_string() const;
 
   const sockaddr* get_data() const { return reinterpret_cast<const sockaddr*>(&storage_); }

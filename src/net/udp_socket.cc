@@ -71,6 +71,7 @@ UdpSocket::UdpSocket(Descriptor descriptor)
 }
 
 void UdpSocket::enable_timestamps(bool is_enabled) {
+  has_timestamps_ = is_enabled;
   set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, is_enabled ? 1 : 0);
 }
 
@@ -141,6 +142,7 @@ void UdpSocket::receive_datagrams(const DatagramHandler& handler) {
   // Under a backlog, a larger group lets the replies to each peer share a send.
   size_t byte_count = 0;
   for (size_t round = 0; round < kMaxReceiveRounds && byte_count < kMaxReceiveBytes; ++round) {
+    if (has_timestamps_) read_start_time_ = read_wall_time();
     const int count =
         recvmmsg(descriptor_.get(), receive_headers_.data(), kReceiveSlotCount, 0, nullptr);
     for (int index = 0; index < count; ++index) byte_count += deliver_slot(index, handler);
@@ -159,7 +161,7 @@ size_t UdpSocket::deliver_slot(size_t index, const DatagramHandler& handler) {
       datagram_size = read_control_value<int>(control);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(control);
-      queue_time = std::max(read_wall_time() - (time.tv_sec * 1s + time.tv_nsec * 1ns), 0ns);
+      queue_time = std::max(read_start_time_ - (time.tv_sec * 1s + time.tv_nsec * 1ns), 0ns);
     }
   }
   ReceiveSlot& slot = receive_slots_[index];

@@ -23,7 +23,7 @@ class UdpSocket {
   static constexpr size_t kMaxSegmentCount = 64;
   static constexpr size_t kMaxSendBytes = 65000;
 
-  // `queue_time` is how long the datagram waited in the socket, or 0 without timestamps.
+  // `queue_time` is how long the datagram waited for its read to begin, or 0 without timestamps.
   using DatagramHandler = std::function<void(const SocketAddress& source, std::span<char> datagram,
                                              Duration queue_time)>;
 
@@ -60,6 +60,8 @@ class UdpSocket {
   Descriptor descriptor_;
   std::atomic<bool> has_segmentation_offload_;
   std::atomic<uint64_t> send_error_count_ = 0;
+  bool has_timestamps_ = false;
+  Duration read_start_time_{};
   std::unique_ptr<ReceiveSlot[]> receive_slots_;
   std::array<mmsghdr, kReceiveSlotCount> receive_headers_{};
 };

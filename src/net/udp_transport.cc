@@ -197,8 +197,8 @@ void UdpTransport::deliver_delayed_messages() {
 
 void UdpTransport::set_link_faults(InboundLinks links) {
   link_emulator_.set_links(std::move(links));
-  // A delay counts from the arrival in the kernel. Otherwise a datagram would wait for a busy
-  // thread twice: before it is read, and when it is due.
+  // The wait in the socket counts toward a delay. Otherwise a datagram would wait for a busy thread
+  // twice: before it is read, and when it is due. Reading and decrypting it do not count.
   socket_->enable_timestamps(link_emulator_.is_active());
 }
 

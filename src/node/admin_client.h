@@ -24,6 +24,7 @@ Result<KeyRing> load_cluster_key_ring(const Config& config);
 //            sum, p50, p99, p999 and maximum in seconds
 //   reload   rereads the key ring and the replicas' addresses; responds with the new status
 //   fault    see node/fault_plan.h
+// A proxy also has `trace`; see proxy/command_tracer.h.
 class AdminClient {
  public:
   // Reads the key ring of `config`.

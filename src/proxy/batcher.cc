@@ -215,6 +215,8 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     }
     unlink_request(request);
     if (is_executed) {
+      tracer_.record_commit(commands_, request.bytes,
+                            {0, request.arrival_time, batch->submit_time, now_});
       answer_request(request, encoded_replies_[request.batch_index]);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(

@@ -6,6 +6,7 @@
 #include "base/histogram.h"
 #include "protocol/submitter.h"
 #include "proxy/admission_window.h"
+#include "proxy/command_tracer.h"
 #include "proxy/connection_table.h"
 #include "state/batch.h"
 #include "state/command_table.h"
@@ -30,6 +31,7 @@ class Batcher : private CommitListener {
           TailHandler tail_handler);
 
   CommitListener& get_commit_listener() { return *this; }
+  CommandTracer& get_tracer() { return tracer_; }
 
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
   void enqueue_request(MonotonicTime now, Request& request);
@@ -114,6 +116,7 @@ class Batcher : private CommitListener {
   Histogram queue_latency_;
   Histogram commit_latency_;
   Histogram request_latency_;
+  CommandTracer tracer_;
 };
 
 }  // namespace cidrel

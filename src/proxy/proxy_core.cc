@@ -221,6 +221,8 @@ void ProxyCore::replace_users(const std::vector<UserConfig>& users) {
   implementation_->authenticator.replace_users(users);
 }
 
+CommandTracer& ProxyCore::get_tracer() { return implementation_->batcher.get_tracer(); }
+
 ProxyStatus ProxyCore::get_status() const { return implementation_->get_status(); }
 
 void ProxyCore::report_metrics(MetricSink& sink) const {

@@ -16,6 +16,7 @@
 
 namespace cidrel {
 
+class CommandTracer;
 class StateMachine;
 struct Connection;
 
@@ -80,6 +81,7 @@ class ProxyCore {
   // A connection keeps its user, with the new role, only if the name and the hash are unchanged.
   void replace_users(const std::vector<UserConfig>& users);
 
+  CommandTracer& get_tracer();
   ProxyStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
 

@@ -7,6 +7,7 @@
 #include "os/entropy.h"
 #include "proxy/client_security.h"
 #include "proxy/client_server.h"
+#include "proxy/command_tracer.h"
 #include "proxy/proxy_core.h"
 
 namespace cidrel {
@@ -31,7 +32,9 @@ class ProxyService : public NodeService {
         core_(create_identity(runtime), runtime.get_config().proxy, runtime.get_config().protocol,
               state_machine, runtime.get_message_sender(), runtime.get_peer_rpc_client(),
               runtime.get_task_runner_factory(), runtime.read_clock()),
-        server_(runtime, core_) {}
+        server_(runtime, core_) {
+    runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
+  }
 
   Status start_serving() {
     CIDREL_RETURN_IF_ERROR(reload_config(runtime_.get_config()));
@@ -87,6 +90,15 @@ class ProxyService : public NodeService {
   }
 
  private:
+  Result<nlohmann::json> restart_tracing(const nlohmann::json& request) {
+    nlohmann::json traces = nlohmann::json::array();
+    for (const CommandTrace& trace :
+         core_.get_tracer().restart_tracing(request.at("sample_interval").get<uint64_t>())) {
+      traces.push_back(std::bit_cast<CommandTraceWords>(trace));
+    }
+    return nlohmann::json{{"traces", std::move(traces)}};
+  }
+
   NodeRuntime& runtime_;
   const SocketAddress address_;
   ProxyCore core_;

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/time.h"
+#include "state/command_table.h"
+
+namespace cidrel {
+
+// When a command passed each point of a proxy, on the proxy's monotonic clock.
+struct CommandTrace {
+  uint64_t id_hash = 0;  // compute_checksum() of the request ID.
+  MonotonicTime arrival_time;
+  MonotonicTime submit_time;
+  MonotonicTime commit_time;
+};
+
+// Records traces of a sample of the committed writes, for the stage breakdown of `cidrel bench`.
+// The sample depends on the request IDs alone, so a client can choose the same one. It is off until
+// an administrative call turns it on, and turns itself off when it is full.
+class CommandTracer {
+ public:
+  static constexpr size_t kMaxTraceCount = 32768;
+
+  static bool is_sampled(uint64_t id_hash, uint64_t sample_interval) {
+    return id_hash % sample_interval == 0;
+  }
+
+  // Returns the traces so far, and goes on with one write in `sample_interval`, or none with 0.
+  std::vector<CommandTrace> restart_tracing(uint64_t sample_interval) {
+    sample_interval_ = sample_interval;
+    return std::exchange(traces_, {});
+  }
+
+  // `canonical` is the command that `trace` describes. This fills in `id_hash`.
+  void record_commit(const CommandTable& commands, ByteView canonical, CommandTrace trace) {
+    if (sample_interval_ == 0 || traces_.size() == kMaxTraceCount) return;
+    if (!commands.decode_command(canonical, command_) || !command_.spec->is_write()) return;
+    trace.id_hash = compute_checksum(command_.request_id);
+    if (is_sampled(trace.id_hash, sample_interval_)) traces_.push_back(trace);
+  }
+
+ private:
+  uint64_t sample_interval_ = 0;
+  std::vector<CommandTrace> traces_;
+  ParsedCommand command_;
+};
+
+// The administrative method `trace` carries each trace as an array of these numbers.
+using CommandTraceWords = std::array<uint64_t, sizeof(CommandTrace) / sizeof(uint64_t)>;
+
+}  // namespace cidrel
