@@ -34,6 +34,11 @@ size_t get_mapping_size(size_t byte_count) {
 // the machine's network meanwhile (journal/failure-detection.md).
 class MappingCache {
  public:
+  void set_capacity(size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    max_cached_bytes_ = byte_count;
+  }
+
   // Returns null if there is no mapping of this size.
   char* take_mapping(size_t byte_count) {
     const std::lock_guard lock(mutex_);
@@ -47,11 +52,11 @@ class MappingCache {
 
   void return_mapping(std::span<char> mapping) {
     std::vector<std::span<char>> evicted;
-    if (const std::lock_guard lock(mutex_); mapping.size() > kMaxCachedBytes / 2) {
+    if (const std::lock_guard lock(mutex_); mapping.size() > max_cached_bytes_ / 2) {
       evicted.push_back(mapping);
     } else {
       mappings_.push_back(mapping);
-      for (cached_bytes_ += mapping.size(); cached_bytes_ > kMaxCachedBytes;) {
+      for (cached_bytes_ += mapping.size(); cached_bytes_ > max_cached_bytes_;) {
         cached_bytes_ -= evicted.emplace_back(mappings_.front()).size();
         mappings_.erase(mappings_.begin());
       }
@@ -61,9 +66,8 @@ class MappingCache {
   }
 
  private:
-  static constexpr size_t kMaxCachedBytes = size_t{256} << 20;
-
   std::mutex mutex_;
+  size_t max_cached_bytes_ = kDefaultHugeBlockCacheBytes;
   std::vector<std::span<char>> mappings_;  // Oldest first.
   size_t cached_bytes_ = 0;
 };
@@ -95,6 +99,8 @@ void* allocate_huge_block(size_t byte_count) {
   madvise(block, round_up_to_huge_pages(byte_count - min_used_bytes + 1), MADV_HUGEPAGE);
   return block;
 }
+
+void set_huge_block_cache_bytes(size_t byte_count) { get_mapping_cache().set_capacity(byte_count); }
 
 void populate_pages(void* data, size_t byte_count, size_t step_bytes) {
   // A failure only leaves the faults to the user of the memory.

@@ -6,10 +6,12 @@
 namespace cidrel {
 
 // Returns memory aligned to a cache line. A block of 1 MiB or more has its own mapping, on huge
-// pages where the kernel has them, and is reused after it is freed: the process keeps up to 256 MiB
-// of such blocks, and returns the oldest to the system.
+// pages where the kernel has them, and is reused after it is freed: the process keeps a bounded
+// cache of such blocks, and returns the oldest to the system.
 void* allocate_huge_block(size_t byte_count);
 void free_huge_block(void* block, size_t byte_count);
+inline constexpr size_t kDefaultHugeBlockCacheBytes = size_t{256} << 20;
+void set_huge_block_cache_bytes(size_t byte_count);
 
 // Takes the page faults of [data, data + byte_count) now. `data` is aligned to a page. It keeps the
 // content, so another thread may use the memory. It lasts milliseconds, so call it in the

@@ -58,7 +58,9 @@ void BackgroundContext::report_read_failure(const ReadFailure& failure) {
   CIDREL_PROBE("dedup.read_failure");
   ++read_failure_count_;
   if (failure.error.error_number == EPROTO) fatal_status_ = failure.error;
-  if (std::ranges::find(damaged_files_, failure.file) == damaged_files_.end()) {
+  // A file that could not be opened for lack of a descriptor is intact.
+  if (!is_resource_exhaustion(failure.error) &&
+      std::ranges::find(damaged_files_, failure.file) == damaged_files_.end()) {
     damaged_files_.push_back(failure.file);
   }
   if (std::exchange(last_logged_failure_, failure.file.name) != failure.file.name) {
@@ -67,7 +69,7 @@ void BackgroundContext::report_read_failure(const ReadFailure& failure) {
 }
 
 bool BackgroundContext::report_write_failure(const Error& error) {
-  if (error.error_number == ENOSPC || error.error_number == EDQUOT) {
+  if (is_resource_exhaustion(error)) {
     CIDREL_PROBE("dedup.disk_full");
     return true;
   }

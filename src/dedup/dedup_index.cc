@@ -12,7 +12,7 @@
 namespace cidrel {
 namespace {
 
-// A run is dropped only as a whole, so the disk holds up to this fraction more than the window.
+// A run is dropped only as a whole, so the disk holds up to this fraction more than is retained.
 constexpr uint64_t kRunsPerWindow = 4;
 
 // The runs in which a key has a collision.
@@ -298,7 +298,10 @@ void DedupIndex::seal(Position position, SealCallback callback) {
 void DedupIndex::expire_through(Position position, uint64_t window_size) {
   Implementation& self = *implementation_;
   self.expired_position = std::max(self.expired_position, position);
-  self.merges.set_size_limit(window_size == 0 ? UINT64_MAX : window_size / kRunsPerWindow);
+  // Old batches may need far more records than the window has, and all of those need merging.
+  const uint64_t retained_count = std::max(
+      window_size, std::max(self.sealed_position, self.expired_position) - self.expired_position);
+  self.merges.set_size_limit(window_size == 0 ? UINT64_MAX : retained_count / kRunsPerWindow);
   if (!self.is_loaded) return;
   self.runs.remove_runs_through(self.expired_position);
   self.runs.start_filter_updates();
@@ -320,8 +323,20 @@ uint64_t DedupIndex::count_disk_lookups() const {
   return implementation_->lookups.count_finished();
 }
 
+uint64_t DedupIndex::count_free_records() const {
+  return implementation_->runs.count_free_records();
+}
+
+uint64_t DedupIndex::get_shard_capacity() const {
+  return uint64_t{1} << implementation_->context.get_options().filter_shard_capacity_bits;
+}
+
 uint64_t DedupIndex::get_memory_bytes() const {
-  return implementation_->recent.get_memory_bytes() + implementation_->runs.get_memory_bytes();
+  return implementation_->recent.get_memory_bytes() + get_run_memory_bytes();
+}
+
+uint64_t DedupIndex::get_run_memory_bytes() const {
+  return implementation_->runs.get_memory_bytes();
 }
 
 uint64_t DedupIndex::get_disk_bytes() const {

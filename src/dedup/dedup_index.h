@@ -86,7 +86,8 @@ class DedupIndex {
   void seal(Position position, SealCallback callback);
   // Allows the records through `position` to be dropped, at a time that differs between replicas.
   // So the caller compares the position of a found record with its own window. `window_size` is the
-  // count of retained commands, or 0 without a limit; it bounds the size of merged runs.
+  // count of retained commands, or 0 without a limit. With a limit, a merged run holds at most a
+  // quarter of the window or of the unexpired records, whichever is more.
   void expire_through(Position position, uint64_t window_size);
 
   // The index removes no complete file. This returns, once, each file that it no longer reads and
@@ -96,14 +97,20 @@ class DedupIndex {
   // Returns files in which a read failed, again after each further failure. The index reopens and
   // retries by itself, so a repair consists of renaming a good copy to the same name.
   std::vector<DedupFile> take_damaged_files();
-  // An Error after a failed write (except on a full disk) or an unknown format version.
+  // An Error after a failed write (see is_resource_exhaustion() for exceptions) or an unknown
+  // format version.
   const Status& get_fatal_status() const;
 
   // The searches of runs that have finished without an error.
   uint64_t count_disk_lookups() const;
   uint64_t count_filter_updates() const;
   uint64_t count_merge_steps() const;
+  // The records that the index can still take, and the records that its smallest filter can hold.
+  uint64_t count_free_records() const;
+  uint64_t get_shard_capacity() const;
   uint64_t get_memory_bytes() const;
+  // The part of that which grows with the count of records: filters and block indexes.
+  uint64_t get_run_memory_bytes() const;
   uint64_t get_disk_bytes() const;
   // Whether a load, seal, merge or filter update is under way.
   bool has_background_work() const;

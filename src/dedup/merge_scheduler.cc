@@ -125,12 +125,16 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
   TierState& state = tiers_[tier];
   state.job = std::make_shared<Job>();
   uint64_t record_count = 0;
+  uint64_t byte_count = 0;
   for (const RunSet::Member& member : inputs) {
+    byte_count += member.identified.run->get_file().digest.size;
+    if (byte_count > context_.get_options().max_merge_bytes && record_count > 0) break;
     state.job->input_ids.push_back(member.identified.id);
     state.job->inputs.push_back(member.identified.run);
     record_count += member.get_summary().record_count;
   }
-  const bool is_promoted = record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
+  const bool is_promoted = state.job->inputs.size() < inputs.size() ||
+                           record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
   state.job->output_tier = is_promoted ? tier + 1 : tier;
   state.job->output_name = context_.generate_file_name();
   state.last_input_position = inputs.back().get_last_position();

@@ -12,7 +12,8 @@ namespace cidrel {
 
 // Tiered merging: `merge_fan_in` adjacent runs of a tier become one run, of the next tier if it is
 // large enough. So a record is written at most once per tier at full load. The last tier is not
-// merged. Each tier has at most one merge, and the merges take turns on one paced runner.
+// merged. A merge takes fewer runs if they exceed `max_merge_bytes`. Each tier has at most one
+// merge, and the merges take turns on one runner.
 class MergeScheduler {
  public:
   MergeScheduler(BackgroundContext& context, RunSet& runs, TaskRunnerFactory& runner_factory);

@@ -21,9 +21,12 @@ struct DedupOptions {
   uint32_t collision_prefix_bits = 44;
   uint32_t last_tier_prefix_bits = 49;  // At least `collision_prefix_bits`.
   uint32_t filter_shard_size_bits = 24;
+  uint32_t filter_shard_capacity_bits = 31;  // Half of what a shard's 32-bit entry index addresses.
   // A load uses a further thread for each this many records. Each thread's heap keeps megabytes.
   uint32_t records_per_loading_thread = 1 << 24;
   uint32_t block_bytes = 8192;
+  // Of a merge's inputs. It keeps the output's block index far below the 4 GiB of one block.
+  uint64_t max_merge_bytes = uint64_t{256} << 30;
   uint32_t merge_step_bytes = 4 << 20;
   uint32_t max_cached_lookups = 1 << 14;
 

@@ -273,6 +273,19 @@ std::vector<DedupFile> RunSet::list_files() const {
   return files;
 }
 
+uint64_t RunSet::count_free_records() const {
+  uint64_t min_free_count = UINT64_MAX;
+  for (const Tier& tier : tiers_) {
+    uint64_t free_count = tier.filter.get_shard_count()
+                          << context_.get_options().filter_shard_capacity_bits;
+    for (const Member& member : tier.members) {
+      free_count -= std::min(free_count, member.get_summary().record_count);
+    }
+    min_free_count = std::min(min_free_count, free_count);
+  }
+  return min_free_count;
+}
+
 uint64_t RunSet::get_memory_bytes() const {
   uint64_t byte_count = 0;
   for (const Tier& tier : tiers_) {

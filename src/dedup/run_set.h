@@ -70,6 +70,8 @@ class RunSet {
   bool has_failed_filter_update() const;
   // Returns files that hold each record once.
   std::vector<DedupFile> list_files() const;
+  // Returns the least unused capacity of a tier's filter.
+  uint64_t count_free_records() const;
   uint64_t get_memory_bytes() const;
 
  private:

@@ -47,6 +47,7 @@ class TierFilter {
     for (Shard& shard : shards_) shard.is_updating = false;
   }
 
+  uint64_t get_shard_count() const { return shards_.size(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 
  private:

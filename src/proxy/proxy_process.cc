@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
+#include "os/resource_usage.h"
 #include "proxy/client_security.h"
 #include "proxy/client_server.h"
 #include "proxy/command_tracer.h"
@@ -23,15 +24,27 @@ ProxyIdentity create_identity(const NodeRuntime& runtime) {
           .incarnation = generate_random_integer()};
 }
 
+// Keeps the default bounds within half of the machine's or the control group's memory.
+ProxyOptions fit_buffers_to_memory(ProxyOptions options) {
+  const uint64_t max_bytes = measure_process_memory_space().total_bytes / 4;
+  for (const auto bound :
+       {&ProxyOptions::max_queued_bytes, &ProxyOptions::max_client_buffer_bytes}) {
+    if (options.*bound == ProxyOptions().*bound)
+      options.*bound = std::min(options.*bound, max_bytes);
+  }
+  return options;
+}
+
 class ProxyService : public NodeService {
  public:
   ProxyService(NodeRuntime& runtime, const SocketAddress& address,
                const StateMachine& state_machine)
       : runtime_(runtime),
         address_(address),
-        core_(create_identity(runtime), runtime.get_config().proxy, runtime.get_config().protocol,
-              state_machine, runtime.get_message_sender(), runtime.get_peer_rpc_client(),
-              runtime.get_task_runner_factory(), runtime.read_clock()),
+        core_(create_identity(runtime), fit_buffers_to_memory(runtime.get_config().proxy),
+              runtime.get_config().protocol, state_machine, runtime.get_message_sender(),
+              runtime.get_peer_rpc_client(), runtime.get_task_runner_factory(),
+              runtime.read_clock()),
         server_(runtime, core_) {
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/huge_page_allocator.h"
 #include "base/logging.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
@@ -10,6 +11,7 @@
 #include "node/node_runtime.h"
 #include "os/entropy.h"
 #include "replica/execution_thread.h"
+#include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 #include "replica/replica_status_json.h"
 #include "replica/storage_status_source.h"
@@ -145,6 +147,13 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_ASSIGN_OR_RETURN(const auto directory_lock, lock_directory(directory));
   CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name));
   CIDREL_RETURN_IF_ERROR(wait_for_orphaned_writes(join_path(directory, kWalDirectoryName)));
+  ReplicaNodeOptions options = extract_replica_options(config);
+  CIDREL_ASSIGN_OR_RETURN(const MemoryBudget budget,
+                          apply_memory_budget(measure_process_memory_space().total_bytes, options));
+  set_huge_block_cache_bytes(budget.huge_block_cache_bytes);
+  log_event(LogLevel::kInfo, "memory_budget",
+            "of {} bytes of memory, caches and buffers get {} and the state gets {}",
+            budget.limit_bytes, budget.buffer_bytes, budget.state_bytes);
   EventLoop& loop = runtime->get_event_loop();
   const DescriptorWatcher watcher{
       [&loop](int descriptor) { return loop.add_descriptor(descriptor, EPOLLIN, [](uint32_t) {}); },
@@ -170,14 +179,15 @@ Status run_replica_process(const Config& config, std::string_view name,
                   .replica_index = index,
                   .replica_count = static_cast<uint32_t>(config.replicas.size()),
                   .boot_nonce = generate_random_integer(),
-                  .probe_memory = [] { return measure_process_memory_space(); }},
+                  .probe_memory =
+                      std::bind_front(measure_memory_space_under_limit, budget.limit_bytes)},
       .wal_runner_factory = runtime->get_task_runner_factory(),
       .message_sender = runtime->get_message_sender(),
       .rpc_registry = runtime->get_rpc_registry(),
       .wake_owner = [&loop] { loop.wake(); }};
-  CIDREL_ASSIGN_OR_RETURN(const auto node,
-                          ReplicaNode::open(environment, extract_replica_options(config),
-                                            [&] { return runtime->read_clock(); }));
+  CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
+                            return runtime->read_clock();
+                          }));
   // Opening has compared the name with that of any checkpoint, so a wrong one is not recorded.
   if (!is_name_recorded) {
     CIDREL_RETURN_IF_ERROR(

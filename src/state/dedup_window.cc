@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+#include "state/record.h"
+
 namespace cidrel {
 namespace {
+
+// The window is one record of the state table, and a change takes 24 bytes of it.
+constexpr size_t kMaxChangeCount = 10'900;
+static_assert(24 * (kMaxChangeCount + 2) < Record::kTombstoneSize);
 
 Position subtract_saturating(Position position, uint64_t count) {
   return position - std::min(position.value, count);
@@ -42,6 +48,11 @@ void DedupWindow::set_retention(const DedupRetention& retention, Position tail) 
   retention_ = retention;
   // A change that covers only void batches can go: without it their threshold is 0, and still void.
   while (changes_.size() > 1 && changes_[1].threshold < floor_at_last_change_) {
+    changes_.erase(changes_.begin());
+  }
+  if (changes_.size() > kMaxChangeCount) {
+    // The oldest change's batches get threshold 0. The floor voids them, unless it was 0 already.
+    floor_at_last_change_ = changes_[1].threshold;
     changes_.erase(changes_.begin());
   }
 }

@@ -20,14 +20,25 @@ Checkpointer::Checkpointer(const Dependencies& dependencies)
       history_(dependencies.history),
       runner_(dependencies.runner_factory.create_runner("checkpoint", TaskPriority::kBackground)) {}
 
-void Checkpointer::reset(const CheckpointPoint& checkpoint) {
+void Checkpointer::reset(const Manifest& manifest) {
   ++generation_;
   pending_.clear();
   buffer_->clear();
-  checkpoint_ = checkpoint;
+  checkpoint_ = manifest.get_checkpoint();
+  last_started_ = manifest.summary;
+}
+
+bool Checkpointer::exceeds_memory_bound(const StateSummary& summary) const {
+  constexpr uint64_t kPayloadCopyCount = 2;    // In the protocol's log and in the history.
+  constexpr uint64_t kBytesPerRequestId = 96;  // In the recent tables, and to sort it.
+  return kPayloadCopyCount * (summary.log_bytes - last_started_.log_bytes) +
+             kBytesPerRequestId * (summary.position - last_started_.position) +
+             buffer_->get_size() >
+         options_.checkpoint_memory_bytes;
 }
 
 void Checkpointer::start_checkpoint(Manifest manifest) {
+  last_started_ = manifest.summary;
   auto checkpoint = std::make_shared<PendingCheckpoint>(std::move(manifest), std::move(buffer_));
   buffer_ = spare_buffer_ ? std::move(spare_buffer_) : std::make_shared<MutationBuffer>();
   pending_.push_back(checkpoint);
@@ -124,7 +135,7 @@ void Checkpointer::publish_transferred(const CheckpointPin& manifest,
 
 void Checkpointer::handle_write_error(const Error& error) {
   // The retry writes a new file, so it relies on nothing that the failed attempt wrote.
-  if (error.error_number == ENOSPC) {
+  if (is_resource_exhaustion(error)) {
     CIDREL_PROBE("storage.checkpoint_disk_full");
     was_disk_full_ = true;
   } else {

@@ -25,13 +25,15 @@ class Checkpointer {
 
   explicit Checkpointer(const Dependencies& dependencies);
 
-  // Drops the pending checkpoints and the buffered mutations. `checkpoint` is durable.
-  void reset(const CheckpointPoint& checkpoint);
+  // Drops the pending checkpoints and the buffered mutations. `manifest` is durable.
+  void reset(const Manifest& manifest);
   // While suspended, no checkpoint is published.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   void add_mutations(ByteView mutations) { buffer_->append(mutations); }
-  uint64_t get_buffered_bytes() const { return buffer_->get_size(); }
+  // Whether the entries since the last checkpoint's start, through `summary`, hold more memory than
+  // `checkpoint_memory_bytes`.
+  bool exceeds_memory_bound(const StateSummary& summary) const;
   // Starts a checkpoint of the state after the mutations so far. `manifest` has no files yet.
   void start_checkpoint(Manifest manifest);
   size_t get_pending_count() const { return pending_.size(); }
@@ -67,6 +69,7 @@ class Checkpointer {
   History& history_;
 
   CheckpointPoint checkpoint_;
+  StateSummary last_started_;
   std::shared_ptr<MutationBuffer> buffer_ = std::make_shared<MutationBuffer>();
   std::shared_ptr<MutationBuffer> spare_buffer_;
   std::deque<std::shared_ptr<PendingCheckpoint>> pending_;

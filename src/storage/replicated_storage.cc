@@ -121,7 +121,7 @@ void ReplicatedStorage::install_state(const Manifest& manifest, std::unique_ptr<
   state_files_.reset(manifest.state_files);
   // A transferred checkpoint may share files with the state that it replaces.
   store_->reinstate_files(manifest.list_files());
-  checkpointer_.reset(manifest.get_checkpoint());
+  checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
   commit_view_ = manifest.view;
   committed_log_bytes_ = manifest.summary.log_bytes;
@@ -189,8 +189,7 @@ void ReplicatedStorage::handle_entry(const StateSummary& summary, ByteView mutat
   const uint64_t previous_log_bytes = std::exchange(committed_log_bytes_, summary.log_bytes);
   const bool is_boundary = previous_log_bytes / interval != summary.log_bytes / interval;
   if (is_boundary) newest_digest_ = {summary.point.index, summary.compute_state_hash()};
-  // A state machine may write far more bytes than its commands have.
-  if (is_boundary || checkpointer_.get_buffered_bytes() > 2 * interval) start_checkpoint();
+  if (is_boundary || checkpointer_.exceeds_memory_bound(summary)) start_checkpoint();
 }
 
 void ReplicatedStorage::start_checkpoint() {
@@ -233,7 +232,7 @@ void ReplicatedStorage::offer_transferred_checkpoint(const FetchedCheckpoint& fe
   checkpointer_.publish_transferred(fetched.manifest,
                                     [this, epoch = store_->get_epoch()](const Status& outcome) {
                                       is_publishing_transferred_ = false;
-                                      if (!outcome && outcome.get_error().error_number != ENOSPC)
+                                      if (!outcome && !is_resource_exhaustion(outcome.get_error()))
                                         fatal_status_ = outcome;
                                       if (!outcome || epoch != store_->get_epoch())
                                         drop_transferred_checkpoint();
@@ -378,8 +377,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
     start_checkpoint();
   }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
-  space_monitor_.start_measurement(executor_.get_table().get_arena().get_live_bytes(),
-                                   dedup_index_.get_memory_bytes());
+  space_monitor_.start_measurement(executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
   if (!is_loading_) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
 

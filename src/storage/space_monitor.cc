@@ -5,7 +5,6 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
-#include "state/arena.h"
 
 namespace cidrel {
 namespace {
@@ -40,8 +39,8 @@ void SpaceMonitor::Resource::update(uint64_t available, uint64_t reserve) {
 }
 
 std::string SpaceMonitor::Resource::describe() const {
-  return fmt::format("{} has {} bytes available, and writes are refused below {}", name,
-                     available_bytes, reserve_bytes);
+  return fmt::format("{} has {} {} available, and writes are refused below {}", name,
+                     available_bytes, unit, reserve_bytes);
 }
 
 SpaceMonitor::SpaceMonitor(const StorageOptions& options, FileSystem& file_system,
@@ -54,12 +53,16 @@ SpaceMonitor::SpaceMonitor(const StorageOptions& options, FileSystem& file_syste
   apply_measurement(measure_());
 }
 
-void SpaceMonitor::start_measurement(uint64_t state_bytes, uint64_t index_bytes) {
-  table_capacity_.update(subtract_saturating(Arena::kCapacityBytes, state_bytes), 4 * kGibibyte);
-  if (const uint64_t limit = options_.memory_limit_bytes; limit != 0) {
+void SpaceMonitor::start_measurement(const Arena& arena, const DedupIndex& index) {
+  // Free blocks count too, because only records of the same size can reuse them.
+  const uint64_t table_bytes = arena.get_footprint_bytes();
+  table_capacity_.update(subtract_saturating(Arena::kCapacityBytes, table_bytes), 4 * kGibibyte);
+  index_capacity_.update(index.count_free_records(), index.get_shard_capacity() / 16);
+  if (const uint64_t limit = options_.state_memory_bytes; limit != 0) {
     // A reserve on top of the limit puts the warning at five eighths of it.
-    state_limit_.update(subtract_saturating(limit + limit / 8, state_bytes + index_bytes),
-                        limit / 8);
+    state_limit_.update(
+        subtract_saturating(limit + limit / 8, table_bytes + index.get_run_memory_bytes()),
+        limit / 8);
   }
   if (std::exchange(is_measuring_, true)) return;
   submit_with_result(runner_, measure_, [this](const Measurement& measurement) {
@@ -80,13 +83,12 @@ void SpaceMonitor::apply_measurement(const Measurement& measurement) {
 }
 
 bool SpaceMonitor::has_space() const {
-  return std::max({disk_.level, memory_.level, state_limit_.level, table_capacity_.level}) !=
-         SpaceLevel::kExhausted;
+  return std::ranges::count(list_resources(), SpaceLevel::kExhausted, &Resource::level) == 0;
 }
 
 std::string SpaceMonitor::describe_shortage() const {
   std::string description;
-  for (const Resource* resource : {&disk_, &memory_, &state_limit_, &table_capacity_}) {
+  for (const Resource* resource : list_resources()) {
     if (resource->level == SpaceLevel::kSufficient) continue;
     description += (description.empty() ? "" : "; ") + resource->describe();
   }

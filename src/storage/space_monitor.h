@@ -1,13 +1,16 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <string>
 
 #include "base/metrics.h"
 #include "base/task_runner.h"
+#include "dedup/dedup_index.h"
 #include "disk/file_system.h"
 #include "os/resource_usage.h"
+#include "state/arena.h"
 #include "storage/storage_options.h"
 
 namespace cidrel {
@@ -27,9 +30,8 @@ class SpaceMonitor {
   SpaceMonitor(const StorageOptions& options, FileSystem& file_system, std::string directory,
                MemoryProbe probe_memory, TaskRunner& runner);
 
-  // Starts a measurement, unless one is under way. `state_bytes` is the memory of the state table,
-  // and `index_bytes` that of the deduplication index.
-  void start_measurement(uint64_t state_bytes, uint64_t index_bytes);
+  // Starts a measurement, unless one is under way. `arena` is that of the state table.
+  void start_measurement(const Arena& arena, const DedupIndex& index);
 
   bool has_space() const;
   // Names the low and exhausted resources with their values, or is empty.
@@ -44,6 +46,7 @@ class SpaceMonitor {
  private:
   struct Resource {
     std::string_view name;
+    std::string_view unit = "bytes";
     uint64_t available_bytes = UINT64_MAX;
     uint64_t reserve_bytes = 0;
     SpaceLevel level = SpaceLevel::kSufficient;
@@ -57,6 +60,9 @@ class SpaceMonitor {
   };
 
   void apply_measurement(const Measurement& measurement);
+  std::array<const Resource*, 5> list_resources() const {
+    return {&disk_, &memory_, &state_limit_, &table_capacity_, &index_capacity_};
+  }
 
   const StorageOptions& options_;
   std::function<Measurement()> measure_;
@@ -64,8 +70,9 @@ class SpaceMonitor {
   bool is_measuring_ = false;
   Resource disk_{"disk"};
   Resource memory_{"memory"};
-  Resource state_limit_{"storage.memory_limit_bytes"};
+  Resource state_limit_{"the state's share of the memory limit"};
   Resource table_capacity_{"the state table's capacity"};
+  Resource index_capacity_{"the deduplication index's capacity", "request IDs"};
 };
 
 }  // namespace cidrel

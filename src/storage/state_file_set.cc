@@ -78,7 +78,7 @@ void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
 
 void StateFileSet::finish_merge(MergePlan plan, const Result<CheckpointFile>& output) {
   if (!output) {
-    if (output.get_error().error_number == ENOSPC) return;
+    if (is_resource_exhaustion(output.get_error())) return;
     has_damaged_file_ = true;
     handle_error_(output.get_error());
     return;

@@ -14,10 +14,11 @@ void StorageOptions::visit_options(OptionVisitor& visitor) {
                          "Free disk space below which writes get NOSPACE. 0 is a tenth of the file "
                          "system, up to 4 GiB."},
                         disk_reserve_bytes, 0, kMaximum);
-  visitor.visit_integer({"storage.memory_limit_bytes",
-                         "Memory of the state and the deduplication index above which writes get "
-                         "NOSPACE. With 0, only the machine's available memory counts."},
-                        memory_limit_bytes, 0, kMaximum);
+  visitor.visit_integer(
+      {"storage.memory_limit_bytes",
+       "Limit on a replica's memory: 0, or at least 512 MiB. The least of this, the "
+       "control group's limit and the machine's memory sizes all caches and buffers."},
+      memory_limit_bytes, 0, kMaximum);
   visitor.visit_integer({"dedup.retention_commands",
                          "A request ID may be forgotten after this many later writes. 0 never "
                          "forgets. The leader's value applies."},

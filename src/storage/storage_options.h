@@ -12,9 +12,13 @@ struct StorageOptions {
   uint64_t checkpoint_interval_bytes = uint64_t{64} << 20;
   uint64_t merge_bytes_per_second = uint64_t{16} << 20;
   uint64_t disk_reserve_bytes = 0;  // 0: see SpaceMonitor.
-  uint64_t memory_limit_bytes = 0;  // 0: only the machine's memory limits the state.
+  uint64_t memory_limit_bytes = 0;  // 0: only the machine and the control group set a limit.
   // What this replica proposes while it leads. The default age is 10 s at 2 million commands/s.
   DedupRetention dedup_retention{.window_commands = 0, .max_batch_age_commands = 20'000'000};
+
+  // Set by apply_memory_budget().
+  uint64_t state_memory_bytes = 0;  // For the state table and the dedup runs. 0: unlimited.
+  uint64_t checkpoint_memory_bytes = uint64_t{256} << 20;  // That one checkpoint releases.
 
   // Only tests change the rest.
   uint64_t state_block_bytes = uint64_t{64} << 10;

@@ -264,6 +264,7 @@ void SimulatedFileSystem::persist_directory(const std::string& path) {
 
 Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& path, OpenMode mode,
                                                              Caching caching) {
+  if (open_error_number_ != 0) return make_system_error(open_error_number_, "cannot open {}", path);
   CIDREL_RETURN_IF_ERROR(mode == OpenMode::kCreate ? begin_mutation(path) : check_running(path));
   if (directories_.contains(path)) return make_system_error(EISDIR, "cannot open {}", path);
   if (const auto file = files_.find(path); file != files_.end()) {

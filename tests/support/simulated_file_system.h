@@ -64,6 +64,8 @@ class SimulatedFileSystem : public FileSystem {
   void fail_next_sync(uint64_t skip_count = 0) { sync_failure_countdown_ = skip_count + 1; }
   // The same for File::write_at, which stores only a prefix of its data.
   void fail_next_write(uint64_t skip_count = 0) { write_failure_countdown_ = skip_count + 1; }
+  // open_file() fails with `error_number`, unless that is 0.
+  void set_open_error(int error_number) { open_error_number_ = error_number; }
   // Cancels the armed failures and the armed crash.
   void cancel_armed_faults();
   // The number of injected sync and write failures that have occurred.
@@ -137,6 +139,7 @@ class SimulatedFileSystem : public FileSystem {
   uint64_t sync_failure_countdown_ = 0;
   uint64_t write_failure_countdown_ = 0;
   uint64_t failure_count_ = 0;
+  int open_error_number_ = 0;
   uint64_t crash_countdown_ = 0;
   std::function<void()> handle_crash_;
   bool is_crashed_ = false;

@@ -285,6 +285,31 @@ TEST(DedupIndexTest, WindowBoundsDiskAndMemory) {
   EXPECT_TRUE(model.check_all_keys());
 }
 
+TEST(DedupIndexTest, MergesTheRecordsThatOldBatchesNeedBeyondASmallWindow) {
+  IndexModel model(1);
+  constexpr uint64_t kWindowSize = 10;
+  constexpr uint64_t kMaxBatchAge = 3000;
+  for (int seal = 0; seal < 300; ++seal) {
+    fill_index(model, 1);
+    const Position tail = model.get_last_position();
+    model.index->expire_through(tail - std::min(tail.value, kMaxBatchAge + kWindowSize),
+                                kWindowSize);
+    ASSERT_LT(model.checkpoint_files.size(), 25);
+  }
+}
+
+TEST(DedupIndexTest, MergedRunStaysWithinItsByteLimit) {
+  DedupOptions options = DedupOptions::make_tiny();
+  options.max_merge_bytes = 16 << 10;
+  IndexModel model(1, options);
+  fill_index(model, 100);
+  for (const DedupFile& file : model.checkpoint_files) {
+    EXPECT_LE(file.digest.size, options.max_merge_bytes);
+  }
+  EXPECT_LT(model.checkpoint_files.size(), 15);
+  EXPECT_TRUE(model.check_all_keys());
+}
+
 TEST(DedupIndexTest, DamagedBlockIsPendingUntilRepaired) {
   IndexModel model(1);
   fill_index(model, 10);

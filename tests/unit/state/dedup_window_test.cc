@@ -116,6 +116,23 @@ TEST_F(DedupWindowTest, HoldPinsItsIdUntilAWindowAfterItCloses) {
   EXPECT_EQ(execute_line("REQUEST.GET h"), "null");
 }
 
+TEST(DedupWindowSizeTest, AnyCountOfChangesFitsOneRecordAndKeepsEveryValidThreshold) {
+  DedupWindow window;
+  std::vector<Position> thresholds;  // By known position.
+  Position tail;
+  for (; tail.value < 11'500; ++tail) {
+    thresholds.push_back(window.get_threshold(tail));
+    window.set_retention({10 + tail.value % 2, 20'000'000}, tail);
+  }
+  ASSERT_LT(encode_values(window).size(), Record::kTombstoneSize);
+  EXPECT_TRUE(window.is_void(Position{100}, tail));
+  EXPECT_FALSE(window.is_void(Position{700}, tail));
+  for (Position known; known.value < 1000; ++known) {
+    if (window.is_void(known, tail)) continue;
+    ASSERT_EQ(window.get_threshold(known), thresholds[known.value]);
+  }
+}
+
 TEST(DedupWindowPropertyTest, SecondCopyOfABatchHasNoEffectAndNoOtherReply) {
   uint64_t executed_copy_count = 0;
   uint64_t void_copy_count = 0;
