@@ -31,10 +31,15 @@ class CidrelClient {
 
   // Sends the same words, and so the same request ID, until a proxy gives a final reply.
   async runCommand(...words) {
+    return (await this.runCommands(words))[0];
+  }
+
+  // Like runCommand(), for a pipeline. All replies come from one connection.
+  async runCommands(...commands) {
     const deadline = performance.now() + this.retryTimeoutMs;
     for (let backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       try {
-        return await this.runAttempt(words.map(String));
+        return await this.runAttempt(commands);
       } catch (error) {
         if (error instanceof ErrorReply && !RETRYABLE_REPLY.test(error.message)) throw error;
         await this.closeConnection();
@@ -48,14 +53,15 @@ class CidrelClient {
     }
   }
 
-  async runAttempt(words) {
+  async runAttempt(commands) {
     let timer;
     const timeout = new Promise((_, reject) => {
       timer = setTimeout(reject, ATTEMPT_TIMEOUT_MS, new Error('the proxy did not reply'));
     });
     try {
       if (!this.connection) await Promise.race([this.openConnection(), timeout]);
-      return await Promise.race([this.connection.sendCommand(words), timeout]);
+      const replies = commands.map((words) => this.connection.sendCommand(words.map(String)));
+      return await Promise.race([Promise.all(replies), timeout]);
     } finally {
       clearTimeout(timer);
     }

@@ -7,6 +7,7 @@ redis://127.0.0.1:7400 or rediss://user:password@proxy.example.com:7400.
 import os
 import random
 import time
+from collections.abc import Sequence
 from typing import Any
 
 import redis
@@ -40,11 +41,23 @@ class CidrelClient:
 
     def run_command(self, *words: str | bytes | int) -> Any:
         """Sends the same words, and so the same request ID, until a proxy gives a final reply."""
+        return self.run_commands(words)[0]
+
+    def run_commands(self, *commands: Sequence[str | bytes | int]) -> list[Any]:
+        """Like run_command(), for a pipeline. All replies come from one connection."""
         deadline = time.monotonic() + self.retry_timeout_s
         backoff_s = FIRST_BACKOFF_S
         while True:
             try:
-                return self.proxies[self.proxy_index].execute_command(*words)
+                pipeline = self.proxies[self.proxy_index].pipeline(transaction=False)
+                for words in commands:
+                    pipeline.execute_command(*words)
+                # The library would put the command's text before the error's code.
+                replies = pipeline.execute(raise_on_error=False)
+                for reply in replies:
+                    if isinstance(reply, redis.RedisError):
+                        raise reply
+                return replies
             except redis.RedisError as error:
                 if not is_retryable(error):
                     raise

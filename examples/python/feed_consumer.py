@@ -1,37 +1,51 @@
 """Follows the log, and copies each entry exactly once into a file of JSON lines.
 
-Usage: feed_consumer.py OUTPUT_FILE
+Usage: feed_consumer.py OUTPUT_FILE [LOG_ID]
 
 The position is stored with the consumer's effect, here in the same line, so no crash can separate
 them. With a database, update the position in the transaction that applies the entries.
+
+A position has a meaning only together with its log_id. When that changes, the consumer stops. Undo
+the entries that the new log lacks, here by deleting their lines, and pass the new LOG_ID.
 """
 
 import json
 import os
 import sys
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from cidrel_client import CidrelClient
 
 
-def recover_position(output: BinaryIO) -> int:
-    """Returns the last stored position, after removing a line that a crash left incomplete."""
-    position = valid_size = 0
+def recover_position(output: BinaryIO) -> tuple[str | None, int]:
+    """Returns the last log_id and position, after removing a line that a crash left incomplete."""
+    record: dict[str, Any] = {"position": 0}
+    valid_size = 0
     output.seek(0)
     for line in output:
         if line.endswith(b"\n"):
-            position = json.loads(line)["position"]
+            record = json.loads(line)
             valid_size += len(line)
     output.truncate(valid_size)
-    return position
+    return record.get("log_id"), record["position"]
 
 
-def follow_log(client: CidrelClient, output: BinaryIO) -> None:
-    position = recover_position(output)
+def follow_log(client: CidrelClient, output: BinaryIO, new_log_id: str | None = None) -> None:
+    stored_log_id, position = recover_position(output)
+    expected_log_id = new_log_id or stored_log_id
     while True:
-        entries = client.run_command("LOG.READ", position + 1, 1000, "BLOCK", 2000)
+        # All replies on one connection come from one log.
+        info, entries = client.run_commands(
+            ["INFO"], ["LOG.READ", position + 1, 1000, "BLOCK", 2000])
+        log_id = str(info["log_id"])
+        if not log_id:  # The proxy has only just started.
+            continue
+        expected_log_id = expected_log_id or log_id
+        if log_id != expected_log_id:
+            sys.exit(f"log_id changed from {expected_log_id} to {log_id}: the entries through "
+                     f"position {position} may have been replaced")
         for position, command, reply in entries:
-            record = {"position": position, "status": reply[1].decode(),
+            record = {"log_id": log_id, "position": position, "status": reply[1].decode(),
                       "command": [word.decode(errors="replace") for word in command]}
             output.write(json.dumps(record).encode() + b"\n")
         output.flush()
@@ -39,7 +53,7 @@ def follow_log(client: CidrelClient, output: BinaryIO) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
     with open(sys.argv[1], "a+b") as output_file:
-        follow_log(CidrelClient(), output_file)
+        follow_log(CidrelClient(), output_file, *sys.argv[2:])

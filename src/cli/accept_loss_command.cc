@@ -1,7 +1,9 @@
 #include "cli/command.h"
 #include "cli/replica_survey.h"
+#include "os/entropy.h"
 #include "protocol/loss_acceptance.h"
 #include "protocol/quorum.h"
+#include "replica/replica_status_json.h"
 
 namespace cidrel {
 namespace {
@@ -14,9 +16,13 @@ struct AcceptLossArguments {
 void print_plan(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source) {
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     const std::string& name = config.replicas[index].name;
-    if (const std::optional<ReplicaStatus>& status = statuses[index]) {
-      fmt::print("{}: last normal view {}, log through index {}, commit position {}\n", name,
-                 status->last_normal_view, status->last_index, status->commit_position);
+    const std::optional<ReplicaStatus>& status = statuses[index];
+    if (status && status->state == ReplicaState::kDiverged) {
+      fmt::print("{}: ignored until it is restarted, because {}\n", name, status->reason);
+    } else if (status) {
+      fmt::print("{}: log_id {:?}, last normal view {}, log through index {}, commit position {}\n",
+                 name, format_log_id(status->lineage.id), status->last_normal_view,
+                 status->last_index, status->commit_position);
     } else {
       fmt::print("{}: unreachable; writes that only it holds will be lost\n", name);
     }
@@ -28,8 +34,9 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
-  CIDREL_ASSIGN_OR_RETURN(const View view, plan_loss_acceptance(statuses));
-  const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(view);
+  CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
+                          plan_loss_acceptance(statuses, generate_random_integer()));
+  const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
   if (!arguments.is_confirmed) {
     return make_error(
@@ -38,7 +45,8 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   }
 
   // The source goes first: if it refuses, no other replica has given anything up.
-  const nlohmann::json request{{"view", view.value}};
+  nlohmann::json request{{"view", plan.view.value}};
+  add_lineage_fields(plan.lineage, request);
   CIDREL_RETURN_IF_ERROR(client->call(config.replicas[source], "accept_loss", request, 5s));
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (index == source || !statuses[index]) continue;
@@ -47,7 +55,8 @@ Status accept_loss(const AcceptLossArguments& arguments) {
       fmt::print(stderr, "{}: {}\n", replica.name, response.get_error().message);
     }
   }
-  CIDREL_RETURN_IF_ERROR(wait_for_leader(*client, config, view));
+  CIDREL_RETURN_IF_ERROR(wait_for_leader(*client, config, plan.view, plan.lineage.id));
+  fmt::print("The new log_id is {}.\n", format_log_id(plan.lineage.id));
   return {};
 }
 

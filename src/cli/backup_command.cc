@@ -2,9 +2,11 @@
 #include "cli/backup_key_file.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/replica_survey.h"
 #include "disk/posix_file_system.h"
 #include "os/entropy.h"
 #include "os/text_file.h"
+#include "protocol/log_rpc.h"
 #include "replica/data_directory.h"
 
 namespace cidrel {
@@ -61,7 +63,11 @@ Status run_backup(const BackupArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.directory));
   CIDREL_RETURN_IF_ERROR(create_empty_directory(*file_system, arguments.directory));
   CIDREL_RETURN_IF_ERROR(write_text_file(get_backup_key_path(arguments.directory), key_text, 0600));
-  ConfiguredReplicas replicas(config, client->get_rpc_client());
+  ConfiguredReplicas all_replicas(config, client->get_rpc_client());
+  // After an accept-loss the backup fails, instead of continuing with another log.
+  LogRpcClient replicas(all_replicas);
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
+  replicas.set_log_id(find_served_log(statuses));
   CIDREL_ASSIGN_OR_RETURN(const BackupDescription backup,
                           create_backup(*file_system, replicas, request));
   fmt::print("backed up through position {}, with the log from position {}, to {}\n",

@@ -1,5 +1,6 @@
 #include "cli/replica_survey.h"
 
+#include <map>
 #include <thread>
 
 #include "cli/cluster_status.h"
@@ -19,23 +20,36 @@ Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config
   return statuses;
 }
 
+LogId find_served_log(const ReplicaStatuses& statuses) {
+  std::map<LogId, size_t> normal_counts;
+  for (const std::optional<ReplicaStatus>& status : statuses) {
+    if (!status || status->state != ReplicaState::kNormal) continue;
+    if (++normal_counts[status->lineage.id] > statuses.size() / 2) return status->lineage.id;
+  }
+  return {};
+}
+
 std::optional<ReplicaIndex> find_leader(const ReplicaStatuses& statuses) {
+  const LogId log_id = find_served_log(statuses);
   std::optional<ReplicaIndex> leader;
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     const std::optional<ReplicaStatus>& status = statuses[index];
     if (!status || !status->is_leader || status->state != ReplicaState::kNormal) continue;
+    if (status->lineage.id != log_id) continue;
     if (!leader || status->view > statuses[*leader]->view) leader = index;
   }
   return leader;
 }
 
-Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, View minimum_view) {
+Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, View minimum_view,
+                                     std::optional<LogId> log_id) {
   constexpr Duration kTimeout = 30s;
   const MonotonicTime deadline = read_monotonic_time() + kTimeout;
   while (read_monotonic_time() < deadline) {
     CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(client, config));
     const std::optional<ReplicaIndex> leader = find_leader(statuses);
-    if (leader && statuses[*leader]->view >= minimum_view) {
+    if (leader && statuses[*leader]->view >= minimum_view &&
+        (!log_id || statuses[*leader]->lineage.id == log_id)) {
       fmt::print("{} leads view {}\n", config.replicas[*leader].name, statuses[*leader]->view);
       return *leader;
     }

@@ -12,9 +12,13 @@ namespace cidrel {
 using ReplicaStatuses = std::vector<std::optional<ReplicaStatus>>;
 
 Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config);
-// Returns the normal leader with the highest view, if there is one.
+// Returns the log in which a majority of replicas is normal, or 0.
+LogId find_served_log(const ReplicaStatuses& statuses);
+// Returns that log's normal leader with the highest view, if there is one.
 std::optional<ReplicaIndex> find_leader(const ReplicaStatuses& statuses);
-// Waits for a leader of `minimum_view` or a later view, prints it, and returns it.
-Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, View minimum_view);
+// Waits for a leader of `minimum_view` or a later view, prints it, and returns it. If
+// `log_id` is set, only a leader of that log counts.
+Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, View minimum_view,
+                                     std::optional<LogId> log_id = std::nullopt);
 
 }  // namespace cidrel

@@ -1,26 +1,64 @@
 #include "protocol/loss_acceptance.h"
 
 #include <algorithm>
+#include <map>
 
 #include "protocol/quorum.h"
 
 namespace cidrel {
+namespace {
 
-Result<View> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>>& statuses) {
+using Statuses = std::vector<std::optional<ReplicaStatus>>;
+
+bool is_complete(const ReplicaStatus& status, const Statuses& statuses) {
+  const bool is_replaced =
+      status.state == ReplicaState::kRestarting &&
+      std::ranges::any_of(statuses, [&](const std::optional<ReplicaStatus>& other) {
+        return other && other->state != ReplicaState::kDiverged &&
+               other->lineage.replaces_log(status.lineage.id);
+      });
+  return !is_replaced && status.state != ReplicaState::kRecovering &&
+         get_epoch(status.last_normal_view) == get_epoch(status.view);
+}
+
+// Views and indexes rank only logs that descend from each other. Between others, only the operator
+// can choose.
+Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex> replicas) {
+  std::erase_if(replicas, [&](ReplicaIndex replica) {
+    return statuses[replica]->lineage.id == LogId{} || statuses[replica]->last_index == LogIndex{};
+  });
+  for (const ReplicaIndex replica : replicas) {
+    const ReplicaStatus& newest = *statuses[replicas.front()];
+    const ReplicaStatus& other = *statuses[replica];
+    if (other.lineage.id == newest.lineage.id || newest.lineage.replaces_log(other.lineage.id)) {
+      continue;
+    }
+    return make_error(
+        "replica {} holds log_id {:?} through position {}, and replica {} the unrelated log_id "
+        "{:?} through position {}; move away the data directories of the log to give up",
+        replicas.front(), format_log_id(newest.lineage.id), newest.commit_position, replica,
+        format_log_id(other.lineage.id), other.commit_position);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits) {
   const Quorums quorums(static_cast<uint32_t>(statuses.size()));
   std::vector<ReplicaIndex> reachable;
+  std::map<LogId, uint32_t> complete_counts;
   uint32_t complete_count = 0;
-  View highest_view;
   std::pair<uint64_t, LogIndex> newest_commit;
   for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {
     const std::optional<ReplicaStatus>& status = statuses[replica];
     if (!status || status->state == ReplicaState::kDiverged) continue;
     reachable.push_back(replica);
-    highest_view = std::max(highest_view, status->view);
-    const uint64_t epoch = get_epoch(status->last_normal_view);
-    newest_commit = std::max(newest_commit, {epoch, status->commit_point});
-    complete_count +=
-        status->state != ReplicaState::kRecovering && epoch == get_epoch(status->view);
+    newest_commit =
+        std::max(newest_commit, {get_epoch(status->last_normal_view), status->commit_point});
+    if (is_complete(*status, statuses)) {
+      complete_count = std::max(complete_count, ++complete_counts[status->lineage.id]);
+    }
   }
   if (reachable.size() < quorums.get_majority()) {
     return make_error(
@@ -40,7 +78,22 @@ Result<View> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>
     return std::tuple(get_epoch(status.last_normal_view), status.sync_point >= newest_commit.second,
                       status.last_normal_view, status.sync_point, status.last_index);
   });
-  return quorums.get_next_view_of(source, View{(get_epoch(highest_view) + 1) << kEpochShift});
+
+  std::ranges::stable_sort(reachable, std::greater(),
+                           [&](ReplicaIndex replica) { return statuses[replica]->view; });
+  CIDREL_RETURN_IF_ERROR(check_logs_are_related(statuses, reachable));
+  const uint64_t epoch = get_epoch(statuses[reachable.front()]->view) + 1;
+  LossPlan plan{.view = quorums.get_next_view_of(source, View{epoch << kEpochShift}),
+                .lineage = {.id = make_log_id(random_bits),
+                            .origin_hash = statuses[source]->lineage.origin_hash}};
+  for (const ReplicaIndex replica : reachable) {
+    plan.lineage.add_replaced_log(statuses[replica]->lineage.id);
+  }
+  for (const ReplicaIndex replica : reachable) {
+    for (const LogId id : statuses[replica]->lineage.replaced_ids)
+      plan.lineage.add_replaced_log(id);
+  }
+  return plan;
 }
 
 }  // namespace cidrel

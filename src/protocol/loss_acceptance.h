@@ -8,10 +8,15 @@
 
 namespace cidrel {
 
-// Plans the operator's acceptance of a loss. `statuses[i]` is replica i's status, or empty if it is
-// unreachable. Returns the first view of a new epoch, led by the replica with the best remaining
-// log, to pass to Replica::accept_loss on every reachable replica. Fails if the cluster can recover
-// without a loss, or if no majority is reachable.
-Result<View> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>>& statuses);
+struct LossPlan {
+  View view;  // The first of a new epoch. Its leader has the best remaining log.
+  LogLineage lineage;
+};
+
+// Plans the operator's acceptance of a loss, for Replica::accept_loss on every reachable replica.
+// `statuses[i]` is replica i's status, or empty if it is unreachable. Fails if the cluster can
+// recover without a loss, if no majority is reachable, or if the replicas hold unrelated logs.
+Result<LossPlan> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>>& statuses,
+                                      uint64_t random_bits);
 
 }  // namespace cidrel

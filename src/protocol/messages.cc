@@ -58,10 +58,12 @@ bool is_valid(const Sync& sync) {
 
 }  // namespace
 
-std::optional<Message> decode_message(ByteView bytes) {
+std::optional<Message> decode_message(ByteView bytes, LogId* log_id) {
   ByteReader reader(bytes);
   std::optional<Message> message = decode_tagged<Message>(kMessageVersion, reader);
-  if (message && (!reader.get_remainder().empty() ||
+  LogId sender_log_id;
+  if (message && (!reader.read(log_id != nullptr ? *log_id : sender_log_id) ||
+                  !reader.get_remainder().empty() ||
                   !std::visit([](const auto& content) { return is_valid(content); }, *message))) {
     message.reset();
   }

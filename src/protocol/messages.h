@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 4;
+inline constexpr uint8_t kMessageVersion = 5;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 36;
@@ -125,6 +125,8 @@ struct Heartbeat {
   ReplicaState state = ReplicaState::kRestarting;
   View view;
   View last_normal_view;
+  LogLineage lineage;
+  bool is_newly_formatted = false;
   bool is_leading = false;
   bool suspects_leader = false;  // The pre-vote. A leader that cannot serve sets it too.
   bool can_lead = false;
@@ -148,11 +150,11 @@ struct Heartbeat {
   // The following fields are about the receiver.
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
-  CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, is_leading,
-                suspects_leader, can_lead, is_lagging, needs_heartbeat, reachable_replicas,
-                base_index, base_hash, commit_view, checkpoint_index, sync_point, last_index,
-                view_start_index, policy, delays, incarnations, digest, own_mark, recorded_marks,
-                echoed_boot_nonce, echo)
+  CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, lineage,
+                is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
+                needs_heartbeat, reachable_replicas, base_index, base_hash, commit_view,
+                checkpoint_index, sync_point, last_index, view_start_index, policy, delays,
+                incarnations, digest, own_mark, recorded_marks, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -250,18 +252,29 @@ using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Res
                              PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
                              RecoveryReply, Relayed, ForwardedBatch>;
 
-// Returns nothing for another version, a malformed message, or a field outside its range.
-std::optional<Message> decode_message(ByteView bytes);
+// Returns nothing for another version, a malformed message, or a field outside its range. Every
+// message ends with its sender's LogId, which is stored in `log_id` unless that is null.
+std::optional<Message> decode_message(ByteView bytes, LogId* log_id = nullptr);
+
+// Replaces the content of `buffer`, and returns it.
+template <typename T>
+ByteView encode_message(const T& message, LogId log_id, Bytes& buffer) {
+  encode_tagged<Message>(kMessageVersion, message, buffer);
+  ByteWriter(buffer).write(log_id);
+  return buffer;
+}
 
 // Encodes and sends messages through one reused buffer.
 class MessageOutbox {
  public:
   explicit MessageOutbox(MessageSender& sender) : sender_(sender) {}
 
+  void set_log_id(LogId log_id) { log_id_ = log_id; }
+
   // The result is valid until the next call.
   template <typename T>
   ByteView encode(const T& message) {
-    return encode_tagged<Message>(kMessageVersion, message, buffer_);
+    return encode_message(message, log_id_, buffer_);
   }
   template <typename T>
   void send(PeerId destination, const T& message) {
@@ -275,6 +288,7 @@ class MessageOutbox {
 
  private:
   MessageSender& sender_;
+  LogId log_id_;
   Bytes buffer_;
 };
 

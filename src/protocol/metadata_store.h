@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/log_lineage.h"
 #include "protocol/wal_records.h"
 
 namespace cidrel {
@@ -9,8 +10,8 @@ namespace cidrel {
 // A replica's Metadata, and whether the write-ahead log has it.
 class MetadataStore {
  public:
-  MetadataStore(WriteAheadLog& wal, ReplicaIndex self, const Metadata& metadata)
-      : wal_(wal), writer_(wal), self_(self), metadata_(metadata) {
+  MetadataStore(WriteAheadLog& wal, ReplicaIndex self, const Metadata& metadata, LogLineage lineage)
+      : wal_(wal), writer_(wal), self_(self), metadata_(metadata), lineage_(std::move(lineage)) {
     refresh_vector_hash();
   }
 
@@ -20,10 +21,18 @@ class MetadataStore {
     is_dirty_ = true;
     return metadata_;
   }
+  // It is stored as the payload of each metadata record.
+  const LogLineage& get_lineage() const { return lineage_; }
+  void set_lineage(LogLineage lineage) {
+    is_dirty_ = true;
+    lineage_ = std::move(lineage);
+  }
   bool is_dirty() const { return is_dirty_; }
   // Returns the sequence of the record that has the current metadata.
   WalSequence persist() {
-    if (std::exchange(is_dirty_, false)) sequence_ = writer_.append(metadata_);
+    if (std::exchange(is_dirty_, false)) {
+      sequence_ = writer_.append(metadata_, encode_values(lineage_));
+    }
     return sequence_;
   }
   bool is_durable() const { return !is_dirty_ && wal_.get_durable_sequence() >= sequence_; }
@@ -69,6 +78,7 @@ class MetadataStore {
   WalRecordWriter writer_;
   ReplicaIndex self_;
   Metadata metadata_;
+  LogLineage lineage_;
   Hash128 vector_hash_;
   uint32_t highest_reported_incarnation_ = 0;
   bool is_dirty_ = false;

@@ -19,6 +19,7 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& wal,
                  ExecutionPipeline& execution, ClockReading now)
     : context_(identity, options, std::move(restored), sender, wal, execution, now),
+      membership_(context_),
       proxies_(context_),
       executor_(context_, proxies_),
       compactor_(context_),
@@ -92,15 +93,17 @@ void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now > scheduled_tick_time_) failure_detector_.note_own_stall(now - scheduled_tick_time_);
 
-  if (context_.state == ReplicaState::kRestarting) finish_restart();
+  update_membership();
+  if (context_.state == ReplicaState::kRestarting &&
+      membership_.describe_restart_conflict().empty()) {
+    finish_restart();
+  }
   if (is_participating() && divergence_detector_.has_diverged()) {
-    log_event(LogLevel::kError, "diverged", "the state hash at index {} differs from a majority's",
-              divergence_detector_.get_differing_index());
-    end_role(ReplicaState::kDiverged);
+    stop_on_contradiction(fmt::format("the state hash at index {} differs from a majority's",
+                                      divergence_detector_.get_differing_index()));
   }
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();
   if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
-  confirm_state();
   compactor_.update(executor_.get_final_index());
   update_buffers();
   proxies_.remove_inactive_proxies();
@@ -144,17 +147,6 @@ void Replica::tick() {
   scheduled_tick_time_ =
       now < scheduled_tick_time_ ? std::min(scheduled_tick_time_, next_time) : next_time;
   next_tick_time_ = scheduled_tick_time_;
-}
-
-// A majority accepts a loss, so any f other replicas include one that knows of it.
-void Replica::confirm_state() {
-  const uint64_t epoch = get_epoch(context_.commit_view);
-  const ReplicaMask witnesses = context_.peers.select(
-      [&](const Peer& peer) { return peer.has_answered && peer.is_alive(context_.now.monotonic); });
-  const ReplicaMask later_peers = context_.peers.select(
-      [&](const Peer& peer) { return get_epoch(peer.heartbeat.view) > epoch; });
-  is_state_confirmed_ = get_epoch(context_.get_view()) == epoch && later_peers == 0 &&
-                        count_replicas(witnesses) >= context_.quorums.get_fault_limit();
 }
 
 void Replica::update_buffers() {
@@ -315,7 +307,19 @@ void Replica::restart_role(View commit_view, const std::function<void()>& change
   }
 }
 
+void Replica::stop_on_contradiction(std::string reason) {
+  log_event(LogLevel::kError, "diverged", "{}", reason);
+  contradiction_ = std::move(reason);
+  end_role(ReplicaState::kDiverged);
+}
+
 void Replica::discard_abandoned_state() {
+  // Only the operator gives up committed entries.
+  if (get_epoch(context_.commit_view) >= get_epoch(context_.get_view())) {
+    return stop_on_contradiction(
+        fmt::format("the committed entries through index {} are not in the log of view {}",
+                    context_.log.get_commit_point(), context_.get_view()));
+  }
   CIDREL_PROBE("protocol.abandoned_state_discarded");
   log_event(LogLevel::kWarning, "state_discarded",
             "the committed entries through index {} are not known to be in the log of view {}",
@@ -351,29 +355,6 @@ Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex
   }
   leader_->send_sync();
   start_view_change(context_.quorums.get_next_view_of(*successor, context_.get_view()));
-  return {};
-}
-
-Status Replica::accept_loss(ClockReading now, View new_view) {
-  context_.now = now;
-  const Metadata& metadata = context_.metadata.get();
-  // The replica may have learned of the new view from a peer that got the command first.
-  if (get_epoch(metadata.view) == get_epoch(new_view) &&
-      (metadata.view > new_view || get_epoch(metadata.last_normal_view) == get_epoch(new_view))) {
-    return {};
-  }
-  if (get_epoch(new_view) <= get_epoch(metadata.last_normal_view) || new_view < metadata.view ||
-      context_.state == ReplicaState::kDiverged) {
-    return make_error("replica {} in view {} cannot begin a new epoch with view {}", context_.self,
-                      metadata.view, new_view);
-  }
-  log_event(LogLevel::kWarning, "loss_accepted", "the operator accepts a loss; new view {}",
-            new_view);
-  if (!is_participating()) context_.metadata.take_new_incarnation(get_epoch(new_view));
-  context_.metadata.modify().is_complete = true;
-  context_.metadata.modify().is_newly_formatted = false;
-  start_view_change(new_view);
-  if (context_.get_leader() == context_.self) view_change_->start_with_own_log();
   return {};
 }
 

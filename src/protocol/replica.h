@@ -11,6 +11,8 @@
 #include "protocol/follower.h"
 #include "protocol/leader.h"
 #include "protocol/log_compactor.h"
+#include "protocol/log_membership.h"
+#include "protocol/loss_acceptance.h"
 #include "protocol/recovery.h"
 #include "protocol/slow_leader_detector.h"
 #include "protocol/stall_detector.h"
@@ -39,14 +41,15 @@ class Replica {
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }
-  // Whether a majority has recently confirmed that the operator has not abandoned the committed
-  // entries. Only then may other nodes copy the checkpoint or the history.
-  bool is_state_confirmed() const { return is_state_confirmed_; }
+  LogId get_log_id() const { return context_.get_log_id(); }
+  // The log that the committed entries are known to belong to, or 0. Only nodes of that log may
+  // copy the checkpoint or the history.
+  LogId get_stored_log_id() const;
 
   // Makes the leader start a view change to `successor`, or to a follower of its choice.
   Status transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor);
-  // Joins the new epoch that plan_loss_acceptance has chosen.
-  Status accept_loss(ClockReading now, View new_view);
+  // Joins the new log that plan_loss_acceptance has chosen.
+  Status accept_loss(ClockReading now, const LossPlan& plan);
 
  private:
   // Messages from proxies. `source` is empty if a follower has relayed them.
@@ -56,6 +59,7 @@ class Replica {
   void note_waiting_batch();
 
   void handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat);
+  void apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
   void handle_from_replica(ReplicaIndex source, const Sync& sync);
   void handle_from_replica(ReplicaIndex source, const SyncAck& ack);
   void handle_from_replica(ReplicaIndex source, const Restamp& restamp);
@@ -74,7 +78,7 @@ class Replica {
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
   void update_buffers();
   void hand_over_if_slow();
-  void confirm_state();
+  void update_membership();
   bool is_participating() const;
 
   void end_role(ReplicaState next_state);
@@ -92,8 +96,11 @@ class Replica {
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
+  // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
+  void stop_on_contradiction(std::string reason);
 
   ReplicaContext context_;
+  LogMembership membership_;
   ProxyTable proxies_;
   LogExecutor executor_;
   LogCompactor compactor_;
@@ -111,7 +118,7 @@ class Replica {
   std::optional<Recovery> recovery_;
   uint64_t recovery_count_ = 0;
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
-  bool is_state_confirmed_ = false;
+  std::string contradiction_;          // Why the state is kDiverged.
 
   ByteView current_message_;  // The encoded message being handled, for relaying.
   MonotonicTime next_tick_time_;

@@ -51,12 +51,13 @@ struct ReplicaContext {
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
-        metadata(wal, self, restored.metadata),
+        metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{})),
         peers(quorums.get_all_replicas() & ~get_mask(self)),
         commit_view(restored.commit_view),
         now(start_time) {}
 
   View get_view() const { return metadata.get().view; }
+  LogId get_log_id() const { return metadata.get_lineage().id; }
   ReplicaIndex get_leader() const { return quorums.get_leader(get_view()); }
   ClusterTime get_cluster_time() const { return clock.get_time(now); }
 

@@ -16,17 +16,27 @@ constexpr Duration kMaxRelaySilence = kIdleHeartbeatInterval * 3 / 2;
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
   context_.now = now;
   current_message_ = message;
-  const std::optional<Message> decoded = decode_message(message);
+  LogId log_id;
+  const std::optional<Message> decoded = decode_message(message, &log_id);
+  const bool is_same_log = log_id == context_.get_log_id();
   const auto dispatch = [&](const auto& content) {
     if constexpr (requires { this->handle_from_proxy(source, content); }) {
       if (source.value < kMaxReplicas) return false;
-      handle_from_proxy(source, content);
+      if (is_same_log) {
+        handle_from_proxy(source, content);
+      } else {
+        // The reply tells the proxy of this log.
+        proxies_.note_message(content.header, source);
+        proxies_.queue_reply(content.header.incarnation);
+      }
     } else if constexpr (requires { this->handle_from_replica(source.value, content); }) {
       if (source.value >= kMaxReplicas ||
           !contains_replica(context_.peers.get_all(), source.value)) {
         return false;
       }
-      handle_from_replica(source.value, content);
+      if (is_same_log || std::holds_alternative<Heartbeat>(*decoded)) {
+        handle_from_replica(source.value, content);
+      }
     }
     return true;
   };
@@ -90,10 +100,20 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     ++context_.counters.invalid_messages;
     return;
   }
+  const Heartbeat& previous = context_.peers[source].heartbeat;
+  if (heartbeat.boot_nonce == previous.boot_nonce && heartbeat.sent < previous.sent) return;
+  if (membership_.note_heartbeat(source, heartbeat)) {
+    next_tick_time_ = context_.now.monotonic;
+    heartbeat_requesters_ |= get_mask(source);
+  }
+  const bool is_same_log = heartbeat.lineage.id == context_.get_log_id();
+  apply_heartbeat(source, is_same_log ? heartbeat : membership_.redact_heartbeat(heartbeat));
+}
+
+void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   Peer& peer = context_.peers[source];
   const bool is_same_process =
       peer.last_receive_time && heartbeat.boot_nonce == peer.heartbeat.boot_nonce;
-  if (is_same_process && heartbeat.sent < peer.heartbeat.sent) return;
   const MonotonicTime now = context_.now.monotonic;
   const bool is_news = !is_same_process || !peer.is_alive(now) || !peer.has_answered ||
                        heartbeat.suspects_leader || peer.heartbeat.suspects_leader ||
@@ -135,6 +155,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .state = context_.state,
                       .view = metadata.view,
                       .last_normal_view = metadata.last_normal_view,
+                      .lineage = context_.metadata.get_lineage(),
+                      .is_newly_formatted = metadata.is_newly_formatted,
                       .is_leading = leader_.has_value(),
                       .suspects_leader = is_participating() && failure_detector_.suspects_leader(),
                       .can_lead = is_participating() && failure_detector_.can_lead(),

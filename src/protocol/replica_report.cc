@@ -16,16 +16,16 @@ ReplicaStatus Replica::get_status() const {
                        .commit_point = context_.log.get_commit_point(),
                        .executed_index = executor_.get_executed_index(),
                        .commit_position = context_.execution.get_commit_position(),
-                       .view_change_count = context_.counters.view_changes};
+                       .view_change_count = context_.counters.view_changes,
+                       .lineage = context_.metadata.get_lineage()};
   if (recovery_) {
     status.reason = recovery_->describe_progress();
   } else if (context_.state == ReplicaState::kRestarting) {
-    status.reason = disk_marks_.describe_wait();
+    status.reason = membership_.describe_restart_conflict();
+    if (status.reason.empty()) status.reason = disk_marks_.describe_wait();
   } else if (context_.state == ReplicaState::kDiverged) {
-    status.reason = fmt::format(
-        "the state hash at index {} differs from a majority's; stop the replica, move its data "
-        "directory away and start it again",
-        divergence_detector_.get_differing_index());
+    status.reason =
+        contradiction_ + "; stop the replica, move its data directory away and start it again";
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
     status.reason = "the log has been copied from the other replicas, and is not yet durable";
   } else if (view_change_ || failure_detector_.suspects_leader()) {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/types.h"
+#include "protocol/log_lineage.h"
 
 namespace cidrel {
 
@@ -12,7 +12,7 @@ enum class ReplicaState : uint8_t {
   kViewChange,
   kRestarting,  // The disk looks complete; peers have yet to confirm that it is not an old one.
   kRecovering,  // The disk is empty or incomplete.
-  kDiverged,    // The state hash differs from a majority's. The replica no longer takes part.
+  kDiverged,    // The state contradicts a majority's. The replica keeps it, and takes no part.
 };
 
 struct ReplicaStatus {
@@ -27,6 +27,7 @@ struct ReplicaStatus {
   LogIndex executed_index;
   Position commit_position;
   uint64_t view_change_count = 0;
+  LogLineage lineage;
   std::string reason;  // Why the replica does not serve, or empty.
 };
 

@@ -142,11 +142,18 @@ Duration Submitter::get_probe_spacing(Duration minimum) const {
 
 void Submitter::handle_message(ClockReading now, PeerId source, ByteView message) {
   now_ = now;
-  const std::optional<Message> decoded = decode_message(message);
-  const Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr;
+  LogId log_id;
+  std::optional<Message> decoded = decode_message(message, &log_id);
+  Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr;
   if (reply == nullptr || source.value >= quorums_.get_replica_count() ||
       reply->replica >= quorums_.get_replica_count() || reply->proxy_incarnation != incarnation_) {
     return;
+  }
+  if (log_selector_.note_reply(quorums_, *reply, log_id)) enter_log();
+  if (log_id != get_log_id()) {
+    if (get_log_id() != LogId{}) reply->state = ReplicaState::kRecovering;
+    reply->policy.reset();
+    return monitor_.note_reply(now, *reply, source.value == reply->replica);
   }
   const bool is_normal = reply->state == ReplicaState::kNormal;
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
@@ -154,7 +161,6 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (!is_normal || reply->view < view_) return;
 
   const bool is_new_view = reply->view > view_;
-  if (is_new_view && get_epoch(reply->view) != get_epoch(view_)) known_position_ = {};
   known_position_ = std::max(known_position_, reply->commit_position);
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
@@ -164,6 +170,15 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
   record_evidence(*reply);
+}
+
+void Submitter::enter_log() {
+  outbox_.set_log_id(get_log_id());
+  known_position_ = {};
+  leader_receive_time_.reset();
+  enter_view({});
+  // The leader may have answered before the majority was complete.
+  send_probe(quorums_.get_all_replicas(), false);
 }
 
 void Submitter::enter_view(View view) {

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "protocol/commit_tracker.h"
+#include "protocol/log_selector.h"
 #include "protocol/options.h"
 #include "protocol/replica_monitor.h"
 #include "protocol/retry_timer.h"
@@ -46,6 +47,8 @@ class Submitter {
   // Call after each group of messages or batches, and at the returned time.
   MonotonicTime poll(ClockReading now);
 
+  // The log that batches go to. When it changes, positions may be used again.
+  LogId get_log_id() const { return log_selector_.get_log_id(); }
   // A recent committed position.
   Position get_known_position() const { return known_position_; }
   // While set, an idle proxy refreshes the known position as often as a busy one.
@@ -83,6 +86,7 @@ class Submitter {
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
   Duration get_resend_timeout() const;
   Duration get_probe_spacing(Duration minimum) const;
+  void enter_log();
   void enter_view(View view);
   void record_evidence(const Reply& reply);
   // Returns the next batch.
@@ -103,6 +107,7 @@ class Submitter {
   ReplicaMonitor monitor_;
   ClockReading now_;
 
+  LogSelector log_selector_;
   View view_;
   PerReplica<LogIndex> sync_points_{};
   LogIndex leader_commit_point_;

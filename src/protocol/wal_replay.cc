@@ -37,7 +37,10 @@ void WalReplay::handle_gap() {
   has_gap_ = true;
 }
 
-void WalReplay::apply(const Metadata& metadata) { metadata_ = metadata; }
+void WalReplay::apply(const Metadata& metadata) {
+  metadata_ = metadata;
+  if (!metadata.is_newly_formatted) lineage_ = decode_value<LogLineage>(payload_);
+}
 
 void WalReplay::apply(const PayloadRecord& record) {
   batches_.push_back(pool_->intern(record.batch_id, payload_));
@@ -155,7 +158,7 @@ Result<RestoredReplica> WalReplay::finish() {
   batches_.clear();
   staged_.clear();
   accepted_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log), metadata_, commit_view};
+  return RestoredReplica{std::move(pool_), std::move(log), metadata_, commit_view, lineage_};
 }
 
 }  // namespace cidrel

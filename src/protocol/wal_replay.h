@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "protocol/log_lineage.h"
 #include "protocol/replica_log.h"
 #include "protocol/wal_records.h"
 
@@ -20,7 +21,8 @@ struct RestoredReplica {
   std::unique_ptr<BatchPool> pool;
   RestoredLog log;
   Metadata metadata;
-  View commit_view;  // A view in which the commit point was known to be committed.
+  View commit_view;                   // A view in which the commit point was known to be committed.
+  std::optional<LogLineage> lineage;  // Release 0.1.0 stored none.
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
@@ -52,6 +54,7 @@ class WalReplay : public WalReplayHandler {
   std::unique_ptr<BatchPool> pool_ = std::make_unique<BatchPool>();
   std::vector<BatchPointer> batches_;
   Metadata metadata_;
+  std::optional<LogLineage> lineage_ = LogLineage{};
   // Both start after the checkpoint. An entry without a batch is a hole: its records have been
   // released, which is legitimate if a later record replaces it.
   std::vector<KeyedBatch> synced_;

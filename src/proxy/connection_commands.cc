@@ -242,11 +242,11 @@ void ConnectionCommands::write_info(RespWriter& writer) const {
   // send writes to a `role` of master.
   writer.write_bulk_string(fmt::format(
       "# Server\r\ncidrel_version:{}\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\n"
-      "node_name:{}\r\ncluster_id:{}\r\nloading:0\r\nready:{:d}\r\n\r\n"
+      "node_name:{}\r\ncluster_id:{}\r\nlog_id:{}\r\nloading:0\r\nready:{:d}\r\n\r\n"
       "# Clients\r\nconnected_clients:{}\r\n\r\n"
       "# Replication\r\nrole:master\r\n\r\n"
       "# Stats\r\nfast_commits:{}\r\nslow_commits:{}\r\n",
-      CIDREL_VERSION, identity_.name, identity_.cluster_id, status.is_ready,
+      CIDREL_VERSION, identity_.name, identity_.cluster_id, status.log_id, status.is_ready,
       status.connection_count, status.fast_commits, status.slow_commits));
 }
 

@@ -111,6 +111,11 @@ void LogReader::detach_connection(const Connection& connection) {
   if (group != open_groups_.end()) group->second->readers.erase(node.key());
 }
 
+void LogReader::drop_cached_pages() {
+  for (const GroupPointer& group : std::exchange(prefetches_, {})) group->is_prefetch = false;
+  open_groups_.clear();
+}
+
 void LogReader::unblock_read(ClientId client_id, Read& read) {
   blocked_positions_.erase({read.range.from, client_id});
   block_end_times_.erase({read.block_end_time, client_id});
@@ -120,9 +125,7 @@ void LogReader::unblock_read(ClientId client_id, Read& read) {
 MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   for (const GroupPointer& group : std::exchange(fetched_groups_, {})) handle_outcome(now, group);
   abandon_stalled_fetches(now, submitter);
-  // After an outage the operator may have accepted a loss, which changes the log.
-  while (!prefetches_.empty() &&
-         (prefetches_.front()->timeout_time <= now || !submitter.has_quorum())) {
+  while (!prefetches_.empty() && prefetches_.front()->timeout_time <= now) {
     const GroupPointer group = prefetches_.front();
     drop_prefetch(group);
   }

@@ -30,6 +30,8 @@ class LogReader {
   // Makes the connection's BLOCK, if any, end by `time`.
   void limit_blocking(const Connection& connection, MonotonicTime time);
   void detach_connection(const Connection& connection);
+  // For a change of the log, once every connection has been detached.
+  void drop_cached_pages();
 
   bool has_blocked_readers() const { return !blocked_positions_.empty(); }
   MonotonicTime poll(MonotonicTime now, const Submitter& submitter);

@@ -1,5 +1,7 @@
 #include "proxy/proxy_core.h"
 
+#include "base/logging.h"
+#include "protocol/log_rpc.h"
 #include "protocol/submitter.h"
 #include "proxy/command_dispatcher.h"
 
@@ -31,7 +33,8 @@ class ProxyCore::Implementation {
                 }),
         submitter(identity.replica_count, identity.incarnation, protocol_options, sender,
                   batcher.get_commit_listener(), now),
-        log_reader(options, commands, connections, rpc_client, runner_factory),
+        log_rpc_client(rpc_client),
+        log_reader(options, commands, connections, log_rpc_client, runner_factory),
         authenticator(runner_factory, std::bind_front(&Implementation::end_password_check, this)),
         connection_commands(identity, catalog, connections, authenticator,
                             [this] { return get_status(); }),
@@ -58,6 +61,21 @@ class ProxyCore::Implementation {
     connections.set_time(now);
   }
 
+  void handle_message(ClockReading now, PeerId source, ByteView message) {
+    set_time(now.monotonic);
+    const LogId previous_log_id = submitter.get_log_id();
+    submitter.handle_message(now, source, message);
+    if (submitter.get_log_id() == previous_log_id) return;
+    log_rpc_client.set_log_id(submitter.get_log_id());
+    if (previous_log_id == LogId{}) return;
+    // All replies on one connection come from one log, so a client need ask for log_id only once.
+    log_event(LogLevel::kWarning, "log_changed", "log_id is now {:?}; closing {} connections",
+              format_log_id(submitter.get_log_id()), connections.get_connection_count());
+    connections.visit_connections(
+        [&](Connection& connection) { connections.abort_connection(connection); });
+    log_reader.drop_cached_pages();
+  }
+
   MonotonicTime poll(ClockReading now) {
     set_time(now.monotonic);
     for (size_t count = 0; count < kMaxResumptionsPerPoll; ++count) {
@@ -82,6 +100,7 @@ class ProxyCore::Implementation {
     return {.fast_commits = batcher.get_commit_count(CommitPath::kFast),
             .slow_commits = batcher.get_commit_count(CommitPath::kSlow),
             .connection_count = connections.get_connection_count(),
+            .log_id = format_log_id(submitter.get_log_id()),
             .is_ready = is_ready,
             .reason = is_ready      ? ""
                       : is_draining ? "the proxy is shutting down"
@@ -94,6 +113,7 @@ class ProxyCore::Implementation {
   ConnectionTable connections;
   Batcher batcher;
   Submitter submitter;
+  LogRpcClient log_rpc_client;
   LogReader log_reader;
   Authenticator authenticator;
   ConnectionCommands connection_commands;
@@ -199,8 +219,7 @@ std::optional<ConnectionId> ProxyCore::take_changed_connection() {
 }
 
 void ProxyCore::handle_message(ClockReading now, PeerId source, ByteView message) {
-  implementation_->set_time(now.monotonic);
-  implementation_->submitter.handle_message(now, source, message);
+  implementation_->handle_message(now, source, message);
 }
 
 MonotonicTime ProxyCore::poll(ClockReading now) { return implementation_->poll(now); }

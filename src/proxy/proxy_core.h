@@ -31,6 +31,7 @@ struct ProxyStatus {
   uint64_t fast_commits = 0;  // Commands, reads and retries included.
   uint64_t slow_commits = 0;
   uint64_t connection_count = 0;
+  std::string log_id;  // Empty until a majority of replicas has answered.
   bool is_ready = false;
   std::string reason;  // Why the proxy is not ready, or empty.
 };

@@ -70,6 +70,7 @@ class ProxyService : public NodeService {
   void add_status_fields(nlohmann::json& fields) const override {
     const ProxyStatus status = core_.get_status();
     fields["client_address"] = runtime_.get_node_config().client_address;
+    fields["log_id"] = status.log_id;
     fields["fast_commits"] = status.fast_commits;
     fields["slow_commits"] = status.slow_commits;
     fields["connections"] = status.connection_count;

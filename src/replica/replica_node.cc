@@ -4,31 +4,9 @@
 
 #include "protocol/wal_replay.h"
 #include "replica/locking_runner_factory.h"
+#include "storage/transfer_messages.h"
 
 namespace cidrel {
-namespace {
-
-// Registers handlers that refuse their calls while `is_open` is false.
-class GatedRegistry : public RpcRegistry {
- public:
-  GatedRegistry(RpcRegistry& registry, const std::atomic<bool>& is_open)
-      : registry_(registry), is_open_(is_open) {}
-
-  void register_method(std::string_view method, RpcHandler handler) override {
-    registry_.register_method(
-        method,
-        [&is_open = is_open_, handler = std::move(handler)](ByteView request) -> Result<Bytes> {
-          if (is_open) return handler(request);
-          return make_error("no majority confirms that this replica's log is the current one");
-        });
-  }
-
- private:
-  RpcRegistry& registry_;
-  const std::atomic<bool>& is_open_;
-};
-
-}  // namespace
 
 ReplicaNodeOptions ReplicaNodeOptions::make_tiny() {
   return {.protocol = {.log_memory_bytes = 32 << 10},
@@ -55,6 +33,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   node->storage_runner_factory_ =
       std::make_unique<LockingRunnerFactory>(storage.runner_factory, node->storage_mutex_);
   StorageEnvironment locking_storage = storage;
+  locking_storage.peers = node->peers_.emplace(storage.peers.get());
   locking_storage.runner_factory = *node->storage_runner_factory_;
   CIDREL_ASSIGN_OR_RETURN(node->storage_, ReplicatedStorage::open(locking_storage, options.storage,
                                                                   options.dedup, options.history));
@@ -77,11 +56,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
+  if (!restored.lineage) {
+    restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));
+  }
   node->replica_ = std::make_unique<Replica>(
       ReplicaIdentity{storage.replica_index, storage.replica_count, storage.boot_nonce},
       options.protocol, std::move(restored), environment.message_sender, *node->wal_,
       *node->execution_, read_clock());
-  GatedRegistry registry(environment.rpc_registry, node->is_state_confirmed_);
+  LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
+                          ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
   return node;
 }
@@ -101,7 +84,8 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   if (has_storage_failed_) return storage_status_.get_error();
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
   const MonotonicTime protocol_time = replica_->poll(now);
-  is_state_confirmed_.store(replica_->is_state_confirmed(), std::memory_order_release);
+  stored_log_id_.store(replica_->get_stored_log_id(), std::memory_order_release);
+  peers_->set_log_id(replica_->get_log_id());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
   if (wal_->get_retained_bytes() > max_retained_wal_bytes_) needs_checkpoint_ = true;
   return std::min(protocol_time, wal_time);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/message_sender.h"
+#include "protocol/log_rpc.h"
 #include "protocol/options.h"
 #include "protocol/replica.h"
 #include "replica/data_directory.h"
@@ -89,7 +90,8 @@ class ReplicaNode {
 
   uint64_t max_retained_wal_bytes_ = 0;
   Status fatal_status_;
-  std::atomic<bool> is_state_confirmed_ = false;
+  std::atomic<LogId> stored_log_id_;
+  std::optional<LogRpcClient> peers_;
   mutable HandoffMutex storage_mutex_;
   Status storage_status_;  // Constant once `has_storage_failed_` is set.
   std::atomic<bool> has_storage_failed_ = false;

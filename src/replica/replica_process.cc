@@ -121,8 +121,8 @@ class ReplicaService final : public NodeService {
   }
 
   Result<json> accept_loss(const json& request) {
-    const View view{request.at("view").get<uint64_t>()};
-    CIDREL_RETURN_IF_ERROR(node_.get_replica().accept_loss(runtime_.read_clock(), view));
+    const LossPlan plan{View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
+    CIDREL_RETURN_IF_ERROR(node_.get_replica().accept_loss(runtime_.read_clock(), plan));
     return json::object();
   }
 

@@ -27,6 +27,22 @@ void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
 
 }  // namespace
 
+void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
+  output["log_id"] = format_log_id(lineage.id);
+  output["log_origin"] = format_log_id({lineage.origin_hash});
+  nlohmann::json& replaced_ids = output["replaced_log_ids"] = nlohmann::json::array();
+  for (const LogId id : lineage.replaced_ids) replaced_ids.push_back(format_log_id(id));
+}
+
+LogLineage parse_lineage_fields(const nlohmann::json& input) {
+  LogLineage lineage{.id = parse_log_id(input.at("log_id").get<std::string>()),
+                     .origin_hash = parse_log_id(input.at("log_origin").get<std::string>()).value};
+  for (const nlohmann::json& id : input.at("replaced_log_ids")) {
+    lineage.add_replaced_log(parse_log_id(id.get<std::string>()));
+  }
+  return lineage;
+}
+
 void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& output) {
   const std::string_view state_name = kStateNames.at(static_cast<size_t>(status.state));
   const bool is_participating =
@@ -34,6 +50,7 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   output["role"] = status.is_leader ? "leader" : "follower";
   output["state"] = is_participating ? state_name : "recovering";
   output["protocol_state"] = state_name;
+  add_lineage_fields(status.lineage, output);
   visit_integer_fields(status, [&](const char* name, uint64_t value) { output[name] = value; });
 }
 
@@ -44,6 +61,7 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
     if (state == kStateNames.end()) return make_error("unknown protocol_state '{}'", state_name);
     ReplicaStatus status{.state = static_cast<ReplicaState>(state - kStateNames.begin()),
                          .is_leader = input.at("role") == "leader",
+                         .lineage = parse_lineage_fields(input),
                          .reason = input.at("reason")};
     visit_integer_fields(status,
                          [&](const char* name, uint64_t& value) { value = input.at(name); });

@@ -13,4 +13,8 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
 // The inverse, for a whole status object.
 Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input);
 
+void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output);
+// Throws nlohmann::json::exception if a field is missing.
+LogLineage parse_lineage_fields(const nlohmann::json& input);
+
 }  // namespace cidrel

@@ -31,6 +31,7 @@ class CheckpointExchange {
 
   CheckpointSource& get_source() { return source_; }
   Scrubber& get_scrubber() { return scrubber_; }
+  const Status& get_fatal_status() const { return transfer_.get_fatal_status(); }
   bool has_peers() const { return !peers_.empty(); }
 
   // See Application::request_state_transfer().

@@ -340,6 +340,7 @@ void ReplicatedStorage::report_damaged_dedup_files() {
 Result<MonotonicTime> ReplicatedStorage::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   CIDREL_RETURN_IF_ERROR(dedup_index_.get_fatal_status());
+  CIDREL_RETURN_IF_ERROR(exchange_.get_fatal_status());
   if (now >= next_maintenance_time_) {
     next_maintenance_time_ = now + options_.maintenance_interval;
     run_maintenance(now);

@@ -21,7 +21,7 @@ inline constexpr std::string_view kStagingDirectoryName = "staging";
 struct StorageEnvironment {
   FileSystem& file_system;
   std::reference_wrapper<TaskRunnerFactory> runner_factory;
-  PeerRpcClient& peers;
+  std::reference_wrapper<PeerRpcClient> peers;
   const StateMachine& state_machine;
   std::string directory;  // The data directory.
   std::string cluster_id;

@@ -6,6 +6,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "protocol/quorum.h"
+#include "storage/prefix_comparison.h"
 
 namespace cidrel {
 
@@ -35,6 +36,7 @@ void StateTransfer::request(TransferRequest request) {
       workers_.front().runner->submit([this] { selector_.forget_source(); }, {});
     }
     downloaded_index_ = {};
+    is_prefix_compared_ = false;
     last_round_time_ = Duration::max();
     progress_ = {};
   }
@@ -95,6 +97,7 @@ void StateTransfer::handle_round_error(const Error& error) {
     log_event(LogLevel::kWarning, "transfer_interrupted", "{}", error.message);
   }
   progress_.last_error = error.message;
+  if (error.error_number == kForeignPrefixError) fatal_status_ = error;
   // A full local disk is no reason to change the source, which would discard the staged files.
   if (plan_ && error.error_number != ENOSPC) {
     workers_.front().runner->submit([this] { selector_.record_failure(); }, {});
@@ -118,12 +121,21 @@ MonotonicTime StateTransfer::poll(MonotonicTime now) {
 void StateTransfer::start_round() {
   submit(
       workers_.front(),
-      [this, request = *request_, downloaded_index = downloaded_index_]() -> Result<DownloadPlan> {
+      [this, request = *request_, downloaded_index = downloaded_index_,
+       unverified_position = is_prefix_compared_
+                                 ? Position{}
+                                 : history_.get_last_position()]() -> Result<DownloadPlan> {
         CIDREL_ASSIGN_OR_RETURN(auto choice, selector_.pin_checkpoint(request, downloaded_index));
+        std::vector<ReplicaIndex> sources{choice.source};
+        std::ranges::remove_copy(request.sources, std::back_inserter(sources), choice.source);
+        CIDREL_RETURN_IF_ERROR(compare_history_prefix(
+            history_, std::min(unverified_position, choice.manifest.summary.position),
+            environment_.peers, sources));
         return plan_download(environment_, choice.source, std::move(choice.manifest),
                              request.damaged_names);
       },
       [this](DownloadPlan plan) {
+        is_prefix_compared_ = plan.manifest->summary.position >= history_.get_last_position();
         progress_.source = plan.source;
         progress_.checkpoint_index = plan.manifest->get_index();
         progress_.total_bytes = progress_.missing_bytes = 0;

@@ -54,6 +54,8 @@ class StateTransfer {
   // Returns, once, the result of a transfer.
   std::optional<FetchedCheckpoint> take_fetched() { return std::exchange(fetched_, std::nullopt); }
 
+  // An Error once the local history has turned out not to be a prefix of the source's.
+  const Status& get_fatal_status() const { return fatal_status_; }
   bool is_active() const { return request_.has_value(); }
   const TransferProgress& get_progress() const { return progress_; }
   void report_metrics(MetricSink& sink) const;
@@ -93,6 +95,8 @@ class StateTransfer {
   uint64_t round_number_ = 0;
   LogIndex downloaded_index_;
   std::optional<LogIndex> fetched_index_;  // Of the previous transfer, if that has finished.
+  bool is_prefix_compared_ = false;
+  Status fatal_status_;
   bool has_failed_ = false;
   MonotonicTime round_start_time_;
   Duration last_round_time_ = Duration::max();  // Of the last finished round.

@@ -33,7 +33,14 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
             : nullptr;
     ReplicaHost& host = replicas_.emplace_back(environment_, index, options.replica_count,
                                                options.replica, archive_store);
-    host.add_poll_observer([this, &host] { invariants_.check_replica(host); });
+    host.add_poll_observer([this, &host] {
+      if (has_unrelated_log(host)) return;
+      if (const ReplicaNode* node = host.get_node();
+          node && node->get_replica().get_log().get_last_index() > LogIndex{}) {
+        served_log_ids_.insert(node->get_replica().get_log_id());
+      }
+      invariants_->check_replica(host);
+    });
     hosts_.push_back(&host);
   }
   for (uint32_t index = 0; index < options.proxy_count; ++index) {
@@ -41,7 +48,9 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
                                             options.proxy, options.replica.protocol));
   }
   network_.add_observer([this](HostIndex source, HostMask, const Message& message) {
-    if (source < kMaxReplicas) invariants_.check_message(replicas_[source], message);
+    if (source < kMaxReplicas && !has_unrelated_log(replicas_[source])) {
+      invariants_->check_message(replicas_[source], message);
+    }
   });
 }
 
@@ -116,14 +125,28 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
     if (contains_replica(unreachable, replica.get_index())) continue;
     if (replica.get_node()) statuses[replica.get_index()] = replica.get_status();
   }
-  const Result<View> view = plan_loss_acceptance(statuses);
-  if (!view) world_.trace("no loss is accepted: {}", view.get_error().message);
-  if (view) environment_.epoch = get_epoch(*view);
-  return view && std::ranges::all_of(replicas_, [&](ReplicaHost& replica) {
-           if (!statuses[replica.get_index()]) return true;
-           world_.run_for(world_.get_random().draw_log_uniform(10us, 5ms));
-           return replica.accept_loss(*view);
-         });
+  const Result<LossPlan> plan = plan_loss_acceptance(statuses, world_.get_random().draw_bits());
+  if (!plan) {
+    world_.trace("no loss is accepted: {}", plan.get_error().message);
+    return false;
+  }
+  unrelated_log_ids_ = served_log_ids_;
+  std::erase_if(unrelated_log_ids_, [&](LogId id) { return plan->lineage.replaces_log(id); });
+  served_log_ids_.insert(plan->lineage.id);
+  // The new log uses the view numbers of an unrelated one again.
+  if (get_epoch(plan->view) <= std::exchange(environment_.epoch, get_epoch(plan->view))) {
+    invariants_.emplace(world_, options_.replica_count);
+  }
+  return std::ranges::all_of(replicas_, [&](ReplicaHost& replica) {
+    if (!statuses[replica.get_index()]) return true;
+    world_.run_for(world_.get_random().draw_log_uniform(10us, 5ms));
+    return replica.accept_loss(*plan);
+  });
+}
+
+bool Cluster::has_unrelated_log(const ReplicaHost& replica) const {
+  return replica.get_node() &&
+         unrelated_log_ids_.contains(replica.get_node()->get_replica().get_log_id());
 }
 
 bool Cluster::require(std::string_view expectation, const std::function<bool()>& condition,

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "simulation/invariant_checker.h"
@@ -34,7 +35,7 @@ class Cluster {
   std::deque<ReplicaHost>& get_replicas() { return replicas_; }
   std::deque<ProxyHost>& get_proxies() { return proxies_; }
   const std::vector<Host*>& get_hosts() const { return hosts_; }
-  size_t get_view_count() const { return invariants_.get_view_count(); }
+  size_t get_view_count() const { return invariants_->get_view_count(); }
   // The normal leader with the highest view, or null.
   ReplicaHost* find_leader();
   uint64_t count_fast_commits() const;
@@ -55,6 +56,10 @@ class Cluster {
   void heal();
   // Does what `cidrel accept-loss` does. Returns whether the plan and every replica accepted it.
   bool accept_loss(ReplicaMask unreachable = 0);
+  // Whether the replica holds a log that the last accept_loss() knew nothing of. It must then stop.
+  bool has_unrelated_log(const ReplicaHost& replica) const;
+  void mark_log_unrelated(LogId id) { unrelated_log_ids_.insert(id); }
+  bool has_unrelated_logs() const { return !unrelated_log_ids_.empty(); }
   bool require(std::string_view expectation, const std::function<bool()>& condition,
                Duration timeout = 20s);
   // Waits until all replicas are normal in one view with the same log, all of it committed and
@@ -74,12 +79,14 @@ class Cluster {
   ClusterOptions options_;
   Network network_{world_};
   HostEnvironment environment_{world_, network_};
-  InvariantChecker invariants_{world_, options_.replica_count};
+  std::optional<InvariantChecker> invariants_{std::in_place, world_, options_.replica_count};
   SimulatedFileSystem archive_disk_{world_.get_scheduler()};
   std::deque<Attempt> history_;
   std::deque<ReplicaHost> replicas_;
   std::deque<ProxyHost> proxies_;
   std::vector<Host*> hosts_;
+  std::set<LogId> served_log_ids_;
+  std::set<LogId> unrelated_log_ids_;
   uint64_t connection_count_ = 0;
 };
 

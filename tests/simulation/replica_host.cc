@@ -152,10 +152,10 @@ bool ReplicaHost::transfer_leadership(std::optional<ReplicaIndex> successor) {
   return get_node() && node_->get_replica().transfer_leadership(read_clock(), successor).is_ok();
 }
 
-bool ReplicaHost::accept_loss(View new_view) {
-  world_.trace("{} is asked to accept a loss in view {}", get_name(), new_view);
+bool ReplicaHost::accept_loss(const LossPlan& plan) {
+  world_.trace("{} is asked to accept a loss in view {}", get_name(), plan.view);
   request_poll();
-  return get_node() && node_->get_replica().accept_loss(read_clock(), new_view).is_ok();
+  return get_node() && node_->get_replica().accept_loss(read_clock(), plan).is_ok();
 }
 
 void ReplicaHost::stop_cleanly() {

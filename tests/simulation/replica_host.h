@@ -34,7 +34,7 @@ class ReplicaHost final : public Host {
 
   // The operator's commands. Each returns whether the running process accepted it.
   bool transfer_leadership(std::optional<ReplicaIndex> successor);
-  bool accept_loss(View new_view);
+  bool accept_loss(const LossPlan& plan);
 
   // Each of these ends the process, if it runs.
   void stop_cleanly();

@@ -107,20 +107,22 @@ void run_with_faults(Cluster& cluster, FaultInjector& faults, uint64_t command_c
 }
 
 // Destroys too many disks, and resumes from the best remaining log as an operator would. A minority
-// of replicas is unreachable meanwhile, and returns later with the abandoned log.
-void accept_random_loss(Cluster& cluster, Workload& workload) {
+// of replicas is unreachable meanwhile, and keeps the abandoned log. It is drawn from `candidates`.
+// Returns that minority.
+ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
   const Quorums quorums(cluster.get_options().replica_count);
-  workload.stop();
   cluster.get_network().remove_all_rules();
   ReplicaMask absent = 0;
   uint32_t complete_count = 0;
-  // Without a complete disk among those present, each absent replica has state to discard.
-  const double survival_probability = random.draw_choice({0.0, 0.7, 0.7});
+  // Without a complete disk among those present, each absent replica has an unrelated log.
+  const double survival_probability =
+      candidates == quorums.get_all_replicas() ? random.draw_choice({0.0, 0.7, 0.7}) : 0;
   for (ReplicaHost& replica : cluster.get_replicas()) {
     replica.repair_hardware();
     const bool is_intact = !replica.may_be_incomplete();
+    if (!contains_replica(candidates, replica.get_index())) continue;
     if (is_intact && count_replicas(absent) < quorums.get_fault_limit() &&
         random.draw_chance(0.4)) {
       absent |= replica.get_host_mask();
@@ -143,10 +145,36 @@ void accept_random_loss(Cluster& cluster, Workload& workload) {
   if (!cluster.accept_loss(absent)) world.report_violation("accept-loss was refused");
   cluster.require("the new epoch to begin", [&] {
     return std::ranges::all_of(present, [](ReplicaHost& replica) {
-      return get_epoch(replica.get_status().last_normal_view) == 1 && !replica.may_be_incomplete();
+      const ReplicaStatus status = replica.get_status();
+      return get_epoch(status.view) > 0 &&
+             get_epoch(status.last_normal_view) == get_epoch(status.view) &&
+             !replica.may_be_incomplete();
     });
   });
   cluster.get_network().remove_rule(isolation);
+  return absent;
+}
+
+// A repetition resumes from the replicas that the first acceptance has left out, and so knows
+// nothing of it. The operator replaces the disks of the replicas that stop.
+void accept_random_losses(Cluster& cluster, Workload& workload) {
+  workload.stop();
+  const ReplicaMask all = Quorums(cluster.get_options().replica_count).get_all_replicas();
+  ReplicaMask absent = accept_random_loss(cluster, all);
+  if (cluster.get_world().get_random().draw_chance(0.3)) {
+    absent = accept_random_loss(cluster, all & ~absent);
+  }
+  for_each_replica(cluster.has_unrelated_logs() ? absent : 0, [&](ReplicaIndex index) {
+    ReplicaHost& replica = cluster.get_replica(index);
+    replica.start();
+    cluster.require("a replica with an unrelated log to stop", [&] {
+      return replica.get_node() && (!cluster.has_unrelated_log(replica) ||
+                                    replica.get_status().state == ReplicaState::kDiverged);
+    });
+    if (!cluster.has_unrelated_log(replica)) return;
+    replica.wipe_disk();
+    replica.start();
+  });
   cluster.exclude_attempts(0, cluster.get_history().size());
   workload.change_namespace();
   workload.start();
@@ -265,7 +293,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   if (random.draw_chance(0.9)) workload.require_progress(1);
   if (options.replica_count > 1 && random.draw_chance(0.15)) {
     run_with_faults(cluster, faults, random.draw_log_uniform(10, 500));
-    accept_random_loss(cluster, workload);
+    accept_random_losses(cluster, workload);
   }
   run_with_faults(cluster, faults, kCommandsUnderFaults);
   if (!world.get_violation()) require_majority_progress(cluster, workload);

@@ -29,7 +29,18 @@ class LossScenario : public Scenario {
     get_network().remove_rule(partition);
     world_.run_for(1s);
     ASSERT_EQ(cluster_->find_leader(), nullptr);
+    accept_loss();
+  }
+
+  // A proxy closes its connections when it learns of the new log.
+  void accept_loss() {
+    const std::string log_id = cluster_->get_proxy(0).get_status().log_id;
     ASSERT_TRUE(cluster_->accept_loss());
+    wait_until("a new log_id on every proxy", [&] {
+      return std::ranges::none_of(cluster_->get_proxies(), [&](const ProxyHost& proxy) {
+        return proxy.get_status().log_id == log_id;
+      });
+    });
   }
 
   void expect_abandoned_replica_to_rejoin(int new_count) {
@@ -86,8 +97,59 @@ TEST_P(LossScenario, FlushedCommandsSurvivePowerLossOnAllWithMemoryDurability) {
   cluster_->start_all();
   world_.run_for(1s);
   ASSERT_EQ(cluster_->find_leader(), nullptr);
-  ASSERT_TRUE(cluster_->accept_loss());
+  accept_loss();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 200);
+}
+
+// The source gets the command only after the operator has given up on it, and service has resumed.
+TEST_P(LossScenario, S22_LateAcceptanceDoesNotReplaceAServingMajority) {
+  start_cluster();
+  commit_credits(0, "kept", 10);
+  LossPlan plan{.view = Quorums(5).get_next_view_of(4, View{uint64_t{1} << kEpochShift}),
+                .lineage = {.id = make_log_id(1)}};
+  plan.lineage.add_replaced_log(get_replica(4).get_status().lineage.id);
+  cluster_->mark_log_unrelated(plan.lineage.id);
+  const RuleId partition = get_network().isolate_hosts(get_replica_mask(4));
+  commit_credits(0, "kept", 20);
+  ASSERT_TRUE(get_replica(4).accept_loss(plan));
+  world_.run_for(10ms);
+  get_network().remove_rule(partition);
+
+  wait_until("replica 4 to stop",
+             [&] { return get_replica(4).get_status().state == ReplicaState::kDiverged; });
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 30);
+  get_replica(4).wipe_disk();
+}
+
+TEST_P(LossScenario, OldDisksOfAMajorityDoNotReviveAnAbandonedLog) {
+  start_cluster();
+  commit_credits(0, "kept", 10);
+  wait_for_convergence();
+  std::vector<DiskImage> images;
+  for (const ReplicaIndex index : {0, 1, 2}) {
+    images.push_back(get_replica(index).get_disk().copy_image());
+    get_replica(index).wipe_disk();
+  }
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  commit_credits(0, "kept", 5);
+  wait_for_convergence();
+
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).restore_disk(images[index]);
+  for (const ReplicaIndex index : {0, 1, 2}) {
+    // The replicas of the new log answer first.
+    const RuleId rule = get_network().add_rule({get_replica_mask(0, 1, 2), get_mask(index)});
+    get_replica(index).start();
+    world_.run_for(100ms);
+    get_network().remove_rule(rule);
+  }
+  world_.run_for(1s);
+  for (const ReplicaIndex index : {0, 1, 2}) EXPECT_FALSE(get_replica(index).is_normal());
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 15);
 }
 
 }  // namespace

@@ -146,7 +146,7 @@ TEST_P(RecoveryScenario, NormalReplicaRecoversOnceAPeerKnowsALaterIncarnation) {
   Bytes buffer;
   const RecoveryRequest request{.incarnations = {{0, 0, 0, 5}}};
   get_network().send(PeerId{3}, PeerId{0},
-                     encode_tagged<Message>(kMessageVersion, request, buffer));
+                     encode_message(request, get_replica(0).get_status().lineage.id, buffer));
   wait_until("incarnation 6", [&] { return get_subject().get_status().incarnation == 6; });
 }
 

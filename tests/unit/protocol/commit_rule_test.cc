@@ -70,12 +70,12 @@ TEST(LossAcceptance, ChoosesTheLogWithTheCommittedEntries) {
   const ReplicaStatus empty = make_status(ReplicaState::kRecovering, 0, 0, 0);
   const ReplicaStatus damaged = make_status(ReplicaState::kRecovering, 9, 0, 0);
   const ReplicaStatus survivor = make_status(ReplicaState::kNormal, 8, 90, 100);
-  const View view = *plan_loss_acceptance({empty, damaged, std::nullopt, survivor, empty});
+  const View view = plan_loss_acceptance({empty, damaged, std::nullopt, survivor, empty}, 1)->view;
   EXPECT_EQ(Quorums(5).get_leader(view), 3);
   EXPECT_EQ(get_epoch(view), 1);
 
-  EXPECT_FALSE(plan_loss_acceptance({survivor, survivor, empty}));
-  EXPECT_FALSE(plan_loss_acceptance({std::nullopt, std::nullopt, empty}));
+  EXPECT_FALSE(plan_loss_acceptance({survivor, survivor, empty}, 1));
+  EXPECT_FALSE(plan_loss_acceptance({std::nullopt, std::nullopt, empty}, 1));
 }
 
 }  // namespace

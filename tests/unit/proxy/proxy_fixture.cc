@@ -112,7 +112,8 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
                                              node.log, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
-          if (index != paused_replica_) return get_application(index).read_history(request);
+          if (index != paused_replica_)
+            return get_application(index).read_history(request.substr(sizeof(LogId)));
           scheduler_.add_blocking_time(3s);
           return make_error("the call timed out");
         });

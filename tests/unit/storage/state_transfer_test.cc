@@ -40,6 +40,18 @@ TEST_F(StateTransferTest, PublishesNoCheckpointWithoutItsHistory) {
   EXPECT_EQ(history.get_missing_count(), 0);
 }
 
+TEST_F(StateTransferTest, StopsInsteadOfKeepingAForeignHistory) {
+  local.log.clear();
+  local.extend_log(50);
+  ASSERT_TRUE(local.replay_log());
+  const Position position = local.storage->get_commit_position();
+  local.log = peers[0].log;
+  EXPECT_FALSE(transfer_state(1s));
+  ASSERT_FALSE(local.fatal_status);
+  EXPECT_THAT(local.fatal_status.get_error().message, HasSubstr("differs from that of replica 1"));
+  EXPECT_EQ(local.storage->get_history().get_last_position(), position);
+}
+
 TEST_F(StateTransferTest, RespectsRateLimitAndReportsProgress) {
   limit_transfer_rate();
   ASSERT_FALSE(transfer_state(200ms));

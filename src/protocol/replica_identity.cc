@@ -1,0 +1,70 @@
+// The replica's moves from one log to another.
+
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/replica.h"
+
+namespace cidrel {
+
+LogId Replica::get_stored_log_id() const {
+  const bool is_verified = context_.state != ReplicaState::kDiverged &&
+                           get_epoch(context_.commit_view) == get_epoch(context_.get_view());
+  return is_verified ? context_.get_log_id() : LogId{};
+}
+
+void Replica::update_membership() {
+  if (context_.state == ReplicaState::kDiverged) return;
+  const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
+  const bool is_new = context_.metadata.get().is_newly_formatted;
+  // The other founding members may have begun a moment earlier.
+  if (is_new && membership_.update_founding_id(majority)) {
+    needs_heartbeat_round_ = true;
+    return;
+  }
+  if (!majority) return;
+  if (!majority->conflict.empty()) {
+    CIDREL_PROBE("protocol.foreign_log_stopped");
+    return stop_on_contradiction(majority->conflict);
+  }
+  log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority serves",
+            format_log_id(majority->lineage.id));
+  membership_.join_log(majority->lineage);
+  needs_heartbeat_round_ = true;
+  const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
+  if (is_later_epoch) context_.metadata.modify().view = majority->view;
+  // Only a restart checks whether this is an old copy of a disk that has voted in that log.
+  if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
+    start_recovery("the disk lacks the log that a majority serves");
+  }
+}
+
+Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
+  context_.now = now;
+  const Metadata& metadata = context_.metadata.get();
+  const LogId log_id = context_.get_log_id();
+  // The replica may have followed a majority that got the command first.
+  const bool has_joined = log_id == plan.lineage.id;
+  if (has_joined &&
+      (metadata.view > plan.view || get_epoch(metadata.last_normal_view) == get_epoch(plan.view))) {
+    return {};
+  }
+  const bool is_planned =
+      get_epoch(metadata.view) < get_epoch(plan.view) &&
+      (log_id == LogId{} || metadata.is_newly_formatted || plan.lineage.replaces_log(log_id));
+  if (context_.state == ReplicaState::kDiverged || !(has_joined || is_planned)) {
+    return make_error("replica {} has log_id {:?} and view {}, which the plan does not replace",
+                      context_.self, format_log_id(log_id), metadata.view);
+  }
+  log_event(LogLevel::kWarning, "loss_accepted",
+            "the operator accepts a loss; new log_id {:?}, new view {}",
+            format_log_id(plan.lineage.id), plan.view);
+  if (!has_joined) membership_.join_log(plan.lineage);
+  if (!is_participating()) context_.metadata.take_new_incarnation(get_epoch(plan.view));
+  context_.metadata.modify().is_complete = true;
+  context_.metadata.modify().is_newly_formatted = false;
+  start_view_change(plan.view);
+  if (context_.get_leader() == context_.self) view_change_->start_with_own_log();
+  return {};
+}
+
+}  // namespace cidrel

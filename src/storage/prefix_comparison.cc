@@ -1,0 +1,31 @@
+#include "storage/prefix_comparison.h"
+
+#include "base/coverage.h"
+#include "storage/transfer_messages.h"
+
+namespace cidrel {
+
+Status compare_history_prefix(History& history, Position last_position, PeerRpcClient& peers,
+                              std::span<const ReplicaIndex> sources) {
+  if (last_position == Position{}) return {};
+  const HistoryReadRequest request{
+      .from = last_position, .max_count = 1, .is_archive_allowed = false};
+  const Result<HistoryPage> local = history.read(request);
+  if (!local || local->entry_count == 0) return {};
+  for (const ReplicaIndex source : sources) {
+    const Result<HistoryPage> remote = read_history_from_replica(peers, source, request);
+    if (!remote && source == sources.front() && is_unanswered_call(remote.get_error())) {
+      return remote.get_error();
+    }
+    if (!remote || remote->entry_count == 0) continue;
+    CIDREL_PROBE("transfer.prefix_compared");
+    if (local->entries == remote->entries) return {};
+    return Error{fmt::format("this replica's history differs from that of replica {} at "
+                             "position {}; move its data directory away and start it again",
+                             source, last_position),
+                 kForeignPrefixError};
+  }
+  return {};
+}
+
+}  // namespace cidrel

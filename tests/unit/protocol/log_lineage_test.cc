@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+
+#include "protocol/loss_acceptance.h"
+#include "protocol/wal_replay.h"
+
+namespace cidrel {
+namespace {
+
+std::optional<LogLineage> replay_lineage(const Metadata& metadata, ByteView payload) {
+  Bytes record;
+  encode_tagged<WalRecord>(kWalRecordVersion, metadata, record);
+  WalReplay replay({});
+  replay.handle_record(WalSequence{1}, record.append(payload));
+  return replay.finish()->lineage;
+}
+
+TEST(LogLineage, IsDerivedOnlyForAFoundedLogOfTheFirstRelease) {
+  const LogLineage lineage{.id = make_log_id(7), .replaced_ids = {make_log_id(99)}};
+  EXPECT_EQ(replay_lineage({}, encode_values(lineage)), lineage);
+  EXPECT_EQ(replay_lineage({.is_newly_formatted = true}, ""), LogLineage{});
+  EXPECT_EQ(replay_lineage({.is_complete = true}, ""), std::nullopt);
+}
+
+TEST(LogLineage, DerivedIdDependsOnClusterAndEpoch) {
+  EXPECT_NE(derive_lineage("a", 0).id, derive_lineage("b", 0).id);
+  EXPECT_THAT(derive_lineage("a", 2).replaced_ids,
+              testing::ElementsAre(derive_lineage("a", 1).id, derive_lineage("a", 0).id));
+  EXPECT_FALSE(derive_lineage("a", 2).replaces_log(derive_lineage("a", 2).id));
+}
+
+TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
+  const auto make_status = [](uint64_t epoch, const LogLineage& lineage) {
+    const View view{epoch << kEpochShift};
+    return ReplicaStatus{
+        .view = view, .last_normal_view = view, .last_index = {10}, .lineage = lineage};
+  };
+  const ReplicaStatus empty{.state = ReplicaState::kRecovering};
+  const ReplicaStatus newest = make_status(2, derive_lineage("a", 2));
+  const auto plan =
+      plan_loss_acceptance({make_status(1, derive_lineage("a", 1)), newest, empty}, 8);
+  EXPECT_EQ(plan->lineage.replaced_ids, derive_lineage("a", 3).replaced_ids);
+  EXPECT_THAT(plan_loss_acceptance({make_status(1, derive_lineage("b", 1)), newest, empty}, 8)
+                  .get_error()
+                  .message,
+              testing::HasSubstr("unrelated log_id"));
+}
+
+}  // namespace
+}  // namespace cidrel
