@@ -164,16 +164,26 @@ void accept_random_losses(Cluster& cluster, Workload& workload) {
   if (cluster.get_world().get_random().draw_chance(0.3)) {
     absent = accept_random_loss(cluster, all & ~absent);
   }
+  // An old disk may bring such a log back at any later time.
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    const auto has_stopped = [&cluster, &replica] {
+      return cluster.has_unrelated_log(replica) &&
+             replica.get_status().state == ReplicaState::kDiverged;
+    };
+    replica.add_poll_observer([&cluster, &replica, has_stopped] {
+      if (!has_stopped()) return;
+      cluster.get_world().get_scheduler().schedule_after(1ms, [&replica, has_stopped] {
+        if (!has_stopped()) return;
+        replica.wipe_disk();
+        replica.start();
+      });
+    });
+  }
   for_each_replica(cluster.has_unrelated_logs() ? absent : 0, [&](ReplicaIndex index) {
     ReplicaHost& replica = cluster.get_replica(index);
     replica.start();
-    cluster.require("a replica with an unrelated log to stop", [&] {
-      return replica.get_node() && (!cluster.has_unrelated_log(replica) ||
-                                    replica.get_status().state == ReplicaState::kDiverged);
-    });
-    if (!cluster.has_unrelated_log(replica)) return;
-    replica.wipe_disk();
-    replica.start();
+    cluster.require("a replica with an unrelated log to stop",
+                    [&] { return replica.get_node() && !cluster.has_unrelated_log(replica); });
   });
   cluster.exclude_attempts(0, cluster.get_history().size());
   workload.change_namespace();
