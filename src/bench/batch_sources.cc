@@ -5,6 +5,7 @@
 #include "clock/software_clock.h"
 #include "net/udp_transport.h"
 #include "node/admin_client.h"
+#include "node/agreement_gate.h"
 #include "os/entropy.h"
 #include "protocol/submitter.h"
 #include "proxy/reply_renderer.h"
@@ -69,14 +70,17 @@ class BatchSources final : public RequestChannel {
         quorum_deadline_(read_monotonic_time() + plan.client_timeout),
         next_connection_id_(share.first_connection_id) {}
 
-  Status open_sources(const Config& config, size_t source_count) {
+  Status open_sources(const Config& config, const StateMachine& state_machine,
+                      size_t source_count) {
     if (!codec_.has_ledger_commands())
       return make_error("--target replicas requires the ledger state machine");
     CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(PollMode::kOff));
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
+    const ClusterSettings settings =
+        list_cluster_settings({list_replica_names(config), &state_machine});
     while (sources_.size() < source_count) {
       CIDREL_RETURN_IF_ERROR(
-          sources_.emplace_back(std::make_unique<Source>(*this))->open(config, key_ring));
+          sources_.emplace_back(std::make_unique<Source>(*this))->open(config, key_ring, settings));
     }
     return {};
   }
@@ -141,7 +145,7 @@ class BatchSources final : public RequestChannel {
   struct Source final : CommitListener {
     explicit Source(BatchSources& channel) : owner(channel) {}
 
-    Status open(const Config& config, const KeyRing& key_ring) {
+    Status open(const Config& config, const KeyRing& key_ring, const ClusterSettings& settings) {
       std::vector<SocketAddress> addresses;
       for (const NodeConfig& replica : config.replicas) {
         CIDREL_ASSIGN_OR_RETURN(addresses.emplace_back(), SocketAddress::resolve(replica.address));
@@ -159,14 +163,23 @@ class BatchSources final : public RequestChannel {
       for (ReplicaIndex replica = 0; replica < addresses.size(); ++replica) {
         transport->set_replica_address(replica, addresses[replica]);
       }
-      submitter =
-          std::make_unique<Submitter>(parameters.replica_count, incarnation, config.protocol,
-                                      *transport, *this, owner.clock_.read());
+      gate.emplace(
+          AgreementGate::Parameters{
+              .name = "bench",
+              .replica_count = parameters.replica_count,
+              .settings = settings,
+              .get_peer_address =
+                  [this](PeerId peer) { return transport->get_peer_address(peer).to_string(); }},
+          *transport);
+      submitter = std::make_unique<Submitter>(parameters.replica_count, incarnation,
+                                              config.protocol, *gate, *this, owner.clock_.read());
       return {};
     }
 
     void handle_message(MonotonicTime now, PeerId sender, ByteView message) {
-      submitter->handle_message(owner.clock_.convert_to_reading(now), sender, message);
+      const std::optional<ByteView> admitted = gate->admit_message(now, sender, message);
+      if (admitted)
+        submitter->handle_message(owner.clock_.convert_to_reading(now), sender, *admitted);
       poll_time = {};
     }
 
@@ -185,6 +198,7 @@ class BatchSources final : public RequestChannel {
 
     BatchSources& owner;
     std::unique_ptr<UdpTransport> transport;
+    std::optional<AgreementGate> gate;
     std::unique_ptr<Submitter> submitter;
     boost::unordered_flat_map<uint64_t, PendingRequest> pending_requests;  // By sequence.
     MonotonicTime poll_time;
@@ -207,7 +221,8 @@ Result<std::unique_ptr<RequestChannel>> create_batch_sources(const LoadPlan& pla
                                                              const WorkerShare& share,
                                                              ReplyListener& listener) {
   auto sources = std::make_unique<BatchSources>(plan, share, listener);
-  CIDREL_RETURN_IF_ERROR(sources->open_sources(*plan.config, share.active_count));
+  CIDREL_RETURN_IF_ERROR(
+      sources->open_sources(*plan.config, *plan.state_machine, share.active_count));
   return std::unique_ptr<RequestChannel>(std::move(sources));
 }
 

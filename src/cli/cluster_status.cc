@@ -1,32 +1,138 @@
 #include "cli/cluster_status.h"
 
-namespace cidrel {
+#include <mutex>
+#include <set>
+#include <thread>
 
-std::vector<nlohmann::json> fetch_node_statuses(AdminClient& client,
-                                                const std::vector<NodeConfig>& nodes) {
-  constexpr Duration kStatusTimeout = 1200ms;
-  auto results = client.call_all(nodes, "status", nlohmann::json::object(), kStatusTimeout);
-  std::vector<nlohmann::json> statuses;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const NodeConfig& node = nodes[index];
-    Result<nlohmann::json>& result = results[index];
-    if (result && result->value("name", "") != node.name) {
-      result = make_error("{} belongs to {}", node.address, result->value("name", ""));
+#include "clock/software_clock.h"
+
+namespace cidrel {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kStatusTimeout = 1200ms;
+constexpr Duration kSurveyTimeout = 1500ms;
+
+// Compares a node's settings with those of this program and its configuration file.
+void add_client_mismatch(const AdminClient& client, json& status) {
+  // Release 0.1.0 reports no settings.
+  const json values = status.value("settings", json{{"message_version", "4"}});
+  ClusterSettings settings;
+  for (const auto& [name, value] : values.items()) settings.push_back({name, value});
+  const std::string mismatch =
+      describe_mismatch(status.value("name", ""), settings, "this command", client.get_settings());
+  if (!mismatch.empty()) status["mismatches"].push_back(mismatch);
+}
+
+// Without `is_listed`, `node` is a replica's record, and the process may have been replaced.
+json convert_to_status(const AdminClient& client, const NodeConfig& node, Result<json> result,
+                       bool is_listed = true) {
+  if (result && is_listed && result->value("name", "") != node.name) {
+    result = make_error("{} belongs to {}", node.address, result->value("name", ""));
+  }
+  if (!result) {
+    return {{"name", node.name},
+            {"zone", node.zone},
+            {"reachable", false},
+            {"reason", result.get_error().message}};
+  }
+  add_client_mismatch(client, *result);
+  return *std::move(result);
+}
+
+// A listed proxy whose address is a host name is also found under its numeric address.
+bool is_same_process(const json& listed, const json& unlisted) {
+  return listed["name"] == unlisted["name"] &&
+         listed.value("instance_id", "") == unlisted.value("instance_id", "");
+}
+
+class ClusterSurvey {
+ public:
+  ClusterSurvey(AdminClient& client, const Config& config) : client_(client) {
+    for (const NodeConfig& node : config.list_nodes()) {
+      listed_nodes_.push_back({node, {}});
+      called_addresses_.insert(node.address);
     }
-    statuses.push_back(result ? std::move(*result)
-                              : nlohmann::json{{"name", node.name},
-                                               {"zone", node.zone},
-                                               {"reachable", false},
-                                               {"reason", result.get_error().message}});
+  }
+
+  std::vector<SurveyedNode> fetch_nodes() {
+    // Each replica's proxies are called as soon as it answers, so the timeouts do not add up.
+    std::vector<std::jthread> threads;
+    threads.reserve(listed_nodes_.size());
+    for (SurveyedNode& node : listed_nodes_) threads.emplace_back([&] { fetch_listed_node(node); });
+    threads.clear();
+
+    std::vector<SurveyedNode> nodes = listed_nodes_;
+    for (const auto& entry : unlisted_proxies_) {
+      const auto is_duplicate = [&](const SurveyedNode& listed) {
+        return is_same_process(listed.status, entry.second.status);
+      };
+      if (std::ranges::none_of(listed_nodes_, is_duplicate)) nodes.push_back(entry.second);
+    }
+    return nodes;
+  }
+
+ private:
+  void fetch_listed_node(SurveyedNode& node) {
+    node.status = convert_to_status(
+        client_, node.config, client_.call(node.config, "status", json::object(), kStatusTimeout));
+    const std::vector<NodeConfig> proxies = take_uncalled_proxies(node.status);
+    auto results =
+        client_.call_all(proxies, "status", json::object(), deadline_ - read_monotonic_time());
+    const std::lock_guard lock(mutex_);
+    for (size_t index = 0; index < proxies.size(); ++index) {
+      // Such a proxy has exited, and nothing says that it will start again.
+      if (!results[index] && results[index].get_error().error_number == ECONNREFUSED) continue;
+      SurveyedNode proxy{proxies[index], convert_to_status(client_, proxies[index],
+                                                           std::move(results[index]), false)};
+      proxy.config.name = proxy.status.value("name", "");
+      proxy.status["unlisted_address"] = proxy.config.address;
+      unlisted_proxies_.emplace(proxies[index].address, std::move(proxy));
+    }
+  }
+
+  std::vector<NodeConfig> take_uncalled_proxies(json& status) {
+    const std::lock_guard lock(mutex_);
+    std::vector<NodeConfig> proxies;
+    for (const json& entry : status.value("known_proxies", json::array())) {
+      NodeConfig proxy{entry.value("name", ""), entry.value("zone", ""),
+                       entry.value("address", "")};
+      if (proxy.name.empty()) proxy.name = proxy.address;
+      if (called_addresses_.insert(proxy.address).second) proxies.push_back(std::move(proxy));
+    }
+    status.erase("known_proxies");
+    return proxies;
+  }
+
+  AdminClient& client_;
+  const MonotonicTime deadline_ = read_monotonic_time() + kSurveyTimeout;
+  std::vector<SurveyedNode> listed_nodes_;
+  std::mutex mutex_;
+  std::set<std::string> called_addresses_;
+  std::map<std::string, SurveyedNode> unlisted_proxies_;  // By address.
+};
+
+}  // namespace
+
+std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<NodeConfig>& nodes) {
+  auto results = client.call_all(nodes, "status", json::object(), kStatusTimeout);
+  std::vector<json> statuses(nodes.size());
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    statuses[index] = convert_to_status(client, nodes[index], std::move(results[index]));
   }
   return statuses;
 }
 
-bool is_node_reachable(const nlohmann::json& status) { return status.value("reachable", false); }
+std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config) {
+  return ClusterSurvey(client, config).fetch_nodes();
+}
 
-bool is_node_ready(const nlohmann::json& status) { return status.value("ready", false); }
+bool is_node_reachable(const json& status) { return status.value("reachable", false); }
 
-std::string get_node_reason(const nlohmann::json& status) {
+bool is_node_ready(const json& status) { return status.value("ready", false); }
+
+std::string get_node_reason(const json& status) {
   const auto reason = status.find("reason");
   return reason != status.end() && reason->is_string() ? reason->get<std::string>() : "";
 }

@@ -14,6 +14,15 @@ namespace cidrel {
 std::vector<nlohmann::json> fetch_node_statuses(AdminClient& client,
                                                 const std::vector<NodeConfig>& nodes);
 
+struct SurveyedNode {
+  NodeConfig config;
+  nlohmann::json status;
+};
+
+// Like fetch_node_statuses() for Config::list_nodes(), followed by the proxies that a replica knows
+// and `config` lacks. The status of such a proxy has its address under "unlisted_address".
+std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config);
+
 bool is_node_reachable(const nlohmann::json& status);
 bool is_node_ready(const nlohmann::json& status);
 // Returns why the node does not serve, or "".

@@ -29,9 +29,9 @@ struct KeyFile {
   Fingerprints list_fingerprints() const {
     return KeyRing(config.cluster_id, keys).list_fingerprints();
   }
-  Result<std::vector<nlohmann::json>> fetch_statuses() const {
+  Result<std::vector<SurveyedNode>> survey_nodes() const {
     CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-    return fetch_node_statuses(*client, config.list_nodes());
+    return survey_cluster(*client, config);
   }
 };
 
@@ -55,10 +55,12 @@ Result<std::vector<Bytes>::iterator> find_key(KeyFile& file, const std::string& 
 
 // Saves `file` if every node would still share keys, in both directions, with a node that loads it.
 Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const auto statuses, file.fetch_statuses());
+  CIDREL_ASSIGN_OR_RETURN(const auto nodes, file.survey_nodes());
   const Fingerprints planned = file.list_fingerprints();
-  for (const nlohmann::json& status : statuses) {
-    const std::string name = status["name"];
+  for (const auto& [node, status] : nodes) {
+    const std::string name = status.contains("unlisted_address")
+                                 ? fmt::format("{} at {}", node.name, node.address)
+                                 : node.name;
     const Fingerprints loaded = get_node_fingerprints(status);
     if (loaded.empty()) {
       if (arguments.skips_unreachable) continue;
@@ -75,14 +77,14 @@ Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
 }
 
 Status list_keys(KeyFile& file, const KeyArguments&) {
-  CIDREL_ASSIGN_OR_RETURN(const auto statuses, file.fetch_statuses());
+  CIDREL_ASSIGN_OR_RETURN(const auto nodes, file.survey_nodes());
   TextTable table = {{"HOLDER", "SENDS WITH", "ACCEPTS"}};
   const auto add_row = [&](const std::string& holder, const Fingerprints& fingerprints) {
     table.push_back({holder, fingerprints.empty() ? "unreachable" : fingerprints.front(),
                      fmt::to_string(fmt::join(fingerprints, " "))});
   };
   add_row("(file)", file.list_fingerprints());
-  for (const auto& status : statuses) add_row(status["name"], get_node_fingerprints(status));
+  for (const auto& [node, status] : nodes) add_row(node.name, get_node_fingerprints(status));
   fmt::print("{}", format_text_table(table));
   return {};
 }

@@ -1,5 +1,8 @@
+#include <algorithm>
+
+#include "cli/cluster_status.h"
 #include "cli/command.h"
-#include "node/admin_client.h"
+#include "config/config_changes.h"
 
 namespace cidrel {
 namespace {
@@ -11,29 +14,79 @@ struct ReloadArguments {
   std::vector<std::string> node_names;
 };
 
-Status reload_nodes(const ReloadArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+Result<std::vector<NodeConfig>> select_nodes(AdminClient& client, const Config& config,
+                                             const std::vector<std::string>& names) {
   std::vector<NodeConfig> nodes;
-  for (const std::string& name : arguments.node_names) {
-    CIDREL_ASSIGN_OR_RETURN(nodes.emplace_back(), config.find_node(name));
+  for (const auto& [node, status] : survey_cluster(client, config)) {
+    if (names.empty() || std::ranges::count(names, node.name) > 0) nodes.push_back(node);
   }
-  if (nodes.empty()) nodes = config.list_nodes();
-
-  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-  const auto results = client->call_all(nodes, "reload", nlohmann::json::object(), kReloadTimeout);
-  std::string failures;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    const std::string& name = nodes[index].name;
-    if (results[index]) {
-      fmt::print("{}: reloaded\n", name);
-    } else if (results[index].get_error().error_number == ECONNREFUSED &&
-               arguments.node_names.empty()) {
-      fmt::print("{}: down; it reads its files when it starts\n", name);
-    } else {
-      failures += fmt::format("\n  {}: {}", name, results[index].get_error().message);
+  for (const std::string& name : names) {
+    if (std::ranges::count(nodes, name, &NodeConfig::name) == 0) {
+      return config.find_node(name).get_error();
     }
   }
-  return failures.empty() ? Status() : make_error("some nodes did not reload:{}", failures);
+  return nodes;
+}
+
+// Prints what `node` did not apply. A node reads its own files, so this fails if those lack a
+// reloadable setting of `config`, or its `key_fingerprints`.
+Status check_reload(const Config& config, const std::vector<std::string>& key_fingerprints,
+                    const NodeConfig& node, const nlohmann::json& response) {
+  if (response.value("name", "") != node.name) {
+    return make_error("{} belongs to {}", node.address, response.value("name", ""));
+  }
+  fmt::print("{}: reloaded\n", node.name);
+  const auto file_settings = response.value("file_settings", SettingValues());
+  for (const std::string& difference : list_setting_differences(
+           response.value("running_settings", SettingValues()), file_settings)) {
+    fmt::print("{}: not applied until its restart: {}\n", node.name, difference);
+  }
+  // An unlisted proxy's own entry is not in `config`.
+  SettingValues expected_settings = list_startup_settings(config, node.name);
+  expected_settings.insert(file_settings.begin(), file_settings.end());
+  for (const std::string& difference : list_setting_differences(file_settings, expected_settings)) {
+    fmt::print("{}: not applied, because in its own file {}\n", node.name, difference);
+  }
+
+  const NodeKind kind =
+      config.find_replica_index(node.name) ? NodeKind::kReplica : NodeKind::kProxy;
+  SettingValues actual = response.value("reloadable_settings", SettingValues());
+  SettingValues expected = list_reloadable_settings(config, kind);
+  actual["the key ring"] = response.at("key_fingerprints").dump();
+  expected["the key ring"] = nlohmann::json(key_fingerprints).dump();
+  const std::vector<std::string> differences = list_setting_differences(actual, expected);
+  if (differences.empty()) return {};
+  return make_error("in its own files, {}; copy the current ones to the host of {}",
+                    fmt::join(differences, "; "), node.address);
+}
+
+Status reload_nodes(const ReloadArguments& arguments) {
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  CIDREL_ASSIGN_OR_RETURN(const auto nodes, select_nodes(*client, config, arguments.node_names));
+  const auto results = client->call_all(nodes, "reload", nlohmann::json::object(), kReloadTimeout);
+  const bool is_for_all_nodes = arguments.node_names.empty();
+  std::string failures;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeConfig& node = nodes[index];
+    const Status status =
+        results[index] ? check_reload(config, key_ring.list_fingerprints(), node, *results[index])
+                       : results[index].get_error();
+    if (status) continue;
+    if (status.get_error().error_number == ECONNREFUSED && is_for_all_nodes) {
+      fmt::print("{}: down; it reads its files when it starts\n", node.name);
+    } else {
+      failures += fmt::format("\n  {}: {}", node.name, status.get_error().message);
+    }
+  }
+  if (!failures.empty()) return make_error("some nodes did not reload:{}", failures);
+  const auto first_response = std::ranges::find_if(results, &Result<nlohmann::json>::is_ok);
+  if (first_response == results.end()) return make_error("no node was reached");
+  if (is_for_all_nodes && first_response - results.begin() >= std::ssize(config.replicas)) {
+    return make_error("no replica was reached, so proxies that {} lacks are unknown", config.path);
+  }
+  return {};
 }
 
 }  // namespace

@@ -35,6 +35,7 @@ std::string format_field(const Json& status, const char* key) {
 // Returns the growth per second of a node's counter, or "-" across a restart or an outage.
 std::string format_rate(const Sample& previous, const Sample& current, size_t index,
                         const char* key) {
+  if (index >= previous.statuses.size()) return "-";
   const Json& before = previous.statuses[index];
   const Json& after = current.statuses[index];
   if (!before.contains(key) || !after.contains(key) || before["pid"] != after["pid"]) return "-";
@@ -71,9 +72,22 @@ std::string format_nodes(const std::vector<Column>& columns, size_t begin, size_
             : fmt::format("{}: {}", is_node_reachable(status) ? "not ready" : "unreachable",
                           get_node_reason(status));
     if (status.contains("state_transfer")) health += "; " + format_field(status, "state_transfer");
+    if (status.contains("unlisted_address")) {
+      health += "; not in this file, at " + format_field(status, "unlisted_address");
+    }
     table[1 + index - begin].push_back(std::move(health));
   }
   return format_text_table(table);
+}
+
+// One node that disagrees is reported by all of its peers, so only each node's first is shown.
+std::string format_mismatches(const Sample& sample) {
+  std::string text;
+  for (const Json& status : sample.statuses) {
+    const auto mismatches = status.value("mismatches", std::vector<std::string>());
+    if (!mismatches.empty()) text += fmt::format("mismatch: {}\n", mismatches.front());
+  }
+  return text.empty() ? text : '\n' + text;
 }
 
 std::string format_cluster(const Config& config, const Sample& current,
@@ -93,7 +107,8 @@ std::string format_cluster(const Config& config, const Sample& current,
                                              {"SLOW", "slow_commits", "SLOW/S"}};
   const size_t replica_count = config.replicas.size();
   return format_nodes(replica_columns, 0, replica_count, current, previous) + '\n' +
-         format_nodes(proxy_columns, replica_count, current.statuses.size(), current, previous);
+         format_nodes(proxy_columns, replica_count, current.statuses.size(), current, previous) +
+         format_mismatches(current);
 }
 
 Status show_status(const StatusArguments& arguments) {
@@ -102,7 +117,10 @@ Status show_status(const StatusArguments& arguments) {
   const bool is_terminal = isatty(STDOUT_FILENO) != 0;
   std::optional<Sample> previous;
   while (true) {
-    Sample current{read_monotonic_time(), fetch_node_statuses(*client, config.list_nodes())};
+    Sample current{.time = read_monotonic_time()};
+    for (SurveyedNode& node : survey_cluster(*client, config)) {
+      current.statuses.push_back(std::move(node.status));
+    }
     if (arguments.is_json) {
       const Json document = {{"cluster_id", config.cluster_id}, {"nodes", current.statuses}};
       fmt::print("{}\n", format_json(document));

@@ -13,7 +13,7 @@ namespace cidrel {
 namespace {
 
 constexpr uint32_t kRpcVersion = 1;
-constexpr size_t kMaxLabelBytes = 255;
+constexpr size_t kMaxLabelBytes = 4096;
 
 // Asio uses index 0 itself.
 int get_channel_data_index() {
@@ -119,8 +119,8 @@ asio::awaitable<void> RpcChannel::write_frame(std::string_view label, ByteView b
   set_cork(get_socket(), false);
 }
 
-asio::awaitable<void> RpcChannel::write_request(std::string_view method, ByteView body) {
-  return write_frame(method, body);
+asio::awaitable<void> RpcChannel::write_request(std::string_view label, ByteView body) {
+  return write_frame(label, body);
 }
 
 asio::awaitable<RpcRequest> RpcChannel::read_request() {
@@ -130,7 +130,7 @@ asio::awaitable<RpcRequest> RpcChannel::read_request() {
     throw boost::system::system_error(asio::error::message_size);
   }
   RpcRequest request{std::string(sizes[0], '\0'), Bytes(sizes[1], '\0')};
-  const std::array<asio::mutable_buffer, 2> buffers{asio::buffer(request.method),
+  const std::array<asio::mutable_buffer, 2> buffers{asio::buffer(request.label),
                                                     asio::buffer(request.body)};
   co_await asio::async_read(stream_, buffers, asio::use_awaitable);
   co_return request;
@@ -144,10 +144,9 @@ asio::awaitable<void> RpcChannel::write_response(const Result<Bytes>& response) 
 
 asio::awaitable<Result<Bytes>> RpcChannel::read_response() {
   RpcRequest frame = co_await read_request();
-  if (frame.method.empty()) co_return std::move(frame.body);
+  if (frame.label.empty()) co_return std::move(frame.body);
   Error error{std::move(frame.body)};
-  std::from_chars(frame.method.data(), frame.method.data() + frame.method.size(),
-                  error.error_number);
+  std::from_chars(frame.label.data(), frame.label.data() + frame.label.size(), error.error_number);
   co_return error;
 }
 

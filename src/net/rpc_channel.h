@@ -22,7 +22,7 @@ namespace asio = boost::asio;
 std::shared_ptr<asio::ssl::context> create_rpc_tls_context();
 
 struct RpcRequest {
-  std::string method;
+  std::string label;  // The method, then optionally a zero byte and the caller's settings.
   Bytes body;
 };
 
@@ -43,7 +43,7 @@ class RpcChannel {
   // On a server, why the client's identity was refused, or empty.
   const std::string& get_refusal() const { return refusal_; }
 
-  asio::awaitable<void> write_request(std::string_view method, ByteView body);
+  asio::awaitable<void> write_request(std::string_view label, ByteView body);
   asio::awaitable<RpcRequest> read_request();
   asio::awaitable<void> write_response(const Result<Bytes>& response);
   asio::awaitable<Result<Bytes>> read_response();

@@ -30,15 +30,16 @@ class Connection {
   // False unless the server has answered the last call, if only with an Error.
   bool is_usable() const { return is_usable_; }
 
-  Result<Bytes> call(const std::string& address, std::string_view method, ByteView request,
-                     MonotonicTime deadline) {
+  Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
+                     ByteView request, MonotonicTime deadline) {
     is_usable_ = false;
     if (!is_established_) {
       CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved, SocketAddress::resolve(address));
       std::memcpy(endpoint_.data(), resolved.get_data(), resolved.get_size());
     }
     std::optional<Result<Bytes>> response;
-    asio::co_spawn(io_context_, exchange_frames(address, method, request),
+    asio::co_spawn(io_context_,
+                   exchange_frames(address, method, Bytes(method).append(label_suffix), request),
                    [&](const std::exception_ptr& exception, Result<Bytes> result) {
                      if (exception) std::rethrow_exception(exception);
                      response = std::move(result);
@@ -54,16 +55,21 @@ class Connection {
 
  private:
   asio::awaitable<Result<Bytes>> exchange_frames(const std::string& address,
-                                                 std::string_view method, ByteView request) {
+                                                 std::string_view method, Bytes label,
+                                                 ByteView request) {
     try {
       if (!is_established_) {
         co_await channel_.get_socket().async_connect(endpoint_, asio::use_awaitable);
         co_await channel_.perform_handshake(asio::ssl::stream_base::client);
         is_established_ = true;
       }
-      co_await channel_.write_request(method, request);
+      co_await channel_.write_request(label, request);
       Result<Bytes> response = co_await channel_.read_response();
       is_usable_ = true;
+      // Release 0.1.0 takes the whole label for a method, and quotes it.
+      if (!response && label != method && response.get_error().message.find(label) != Bytes::npos) {
+        response = make_error("{} runs release 0.1.0, with message version 4", address);
+      }
       co_return response;
     } catch (const boost::system::system_error& error) {
       co_return convert_error(error.code(), address, method);
@@ -100,14 +106,14 @@ class RpcClient::Implementation {
     idle_connections_.clear();
   }
 
-  Result<Bytes> call(const std::string& address, std::string_view method, ByteView request,
-                     MonotonicTime deadline) {
+  Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
+                     ByteView request, MonotonicTime deadline) {
     std::unique_ptr<Connection> connection = take_idle_connection(address);
     Result<Bytes> response;
-    if (connection) response = connection->call(address, method, request, deadline);
+    if (connection) response = connection->call(address, method, label_suffix, request, deadline);
     if (!connection || (!connection->is_usable() && read_monotonic_time() < deadline)) {
       connection = create_connection();
-      response = connection->call(address, method, request, deadline);
+      response = connection->call(address, method, label_suffix, request, deadline);
     }
     if (connection->is_usable()) keep_idle_connection(address, std::move(connection));
     return response;
@@ -139,8 +145,9 @@ class RpcClient::Implementation {
   std::multimap<std::string, std::unique_ptr<Connection>> idle_connections_;
 };
 
-RpcClient::RpcClient(const KeyRing& key_ring)
-    : implementation_(std::make_unique<Implementation>()) {
+RpcClient::RpcClient(const KeyRing& key_ring, ByteView caller_settings)
+    : label_suffix_(caller_settings.empty() ? "" : '\0' + Bytes(caller_settings)),
+      implementation_(std::make_unique<Implementation>()) {
   set_key_ring(key_ring);
 }
 
@@ -155,7 +162,8 @@ Result<Bytes> RpcClient::call(const std::string& address, std::string_view metho
                              request.size(), method, address, kMaxRpcBytes);
   }
   try {
-    return implementation_->call(address, method, request, read_monotonic_time() + timeout);
+    return implementation_->call(address, method, label_suffix_, request,
+                                 read_monotonic_time() + timeout);
   } catch (const boost::system::system_error& error) {
     // Asio throws when the process is out of descriptors.
     return make_system_error(error.code().value(), "cannot create a connection to {}", address);

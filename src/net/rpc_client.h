@@ -15,7 +15,8 @@ namespace cidrel {
 // Thread-safe; concurrent calls use separate connections.
 class RpcClient {
  public:
-  explicit RpcClient(const KeyRing& key_ring);
+  // `caller_settings` accompany each request, for RpcServer::set_caller_check().
+  explicit RpcClient(const KeyRing& key_ring, ByteView caller_settings = {});
   ~RpcClient();
 
   void set_key_ring(const KeyRing& key_ring);
@@ -29,6 +30,7 @@ class RpcClient {
 
  private:
   class Implementation;
+  const std::string label_suffix_;
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -91,6 +91,8 @@ class RpcServer::Implementation {
     CIDREL_ASSERT(is_new, "method {} is registered twice", name);
   }
 
+  void set_caller_check(CallerCheck check) { check_caller_ = std::move(check); }
+
   void refuse_calls(std::string reason) {
     refusal_reason_ = std::move(reason);
     start_accepting();
@@ -189,24 +191,30 @@ class RpcServer::Implementation {
       if (get_key_ring()->find_key(channel.get_key_id()) == nullptr) co_return;
       authenticated_channels_.mark_used(channel);
       ++call_count_;
-      Result<Bytes> response = make_error("this node has no method '{}'", request.method);
+      const std::string method = request.label.substr(0, request.label.find('\0'));
+      const ByteView caller_settings =
+          ByteView(request.label).substr(std::min(method.size() + 1, request.label.size()));
+      Result<Bytes> response = make_error("this node has no method '{}'", method);
       if (!is_started_) {
         response = Error{refusal_reason_, EBUSY};
-      } else if (const auto entry = methods_.find(request.method); entry != methods_.end()) {
+      } else if (const Status status = check_caller_(method, caller_settings); !status) {
+        response = status.get_error();
+      } else if (const auto entry = methods_.find(method); entry != methods_.end()) {
         ThreadPool& pool = entry->second.is_administrative ? admin_pool_ : bulk_pool_;
-        response = co_await asio::co_spawn(
-            pool.get_context(), run_handler(entry->second.handler, request), asio::use_awaitable);
+        response = co_await asio::co_spawn(pool.get_context(),
+                                           run_handler(entry->second.handler, method, request.body),
+                                           asio::use_awaitable);
       }
       co_await channel.write_response(response);
     }
   }
 
   static asio::awaitable<Result<Bytes>> run_handler(const RpcHandler& handler,
-                                                    const RpcRequest& request) {
-    Result<Bytes> response = handler(request.body);
+                                                    std::string_view method, ByteView request) {
+    Result<Bytes> response = handler(request);
     if (response && response->size() > kMaxRpcBytes) {
-      response = make_error("response of {} bytes from {} exceeds {}", response->size(),
-                            request.method, kMaxRpcBytes);
+      response = make_error("response of {} bytes from {} exceeds {}", response->size(), method,
+                            kMaxRpcBytes);
     }
     co_return response;
   }
@@ -221,6 +229,7 @@ class RpcServer::Implementation {
 
   const std::shared_ptr<asio::ssl::context> tls_context_ = create_rpc_tls_context();
   std::map<std::string, Method> methods_;  // Constant once `is_started_` is set.
+  CallerCheck check_caller_ = [](std::string_view, ByteView) { return Status(); };
   std::atomic<bool> is_started_ = false;
   bool is_accepting_ = false;
   std::string refusal_reason_;
@@ -259,6 +268,10 @@ void RpcServer::register_method(std::string_view method, RpcHandler handler) {
 
 void RpcServer::register_admin_method(std::string_view method, RpcHandler handler) {
   implementation_->add_method(method, std::move(handler), true);
+}
+
+void RpcServer::set_caller_check(CallerCheck check) {
+  implementation_->set_caller_check(std::move(check));
 }
 
 void RpcServer::refuse_calls(std::string reason) {

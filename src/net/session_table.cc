@@ -119,7 +119,10 @@ void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& sour
                                     Rejection rejection, const DatagramHeader& header) {
   const auto index = static_cast<size_t>(rejection);
   ++rejection_counts_[index];
-  const std::string_view cause = kRejectionTexts[index].cause;
+  const std::string_view cause =
+      rejection == Rejection::kWrongDestination && identity_.node_id < kProxyBit
+          ? "its sender's configuration has another replica at this address"
+          : kRejectionTexts[index].cause;
   if (cause.empty() || !log_limiters_[index].admit_event(now)) return;
   log_event(LogLevel::kWarning, "datagram_rejected",
             "rejected a datagram from {} (format version {}, key {:08x}): {}; {} so far",

@@ -180,11 +180,13 @@ void UdpTransport::deliver_frames(MonotonicTime now, PeerId source, ByteView fra
     handler_(now, source, message);
   };
   if (parser_.parse_frames(source, frames, std::ref(deliver_message))) return;
-  const SessionTable::Session* proxy = sessions_.find_proxy(source);
-  const SocketAddress address = source.value < replica_addresses_.size()
-                                    ? replica_addresses_[source.value]
-                                    : (proxy != nullptr ? proxy->address : SocketAddress());
-  sessions_.record_rejection(now, address, Rejection::kMalformed);
+  sessions_.record_rejection(now, get_peer_address(source), Rejection::kMalformed);
+}
+
+SocketAddress UdpTransport::get_peer_address(PeerId peer) const {
+  if (peer.value < replica_addresses_.size()) return replica_addresses_[peer.value];
+  const SessionTable::Session* proxy = sessions_.find_proxy(peer);
+  return proxy != nullptr ? proxy->address : SocketAddress();
 }
 
 void UdpTransport::deliver_delayed_messages() {

@@ -52,6 +52,8 @@ class UdpTransport final : public MessageSender {
   void set_link_faults(InboundLinks links);
 
   SocketAddress get_local_address() const;
+  // The result has the family AF_UNSPEC if the address is unknown.
+  SocketAddress get_peer_address(PeerId peer) const;
   // Until a replica has an address, messages to it are dropped.
   void set_replica_address(ReplicaIndex replica, const SocketAddress& address);
   const KeyRing& get_key_ring() const { return sessions_.get_key_ring(); }

@@ -13,17 +13,30 @@ Result<KeyRing> load_cluster_key_ring(const Config& config) {
   return KeyRing(config.cluster_id, keys);
 }
 
+bool requires_agreement(std::string_view method) {
+  return method != "status" && method != "metrics" && method != "fault";
+}
+
+AdminClient::AdminClient(const KeyRing& key_ring, ClusterSettings settings)
+    : settings_(std::move(settings)),
+      rpc_client_(key_ring, encode_values(settings_)),
+      diagnostic_client_(key_ring) {}
+
 Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config) {
   CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
   // A concurrent call needs four descriptors, and a cluster may have hundreds of proxies.
   raise_open_file_limit();
-  return std::make_unique<AdminClient>(key_ring);
+  ClusterDefinition definition{list_replica_names(config)};
+  // An operator's host need not have this key, but a backup with a wrong one cannot be restored.
+  if (Result<Bytes> key = load_request_id_key(config)) definition.request_id_key = *std::move(key);
+  return std::make_unique<AdminClient>(key_ring, list_cluster_settings(definition));
 }
 
 Result<nlohmann::json> AdminClient::call(const NodeConfig& node, std::string_view method,
                                          const nlohmann::json& request, Duration timeout) {
+  RpcClient& client = requires_agreement(method) ? rpc_client_ : diagnostic_client_;
   CIDREL_ASSIGN_OR_RETURN(const Bytes response,
-                          rpc_client_.call(node.address, method, format_json(request), timeout));
+                          client.call(node.address, method, format_json(request), timeout));
   return parse_json(response);
 }
 

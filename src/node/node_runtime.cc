@@ -6,9 +6,12 @@
 #include <future>
 
 #include "config/address.h"
+#include "config/config_changes.h"
+#include "config/secrets.h"
 #include "net/rpc_server.h"
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
+#include "node/agreement_gate.h"
 #include "node/json_log_writer.h"
 #include "node/json_text.h"
 #include "node/loop_placement.h"
@@ -16,6 +19,7 @@
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/replica_directory.h"
+#include "os/entropy.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -55,13 +59,26 @@ Status check_same_cluster(const Config& running, const Config& reloaded) {
   return {};
 }
 
+Result<ClusterSettings> load_cluster_settings(const Config& config, std::string_view name,
+                                              const StateMachine& state_machine) {
+  ClusterDefinition definition{list_replica_names(config), &state_machine};
+  if (config.find_replica_index(name)) {
+    CIDREL_ASSIGN_OR_RETURN(definition.request_id_key, load_request_id_key(config));
+    definition.durability = config.durability;
+  }
+  return list_cluster_settings(definition);
+}
+
 }  // namespace
 
 class NodeRuntime::Implementation {
  public:
-  Implementation(Config config, NodeConfig node, Descriptor signal_descriptor)
+  Implementation(Config config, NodeConfig node, ClusterSettings settings,
+                 Descriptor signal_descriptor)
       : config_(std::move(config)),
         node_(std::move(node)),
+        kind_(config_.find_replica_index(node_.name) ? NodeKind::kReplica : NodeKind::kProxy),
+        settings_(std::move(settings)),
         signal_descriptor_(std::move(signal_descriptor)),
         log_writer_(STDERR_FILENO, node_.name) {
     set_log_sink(log_writer_.get_sink());
@@ -78,18 +95,28 @@ class NodeRuntime::Implementation {
                                               static_cast<uint32_t>(config_.replicas.size()),
                                               address};
     const auto handle_message = [this](MonotonicTime now, PeerId source, ByteView message) {
-      service_->handle_message(clock_.convert_to_reading(now), source, message);
+      if (const std::optional<ByteView> admitted = gate_->admit_message(now, source, message)) {
+        service_->handle_message(clock_.convert_to_reading(now), source, *admitted);
+      }
     };
     CIDREL_ASSIGN_OR_RETURN(transport_,
                             UdpTransport::create(*loop_, parameters, key_ring, handle_message));
+    gate_.emplace(AgreementGate::Parameters{node_.name, node_.zone, kind_ == NodeKind::kReplica,
+                                            parameters.replica_count, settings_,
+                                            [this](PeerId peer) {
+                                              return transport_->get_peer_address(peer).to_string();
+                                            }},
+                  *transport_);
     CIDREL_ASSIGN_OR_RETURN(rpc_server_, RpcServer::create(address, key_ring));
+    rpc_server_->set_caller_check(std::bind_front(&Implementation::check_caller, this));
     rpc_server_->refuse_calls(fmt::format(
         "{} is starting as process {}{}", node_.name, getpid(),
         node_.data_directory.empty() ? ""
                                      : ": it is loading its checkpoint and replaying its log"));
     runner_factory_.emplace(*loop_);
     fault_injector_.emplace(config_, node_.name, *loop_, clock_, *transport_);
-    replica_directory_.emplace(config_.replicas, key_ring, *loop_, *transport_, *fault_injector_);
+    replica_directory_.emplace(config_.replicas, key_ring, *loop_, *transport_, *fault_injector_,
+                               encode_values(settings_));
     reload_runner_ = runner_factory_->create_runner("reload", TaskPriority::kLatencySensitive);
     placement_runner_ =
         runner_factory_->create_runner("placement", TaskPriority::kLatencySensitive);
@@ -114,6 +141,7 @@ class NodeRuntime::Implementation {
       transport_->deliver_delayed_messages();
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
+      gate_->probe_silent_replicas(now.monotonic);
       const MonotonicTime flush_time = transport_->try_flush_messages(now.monotonic)
                                            ? kNever
                                            : read_monotonic_time() + kFlushRetryDelay;
@@ -206,8 +234,41 @@ class NodeRuntime::Implementation {
     source.add_status_fields(status);
     if (&source == service_) {
       status["key_fingerprints"] = transport_->get_key_ring().list_fingerprints();
+      add_agreement_fields(status);
     }
     return status;
+  }
+
+  void add_agreement_fields(json& status) const {
+    const MonotonicTime now = read_monotonic_time();
+    status["instance_id"] = instance_id_;
+    for (const ClusterSetting& setting : settings_)
+      status["settings"][setting.name] = setting.value;
+    status["mismatches"] = gate_->list_mismatches(now, true);
+    for (const auto& [name, zone, address] : gate_->list_proxies(now)) {
+      status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
+    }
+    // To the service, replicas that disagree are merely silent.
+    const std::vector<std::string> mismatches = gate_->list_mismatches(now, false);
+    if (status["ready"] == false && !mismatches.empty()) {
+      status["reason"] = fmt::format("settings mismatch with {} of {} replicas: {}; {}",
+                                     mismatches.size(), config_.replicas.size(), mismatches.front(),
+                                     status["reason"].get<std::string>());
+    }
+  }
+
+  // On the RPC server's I/O thread.
+  Status check_caller(std::string_view method, ByteView caller_settings) {
+    if (!requires_agreement(method)) return {};
+    // Release 0.1.0 sends no settings.
+    const ClusterSettings settings = decode_value<ClusterSettings>(caller_settings)
+                                         .value_or(ClusterSettings{{"message_version", "4"}});
+    const std::string mismatch = describe_mismatch("the caller", settings, node_.name, settings_);
+    if (mismatch.empty()) return {};
+    if (mismatch_log_limiter_.admit_event(read_monotonic_time())) {
+      log_event(LogLevel::kError, "settings_mismatch", "{}; its calls are refused", mismatch);
+    }
+    return make_error("settings mismatch: {}", mismatch);
   }
 
   MetricSnapshot collect_metrics(const StatusSource& source) const {
@@ -218,6 +279,9 @@ class NodeRuntime::Implementation {
       stall_monitor_.report_metrics(snapshot);
       transport_->report_metrics(snapshot);
       rpc_server_->report_metrics(snapshot);
+      snapshot.add_gauge(
+          {"mismatched_peers", "Nodes whose messages are refused for their settings."},
+          static_cast<double>(gate_->list_mismatches(read_monotonic_time(), true).size()));
     }
     return snapshot;
   }
@@ -229,8 +293,12 @@ class NodeRuntime::Implementation {
       return snapshot.convert_to_json();
     });
     register_json_method("reload", [this](const json&) -> Result<json> {
-      CIDREL_RETURN_IF_ERROR(reload_files());
-      return fetch_status(kAdminTimeout);
+      CIDREL_ASSIGN_OR_RETURN(const Config config, reload_files());
+      CIDREL_ASSIGN_OR_RETURN(json response, fetch_status(kAdminTimeout));
+      response["running_settings"] = list_startup_settings(config_, node_.name);
+      response["file_settings"] = list_startup_settings(config, node_.name);
+      response["reloadable_settings"] = list_reloadable_settings(config, kind_);
+      return response;
     });
     register_json_method("fault", [this](const json& request) -> Result<json> {
       CIDREL_ASSIGN_OR_RETURN(const FaultPlan plan, FaultPlan::parse(format_json(request)));
@@ -248,8 +316,8 @@ class NodeRuntime::Implementation {
       reload_runner_->submit(
           [this] {
             is_reload_queued_ = false;
-            if (const Status status = reload_files(); !status) {
-              log_event(LogLevel::kError, "reload_failed", "{}", status.get_error().message);
+            if (const Result<Config> config = reload_files(); !config) {
+              log_event(LogLevel::kError, "reload_failed", "{}", config.get_error().message);
             }
           },
           nullptr);
@@ -262,24 +330,38 @@ class NodeRuntime::Implementation {
   }
 
   // Blocks, so it runs off the loop's thread.
-  Status reload_files() {
+  Result<Config> reload_files() {
     const std::lock_guard lock(reload_mutex_);
     CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(config_.path));
     CIDREL_RETURN_IF_ERROR(check_same_cluster(config_, config));
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
-    rpc_server_->set_key_ring(key_ring);
-    replica_directory_->set_key_ring(key_ring);
-    replica_directory_->set_replicas(config.replicas);
-    return call_on_loop<std::monostate>(*loop_, kAdminTimeout, [this, config, key_ring] {
+    // The service goes first, because nothing may change if it refuses the file.
+    const auto apply_on_loop = [this, config, key_ring]() -> Status {
+      CIDREL_RETURN_IF_ERROR(service_->reload_config(config));
       transport_->set_key_ring(key_ring);
-      log_event(LogLevel::kInfo, "configuration_reloaded", "key fingerprints: {}",
-                fmt::join(key_ring.list_fingerprints(), ", "));
-      return service_->reload_config(config);
-    });
+      rpc_server_->set_key_ring(key_ring);
+      replica_directory_->set_key_ring(key_ring);
+      return {};
+    };
+    CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, apply_on_loop));
+    replica_directory_->set_replicas(config.replicas);
+    for (const std::string& difference :
+         list_setting_differences(list_startup_settings(config_, node_.name),
+                                  list_startup_settings(config, node_.name))) {
+      log_event(LogLevel::kWarning, "setting_not_applied", "until the next start, {}", difference);
+    }
+    log_event(LogLevel::kInfo, "configuration_reloaded", "key fingerprints: {}",
+              fmt::join(key_ring.list_fingerprints(), ", "));
+    return config;
   }
 
   const Config config_;
   const NodeConfig node_;
+  const NodeKind kind_;
+  const ClusterSettings settings_;
+  // Tells processes apart that have the same name and PID on different hosts.
+  const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());
+  LogLimiter mismatch_log_limiter_;
   const uint64_t open_file_limit_ = raise_open_file_limit();
   const Descriptor signal_descriptor_;
   JsonLogWriter log_writer_;
@@ -297,6 +379,7 @@ class NodeRuntime::Implementation {
   std::unique_ptr<EventLoop> loop_;
   std::optional<ThreadTaskRunnerFactory> runner_factory_;
   std::unique_ptr<UdpTransport> transport_;
+  std::optional<AgreementGate> gate_;
   std::unique_ptr<RpcServer> rpc_server_;
   std::optional<FaultInjector> fault_injector_;
   std::optional<ReplicaDirectory> replica_directory_;
@@ -305,11 +388,14 @@ class NodeRuntime::Implementation {
 };
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
-                                                         std::string_view name) {
+                                                         std::string_view name,
+                                                         const StateMachine& state_machine) {
   CIDREL_ASSIGN_OR_RETURN(NodeConfig node, config.find_node(name));
+  CIDREL_ASSIGN_OR_RETURN(ClusterSettings settings,
+                          load_cluster_settings(config, name, state_machine));
   CIDREL_ASSIGN_OR_RETURN(Descriptor signal_descriptor, open_signal_descriptor());
-  auto implementation =
-      std::make_unique<Implementation>(config, std::move(node), std::move(signal_descriptor));
+  auto implementation = std::make_unique<Implementation>(
+      config, std::move(node), std::move(settings), std::move(signal_descriptor));
   CIDREL_RETURN_IF_ERROR(implementation->open_components());
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(implementation)));
 }
@@ -323,13 +409,17 @@ const Config& NodeRuntime::get_config() const { return implementation_->config_;
 
 const NodeConfig& NodeRuntime::get_node_config() const { return implementation_->node_; }
 
+const ClusterSettings& NodeRuntime::get_cluster_settings() const {
+  return implementation_->settings_;
+}
+
 uint64_t NodeRuntime::get_open_file_limit() const { return implementation_->open_file_limit_; }
 
 ClockReading NodeRuntime::read_clock() const { return implementation_->clock_.read(); }
 
 EventLoop& NodeRuntime::get_event_loop() { return *implementation_->loop_; }
 
-MessageSender& NodeRuntime::get_message_sender() { return *implementation_->transport_; }
+MessageSender& NodeRuntime::get_message_sender() { return *implementation_->gate_; }
 
 void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
 

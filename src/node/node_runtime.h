@@ -11,6 +11,7 @@
 #include "base/metrics.h"
 #include "base/peer_rpc.h"
 #include "base/task_runner.h"
+#include "config/cluster_settings.h"
 #include "config/config.h"
 #include "net/event_loop.h"
 
@@ -46,7 +47,7 @@ class NodeService : public StatusSource {
 // What replica and proxy processes share: the event loop, the clock, the UDP transport, the RPC
 // server and client, background threads, injected faults, signals, logs and administrative methods.
 //
-//   CIDREL_ASSIGN_OR_RETURN(auto runtime, NodeRuntime::create(config, name));
+//   CIDREL_ASSIGN_OR_RETURN(auto runtime, NodeRuntime::create(config, name, state_machine));
 //   ExampleService service(*runtime);   // Destroyed before the runtime.
 //   return runtime->run(service);
 //
@@ -57,12 +58,15 @@ class NodeRuntime {
 
   // Binds the sockets of the node `name`. It also blocks the handled signals, ignores SIGPIPE,
   // raises the open-file limit and installs the log sink, so call it before starting any thread.
-  static Result<std::unique_ptr<NodeRuntime>> create(const Config& config, std::string_view name);
+  static Result<std::unique_ptr<NodeRuntime>> create(const Config& config, std::string_view name,
+                                                     const StateMachine& state_machine);
   ~NodeRuntime();
 
   // As at the start; a reload does not change them.
   const Config& get_config() const;
   const NodeConfig& get_node_config() const;
+  // The service gets messages and calls only from nodes that have the same settings.
+  const ClusterSettings& get_cluster_settings() const;
   // The soft RLIMIT_NOFILE after it was raised.
   uint64_t get_open_file_limit() const;
 

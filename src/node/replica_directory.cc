@@ -13,12 +13,12 @@ constexpr Duration kCallTimeout = 3s;
 
 ReplicaDirectory::ReplicaDirectory(std::vector<NodeConfig> replicas, const KeyRing& key_ring,
                                    EventLoop& loop, UdpTransport& transport,
-                                   const FaultInjector& fault_injector)
+                                   const FaultInjector& fault_injector, ByteView caller_settings)
     : loop_(loop),
       transport_(transport),
       fault_injector_(fault_injector),
       address_family_(transport.get_local_address().get_family()),
-      rpc_client_(key_ring),
+      rpc_client_(key_ring, caller_settings),
       replicas_(std::move(replicas)),
       last_outcomes_(replicas_.size()),
       resolver_(

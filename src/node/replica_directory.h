@@ -19,7 +19,8 @@ class ReplicaDirectory final : public PeerRpcClient {
  public:
   // On the loop's thread. A name that does not resolve is logged, and tried again later.
   ReplicaDirectory(std::vector<NodeConfig> replicas, const KeyRing& key_ring, EventLoop& loop,
-                   UdpTransport& transport, const FaultInjector& fault_injector);
+                   UdpTransport& transport, const FaultInjector& fault_injector,
+                   ByteView caller_settings = {});
 
   // Blocks while it resolves the addresses. `replicas` has the same names in the same order.
   void set_replicas(std::vector<NodeConfig> replicas);

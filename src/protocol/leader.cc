@@ -205,6 +205,10 @@ void Leader::tick() {
       !has_capacity()) {
     return;
   }
+  const ReplicaMask supporters = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(now) && peer.heartbeat.control_fingerprint == context_.control_fingerprint;
+  });
+  if (count_replicas(supporters) < context_.quorums.get_fault_limit()) return;
   std::optional<Bytes> payload;
   context_.execution.try_call([&](Application& application) {
     next_control_time_ = now + 1s;

@@ -21,7 +21,7 @@ bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbe
 Heartbeat LogMembership::redact_heartbeat(const Heartbeat& heartbeat) const {
   // A replica without a log takes no part, and reports how many complete disks it reaches.
   const bool has_log = context_.get_log_id() != LogId{};
-  return {.replica_count = heartbeat.replica_count,
+  return {.control_fingerprint = heartbeat.control_fingerprint,
           .boot_nonce = heartbeat.boot_nonce,
           .sent = heartbeat.sent,
           .state = has_log ? ReplicaState::kRecovering : heartbeat.state,

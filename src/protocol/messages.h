@@ -119,7 +119,7 @@ struct MachineDelays {
 // Sent all to all. It drives failure detection, pre-vote, clock estimation, the detection of old
 // disks, log trimming and the comparison of state digests.
 struct Heartbeat {
-  uint8_t replica_count = 0;
+  uint64_t control_fingerprint = 0;  // See ReplicaIdentity.
   uint64_t boot_nonce = 0;
   MonotonicTime sent;
   ReplicaState state = ReplicaState::kRestarting;
@@ -150,7 +150,7 @@ struct Heartbeat {
   // The following fields are about the receiver.
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
-  CIDREL_FIELDS(replica_count, boot_nonce, sent, state, view, last_normal_view, lineage,
+  CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, reachable_replicas, base_index, base_hash, commit_view,
                 checkpoint_index, sync_point, last_index, view_start_index, policy, delays,

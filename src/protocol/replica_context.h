@@ -18,6 +18,9 @@ struct ReplicaIdentity {
   ReplicaIndex index = 0;
   uint32_t replica_count = 0;
   uint64_t boot_nonce = 0;  // Random at each start.
+  // Of the settings behind Application::propose_control_payload(). A leader proposes only what a
+  // majority has, so that one replica's file cannot make the cluster forget request IDs.
+  uint64_t control_fingerprint = 0;
 };
 
 struct ReplicaCounters {
@@ -41,6 +44,7 @@ struct ReplicaContext {
                  ExecutionPipeline& execution_pipeline, ClockReading start_time)
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
+        control_fingerprint(replica_identity.control_fingerprint),
         quorums(replica_identity.replica_count),
         options(protocol_options),
         outbox(sender),
@@ -72,6 +76,7 @@ struct ReplicaContext {
 
   const ReplicaIndex self;
   const uint64_t boot_nonce;
+  const uint64_t control_fingerprint;
   const Quorums quorums;
   const ProtocolOptions options;
   MessageOutbox outbox;

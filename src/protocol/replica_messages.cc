@@ -96,10 +96,6 @@ void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
-  if (heartbeat.replica_count != context_.quorums.get_replica_count()) {
-    ++context_.counters.invalid_messages;
-    return;
-  }
   const Heartbeat& previous = context_.peers[source].heartbeat;
   if (heartbeat.boot_nonce == previous.boot_nonce && heartbeat.sent < previous.sent) return;
   if (membership_.note_heartbeat(source, heartbeat)) {
@@ -149,7 +145,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
   const Metadata& metadata = context_.metadata.get();
-  Heartbeat heartbeat{.replica_count = static_cast<uint8_t>(context_.quorums.get_replica_count()),
+  Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
                       .boot_nonce = context_.boot_nonce,
                       .sent = now,
                       .state = context_.state,

@@ -126,7 +126,7 @@ Status run_proxy_process(const Config& config, std::string_view name,
                          const StateMachine& state_machine) {
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_proxy(name));
   CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node.client_address));
-  CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name));
+  CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name, state_machine));
   ProxyService service(*runtime, address, state_machine);
   CIDREL_RETURN_IF_ERROR(service.start_serving());
   return runtime->run(service);

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "protocol/wal_replay.h"
+#include "replica/founding_record.h"
 #include "storage/queued_task_runner.h"
 #include "storage/replicated_storage.h"
 #include "wal/segmented_wal.h"
@@ -16,8 +17,6 @@ namespace {
 // the acknowledged batches of an older write-ahead log as malformed, and skip them.
 constexpr BlockFormat kIdentityFormat{"identity", 2};
 constexpr std::string_view kIdentityFileName = "identity";
-constexpr BlockFormat kStateMachineFormat{"machine", 1};
-constexpr std::string_view kStateMachineFileName = "state-machine";
 // The root of a freshly made ext4 file system has it.
 constexpr std::string_view kLostAndFoundName = "lost+found";
 
@@ -28,9 +27,9 @@ std::string describe_identity(const DirectoryIdentity& identity) {
 
 bool is_expected_name(std::string_view name) {
   return name.starts_with(kIdentityFileName) || name.starts_with(kStateMachineFileName) ||
-         name == kWalDirectoryName || name == kCheckpointDirectoryName ||
-         name == kHistoryDirectoryName || name == kStagingDirectoryName ||
-         name == kLostAndFoundName;
+         name.starts_with(kFoundingRecordFileName) || name == kWalDirectoryName ||
+         name == kCheckpointDirectoryName || name == kHistoryDirectoryName ||
+         name == kStagingDirectoryName || name == kLostAndFoundName;
 }
 
 }  // namespace
@@ -75,23 +74,6 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
   }
   return write_metadata_file(file_system, join_path(directory, kIdentityFileName), kIdentityFormat,
                              encode_values(identity));
-}
-
-Result<bool> check_state_machine_name(FileSystem& file_system, const std::string& directory,
-                                      std::string_view name) {
-  const Result<Bytes> stored_name = read_metadata_file(
-      file_system, join_path(directory, kStateMachineFileName), kStateMachineFormat);
-  if (!stored_name && indicates_damage(stored_name.get_error())) return false;
-  CIDREL_RETURN_IF_ERROR(stored_name);
-  if (*stored_name == name) return true;
-  return make_error("{} belongs to the state machine {:?}, but this program runs {:?}", directory,
-                    *stored_name, name);
-}
-
-Status record_state_machine_name(FileSystem& file_system, const std::string& directory,
-                                 std::string_view name) {
-  return write_metadata_file(file_system, join_path(directory, kStateMachineFileName),
-                             kStateMachineFormat, name);
 }
 
 Status write_founding_log(FileSystem& file_system, const std::string& directory,

@@ -35,13 +35,6 @@ Status create_empty_directory(FileSystem& file_system, const std::string& direct
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,
                             const DirectoryIdentity& identity);
 
-// Refuses a directory whose write-ahead log was written under another state machine, whose batches
-// a replay would skip as malformed. Returns false if the directory has no intact record of a name.
-Result<bool> check_state_machine_name(FileSystem& file_system, const std::string& directory,
-                                      std::string_view name);
-Status record_state_machine_name(FileSystem& file_system, const std::string& directory,
-                                 std::string_view name);
-
 // Makes a claimed directory without a write-ahead log a founding member of its cluster. It waits
 // for no task. `boot_nonce` is random.
 Status write_founding_log(FileSystem& file_system, const std::string& directory,

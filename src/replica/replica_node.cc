@@ -60,7 +60,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));
   }
   node->replica_ = std::make_unique<Replica>(
-      ReplicaIdentity{storage.replica_index, storage.replica_count, storage.boot_nonce},
+      ReplicaIdentity{storage.replica_index, storage.replica_count, storage.boot_nonce,
+                      compute_checksum(encode_values(options.storage.dedup_retention))},
       options.protocol, std::move(restored), environment.message_sender, *node->wal_,
       *node->execution_, read_clock());
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,

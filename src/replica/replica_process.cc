@@ -11,6 +11,7 @@
 #include "node/node_runtime.h"
 #include "os/entropy.h"
 #include "replica/execution_thread.h"
+#include "replica/founding_record.h"
 #include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 #include "replica/replica_status_json.h"
@@ -25,11 +26,13 @@ constexpr Duration kHandoverTimeout = 2s;
 
 class ReplicaService final : public NodeService {
  public:
-  ReplicaService(NodeRuntime& runtime, ReplicaNode& node, ExecutionThread& execution_thread)
+  ReplicaService(NodeRuntime& runtime, ReplicaNode& node, ExecutionThread& execution_thread,
+                 FoundingRecord& founding_record)
       : runtime_(runtime),
         loop_(runtime.get_event_loop()),
         node_(node),
         execution_thread_(execution_thread),
+        founding_record_(founding_record),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
     const Config& config = runtime.get_config();
     if (config.durability == Durability::kDisk && (config.network.poll_mode == PollMode::kAuto ||
@@ -43,6 +46,7 @@ class ReplicaService final : public NodeService {
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
+    founding_record_.note_agreeing_node(source);
     node_.handle_message(now, source, message);
   }
 
@@ -130,6 +134,7 @@ class ReplicaService final : public NodeService {
   EventLoop& loop_;
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
+  FoundingRecord& founding_record_;
   HeapPrefaulter heap_prefaulter_;
   std::optional<InterruptCorePoller> interrupt_core_poller_;
   LogIndex last_index_;
@@ -145,7 +150,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_ASSIGN_OR_RETURN(Bytes request_id_key, load_request_id_key(config));
   const std::string& directory = config.replicas[index].data_directory;
   CIDREL_ASSIGN_OR_RETURN(const auto directory_lock, lock_directory(directory));
-  CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name));
+  CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name, state_machine));
   CIDREL_RETURN_IF_ERROR(wait_for_orphaned_writes(join_path(directory, kWalDirectoryName)));
   ReplicaNodeOptions options = extract_replica_options(config);
   CIDREL_ASSIGN_OR_RETURN(const MemoryBudget budget,
@@ -163,8 +168,9 @@ Status run_replica_process(const Config& config, std::string_view name,
       config.durability == Durability::kDisk ? std::optional(watcher) : std::nullopt);
 
   CIDREL_ASSIGN_OR_RETURN(
-      const bool is_name_recorded,
-      check_state_machine_name(*file_system, directory, state_machine.get_name()));
+      FoundingRecord founding_record,
+      FoundingRecord::open(*file_system, directory, runtime->get_cluster_settings(),
+                           static_cast<uint32_t>(config.replicas.size())));
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
                           ExecutionThread::create(loop, config.network.poll_mode));
@@ -188,12 +194,9 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));
-  // Opening has compared the name with that of any checkpoint, so a wrong one is not recorded.
-  if (!is_name_recorded) {
-    CIDREL_RETURN_IF_ERROR(
-        record_state_machine_name(*file_system, directory, state_machine.get_name()));
-  }
-  ReplicaService service(*runtime, *node, *execution_thread);
+  // Opening has compared the settings with those of any checkpoint.
+  founding_record.note_agreeing_node(PeerId{index});
+  ReplicaService service(*runtime, *node, *execution_thread, founding_record);
   const StorageStatusSource storage_status(*node);
   runtime->add_status_source(execution_thread->get_event_loop(), storage_status);
   execution_thread->start(*node);

@@ -21,7 +21,7 @@ void StorageOptions::visit_options(OptionVisitor& visitor) {
       memory_limit_bytes, 0, kMaximum);
   visitor.visit_integer({"dedup.retention_commands",
                          "A request ID may be forgotten after this many later writes. 0 never "
-                         "forgets. The leader's value applies."},
+                         "forgets. A value applies once the leader and a majority have it."},
                         dedup_retention.window_commands, 0, kMaximum);
   visitor.visit_integer({"dedup.max_batch_age_commands",
                          "With a retention limit, a batch that more writes than this have "

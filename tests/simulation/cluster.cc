@@ -116,6 +116,8 @@ void Cluster::heal() {
   network_.remove_all_rules();
   network_.set_conditions({});
   for (ReplicaHost& replica : replicas_) replica.repair_hardware();
+  for (ReplicaHost& replica : replicas_) replica.repair_configuration();
+  for (ProxyHost& proxy : proxies_) proxy.repair_configuration();
   start_all();
 }
 

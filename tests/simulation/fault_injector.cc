@@ -35,6 +35,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
   }
+  if (random_.draw_chance(probability)) enabled_faults_.push_back(&Self::misconfigure_node);
   // Every run has a fault that can depose the leader.
   enabled_faults_.push_back(
       random_.draw_choice({&Self::partition_network, &Self::crash_replicas, &Self::cut_power}));
@@ -231,6 +232,35 @@ void FaultInjector::crash_proxy(ReplicaHost&) {
   ProxyHost& proxy = random_.draw_element(cluster_.get_proxies());
   proxy.crash();
   schedule_start(proxy);
+}
+
+void FaultInjector::misconfigure_node(ReplicaHost& target) {
+  if (quorums_.get_fault_limit() == 0) return;
+  ReplicaNodeOptions options = cluster_.get_options().replica;
+  if (options.durability == Durability::kMemory && random_.draw_chance(0.5)) {
+    options.durability = Durability::kDisk;
+    target.override_options(options);
+    target.start();
+    schedule_end([&target] {
+      target.repair_configuration();
+      target.start();
+    });
+    return;
+  }
+  // The proxy's file lists only a prefix of the replicas, and a majority of those is partitioned
+  // from the other replicas.
+  const auto fault_limit = static_cast<uint32_t>(random_.draw_below(quorums_.get_fault_limit()));
+  ProxyHost& proxy = random_.draw_element(cluster_.get_proxies());
+  proxy.crash();
+  proxy.override_replica_count(2 * fault_limit + 1);
+  proxy.start();
+  const HostMask side = get_mask(fault_limit + 1) - 1;
+  add_temporary_rule(
+      {.sources = side, .destinations = kAllReplicas & ~side, .is_bidirectional = true});
+  schedule_end([&proxy] {
+    proxy.repair_configuration();
+    proxy.start();
+  });
 }
 
 void FaultInjector::crash_replicas(ReplicaHost& target) {

@@ -52,6 +52,7 @@ class FaultInjector {
   void pause_host(ReplicaHost& target);
   void change_clocks(ReplicaHost& target);
   void crash_proxy(ReplicaHost& target);
+  void misconfigure_node(ReplicaHost& target);
   void crash_replicas(ReplicaHost& target);
   void cut_power(ReplicaHost& target);
   void crash_during_io(ReplicaHost& target);

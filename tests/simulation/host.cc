@@ -46,6 +46,18 @@ void Host::start() {
   if (create_process()) request_poll();
 }
 
+MessageSender& Host::create_gate(ClusterDefinition definition, uint32_t replica_count) {
+  for (ReplicaIndex replica = 0; replica < replica_count; ++replica) {
+    definition.replica_names.push_back(get_host_name(replica));
+  }
+  MessageSender& transport = *this;
+  return gate_.emplace(
+      AgreementGate::Parameters{
+          name_, "zone", index_ < kMaxReplicas, replica_count, list_cluster_settings(definition),
+          [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); }},
+      transport);
+}
+
 void Host::crash() {
   if (!is_running_) return;
   world_.trace("{} crashes", name_);
@@ -145,8 +157,11 @@ void Host::run_iteration() {
   // Like the real event loop, an iteration takes a bounded number of messages. So after a pause,
   // timeouts can be evaluated while heartbeats are still in the socket buffer.
   for (int count = 0; count < 64 && !socket_buffer_.empty(); ++count) {
-    charge_message(*socket_buffer_.front().second);
-    handle_message(socket_buffer_.front().first, *socket_buffer_.front().second);
+    const auto& [source, bytes] = socket_buffer_.front();
+    charge_message(*bytes);
+    if (const auto message = gate_->admit_message(read_clock().monotonic, source, *bytes)) {
+      handle_message(source, *message);
+    }
     socket_buffer_.pop_front();
   }
   const MonotonicTime wake_time = poll_process();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "node/agreement_gate.h"
 #include "simulation/network.h"
 #include "support/simulated_peer_rpc.h"
 #include "support/simulated_task_runner.h"
@@ -33,6 +34,11 @@ class Host : protected MessageSender {
   bool is_paused() const { return world_.get_time() < resume_time_; }
   uint64_t get_start_count() const { return start_count_; }
   ClockReading read_clock() const;
+  // These two are for a host that has been started.
+  void inject_message(PeerId destination, ByteView message) { gate_->send(destination, message); }
+  std::vector<std::string> list_mismatches() const {
+    return gate_->list_mismatches(read_clock().monotonic, true);
+  }
 
   // Each does nothing if the process is already in that state.
   void start();
@@ -57,6 +63,8 @@ class Host : protected MessageSender {
   void send(PeerId destination, ByteView message) override;
   void multicast(ReplicaMask destinations, ByteView message) override;
 
+  // Returns the sender for a new process, which then gets only messages that match `definition`.
+  MessageSender& create_gate(ClusterDefinition definition, uint32_t replica_count);
   void request_poll();
   // For a failure inside the process: it sends nothing more, and is destroyed by the next event.
   void begin_crash(std::function<void()> finish_crash);
@@ -78,6 +86,7 @@ class Host : protected MessageSender {
   HostIndex index_;
   std::string name_;
   PeerId peer_id_;
+  std::optional<AgreementGate> gate_;
   bool is_running_ = false;
   bool is_crashing_ = false;
   uint64_t start_count_ = 0;

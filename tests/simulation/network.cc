@@ -1,8 +1,16 @@
 #include "simulation/network.h"
 
+#include "node/agreement_gate.h"
 #include "simulation/message_text.h"
 
 namespace cidrel::simulation {
+namespace {
+
+std::optional<Message> decode_packet(ByteView bytes) {
+  return decode_message(bytes.substr(0, bytes.size() - AgreementGate::kFingerprintBytes));
+}
+
+}  // namespace
 
 std::string get_host_name(HostIndex host) {
   return host < kMaxReplicas ? fmt::format("r{}", host) : fmt::format("p{}", host - kMaxReplicas);
@@ -52,7 +60,12 @@ void Network::remove_all_rules() {
 }
 
 void Network::send(PeerId source, PeerId destination, ByteView bytes) {
-  if (const auto message = observe_message(source, get_mask(get_host_index(destination)), bytes)) {
+  if (AgreementGate::is_announcement(bytes)) {
+    if (can_connect(get_host_index(source), get_host_index(destination))) {
+      schedule_delivery({source, destination, std::make_shared<const Bytes>(bytes)}, {});
+    }
+  } else if (const auto message =
+                 observe_message(source, get_mask(get_host_index(destination)), bytes)) {
     route_packet({source, destination, std::make_shared<const Bytes>(bytes)}, *message);
   }
 }
@@ -80,7 +93,7 @@ bool Network::can_connect(HostIndex source, HostIndex destination) {
 
 std::optional<Message> Network::observe_message(PeerId source, HostMask destinations,
                                                 ByteView bytes) {
-  std::optional<Message> message = decode_message(bytes);
+  std::optional<Message> message = decode_packet(bytes);
   if (!message || bytes.size() > kMaxMessageBytes) {
     world_.report_violation("{} sent a message of {} bytes that its receiver would reject",
                             get_host_name(get_host_index(source)), bytes.size());
@@ -132,8 +145,10 @@ void Network::schedule_delivery(const Packet& packet, Duration extra_delay) {
 }
 
 void Network::trace_packet(std::string_view verb, const Packet& packet) {
-  if (!world_.is_tracing(TraceLevel::kMessages)) return;
-  const Message message = *decode_message(*packet.bytes);
+  if (!world_.is_tracing(TraceLevel::kMessages) || AgreementGate::is_announcement(*packet.bytes)) {
+    return;
+  }
+  const Message message = *decode_packet(*packet.bytes);
   if (std::holds_alternative<Heartbeat>(message) && !world_.is_tracing(TraceLevel::kHeartbeats)) {
     return;
   }

@@ -41,11 +41,19 @@ ProxyStatus ProxyHost::get_status() const {
   return status;
 }
 
+void ProxyHost::repair_configuration() {
+  if (replica_count_override_ || state_machine_override_) crash();
+  replica_count_override_.reset();
+  state_machine_override_ = nullptr;
+}
+
 bool ProxyHost::create_process() {
-  const ProxyIdentity identity{get_name(), "simulation", replica_count_,
+  const uint32_t replica_count = replica_count_override_.value_or(replica_count_);
+  const StateMachine& state_machine = state_machine_override_ ? *state_machine_override_ : ledger_;
+  const ProxyIdentity identity{get_name(), "simulation", replica_count,
                                world_.get_random().draw_bits()};
-  MessageSender& sender = *this;
-  core_.emplace(identity, options_, protocol_options_, ledger_, sender, rpc_client_,
+  MessageSender& sender = create_gate({.state_machine = &state_machine}, replica_count);
+  core_.emplace(identity, options_, protocol_options_, state_machine, sender, rpc_client_,
                 *runner_factory_, read_clock());
   return true;
 }

@@ -45,6 +45,12 @@ class ProxyHost final : public Host {
   // `attempt` must stay valid until it is finished.
   void send_attempt(Connection& connection, Attempt& attempt);
 
+  // Each applies from the next start.
+  void override_replica_count(uint32_t count) { replica_count_override_ = count; }
+  void override_state_machine(const StateMachine* machine) { state_machine_override_ = machine; }
+  // Ends the overrides, and a process that has any.
+  void repair_configuration();
+
   // The counters include earlier processes.
   ProxyStatus get_status() const;
 
@@ -64,6 +70,8 @@ class ProxyHost final : public Host {
   ProxyOptions options_;
   ProtocolOptions protocol_options_;
   Ledger ledger_;
+  std::optional<uint32_t> replica_count_override_;
+  const StateMachine* state_machine_override_ = nullptr;
   std::optional<ProxyCore> core_;
   std::vector<std::shared_ptr<Connection>> unaccepted_connections_;
   std::map<ConnectionId, std::shared_ptr<Connection>> connections_;

@@ -60,7 +60,18 @@ void ReplicaHost::add_poll_observer(std::function<void()> observer) {
   poll_observers_.push_back(std::move(observer));
 }
 
+void ReplicaHost::override_options(const ReplicaNodeOptions& options) {
+  stop_cleanly();
+  options_override_ = options;
+}
+
+void ReplicaHost::repair_configuration() {
+  if (options_override_) stop_cleanly();
+  options_override_.reset();
+}
+
 bool ReplicaHost::create_process() {
+  const ReplicaNodeOptions options = options_override_.value_or(options_);
   disk_.restart();
   failure_count_at_start_ = disk_.get_failure_count();
   was_space_limited_ = is_space_limited_;
@@ -78,10 +89,11 @@ bool ReplicaHost::create_process() {
                   .boot_nonce = world_.get_random().draw_bits(),
                   .archive_store = archive_store_},
       .wal_runner_factory = *runner_factory_,
-      .message_sender = *this,
+      .message_sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
+                                    replica_count_),
       .rpc_registry = environment_.rpc_servers.get_server(get_index()),
       .wake_owner = [this] { request_poll(); }};
-  auto node = ReplicaNode::open(environment, options_, [this] { return read_clock(); });
+  auto node = ReplicaNode::open(environment, options, [this] { return read_clock(); });
   if (!node) {
     handle_fatal_error(node.get_error());
     return false;

@@ -44,6 +44,10 @@ class ReplicaHost final : public Host {
   void restore_disk(const DiskImage& image);
   void truncate_file(const std::string& path, uint64_t size);
   void delete_file(const std::string& path);
+  // Later processes get `options`, while faults are still judged by the cluster's.
+  void override_options(const ReplicaNodeOptions& options);
+  // Does nothing without an override.
+  void repair_configuration();
 
   void flip_bit(const std::string& path, uint64_t bit_index);
   // The process crashes after `operation_count` further disk operations, of this or a later start.
@@ -79,6 +83,7 @@ class ReplicaHost final : public Host {
 
   uint32_t replica_count_;
   ReplicaNodeOptions options_;
+  std::optional<ReplicaNodeOptions> options_override_;
   std::shared_ptr<ObjectStore> archive_store_;
   Ledger ledger_;
   SimulatedFileSystem disk_;

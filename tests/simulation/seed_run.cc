@@ -121,6 +121,7 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
       candidates == quorums.get_all_replicas() ? random.draw_choice({0.0, 0.7, 0.7}) : 0;
   for (ReplicaHost& replica : cluster.get_replicas()) {
     replica.repair_hardware();
+    replica.repair_configuration();
     const bool is_intact = !replica.may_be_incomplete();
     if (!contains_replica(candidates, replica.get_index())) continue;
     if (is_intact && count_replicas(absent) < quorums.get_fault_limit() &&
@@ -204,10 +205,12 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     if (replica.may_be_incomplete()) continue;
     core |= replica.get_host_mask();
     replica.repair_hardware();
+    replica.repair_configuration();
     if (has_fast_disks) replica.get_disk().set_latency(80us, 40us);
     replica.start();
   }
   core |= proxy.get_host_mask();
+  proxy.repair_configuration();
   proxy.start();
   world.trace("only {} are healthy", describe_hosts(core));
   cluster.get_network().remove_all_rules();

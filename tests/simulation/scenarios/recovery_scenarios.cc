@@ -145,8 +145,8 @@ TEST_P(RecoveryScenario, NormalReplicaRecoversOnceAPeerKnowsALaterIncarnation) {
   commit_credits(0, "alice", 3);
   Bytes buffer;
   const RecoveryRequest request{.incarnations = {{0, 0, 0, 5}}};
-  get_network().send(PeerId{3}, PeerId{0},
-                     encode_message(request, get_replica(0).get_status().lineage.id, buffer));
+  get_replica(3).inject_message(
+      PeerId{0}, encode_message(request, get_replica(0).get_status().lineage.id, buffer));
   wait_until("incarnation 6", [&] { return get_subject().get_status().incarnation == 6; });
 }
 

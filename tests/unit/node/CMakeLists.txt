@@ -1,1 +1,1 @@
-cidrel_add_test(node cidrel_node)
+cidrel_add_test(node cidrel_ledger cidrel_node)

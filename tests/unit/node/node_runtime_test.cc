@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "config/secrets.h"
+#include "ledger/ledger.h"
 #include "node/metric_snapshot.h"
 #include "support/temporary_directory.h"
 
@@ -48,7 +49,7 @@ TEST(NodeRuntimeTest, BlockedStatusSourceFailsTheRequestButDoesNotBlockTheEventL
   ASSERT_TRUE(create_missing_secrets(config));
   Config ephemeral_config = config;
   ephemeral_config.replicas[0].address = "127.0.0.1:0";
-  const auto runtime = *NodeRuntime::create(ephemeral_config, "replica-0");
+  const auto runtime = *NodeRuntime::create(ephemeral_config, "replica-0", Ledger());
   const auto worker_loop = *EventLoop::create(PollMode::kOff);
   const LockingSource source;
   runtime->add_status_source(*worker_loop, source);

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace cidrel {
+
+class StateMachine;
+struct Config;
+
+// A value that must be equal on all nodes that have it. It holds no secret.
+struct ClusterSetting {
+  std::string name;
+  std::string value;
+  bool is_replica_only = false;  // A proxy does not have it.
+  bool is_permanent = false;     // It cannot change after the founding, not even on all nodes.
+  CIDREL_FIELDS(name, value)
+};
+using ClusterSettings = std::vector<ClusterSetting>;
+
+// The sources of ClusterSettings. A process leaves out what it does not have.
+struct ClusterDefinition {
+  std::vector<std::string> replica_names;  // Indexed by ReplicaIndex.
+  const StateMachine* state_machine = nullptr;
+  std::optional<Bytes> request_id_key;
+  std::optional<Durability> durability;
+};
+
+std::vector<std::string> list_replica_names(const Config& config);
+// The result also has this build's message version.
+ClusterSettings list_cluster_settings(const ClusterDefinition& definition);
+
+// Compares the settings that both lists have. Returns "" if they are equal, and otherwise
+// "<subject> has <name> <value>, but <reference_subject> has <value>" for each difference.
+std::string describe_mismatch(std::string_view subject, const ClusterSettings& settings,
+                              std::string_view reference_subject,
+                              const ClusterSettings& reference_settings);
+
+}  // namespace cidrel

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/message_sender.h"
+#include "base/time.h"
+#include "config/cluster_settings.h"
+
+namespace cidrel {
+
+// Sits between a node and its transport, and passes only messages of nodes with the same
+// ClusterSettings. So no quorum includes, or is counted by, a node that disagrees.
+//
+// Each message ends with a fingerprint of its sender's settings. When that differs, or the sender
+// is a proxy that is new to this replica, the two nodes exchange announcements, which have their
+// names and settings. Deterministic and not thread-safe.
+class AgreementGate final : public MessageSender {
+ public:
+  static constexpr size_t kFingerprintBytes = sizeof(uint64_t);
+  // A proxy that is paused or partitioned is listed for this long.
+  static constexpr Duration kProxyRetention = 10min;
+
+  struct Parameters {
+    std::string name;
+    std::string zone;  // Empty for a load generator, which replicas do not list as a proxy.
+    bool is_replica = false;
+    uint32_t replica_count = 0;
+    ClusterSettings settings;
+    // Returns "host:port" of the source of the current message.
+    std::function<std::string(PeerId)> get_peer_address;
+  };
+
+  struct KnownProxy {
+    std::string name;  // Empty for a proxy of release 0.1.0.
+    std::string zone;
+    std::string address;
+  };
+
+  AgreementGate(Parameters parameters, MessageSender& transport);
+
+  // `message` is at least kFingerprintBytes below kMaxMessageBytes.
+  void send(PeerId destination, ByteView message) override;
+  void multicast(ReplicaMask destinations, ByteView message) override;
+  // Returns the message for the node, if `bytes` from the transport hold one that it may handle.
+  std::optional<ByteView> admit_message(MonotonicTime now, PeerId source, ByteView bytes);
+  // Lets a proxy detect replicas of release 0.1.0, which ignore other versions. Call it regularly.
+  void probe_silent_replicas(MonotonicTime now);
+
+  // Describes each peer that currently disagrees: replicas, then proxies if `includes_proxies`.
+  std::vector<std::string> list_mismatches(MonotonicTime now, bool includes_proxies) const;
+  // The newest process at each address that has sent to this replica, whatever its settings.
+  std::vector<KnownProxy> list_proxies(MonotonicTime now) const;
+
+  static bool is_announcement(ByteView bytes);
+
+ private:
+  struct Peer {
+    std::string name;
+    std::string zone;
+    std::string address;
+    MonotonicTime last_receive_time;
+    MonotonicTime next_announcement_time;
+    std::string mismatch;
+    MonotonicTime mismatch_expiry_time;
+  };
+
+  uint64_t get_fingerprint(PeerId peer) const;
+  ByteView append_fingerprint(PeerId destination, ByteView message);
+  Peer& find_or_add_peer(PeerId source);
+  void send_announcement(PeerId destination, bool needs_answer);
+  void handle_announcement(MonotonicTime now, PeerId source, Peer& peer, ByteView bytes);
+  void compare_settings(MonotonicTime now, PeerId source, Peer& peer,
+                        const ClusterSettings& settings) const;
+
+  const Parameters parameters_;
+  MessageSender& transport_;
+  const uint64_t proxy_fingerprint_;                 // For messages to and from proxies.
+  const uint64_t replica_fingerprint_;               // For messages to and from replicas.
+  boost::unordered_flat_map<uint32_t, Peer> peers_;  // By PeerId.
+  std::optional<MonotonicTime> next_probe_time_;
+  Bytes buffer_;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,65 @@
+#include "replica/founding_record.h"
+
+#include "base/logging.h"
+#include "disk/block_file.h"
+#include "protocol/quorum.h"
+#include "storage/state_file.h"
+
+namespace cidrel {
+namespace {
+
+constexpr BlockFormat kFoundingRecordFormat{"settings", 1};
+constexpr BlockFormat kStateMachineFormat{"machine", 1};
+
+// Returns nothing if the file is missing or damaged.
+Result<std::optional<Bytes>> read_if_intact(FileSystem& file_system, const std::string& path,
+                                            const BlockFormat& format) {
+  Result<Bytes> content = read_metadata_file(file_system, path, format);
+  if (content) return *std::move(content);
+  if (indicates_damage(content.get_error())) return std::nullopt;
+  return content.get_error();
+}
+
+}  // namespace
+
+Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::string& directory,
+                                            ClusterSettings settings, uint32_t replica_count) {
+  FoundingRecord record;
+  record.file_system_ = &file_system;
+  record.path_ = join_path(directory, kFoundingRecordFileName);
+  record.replica_count_ = replica_count;
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Bytes> encoded,
+                          read_if_intact(file_system, record.path_, kFoundingRecordFormat));
+  CIDREL_ASSIGN_OR_RETURN(const std::optional<Bytes> state_machine_name,
+                          read_if_intact(file_system, join_path(directory, kStateMachineFileName),
+                                         kStateMachineFormat));
+  auto stored = decode_value<ClusterSettings>(encoded.value_or("")).value_or(ClusterSettings());
+  record.is_write_pending_ = stored.empty();
+  if (stored.empty() && state_machine_name) stored = {{"state_machine", *state_machine_name}};
+  for (const ClusterSetting& setting : stored) {
+    const std::string mismatch =
+        describe_mismatch("this process", settings, "the directory", {setting});
+    if (mismatch.empty()) continue;
+    return make_error("{} belongs to {}: {}", directory,
+                      setting.name == "state_machine" ? "the state machine of another program"
+                                                      : "a cluster founded with other settings",
+                      mismatch);
+  }
+  std::erase_if(settings, std::not_fn(&ClusterSetting::is_permanent));
+  record.settings_ = std::move(settings);
+  return record;
+}
+
+void FoundingRecord::write_if_agreed(PeerId node) {
+  if (node.value < kMaxReplicas) agreeing_replicas_ |= get_mask(node.value);
+  if (2 * count_replicas(agreeing_replicas_) <= replica_count_) return;
+  is_write_pending_ = false;
+  // A replica with a full disk must still serve. Its next start tries again.
+  const Status status =
+      write_metadata_file(*file_system_, path_, kFoundingRecordFormat, encode_values(settings_));
+  if (!status) {
+    log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
+  }
+}
+
+}  // namespace cidrel

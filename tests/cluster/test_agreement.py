@@ -1,0 +1,176 @@
+"""Nodes and commands whose files differ from the cluster's, and proxies that a file lacks."""
+
+import re
+import secrets
+import shutil
+import signal
+
+import pytest
+import redis
+
+from harness import run_cidrel, wait_until
+
+SMALL_CLUSTER = ("--replicas", 3, "--proxies", 1)
+
+
+def keep_first_replicas(config_text, replica_count):
+    return re.sub(rf'\[\[replicas\]\]\nname = "replica-[{replica_count}-9]"\n(\w.*\n)*', "",
+                  config_text)
+
+
+def start_unlisted_proxy(cluster, host, config_text=None):
+    """Starts `proxy-new` in the Cluster `host`, with its own copies of the files of `cluster`."""
+    shutil.copytree(cluster.directory / "secrets", host.directory / "secrets")
+    host.config_path.write_text((config_text or cluster.config_path.read_text()) + f"""
+        [[proxies]]
+        name = "proxy-new"
+        zone = "d"
+        address = "127.0.0.1:{host.base_port + 300}"
+        client_address = "127.0.0.1:{host.base_port}"
+        """)
+    host.start_node("proxy-new")
+
+
+def wait_for_reason(cluster, name, text):
+    """Returns the node's status once its reason contains `text`."""
+    def fetch_matching_status():
+        status = cluster.get_status().get(name, {})
+        return status if text in status.get("reason", "") else None
+
+    return wait_until(fetch_matching_status)
+
+
+@pytest.fixture
+def cluster_and_host(start_cluster, tmp_path):
+    """A small cluster, and a second directory whose nodes use free ports of the first."""
+    cluster = start_cluster(*SMALL_CLUSTER)
+    host = type(cluster)(tmp_path, cluster.base_port + 100)
+    yield cluster, host
+    if host.config_path.exists():
+        host.stop()
+
+
+def test_proxy_that_lists_too_few_replicas_is_refused(cluster_and_host):
+    cluster, host = cluster_and_host
+    start_unlisted_proxy(cluster, host, keep_first_replicas(cluster.config_path.read_text(), 1)
+                         + "\n[proxy]\nrequest_timeout_ms = 500\n")
+    with pytest.raises(redis.ResponseError):
+        host.connect_client().execute_command("LOG.APPEND", "id", "payload")
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+
+    mismatch = "has replicas replica-0,replica-1,replica-2, but proxy-new has replica-0"
+    assert not wait_for_reason(cluster, "proxy-new", mismatch)["ready"]
+    assert mismatch in cluster.run_with_config("status").stdout
+    wait_until(lambda: mismatch in host.read_log("proxy-new"))
+    wait_until(lambda: "proxy-new at" in cluster.read_log("replica-0"))
+    cluster.wait_until_ready(*cluster.list_node_names())
+
+
+def test_commands_with_wrong_files_are_refused(cluster_and_host):
+    cluster, host = cluster_and_host
+    shutil.copytree(cluster.directory / "secrets", host.directory / "secrets")
+    host.config_path.write_text(keep_first_replicas(cluster.config_path.read_text(), 1))
+    result = host.run_with_config("reload", check=False)
+    assert result.returncode == 1 and "the caller has replicas replica-0, but" in result.stderr
+    assert "but this command has replica-0" in host.run_with_config("status").stdout
+
+    shutil.copy(cluster.config_path, host.config_path)
+    (host.directory / "secrets/request-id.key").write_text(secrets.token_hex(16))
+    result = host.run_with_config("backup", "--to", host.directory / "backup", check=False)
+    assert result.returncode == 1 and "request id key fingerprint" in result.stderr
+
+
+def test_replica_with_other_settings_stays_out_until_they_are_corrected(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    key_path = cluster.directory / "secrets/request-id.key"
+    config_text, key_text = cluster.config_path.read_text(), key_path.read_text()
+    cluster.stop_node("replica-2")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    cluster.config_path.write_text(config_text.replace('"disk"', '"memory"'))
+    key_path.write_text(secrets.token_hex(16))
+    cluster.start_node("replica-2")
+    cluster.config_path.write_text(config_text)
+    key_path.write_text(key_text)
+
+    status = wait_for_reason(cluster, "replica-2", "has durability disk, but replica-2 has memory")
+    assert not status["ready"] and "request id key fingerprint" in status["reason"]
+    cluster.stop_node("replica-2")
+    cluster.start_node("replica-2")
+    cluster.wait_until_ready()
+
+
+def test_founding_settings_win_over_every_file(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.stop()
+    config_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(re.sub(
+        'name = "replica-([12])"', lambda match: f'name = "replica-{3 - int(match[1])}"',
+        config_text))
+    result = cluster.run_with_directory("start-node", "replica-0", check=False)
+    assert result.returncode == 1 and "replicas replica-0,replica-2,replica-1" in result.stderr
+
+    cluster.config_path.write_text(config_text)
+    (cluster.directory / "secrets/request-id.key").write_text(secrets.token_hex(16))
+    result = cluster.run_with_directory("start-node", "replica-0", check=False)
+    assert result.returncode == 1 and "request id key fingerprint" in result.stderr
+
+
+def test_reload_removes_a_user_from_an_unlisted_proxy(cluster_and_host):
+    cluster, host = cluster_and_host
+    password_hash = run_cidrel("hash-password", input="secret\n").stdout.strip()
+    kept_user, removed_user = (
+        f'\n[[users]]\nname = "{name}"\npassword_hash = "{password_hash}"\nrole = "write"\n'
+        for name in ("kept", "removed"))
+    config_text = cluster.config_path.read_text() + kept_user
+    cluster.config_path.write_text(config_text)
+    start_unlisted_proxy(cluster, host, config_text + removed_user)
+    client = host.connect_client(username="removed", password="secret")
+    assert client.execute_command("LOG.APPEND", "first", "payload") == [1, b"ok"]
+
+    result = cluster.run_with_config("reload", check=False)
+    assert result.returncode == 1 and 'proxy-new: in its own files, user "removed"' in result.stderr
+    host.config_path.write_text(host.config_path.read_text().replace(removed_user, ""))
+    assert "proxy-new: reloaded" in cluster.run_with_config("reload").stdout
+    with pytest.raises(redis.AuthenticationError):
+        client.execute_command("LOG.APPEND", "second", "payload")
+
+
+def test_key_rotation_waits_for_an_unlisted_proxy(cluster_and_host):
+    cluster, host = cluster_and_host
+    start_unlisted_proxy(cluster, host)
+    host.wait_until_ready()
+    new_key = cluster.run_with_config("key", "add").stdout.strip()
+    cluster.run_with_config("reload", *cluster.list_node_names())
+    result = cluster.run_with_config("key", "activate", new_key, check=False)
+    assert result.returncode == 1 and "proxy-new at" in result.stderr
+    assert "proxy-new" in cluster.run_with_config("key", "list").stdout
+    assert "the key ring is" in cluster.run_with_config("reload", check=False).stderr
+
+    host.signal_node("proxy-new", signal.SIGSTOP)
+    result = cluster.run_with_config("key", "activate", new_key, check=False)
+    host.signal_node("proxy-new", signal.SIGCONT)
+    assert "cannot check the keys of proxy-new" in result.stderr
+
+    shutil.copy(cluster.directory / "secrets/cluster.keys", host.directory / "secrets")
+    cluster.run_with_config("reload", "proxy-new")
+    cluster.run_with_config("key", "activate", new_key)
+    host.stop()
+    assert "proxy-new" not in cluster.get_status()
+
+
+def test_reload_names_unapplied_settings_and_fails_without_nodes(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    assert "not applied" not in cluster.run_with_config("reload").stdout
+    with cluster.config_path.open("a") as file:
+        file.write("\n[log]\nretention_bytes = 1000000000\n")
+    change = "log.retention_bytes is 0, not 1000000000"
+    assert f"replica-0: not applied until its restart: {change}" in \
+        cluster.run_with_config("reload").stdout
+    wait_until(lambda: change in cluster.read_log("replica-0"))
+
+    cluster.stop_node("replica-0")
+    result = cluster.run_with_config("reload", check=False)
+    assert result.returncode == 1 and "no replica was reached" in result.stderr
+    cluster.stop()
+    result = cluster.run_with_config("reload", check=False)
+    assert result.returncode == 1 and "no node was reached" in result.stderr

@@ -1,0 +1,77 @@
+#include "node/agreement_gate.h"
+
+#include <gmock/gmock.h>
+
+namespace cidrel {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr MonotonicTime kStartTime{1h};
+constexpr PeerId kReplica{0};
+constexpr PeerId kProxy{kMaxReplicas};
+
+struct TestNode : MessageSender {
+  TestNode(std::string name, bool is_replica)
+      : gate({std::move(name), "a", is_replica, 1, list_cluster_settings({{"replica-0"}}),
+              [](PeerId) { return "127.0.0.1:1"; }},
+             *this) {}
+  void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }
+  void multicast(ReplicaMask, ByteView message) override { sent_messages.emplace_back(message); }
+
+  // Returns the messages that `receiver` admits.
+  std::vector<Bytes> deliver_messages(MonotonicTime now, PeerId source, TestNode& receiver) {
+    std::vector<Bytes> admitted;
+    for (const Bytes& bytes : std::exchange(sent_messages, {})) {
+      if (const auto message = receiver.gate.admit_message(now, source, bytes)) {
+        admitted.emplace_back(*message);
+      }
+    }
+    return admitted;
+  }
+
+  AgreementGate gate;
+  std::vector<Bytes> sent_messages;
+};
+
+TEST(AgreementGateTest, ReplicaListsTheNewestProxyAtAnAddressUntilTheRetentionEnds) {
+  TestNode replica("replica-0", true);
+  MonotonicTime now = kStartTime;
+  for (const uint32_t index : {0, 1}) {
+    now += 1s;
+    TestNode proxy(fmt::format("proxy-{}", index), false);
+    proxy.gate.multicast(1, "message");
+    EXPECT_THAT(proxy.deliver_messages(now, kProxy + index, replica), ElementsAre("message"));
+    EXPECT_THAT(replica.deliver_messages(now, kReplica, proxy), IsEmpty());
+    EXPECT_THAT(proxy.deliver_messages(now, kProxy + index, replica), IsEmpty());
+    EXPECT_THAT(replica.sent_messages, IsEmpty());
+  }
+  EXPECT_THAT(replica.gate.list_mismatches(now, true), IsEmpty());
+  now += AgreementGate::kProxyRetention;
+  EXPECT_THAT(replica.gate.list_proxies(now),
+              ElementsAre(testing::FieldsAre("proxy-1", "a", "127.0.0.1:1")));
+  EXPECT_THAT(replica.gate.list_proxies(now + 1s), IsEmpty());
+}
+
+TEST(AgreementGateTest, ProxyNamesASilentReplicaOfMessageVersion4) {
+  TestNode proxy("proxy-0", false);
+  proxy.gate.probe_silent_replicas(kStartTime);
+  EXPECT_THAT(proxy.sent_messages, IsEmpty());
+  const MonotonicTime now = kStartTime + 1s;
+  proxy.gate.probe_silent_replicas(now);
+  EXPECT_THAT(proxy.sent_messages, ElementsAre("\x04\x01" + Bytes(18, '\0')));
+
+  TestNode current_replica("replica-0", true);
+  EXPECT_THAT(proxy.deliver_messages(now, kProxy, current_replica), IsEmpty());
+  EXPECT_THAT(current_replica.gate.list_mismatches(now, true), IsEmpty());
+
+  EXPECT_FALSE(proxy.gate.admit_message(now, kReplica, "\x04\x02" + Bytes(60, '\0')));
+  EXPECT_THAT(proxy.gate.list_mismatches(now, false),
+              ElementsAre(HasSubstr("127.0.0.1:1 has message version 4, but proxy-0 has")));
+  EXPECT_THAT(proxy.gate.list_mismatches(now + 1min, false), IsEmpty());
+}
+
+}  // namespace
+}  // namespace cidrel
