@@ -90,6 +90,15 @@ struct DiskSpace {
   uint64_t total_bytes = 0;
 };
 
+// What a copy of a file does not preserve. Times count from the Unix epoch, and are 0 if unknown.
+struct FileOrigin {
+  std::string volume_id;  // Of the file system and its device. A reboot does not change it.
+  uint64_t inode_number = 0;
+  Duration birth_time{};
+  Duration change_time{};
+  Duration modification_time{};
+};
+
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
@@ -108,6 +117,7 @@ class FileSystem {
   // Makes the creations, renames and removals of entries of `path` durable.
   virtual Status sync_directory(const std::string& path) = 0;
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
+  virtual Result<FileOrigin> get_file_origin(const std::string& path) = 0;
 
   // `wake_owner` is called, on any thread, after each completion has become available.
   virtual std::unique_ptr<DurableWriteQueue> create_write_queue(

@@ -14,6 +14,7 @@
 #include <filesystem>
 
 #include "base/logging.h"
+#include "disk/file_origin.h"
 #include "disk/file_util.h"
 #include "disk/flush_priority.h"
 #include "disk/threaded_write_queue.h"
@@ -229,6 +230,10 @@ class PosixFileSystem final : public FileSystem {
     return space;
   }
 
+  Result<FileOrigin> get_file_origin(const std::string& path) override {
+    return read_posix_file_origin(path);
+  }
+
   std::unique_ptr<DurableWriteQueue> create_write_queue(size_t depth,
                                                         std::function<void()> wake_owner) override {
     if (watcher_) {
@@ -250,6 +255,11 @@ class PosixFileSystem final : public FileSystem {
     if (create_size) CIDREL_RETURN_IF_ERROR(remove_file(path));
     const int flags = O_RDWR | O_NOFOLLOW | (create_size ? O_CREAT | O_EXCL : 0);
     CIDREL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path, flags));
+    // Any user can create a file of this name, and could then change or truncate it.
+    if (struct stat status{}; ::fstat(file->get_descriptor(), &status) != 0 ||
+                              (status.st_uid != ::geteuid() && ::geteuid() != 0)) {
+      return make_system_error(EACCES, "{} belongs to another user", path);
+    }
     // Without the reservation, a full tmpfs would raise SIGBUS at a later store.
     if (const int error = create_size ? ::posix_fallocate(file->get_descriptor(), 0,
                                                           static_cast<off_t>(*create_size))

@@ -1,5 +1,7 @@
 #include "protocol/disk_marks.h"
 
+#include "base/coverage.h"
+
 namespace cidrel {
 namespace {
 
@@ -30,11 +32,12 @@ void DiskMarks::update() {
     own_mark_ = {context_.metadata.get_incarnation(),
                  std::min(context_.wal.get_flushed_sequence(), last_significant_sequence_)};
   }
-  if (context_.metadata.is_dirty() && context_.wal.has_capacity() &&
-      context_.now.monotonic >= next_persist_time_) {
-    next_persist_time_ = context_.now.monotonic + kPersistInterval;
-    last_periodic_sequence_ = context_.metadata.persist();
-  }
+  if (!context_.wal.has_capacity() || context_.now.monotonic < next_persist_time_) return;
+  context_.metadata.persist();
+  context_.log.write_commit_marker();
+  if (context_.wal.get_last_sequence() == last_sequence) return;
+  next_persist_time_ = context_.now.monotonic + kPersistInterval;
+  last_periodic_sequence_ = context_.wal.get_last_sequence();
 }
 
 DiskMarks::Verdict DiskMarks::classify_own_disk() const {
@@ -47,7 +50,11 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
             heartbeat.sync_point.value > 0);
   });
-  if (ahead != 0 || context_.metadata.is_incarnation_superseded()) return Verdict::kOld;
+  if (ahead != 0 || context_.metadata.is_incarnation_superseded() ||
+      context_.disk_trust == DiskTrust::kRolledBack) {
+    return Verdict::kOld;
+  }
+  if (is_unverified_copy()) return classify_copy();
 
   // Disks that were formatted by mistake must not confirm each other, so a new disk needs either
   // every peer, or peers that have already run. A recovering peer may have forgotten the mark.
@@ -60,8 +67,69 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
              : Verdict::kPending;
 }
 
+bool DiskMarks::is_unverified_copy() const {
+  return context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
+}
+
+// A copy recovers like a damaged disk. But after a move of most disks, no majority is left to
+// recover from. Then the copies with the best logs resume, and only as many as a majority needs, so
+// that the next view change must read the best log of all. Any absent replica might have that log.
+DiskMarks::Verdict DiskMarks::classify_copy() const {
+  const ReplicaMask answered =
+      get_answered_peers(context_) & context_.peers.select([&](const Peer& peer) {
+        return peer.is_alive(context_.now.monotonic);
+      });
+  const auto own_rank =
+      std::tuple(context_.metadata.get().last_normal_view, context_.log.get_sync_point(),
+                 context_.log.get_last_index(), context_.self);
+  uint32_t participant_count = 0;
+  uint32_t disk_count = 0;
+  uint32_t preferred_count = 0;
+  for_each_replica(answered, [&](ReplicaIndex replica) {
+    const Peer& peer = context_.peers[replica];
+    const Heartbeat& heartbeat = peer.heartbeat;
+    if (!peer.is_participating() && heartbeat.state != ReplicaState::kRestarting) return;
+    ++disk_count;
+    participant_count += peer.is_participating();
+    preferred_count +=
+        !heartbeat.has_copied_disk || std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
+                                                 heartbeat.last_index, replica) > own_rank;
+  });
+  const uint32_t majority = context_.quorums.get_majority();
+  if (participant_count >= majority) return Verdict::kUnneededCopy;
+  if (answered != context_.peers.get_all() || preferred_count >= majority ||
+      disk_count < std::min(majority, count_replicas(answered))) {
+    return Verdict::kPending;
+  }
+  CIDREL_PROBE("protocol.copied_disk_resumed");
+  return Verdict::kCurrent;
+}
+
+bool DiskMarks::is_leader_missing_commits() {
+  const View view = context_.get_view();
+  const Peer& leader = context_.peers[context_.get_leader()];
+  const Heartbeat& heartbeat = leader.heartbeat;
+  // The echo proves that the heartbeat was sent after the observation.
+  if (!leader.has_answered || !heartbeat.echo || heartbeat.echo->sent <= observation_.time ||
+      !heartbeat.is_leading || heartbeat.view != view ||
+      get_epoch(context_.commit_view) != get_epoch(view)) {
+    return false;
+  }
+  const CommitObservation previous =
+      std::exchange(observation_, {context_.now.monotonic, view, context_.log.get_commit_point()});
+  return previous.view == view && heartbeat.last_index < previous.commit_point;
+}
+
 std::string DiskMarks::describe_wait() const {
   const uint32_t answer_count = count_replicas(get_answered_peers(context_));
+  if (is_unverified_copy()) {
+    return fmt::format(
+        "the data directory is a copy, and may lack acknowledged writes; it needs {} other "
+        "replicas "
+        "with their original disks, or all {} with theirs or copies; {} have answered. If the "
+        "other disks are lost for good, `cidrel accept-loss` resumes from the best remaining log",
+        context_.quorums.get_majority(), count_replicas(context_.peers.get_all()), answer_count);
+  }
   if (context_.metadata.get().is_newly_formatted) {
     return fmt::format("a new cluster starts once all {} other replicas answer; {} have",
                        count_replicas(context_.peers.get_all()), answer_count);

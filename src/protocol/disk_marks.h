@@ -8,10 +8,15 @@ namespace cidrel {
 
 // Detects an old disk, which looks complete. Replicas tell each other how far their write-ahead
 // logs are flushed, and record that durably. A restarted replica compares its disk with those
-// records.
+// records. They may lag, so a disk that is known to be a copy does not rely on them.
 class DiskMarks {
  public:
-  enum class Verdict { kPending, kCurrent, kOld };
+  enum class Verdict {
+    kPending,
+    kCurrent,
+    kOld,
+    kUnneededCopy,  // It may be old, and a majority runs without it.
+  };
 
   explicit DiskMarks(ReplicaContext& context);
 
@@ -23,9 +28,22 @@ class DiskMarks {
 
   // Judges the disk as it was at the start, from the peers that have answered.
   Verdict classify_own_disk() const;
+  bool is_unverified_copy() const;
   std::string describe_wait() const;
 
+  // Call every few milliseconds. Returns whether the leader's log ends before entries that this
+  // replica has committed, which only an undetected old disk can cause.
+  bool is_leader_missing_commits();
+
  private:
+  struct CommitObservation {
+    MonotonicTime time;
+    View view;
+    LogIndex commit_point;
+  };
+
+  Verdict classify_copy() const;
+
   ReplicaContext& context_;
   DiskMark start_mark_;
   DiskMark own_mark_;
@@ -33,6 +51,7 @@ class DiskMarks {
   WalSequence last_significant_sequence_;
   WalSequence last_periodic_sequence_;
   MonotonicTime next_persist_time_;
+  CommitObservation observation_;
 };
 
 }  // namespace cidrel

@@ -145,6 +145,7 @@ struct Heartbeat {
   IncarnationVector incarnations;
   StateDigest digest;
   DiskMark own_mark;
+  bool has_copied_disk = false;  // The sender is restarting with DiskTrust::kCopied.
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
   // The following fields are about the receiver.
@@ -154,7 +155,8 @@ struct Heartbeat {
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, reachable_replicas, base_index, base_hash, commit_view,
                 checkpoint_index, sync_point, last_index, view_start_index, policy, delays,
-                incarnations, digest, own_mark, recorded_marks, echoed_boot_nonce, echo)
+                incarnations, digest, own_mark, has_copied_disk, recorded_marks, echoed_boot_nonce,
+                echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -102,6 +102,7 @@ void Replica::tick() {
     stop_on_contradiction(fmt::format("the state hash at index {} differs from a majority's",
                                       divergence_detector_.get_differing_index()));
   }
+  if (is_participating() && disk_marks_.is_leader_missing_commits()) discard_abandoned_state();
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();
   if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
   compactor_.update(executor_.get_final_index());
@@ -191,8 +192,11 @@ void Replica::finish_restart() {
   if (verdict == DiskMarks::Verdict::kPending) return;
   if (verdict == DiskMarks::Verdict::kOld) {
     CIDREL_PROBE("protocol.old_disk_detected");
-    start_recovery("the disk is older than the other replicas have recorded");
+    start_recovery("the disk is an old one");
     return;
+  }
+  if (verdict == DiskMarks::Verdict::kUnneededCopy) {
+    return start_recovery("the data directory is a copy");
   }
   const bool is_founding = context_.metadata.get().is_newly_formatted;
   context_.metadata.modify().is_newly_formatted = false;
@@ -316,9 +320,10 @@ void Replica::stop_on_contradiction(std::string reason) {
 void Replica::discard_abandoned_state() {
   // Only the operator gives up committed entries.
   if (get_epoch(context_.commit_view) >= get_epoch(context_.get_view())) {
-    return stop_on_contradiction(
-        fmt::format("the committed entries through index {} are not in the log of view {}",
-                    context_.log.get_commit_point(), context_.get_view()));
+    return stop_on_contradiction(fmt::format(
+        "the committed entries through index {} are not in the log of view {}, so other replicas "
+        "were started from old disks, and this one may have the only copy of acknowledged writes",
+        context_.log.get_commit_point(), context_.get_view()));
   }
   CIDREL_PROBE("protocol.abandoned_state_discarded");
   log_event(LogLevel::kWarning, "state_discarded",

@@ -50,6 +50,10 @@ class Replica {
   Status transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor);
   // Joins the new log that plan_loss_acceptance has chosen.
   Status accept_loss(ClockReading now, const LossPlan& plan);
+  // Appends what a restart should know. Call it before closing the write-ahead log.
+  void prepare_shutdown() {
+    if (is_participating()) context_.log.write_commit_marker();
+  }
 
  private:
   // Messages from proxies. `source` is empty if a follower has relayed them.

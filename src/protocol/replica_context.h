@@ -14,6 +14,13 @@
 
 namespace cidrel {
 
+// What the replica's own machine knows about its disk, from the best case to the worst.
+enum class DiskTrust : uint8_t {
+  kOriginal,
+  kCopied,      // It may lack records that the replica has acknowledged.
+  kRolledBack,  // It does.
+};
+
 struct ReplicaIdentity {
   ReplicaIndex index = 0;
   uint32_t replica_count = 0;
@@ -21,6 +28,7 @@ struct ReplicaIdentity {
   // Of the settings behind Application::propose_control_payload(). A leader proposes only what a
   // majority has, so that one replica's file cannot make the cluster forget request IDs.
   uint64_t control_fingerprint = 0;
+  DiskTrust disk_trust = DiskTrust::kOriginal;
 };
 
 struct ReplicaCounters {
@@ -45,6 +53,7 @@ struct ReplicaContext {
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
         control_fingerprint(replica_identity.control_fingerprint),
+        disk_trust(replica_identity.disk_trust),
         quorums(replica_identity.replica_count),
         options(protocol_options),
         outbox(sender),
@@ -77,6 +86,7 @@ struct ReplicaContext {
   const ReplicaIndex self;
   const uint64_t boot_nonce;
   const uint64_t control_fingerprint;
+  const DiskTrust disk_trust;  // At the start of the process.
   const Quorums quorums;
   const ProtocolOptions options;
   MessageOutbox outbox;

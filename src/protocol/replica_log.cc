@@ -4,6 +4,7 @@
 
 #include "base/assert.h"
 #include "base/coverage.h"
+#include "base/logging.h"
 #include "protocol/options.h"
 
 namespace cidrel {
@@ -154,6 +155,7 @@ WalSequence ReplicaLog::write_sync_marker() {
                       std::min(commit_point_, last_index)};
   });
   marked_index_ = get_sync_point();
+  marked_commit_point_ = commit_point_;
   needs_truncation_marker_ = false;
   // Without this marker, a replay would lack the added entries and revive the dropped ones.
   if (std::exchange(has_unmarked_repair_, false)) vote_barrier_ = marker_sequence_;
@@ -162,6 +164,12 @@ WalSequence ReplicaLog::write_sync_marker() {
 
 void ReplicaLog::advance_commit_point(LogIndex index) {
   commit_point_ = std::max(commit_point_, std::min(index, get_sync_point()));
+}
+
+void ReplicaLog::write_commit_marker() {
+  if (commit_point_ <= std::max(marked_commit_point_, base_.index)) return;
+  needs_truncation_marker_ = true;
+  write_sync_marker();
 }
 
 KeyedBatch ReplicaLog::store_payload(const OrderKey& key, const BatchPointer& batch) {
@@ -173,6 +181,11 @@ KeyedBatch ReplicaLog::store_payload(const OrderKey& key, const BatchPointer& ba
 
 void ReplicaLog::truncate(LogIndex index) {
   CIDREL_ASSERT(index >= commit_point_, "index {}, commit point {}", index, commit_point_);
+  if (index < get_sync_point()) {
+    log_event(LogLevel::kWarning, "entries_dropped",
+              "dropping the entries {} to {} of view {}, which a later view lacks", index + 1,
+              get_sync_point(), synced_.back().key.view);
+  }
   drop_unsynced_before({View{UINT64_MAX}, ClusterTime::max(), {}});
   for (; get_sync_point() > index; synced_.pop_back()) erase_key(synced_.back());
   marked_index_ = std::min(marked_index_, index);

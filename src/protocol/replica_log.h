@@ -93,6 +93,9 @@ class ReplicaLog {
   // Records the sync point, and returns the record that a sync acknowledgement must wait for.
   WalSequence write_sync_marker();
   void advance_commit_point(LogIndex index);
+  // Records the commit point, if no sync marker has. A restart then knows which entries it must
+  // never drop.
+  void write_commit_marker();
 
   // ---- View change and state transfer
 
@@ -178,6 +181,7 @@ class ReplicaLog {
   uint64_t unsynced_bytes_ = 0;  // The early buffer included.
   LogIndex commit_point_;
   LogIndex marked_index_;
+  LogIndex marked_commit_point_ = commit_point_;
   bool needs_truncation_marker_ = false;
   bool has_unmarked_repair_ = false;
   WalSequence marker_sequence_;

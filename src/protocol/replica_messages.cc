@@ -172,6 +172,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .incarnations = metadata.incarnations,
                       .digest = context_.execution.get_summary().digests.back(),
                       .own_mark = disk_marks_.get_own_mark(),
+                      .has_copied_disk = disk_marks_.is_unverified_copy(),
                       .recorded_marks = metadata.peer_marks};
   heartbeat.delays.recent_stall = stall_detector_.get_recent_stall();
   for_each_replica(destinations, [&](ReplicaIndex replica) {

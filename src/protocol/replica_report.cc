@@ -23,6 +23,8 @@ ReplicaStatus Replica::get_status() const {
   } else if (context_.state == ReplicaState::kRestarting) {
     status.reason = membership_.describe_restart_conflict();
     if (status.reason.empty()) status.reason = disk_marks_.describe_wait();
+    // To the operator, and to `accept-loss`, it is not a complete disk.
+    if (disk_marks_.is_unverified_copy()) status.state = ReplicaState::kRecovering;
   } else if (context_.state == ReplicaState::kDiverged) {
     status.reason =
         contradiction_ + "; stop the replica, move its data directory away and start it again";

@@ -59,9 +59,13 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   if (!restored.lineage) {
     restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));
   }
+  CIDREL_ASSIGN_OR_RETURN(
+      node->origin_, DirectoryOrigin::open(storage.file_system, storage.directory,
+                                           node->wal_->get_last_sequence(), storage.boot_nonce));
   node->replica_ = std::make_unique<Replica>(
       ReplicaIdentity{storage.replica_index, storage.replica_count, storage.boot_nonce,
-                      compute_checksum(encode_values(options.storage.dedup_retention))},
+                      compute_checksum(encode_values(options.storage.dedup_retention)),
+                      node->origin_.get_trust()},
       options.protocol, std::move(restored), environment.message_sender, *node->wal_,
       *node->execution_, read_clock());
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
@@ -84,7 +88,10 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   if (has_storage_failed_) return storage_status_.get_error();
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
+  origin_.set_high_water_mark(wal_->get_durable_sequence());
   const MonotonicTime protocol_time = replica_->poll(now);
+  // With Durability::kMemory, a record is durable as soon as it is appended.
+  origin_.set_high_water_mark(wal_->get_durable_sequence());
   stored_log_id_.store(replica_->get_stored_log_id(), std::memory_order_release);
   peers_->set_log_id(replica_->get_log_id());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
@@ -109,7 +116,10 @@ ExecutionOutcome ReplicaNode::poll_execution(MonotonicTime now, bool should_wait
 
 Status ReplicaNode::close() {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
-  return wal_->close();
+  replica_->prepare_shutdown();
+  CIDREL_RETURN_IF_ERROR(wal_->close());
+  origin_.set_high_water_mark(wal_->get_flushed_sequence());
+  return {};
 }
 
 void ReplicaNode::report_metrics(MetricSink& sink) const {

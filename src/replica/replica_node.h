@@ -10,6 +10,7 @@
 #include "protocol/options.h"
 #include "protocol/replica.h"
 #include "replica/data_directory.h"
+#include "replica/directory_origin.h"
 #include "storage/replicated_storage.h"
 #include "wal/segmented_wal.h"
 
@@ -100,6 +101,7 @@ class ReplicaNode {
   std::unique_ptr<ReplicatedStorage> storage_;
   std::unique_ptr<ExecutionPipeline> execution_;
   std::unique_ptr<SegmentedWal> wal_;
+  DirectoryOrigin origin_;
   std::unique_ptr<Replica> replica_;
 };
 

@@ -36,12 +36,15 @@ def test_promises_hold_during_faults(new_cluster: Cluster, seed: int, durability
 
 
 def test_rollback_of_all_disks_is_reported(new_cluster: Cluster, tmp_path: Path) -> None:
-    """No replica can detect this loss, so it shows that the recorder and checker do."""
+    """No replica can detect this loss, so it shows that the recorder and checker do.
+
+    The copy lacks `identity.origin`, which would lead the replica to its high-water mark.
+    """
     new_cluster.create_cluster("--replicas", 1)
     addresses = new_cluster.get_addresses()
     data_directory = new_cluster.nodes["replica-0"]["data_dir"]
     new_cluster.signal_nodes(["replica-0"], signal.SIGKILL)
-    shutil.copytree(data_directory, tmp_path / "copy")
+    shutil.copytree(data_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("*.origin"))
     new_cluster.start_cluster()
 
     def roll_back_disk() -> None:

@@ -30,7 +30,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
         &Self::cut_power,           &Self::crash_during_io,   &Self::restart_cleanly,
         &Self::transfer_leadership, &Self::stall_disks,       &Self::fill_disks,
         &Self::fail_disk_operation, &Self::wipe_disk,         &Self::damage_file,
-        &Self::restore_old_disk,    &Self::abort_recoveries,  &Self::supersede_view_change_log}) {
+        &Self::restore_old_disk,    &Self::abort_recoveries,  &Self::supersede_view_change_log,
+        &Self::roll_back_disk}) {
     if (random_.draw_chance(probability)) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
@@ -366,6 +367,29 @@ void FaultInjector::restore_old_disk(ReplicaHost& target) {
   } else {
     old_disks_.take_image(target);
   }
+}
+
+// The image is too recent for the peers' records, and a minority has missed what followed it. The
+// target then restarts with that minority alone.
+void FaultInjector::roll_back_disk(ReplicaHost& target) {
+  if (!target.is_normal() || target.may_be_incomplete() || !may_lose_data(target)) return;
+  const HostMask minority =
+      draw_replicas(target, quorums_.get_majority()) & ~target.get_host_mask();
+  const RuleId isolation = cluster_.get_network().isolate_hosts(minority);
+  schedule_end([=, this, &target, image = target.get_disk().copy_image(),
+                start_count = target.get_start_count()] {
+    cluster_.get_network().remove_rule(isolation);
+    if (!target.get_node() || target.get_start_count() != start_count || !may_lose_data(target)) {
+      return;
+    }
+    target.restore_disk(image, random_.draw_choice({RestoreEvidence::kHighWaterMark,
+                                                    RestoreEvidence::kInodeNumbers}));
+    // An armed power loss would erase the mark before this start has read it.
+    target.repair_hardware();
+    target.start();
+    add_temporary_rule(
+        {.sources = kAllReplicas & ~minority & ~target.get_host_mask(), .is_bidirectional = true});
+  });
 }
 
 // The target takes two incarnations and loses its disk again, and the others crash and forget what

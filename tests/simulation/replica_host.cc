@@ -204,9 +204,11 @@ void ReplicaHost::format_disk() {
   if (!status) world_.report_violation("format failed: {}", status.get_error().message);
 }
 
-void ReplicaHost::restore_disk(const DiskImage& image) {
-  world_.trace("{} gets an old disk", get_name());
+void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
+  world_.trace("{} gets an old disk, with evidence {}", get_name(), static_cast<int>(evidence));
   crash();
+  if (evidence == RestoreEvidence::kInodeNumbers) image.inode_numbers.clear();
+  if (evidence != RestoreEvidence::kHighWaterMark) disk_.erase_shared_memory("cidrel-mark-");
   disk_.restore_image(image);
   record_loss();
 }

@@ -12,6 +12,13 @@ namespace cidrel::simulation {
 
 inline constexpr std::string_view kClusterId = "simulation";
 
+// The one thing that can expose a restored disk, besides the peers' records.
+enum class RestoreEvidence {
+  kNone,           // A block device is rolled back in place, across a reboot.
+  kHighWaterMark,  // The same without a reboot.
+  kInodeNumbers,   // The files are copied back, across a reboot.
+};
+
 // A replica's machine, with a formatted disk. A supervisor restarts a process that exits by itself
 // or at an armed crash. An exit without an injected cause is a violation.
 class ReplicaHost final : public Host {
@@ -41,7 +48,7 @@ class ReplicaHost final : public Host {
   void lose_power();
   void wipe_disk();
   void format_disk();
-  void restore_disk(const DiskImage& image);
+  void restore_disk(DiskImage image, RestoreEvidence evidence = RestoreEvidence::kNone);
   void truncate_file(const std::string& path, uint64_t size);
   void delete_file(const std::string& path);
   // Later processes get `options`, while faults are still judged by the cluster's.

@@ -271,7 +271,8 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
     if (mode == OpenMode::kCreate) file->second->resize(0);
   } else if (mode == OpenMode::kCreate) {
     CIDREL_RETURN_IF_ERROR(check_directory(get_directory(path)));
-    change_directory({get_directory(path), "", path, std::make_shared<SimulatedInode>()});
+    change_directory(
+        {get_directory(path), "", path, std::make_shared<SimulatedInode>(Bytes(), ++inode_count_)});
   } else {
     return make_system_error(ENOENT, "cannot open {}", path);
   }
@@ -335,6 +336,12 @@ Status SimulatedFileSystem::sync_directory(const std::string& path) {
 Result<DiskSpace> SimulatedFileSystem::get_space(const std::string& path) {
   CIDREL_RETURN_IF_ERROR(check_running(path));
   return DiskSpace{capacity_ - std::min(capacity_, get_used_bytes()), capacity_};
+}
+
+Result<FileOrigin> SimulatedFileSystem::get_file_origin(const std::string& path) {
+  CIDREL_RETURN_IF_ERROR(check_running(path));
+  if (!files_.contains(path)) return make_system_error(ENOENT, "cannot stat {}", path);
+  return FileOrigin{.inode_number = files_.at(path)->get_number()};
 }
 
 std::unique_ptr<DurableWriteQueue> SimulatedFileSystem::create_write_queue(
@@ -420,7 +427,10 @@ void SimulatedFileSystem::truncate_file(const std::string& path, uint64_t size) 
 
 DiskImage SimulatedFileSystem::copy_image() const {
   DiskImage image{.directories = directories_};
-  for (const auto& [path, inode] : files_) image.files[path] = inode->get_content();
+  for (const auto& [path, inode] : files_) {
+    image.files[path] = inode->get_content();
+    image.inode_numbers[path] = inode->get_number();
+  }
   return image;
 }
 
@@ -431,6 +441,7 @@ DiskImage SimulatedFileSystem::copy_durable_image() const {
     SimulatedInode copy = *inode;
     copy.drop_unsynced_changes(random, 0);
     image.files[path] = copy.get_content();
+    image.inode_numbers[path] = copy.get_number();
   }
   return image;
 }
@@ -438,11 +449,18 @@ DiskImage SimulatedFileSystem::copy_durable_image() const {
 void SimulatedFileSystem::restore_image(const DiskImage& image) {
   files_.clear();
   for (const auto& [path, content] : image.files) {
-    files_[path] = std::make_shared<SimulatedInode>(content);
+    const auto number = image.inode_numbers.find(path);
+    files_[path] = std::make_shared<SimulatedInode>(
+        content, number == image.inode_numbers.end() ? ++inode_count_ : number->second);
   }
   durable_files_ = files_;
   unsynced_changes_.clear();
   directories_ = image.directories;
+}
+
+void SimulatedFileSystem::erase_shared_memory(std::string_view name_prefix) {
+  std::erase_if(shared_memory_,
+                [&](const auto& region) { return region.first.starts_with(name_prefix); });
 }
 
 }  // namespace cidrel::simulation

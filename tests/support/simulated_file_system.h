@@ -18,6 +18,8 @@ namespace cidrel::simulation {
 struct DiskImage {
   std::map<std::string, Bytes> files;
   std::set<std::string> directories;
+  // As in a snapshot of the block device. A file without an entry is restored as a new inode.
+  std::map<std::string, uint64_t> inode_numbers;
 };
 
 // One machine's disk and shared memory. It must outlive the files and queues that it returns.
@@ -37,6 +39,7 @@ class SimulatedFileSystem : public FileSystem {
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   Result<DiskSpace> get_space(const std::string& path) override;
+  Result<FileOrigin> get_file_origin(const std::string& path) override;
   std::unique_ptr<DurableWriteQueue> create_write_queue(size_t depth,
                                                         std::function<void()> wake_owner) override;
   Result<std::unique_ptr<SharedMemory>> map_shared_memory(
@@ -96,6 +99,7 @@ class SimulatedFileSystem : public FileSystem {
   // The image without any unsynced change.
   DiskImage copy_durable_image() const;
   void restore_image(const DiskImage& image);
+  void erase_shared_memory(std::string_view name_prefix);
 
  private:
   class OpenFile;
@@ -124,6 +128,7 @@ class SimulatedFileSystem : public FileSystem {
   Scheduler& scheduler_;
   InodeMap files_;
   InodeMap durable_files_;
+  uint64_t inode_count_ = 0;
   std::vector<DirectoryChange> unsynced_changes_;
   std::set<std::string> directories_;
   std::map<std::string, std::shared_ptr<AlignedBuffer>> shared_memory_;

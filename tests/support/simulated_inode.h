@@ -10,8 +10,10 @@ namespace cidrel::simulation {
 // The content of one simulated file, with an undo log of the changes since its last sync.
 class SimulatedInode {
  public:
-  explicit SimulatedInode(Bytes content = {}) : content_(std::move(content)) {}
+  explicit SimulatedInode(Bytes content = {}, uint64_t number = 0)
+      : content_(std::move(content)), number_(number) {}
 
+  uint64_t get_number() const { return number_; }
   const Bytes& get_content() const { return content_; }
 
   // A durable write survives a power loss, and does not make earlier writes durable.
@@ -35,6 +37,7 @@ class SimulatedInode {
   void record_change(uint64_t offset, uint64_t length, bool is_durable);
 
   Bytes content_;
+  uint64_t number_;
   std::vector<Change> changes_;
 };
 

@@ -1,0 +1,50 @@
+#include "disk/file_origin.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/sysmacros.h>
+
+#include "os/text_file.h"
+
+namespace cidrel {
+namespace {
+
+Duration convert_timestamp(const statx_timestamp& timestamp) {
+  return 1s * timestamp.tv_sec + 1ns * timestamp.tv_nsec;
+}
+
+// A device's number may change at a reboot, and a volume restored from a snapshot may get the
+// number of the original. Its serial number does neither.
+std::string read_device_serial(uint32_t major_number, uint32_t minor_number) {
+  for (const char* disk : {".", ".."}) {  // The second is the disk of a partition.
+    for (const char* name : {"dm/uuid", "md/uuid", "wwid", "device/wwid", "serial"}) {
+      const Result<std::string> serial = read_text_file(
+          fmt::format("/sys/dev/block/{}:{}/{}/{}", major_number, minor_number, disk, name));
+      if (serial) return *serial;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<FileOrigin> read_posix_file_origin(const std::string& path) {
+  struct statx file{};
+  struct statvfs volume{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &file) != 0 ||
+      ::statvfs(path.c_str(), &volume) != 0) {
+    return make_system_error(errno, "cannot stat {}", path);
+  }
+  // XFS reports the device's number as its ID.
+  const bool has_stable_id = volume.f_fsid != makedev(file.stx_dev_major, file.stx_dev_minor);
+  return FileOrigin{
+      .volume_id = fmt::format("{:x} {}", has_stable_id ? volume.f_fsid : 0,
+                               read_device_serial(file.stx_dev_major, file.stx_dev_minor)),
+      .inode_number = file.stx_ino,
+      .birth_time = (file.stx_mask & STATX_BTIME) != 0 ? convert_timestamp(file.stx_btime) : 0ns,
+      .change_time = convert_timestamp(file.stx_ctime),
+      .modification_time = convert_timestamp(file.stx_mtime)};
+}
+
+}  // namespace cidrel

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "disk/file_system.h"
+#include "protocol/replica_context.h"
+
+namespace cidrel {
+
+// Tells from this machine alone whether a data directory is the one that the replica last used. See
+// journal/old-disks.md. There are two kinds of evidence:
+//
+// - A file in the directory records what a copy does not preserve: the FileOrigin of an empty file.
+// - Shared memory has the high-water mark, the newest durable sequence of the write-ahead log. It
+//   exposes a rollback in place too, but ends with a reboot.
+class DirectoryOrigin {
+ public:
+  // Blocks. `last_sequence` is that of the write-ahead log, which has just been opened. The trust
+  // is recorded, and holds for later starts until the log has another record: a replica appends
+  // none before it has acted on it. `boot_nonce` is random.
+  static Result<DirectoryOrigin> open(FileSystem& file_system, const std::string& directory,
+                                      WalSequence last_sequence, uint64_t boot_nonce);
+
+  DiskTrust get_trust() const { return trust_; }
+  // Call it before any message that depends on `durable_sequence` leaves. It is one memory store.
+  void set_high_water_mark(WalSequence durable_sequence);
+
+ private:
+  DiskTrust trust_ = DiskTrust::kOriginal;
+  std::unique_ptr<SharedMemory> mark_;
+};
+
+}  // namespace cidrel

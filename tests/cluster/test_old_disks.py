@@ -1,0 +1,105 @@
+"""Copies of a data directory on a real file system, while the only reachable peer lags."""
+
+import filecmp
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+
+HOLDER, COPIED, LAGGING = "replica-0", "replica-1", "replica-2"
+
+
+def replace_directory(copy, directory):
+    shutil.rmtree(directory)
+    copy.rename(directory)
+
+
+def overwrite_files(copy, directory):
+    shutil.copytree(copy, directory, dirs_exist_ok=True)
+
+
+def replace_changed_files(copy, directory, keeps_inodes=False):
+    """Does what `rsync -a` does."""
+    for source in filter(Path.is_file, copy.rglob("*")):
+        target = directory / source.relative_to(copy)
+        if not target.exists() or not filecmp.cmp(source, target):
+            if not keeps_inodes:
+                target.unlink(missing_ok=True)
+            shutil.copy2(source, target)
+
+
+def roll_back_in_place(copy, directory):
+    replace_changed_files(copy, directory, keeps_inodes=True)
+
+
+def restart_from_old_copy(cluster, copy, restore_copy, is_rebooted):
+    """Commits a credit that only HOLDER keeps, and starts the other two replicas."""
+    directory = cluster.get_data_directory(COPIED)
+    cluster.stop_node(LAGGING)
+    cluster.stop_node(COPIED)
+    shutil.copytree(directory, copy)
+    cluster.start_node(COPIED)
+    cluster.wait_until_ready(HOLDER, COPIED, "proxy-0")
+    assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
+    mappings = Path(f"/proc/{cluster.get_pid(COPIED)}/maps").read_text()
+    wait_until(lambda: cluster.get_metric(HOLDER, "replica_commit_position") == 1)
+    cluster.stop_node(HOLDER)
+    cluster.kill_nodes(COPIED)
+    restore_copy(copy, directory)
+    shutil.rmtree(copy, ignore_errors=True)
+    if is_rebooted:
+        for path in re.findall(r"/dev/shm/cidrel-mark-\w+", mappings):
+            Path(path).unlink()
+    cluster.start_node(LAGGING)
+    cluster.start_node(COPIED)
+
+
+def get_state(cluster, name):
+    return cluster.get_node_status(name)["protocol_state"]
+
+
+def read_balance(cluster):
+    return cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[2]
+
+
+@pytest.mark.parametrize("restore_copy, is_rebooted", [
+    (replace_directory, True), (overwrite_files, True), (replace_changed_files, True),
+    (roll_back_in_place, False)])
+def test_old_copy_waits_for_the_replica_with_the_write(start_cluster, tmp_path, restore_copy,
+                                                       is_rebooted):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    restart_from_old_copy(cluster, tmp_path / "copy", restore_copy, is_rebooted)
+    wait_until(lambda: "0 have answered" not in cluster.get_node_status(COPIED).get("reason", ""))
+    assert get_state(cluster, COPIED) == "recovering"
+    cluster.start_node(HOLDER)
+    cluster.wait_until_ready()
+    assert read_balance(cluster) == 10
+
+
+def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):
+    """Nothing can tell this rollback from a restart."""
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True)
+    cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
+    # The majority's log is shorter than the holder's at first, and then longer.
+    for credit_count in (0, 10):
+        for index in range(credit_count):
+            cluster.connect_client().execute_command("LEDGER.CREDIT", index, "bob", 1)
+        cluster.start_node(HOLDER)
+        wait_until(lambda: get_state(cluster, HOLDER) == "diverged", timeout=30)
+        assert "old disks" in cluster.get_node_status(HOLDER)["reason"]
+        assert "state_discarded" not in cluster.read_log(HOLDER)
+        cluster.stop_node(HOLDER)
+
+
+def test_cluster_starts_from_copies_of_all_directories(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data", tmp_path / "copy")
+    replace_directory(tmp_path / "copy", cluster.directory / "data")
+    cluster.start()
+    assert read_balance(cluster) == 10
