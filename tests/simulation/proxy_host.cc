@@ -91,7 +91,9 @@ void ProxyHost::pass_input() {
     Bytes& input = connection->unsent_bytes;
     size_t size = std::min(input.size(), input.empty() ? 0 : core_->get_input_capacity(id));
     if (size > 0) {
-      if (world_.get_random().draw_chance(0.05)) size = world_.get_random().draw_between(1, size);
+      if (world_.get_random().draw_chance(0.05) && connection->may_split_input) {
+        size = world_.get_random().draw_between(1, size);
+      }
       core_->handle_input(read_clock(), id, ByteView(input).substr(0, size));
       input.erase(0, size);
       if (!input.empty()) {

@@ -27,6 +27,7 @@ struct Connection {
   uint64_t number = 0;
   bool is_open = true;
   bool has_input_ended = false;  // The proxy has been told so, and still holds the connection.
+  bool may_split_input = true;
   Bytes unsent_bytes;
   Bytes received_bytes;
   std::deque<Attempt*> pending_attempts;

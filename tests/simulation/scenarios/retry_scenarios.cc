@@ -151,6 +151,7 @@ TEST_P(Scenario, SecondCopyOfABatchDoesNotAnswerWithAReusedId) {
     return cluster_->send_command(proxy, *connection,
                                   check::encode_command({"LEDGER.CREDIT", id, "alice", "1"}));
   };
+  connection->may_split_input = false;  // Both commands must be in one batch.
   const Attempt& retry = send_credit("old");
   const Attempt& new_write = send_credit("new");
   world_.run_for(300ms);
