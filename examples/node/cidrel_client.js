@@ -3,21 +3,23 @@
 // The environment supplies CIDREL_PROXIES, a comma-separated list of URLs such as
 // redis://127.0.0.1:7400 or rediss://user:password@proxy.example.com:7400.
 //
-// node-redis returns integers as Numbers, which are exact only up to 2^53.
+// A Number is exact only up to 2^53, so balances and amounts arrive as decimal strings. Convert them
+// with BigInt(). Positions are Numbers.
 
 'use strict';
 
 const { setTimeout: sleep } = require('node:timers/promises');
 const { createClient, ErrorReply } = require('redis');
 
-// Any other error reply is final: the same command would get it again.
+// Any other error reply would recur until the command, the credentials or the cluster changes.
 const RETRYABLE_REPLY = /^(TIMEOUT|OVERLOADED|NOSPACE|ERR max number of clients)/;
 // Longer than proxy.request_timeout_ms plus any BLOCK, so that it fires only for a dead proxy.
 const ATTEMPT_TIMEOUT_MS = 10000;
 const FIRST_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 1000;
 
-// No attempt got a final reply. Retry later with the same ID, or send REQUEST.CANCEL.
+// No attempt got a committed reply. Retry later with the same ID, or send REQUEST.CANCEL.
+// An error describes one attempt only. An earlier one, also of an earlier run, may have committed.
 class UnknownOutcomeError extends Error {}
 
 // One instance runs one command at a time.
@@ -29,7 +31,7 @@ class CidrelClient {
     this.connection = null;
   }
 
-  // Sends the same words, and so the same request ID, until a proxy gives a final reply.
+  // Sends the same words, and so the same request ID, until a reply is not an error.
   async runCommand(...words) {
     return (await this.runCommands(words))[0];
   }
@@ -41,9 +43,9 @@ class CidrelClient {
       try {
         return await this.runAttempt(commands);
       } catch (error) {
-        if (error instanceof ErrorReply && !RETRYABLE_REPLY.test(error.message)) throw error;
+        const isRetryable = !(error instanceof ErrorReply) || RETRYABLE_REPLY.test(error.message);
         await this.closeConnection();
-        if (performance.now() >= deadline) {
+        if (!isRetryable || performance.now() >= deadline) {
           throw new UnknownOutcomeError(`the last attempt failed with: ${error.message}`);
         }
       }
@@ -67,7 +69,7 @@ class CidrelClient {
     }
   }
 
-  openConnection() {
+  async openConnection() {
     // The library would reconnect to the same proxy and hold commands meanwhile.
     this.connection = createClient({
       url: this.urls[this.proxyIndex],
@@ -75,9 +77,10 @@ class CidrelClient {
       disableOfflineQueue: true,
     });
     // An error also rejects the pending command. Only a failure to connect is passed on here.
-    return new Promise((resolve, reject) => {
+    await new Promise((resolve, reject) => {
       this.connection.on('error', reject).connect().then(resolve, reject);
     });
+    await this.connection.sendCommand(['CLIENT', 'NUMBERS', 'STRING']);
   }
 
   async closeConnection() {

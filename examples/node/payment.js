@@ -1,8 +1,10 @@
 // Pays for one order with a hold and a capture.
+//
+// The exit status is 0 if the order is paid, 1 if it was declined, and 2 if that is unknown.
 
 'use strict';
 
-const { CidrelClient } = require('./cidrel_client');
+const { CidrelClient, UnknownOutcomeError } = require('./cidrel_client');
 
 // Returns 'ok', or the status that declined the payment.
 async function payOrder(client, orderId, customer, merchant, amount) {
@@ -28,6 +30,7 @@ async function main(commandArguments) {
 }
 
 main(process.argv.slice(2)).catch((error) => {
-  console.error(error.message);
-  process.exit(1);
+  const prefix = error instanceof UnknownOutcomeError ? 'the outcome is unknown: ' : '';
+  console.error(prefix + error.message);
+  process.exit(2);
 });

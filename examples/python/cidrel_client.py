@@ -12,7 +12,7 @@ from typing import Any
 
 import redis
 
-# Any other error is final: the same command would get it again.
+# Any other error would recur until the command, the credentials or the cluster changes.
 RETRYABLE_CODES = ("TIMEOUT", "OVERLOADED", "NOSPACE")
 # Longer than proxy.request_timeout_ms plus any BLOCK, so that it fires only for a dead proxy.
 SOCKET_TIMEOUT_S = 10
@@ -21,7 +21,10 @@ MAX_BACKOFF_S = 1.0
 
 
 class UnknownOutcomeError(Exception):
-    """No attempt got a final reply. Retry later with the same ID, or send REQUEST.CANCEL."""
+    """No attempt got a committed reply. Retry later with the same ID, or send REQUEST.CANCEL.
+
+    An error describes one attempt only. An earlier one, also of an earlier run, may have committed.
+    """
 
 
 def is_retryable(error: redis.RedisError) -> bool:
@@ -40,7 +43,7 @@ class CidrelClient:
         self.retry_timeout_s = retry_timeout_s
 
     def run_command(self, *words: str | bytes | int) -> Any:
-        """Sends the same words, and so the same request ID, until a proxy gives a final reply."""
+        """Sends the same words, and so the same request ID, until a reply is not an error."""
         return self.run_commands(words)[0]
 
     def run_commands(self, *commands: Sequence[str | bytes | int]) -> list[Any]:
@@ -59,9 +62,7 @@ class CidrelClient:
                         raise reply
                 return replies
             except redis.RedisError as error:
-                if not is_retryable(error):
-                    raise
-                if time.monotonic() >= deadline:
+                if not is_retryable(error) or time.monotonic() >= deadline:
                     raise UnknownOutcomeError(f"the last attempt failed with: {error}") from error
             self.proxy_index = (self.proxy_index + 1) % len(self.proxies)
             # Jitter keeps the clients of a failed proxy from retrying all at once.

@@ -62,7 +62,7 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
   BackupDescription description{
       .cluster_id = request.cluster_id,
       .history = {std::min(request.history_from.value_or(stored.first), checkpoint_position + 1),
-                  std::max(stored.last, checkpoint_position)},
+                  std::max({stored.last, checkpoint_position, request.min_position})},
       .has_checkpoint = manifest != nullptr};
   CIDREL_RETURN_IF_ERROR(copy_history(create_cluster_history_source(peers, request.sources),
                                       description.history, file_system,

@@ -28,10 +28,11 @@ struct BackupRequest {
   // follows the checkpoint is always copied.
   std::optional<Position> history_from;
   uint64_t unique_seed = 0;  // Random.
+  Position min_position;     // From a ReadBarrier.
 };
 
 // Copies a running cluster's state, through the newest position that any source has committed once
-// the checkpoint has been copied.
+// the checkpoint has been copied. It fails unless that is at least `request.min_position`.
 Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& peers,
                                         const BackupRequest& request);
 

@@ -72,6 +72,26 @@ Status copy_checkpoint(FileSystem& file_system, const std::string& from, const s
   return write_manifest(file_system, to, manifest);
 }
 
+// An archive may be far larger than a disk. So the entries before `first_local_position` go to the
+// new cluster's archive, if it has one.
+Status copy_old_entries(FileSystem& file_system, const HistorySource& history, PositionRange range,
+                        Position first_local_position, const RestoreTarget& target) {
+  Status status;
+  if (const ArchiveOptions& archive = target.options.history.archive; archive.is_enabled()) {
+    const Position end = std::clamp(first_local_position, range.first, range.last + 1);
+    status =
+        copy_history_to_archive(history, {std::exchange(range.first, end), end - 1}, file_system,
+                                archive, target.identity.cluster_id,
+                                fmt::format("restore-{}", target.unique_seed), target.directory);
+  }
+  if (status)
+    status = copy_history(history, range, file_system,
+                          join_path(target.directory, kHistoryDirectoryName));
+  if (status) return {};
+  return make_error("cannot copy the log before the checkpoint, which --log-from can leave out: {}",
+                    status.get_error().message);
+}
+
 // The restored state becomes entry 1 of the new log. At index 0, a replica with an empty disk would
 // take itself to be up to date, and never fetch the state.
 Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::string& directory) {
@@ -99,9 +119,11 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
     CIDREL_ASSIGN_OR_RETURN(range, get_history_range(stored_history));
     if (source.stored->backup) range = source.stored->backup->history;
   }
+  Position oldest_position = range.first;
   if (source.archive) {
     CIDREL_ASSIGN_OR_RETURN(const PositionRange archived, get_history_range(source.archive));
     range.last = std::max(range.last, archived.last);
+    if (archived.get_count() > 0) oldest_position = std::min(oldest_position, archived.first);
   }
   const HistorySource history = chain_sources(stored_history, source.archive);
   CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, range.last));
@@ -125,9 +147,10 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
   if (base) {
     CIDREL_RETURN_IF_ERROR(copy_checkpoint(file_system, source.stored->get_checkpoint_directory(),
                                            checkpoint_directory, *base));
+    const Position first =
+        std::min(std::max(oldest_position, source.history_from), base_position + 1);
     CIDREL_RETURN_IF_ERROR(
-        copy_history(history, {std::min(range.first, base_position + 1), base_position},
-                     file_system, join_path(target.directory, kHistoryDirectoryName)));
+        copy_old_entries(file_system, history, {first, base_position}, range.first, target));
   }
   CIDREL_RETURN_IF_ERROR(replay_history(file_system, history, position, target));
   CIDREL_ASSIGN_OR_RETURN(const StateSummary summary,

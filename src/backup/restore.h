@@ -16,6 +16,8 @@ struct RestoreSource {
   // The last write to restore. It may be omitted for a backup without an archive, whose end cannot
   // differ between the replicas that restore it.
   std::optional<Position> position;
+  // Entries before this position and the checkpoint are left out.
+  Position history_from{1};
 };
 
 struct RestoreTarget {

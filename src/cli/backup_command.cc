@@ -1,13 +1,18 @@
+#include <thread>
+
 #include "backup/backup.h"
+#include "backup/read_barrier.h"
 #include "cli/backup_key_file.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/replica_survey.h"
+#include "clock/software_clock.h"
 #include "disk/posix_file_system.h"
 #include "os/entropy.h"
 #include "os/text_file.h"
 #include "protocol/log_rpc.h"
 #include "replica/data_directory.h"
+#include "replica/replica_status_json.h"
 
 namespace cidrel {
 namespace {
@@ -30,23 +35,49 @@ class ConfiguredReplicas final : public PeerRpcClient {
   RpcClient& client_;
 };
 
-// Returns the replicas in the normal state, with the leader last, since it has the least to spare.
-Result<std::vector<ReplicaIndex>> choose_sources(const Config& config, AdminClient& client) {
-  const std::vector<nlohmann::json> statuses = fetch_node_statuses(client, config.replicas);
-  std::vector<ReplicaIndex> sources;
-  std::vector<ReplicaIndex> leaders;
-  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
-    if (statuses[index].value("protocol_state", "") != "normal") continue;
-    (statuses[index].value("role", "") == "leader" ? leaders : sources).push_back(index);
+Result<std::vector<ReplicaProgress>> fetch_progress(const Config& config, AdminClient& client) {
+  std::vector<ReplicaProgress> replicas;
+  for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
+    ReplicaProgress& replica = replicas.emplace_back();
+    if (!status.contains("applied_index")) continue;
+    CIDREL_ASSIGN_OR_RETURN(replica.status, parse_replica_status(status));
+    replica.applied_index.value = status.value("applied_index", uint64_t{0});
   }
-  sources.insert(sources.end(), leaders.begin(), leaders.end());
-  if (leaders.empty() || 2 * sources.size() <= statuses.size()) {
-    return make_error(
-        "a backup needs the leader and a majority, to be up to date; {} of {} replicas are "
-        "reachable and normal, {} of them leading",
-        sources.size(), statuses.size(), leaders.size());
+  return replicas;
+}
+
+// Returns the replicas in the normal state, with the leader last, since it has the least to spare.
+std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& replicas) {
+  std::vector<ReplicaIndex> sources;
+  for (const bool is_leader : {false, true}) {
+    for (ReplicaIndex index = 0; index < replicas.size(); ++index) {
+      const ReplicaStatus& status = replicas[index].status;
+      if (status.state == ReplicaState::kNormal && status.is_leader == is_leader)
+        sources.push_back(index);
+    }
   }
   return sources;
+}
+
+// Sets the sources and the least position of `request`.
+Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
+                                    BackupRequest& request) {
+  constexpr Duration kTimeout = 10s;
+  const MonotonicTime deadline = read_monotonic_time() + kTimeout;
+  for (ReadBarrier barrier;; std::this_thread::sleep_for(20ms)) {
+    CIDREL_ASSIGN_OR_RETURN(const auto replicas, fetch_progress(config, client));
+    const Result<Position> position = barrier.find_position(replicas);
+    if (position) {
+      request.min_position = *position;
+      request.sources = choose_sources(replicas);
+      return {};
+    }
+    if (read_monotonic_time() >= deadline) {
+      return make_error(
+          "a backup could lack acknowledged writes: after {} s, {}; see `cidrel status`",
+          kTimeout / 1s, position.get_error().message);
+    }
+  }
 }
 
 Status run_backup(const BackupArguments& arguments) {
@@ -57,7 +88,7 @@ Status run_backup(const BackupArguments& arguments) {
                         .cluster_id = config.cluster_id,
                         .unique_seed = generate_random_integer()};
   if (arguments.history_from) request.history_from = Position{*arguments.history_from};
-  CIDREL_ASSIGN_OR_RETURN(request.sources, choose_sources(config, *client));
+  CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(config, *client, request));
 
   const auto file_system = create_posix_file_system();
   CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.directory));

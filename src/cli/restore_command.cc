@@ -16,6 +16,7 @@ struct RestoreArguments {
   std::optional<std::string> source_directory;
   std::optional<std::string> archive_config_path;
   std::optional<uint64_t> position;
+  std::optional<uint64_t> history_from;
 };
 
 Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArguments& arguments) {
@@ -24,6 +25,7 @@ Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArgument
   }
   RestoreSource source;
   if (arguments.position) source.position = Position{*arguments.position};
+  source.history_from = Position{arguments.history_from.value_or(1)};
   if (arguments.source_directory) {
     CIDREL_ASSIGN_OR_RETURN(source.stored,
                             identify_stored_state(file_system, *arguments.source_directory));
@@ -95,6 +97,8 @@ void register_restore_command(CliCommand& root, const CliContext& context) {
                      "The source cluster's configuration, whose archive supplies further writes");
   command.add_option("--position", &arguments->position,
                      "The last write to restore (default: the end of the backup)");
+  command.add_option("--log-from", &arguments->history_from,
+                     "The oldest position of the log to keep (default: all that the sources have)");
   command.set_action([arguments, &state_machine = context.state_machine] {
     return run_restore(*arguments, state_machine);
   });

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "history/background_job.h"
+#include "history/guarded_store.h"
 #include "history/history_repair.h"
 #include "history/history_retention.h"
 #include "history/recent_entries.h"
@@ -36,24 +37,28 @@ std::vector<ReplicaIndex> list_peers(const HistoryEnvironment& environment) {
   return peers;
 }
 
-std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) {
+std::shared_ptr<GuardedStore> create_guarded_store(const HistoryEnvironment& environment) {
   if (!environment.archive_store) return nullptr;
-  return std::make_unique<HistoryArchive>(environment.archive_store, environment.cluster_id);
+  return std::make_shared<GuardedStore>(environment.archive_store, environment.file_system,
+                                        join_path(environment.directory, kArchiveMarkerName),
+                                        environment.peers, list_peers(environment));
 }
 
 class OpenHistory final : public History {
  public:
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
               Position checkpoint_position)
-      : opened_position_(checkpoint_position),
-        max_recent_bytes_(kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
+      : max_recent_bytes_(kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
         options_(fit_segments_to_retention(options)),
         catalog_(environment.file_system, environment.directory),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
+        archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
+        orphan_removal_position_(checkpoint_position + 1),
         repair_(catalog_, get_source(), environment.peers, list_peers(environment), options_),
         staging_(catalog_, repair_, environment.staging_directory, options_),
-        retention_(catalog_, create_archive(environment), options_, environment.replica_index),
+        retention_(catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
+                   create_archive(environment), options_, environment.replica_index),
         write_job_(environment.runner_factory, "history-write", "history_write_failed", {},
                    options_.retry_interval),
         // Staged entries are unreadable until this job has promoted them.
@@ -140,7 +145,9 @@ class OpenHistory final : public History {
       });
     }
     if ((archive_ || options_.retention_bytes > 0) && is_due(retention_job_)) {
-      retention_job_.start_step([this](TaskRunner& runner) { return retention_.run_step(runner); });
+      retention_job_.start_step([this, position = find_overdue_position(now)](TaskRunner& runner) {
+        return retention_.run_step(position, runner);
+      });
     }
     if (is_due(scrub_job_)) {
       scrub_job_.start_step([this](TaskRunner& runner) { return scrub_next_segment(runner); });
@@ -159,6 +166,7 @@ class OpenHistory final : public History {
   }
 
   void register_methods(RpcRegistry& registry) override {
+    if (archive_store_) archive_store_->register_methods(registry);
     registry.register_method(kHistoryReadMethod, create_history_read_handler(get_source()));
     registry.register_method(kHistoryBlocksMethod, [this](ByteView request) -> Result<Bytes> {
       if (is_discarding_) return make_error("the history is being discarded");
@@ -185,8 +193,10 @@ class OpenHistory final : public History {
               staging_.get_file_bytes());
     add_gauge({"history_unwritten_bytes", "Bytes of entries that are in no finished segment."},
               recent_.get_byte_count());
-    add_gauge({"history_unarchived_entries", "Entries in segments that await archiving."},
-              archive_ ? summary.last_position - summary.archived_position : 0);
+    add_gauge({"history_unarchived_entries", "Entries that await archiving."},
+              archive_
+                  ? PositionRange{summary.archived_position + 1, get_last_position()}.get_count()
+                  : 0);
     add_gauge({"history_archive_failing", "1 if the last attempt to archive or trim failed."},
               retention_job_.is_failing() ? 1 : 0);
     sink.add_counter({"history_uploaded_bytes_total", "Bytes uploaded to the archive."},
@@ -194,6 +204,31 @@ class OpenHistory final : public History {
   }
 
  private:
+  std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) const {
+    if (!archive_store_) return nullptr;
+    return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id);
+  }
+
+  // Returns the last position once archiving has had work and made no progress for
+  // `archive_delay`, and otherwise 0.
+  Position find_overdue_position(MonotonicTime now) {
+    const Position archived_position = catalog_.get_summary().archived_position;
+    if (std::exchange(seen_archived_position_, archived_position) != archived_position ||
+        archived_position >= get_last_position()) {
+      archive_progress_time_ = now;
+    }
+    return now - archive_progress_time_ >= options_.archive_delay ? get_last_position()
+                                                                  : Position();
+  }
+
+  Result<HistoryPage> read_for_archive(HistoryReadRequest request) {
+    request.is_archive_allowed = false;
+    Result<HistoryPage> page = read(request);
+    // Memory may already hold another log's entries.
+    if (is_discarding_) return make_error("the history is being discarded");
+    return page;
+  }
+
   HistorySource get_source() {
     return [this](const HistoryReadRequest& request) { return read(request); };
   }
@@ -215,7 +250,9 @@ class OpenHistory final : public History {
       verified.max_count =
           std::min<uint64_t>(request.max_count, summary.archived_position - request.from + 1);
       Result<HistoryPage> archived = archive_->read(verified);
-      if (!archived || !archived->is_trimmed) return archived;
+      // Without an error number, callers do not take an outage for the absence of the entry.
+      if (!archived) return Error{archived.get_error().message};
+      if (!archived->is_trimmed) return archived;
       archived->oldest_position = std::min(archived->oldest_position, summary.first_position);
       return is_trimmed ? archived : page;
     }
@@ -283,14 +320,16 @@ class OpenHistory final : public History {
   }
 
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
-    if (durable_position > opened_position_ && !are_orphans_removed_) {
-      CIDREL_RETURN_IF_ERROR(catalog_.remove_orphans({&runner}));
-      are_orphans_removed_ = true;
-    }
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position, runner));
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments(runner));
-    if (catalog_.get_summary().count_missing(durable_position) == 0) return false;
-    return repair_.run_step(durable_position, runner);
+    if (catalog_.get_summary().count_missing(durable_position) > 0)
+      return repair_.run_step(durable_position, runner);
+    // An orphan may be the last copy of its entries until each of its positions is stored again.
+    if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
+      CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_,
+                              catalog_.remove_orphans(durable_position, {&runner}));
+    }
+    return false;
   }
 
   // Returns false at the end of a pass.
@@ -328,11 +367,11 @@ class OpenHistory final : public History {
         });
   }
 
-  const Position opened_position_;
   const uint64_t max_recent_bytes_;
   const HistoryOptions options_;
   SegmentCatalog catalog_;
   RecentEntries recent_;
+  const std::shared_ptr<GuardedStore> archive_store_;
   const std::unique_ptr<HistoryArchive> archive_;
   std::atomic<bool> is_discarding_ = false;
 
@@ -341,13 +380,15 @@ class OpenHistory final : public History {
   uint64_t written_bytes_ = 0;      // Of those chunks, without the running step's.
   uint64_t written_segment_count_ = 0;
   std::vector<std::function<void()>> discard_callbacks_;
+  std::optional<Position> seen_archived_position_;
+  MonotonicTime archive_progress_time_;
   Status status_;
 
   // Used by the background steps.
   std::optional<SegmentWriter> writer_;
   uint64_t last_file_bytes_ = 0;
   uint64_t second_last_file_bytes_ = 0;
-  bool are_orphans_removed_ = false;
+  std::optional<Position> orphan_removal_position_;
   HistoryRepair repair_;
   HistoryStaging staging_;
   HistoryRetention retention_;
@@ -371,8 +412,7 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
     CIDREL_ASSIGN_OR_RETURN(
         completed.archive_store,
         create_object_store(environment.file_system, options.archive,
-                            fmt::format("replica-{}", environment.replica_index),
-                            join_path(environment.directory, kArchiveMarkerName)));
+                            fmt::format("replica-{}", environment.replica_index)));
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);

@@ -20,7 +20,42 @@ std::string HistoryArchive::get_key(PositionRange range) const {
 
 Status HistoryArchive::upload_segment(PositionRange range, ByteView content,
                                       const IoPacing& pacing) {
-  return store_->put_object(get_key(range), content, pacing);
+  CIDREL_RETURN_IF_ERROR(store_->put_object(get_key(range), content, pacing));
+  uploaded_bytes_ += content.size();
+  return {};
+}
+
+Result<PositionRange> HistoryArchive::upload_entries(const HistorySource& source,
+                                                     PositionRange range, FileSystem& file_system,
+                                                     const std::string& work_directory,
+                                                     SegmentCopyOptions options) {
+  options.name_suffix = kTemporarySuffix;
+  CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
+                          copy_to_segment(source, range, file_system, work_directory, options));
+  const std::string path =
+      join_path(work_directory, format_segment_name(segment.range).append(kTemporarySuffix));
+  const Result<Bytes> content = read_whole_file(file_system, path, options.write_pacing);
+  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, path, options.write_pacing));
+  CIDREL_RETURN_IF_ERROR(content);
+  CIDREL_RETURN_IF_ERROR(upload_segment(segment.range, *content, options.write_pacing));
+  return segment.range;
+}
+
+Status HistoryArchive::compare_entries(const SegmentReader& archived, const HistorySource& source,
+                                       PositionRange range, const IoPacing& pacing) const {
+  while (range.get_count() > 0) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(source, range));
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage remote,
+                            archived.read({range.first, local.entry_count}));
+    if (local.entries != remote.entries) {
+      return make_error(
+          "the archive {} holds different entries than this replica between positions {} and {}",
+          get_location(), range.first, range.first + (local.entry_count - 1));
+    }
+    range.first = range.first + local.entry_count;
+    CIDREL_RETURN_IF_ERROR(pacing.pause_after(local.entries.size() / 4));
+  }
+  return {};
 }
 
 Result<std::vector<PositionRange>> HistoryArchive::list_ranges(Position position) {

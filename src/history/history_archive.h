@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -20,8 +21,17 @@ class HistoryArchive {
       : store_(std::move(store)), cluster_id_(std::move(cluster_id)) {}
 
   std::string get_location() const { return join_path(store_->get_location(), cluster_id_); }
+  uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
 
   Status upload_segment(PositionRange range, ByteView content, const IoPacing& pacing);
+  // Compresses entries from the start of `range` in `work_directory`, uploads them, and returns
+  // their range.
+  Result<PositionRange> upload_entries(const HistorySource& source, PositionRange range,
+                                       FileSystem& file_system, const std::string& work_directory,
+                                       SegmentCopyOptions options);
+  // Fails unless `archived` and `source` have the same entries in `range`.
+  Status compare_entries(const SegmentReader& archived, const HistorySource& source,
+                         PositionRange range, const IoPacing& pacing) const;
   // Downloads and verifies a segment that contains `position`. Returns null if there is none, and
   // fails with EBADMSG if each such segment is damaged.
   Result<std::shared_ptr<const SegmentReader>> find_segment(Position position,
@@ -40,6 +50,7 @@ class HistoryArchive {
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string cluster_id_;
+  std::atomic<uint64_t> uploaded_bytes_ = 0;
   std::mutex mutex_;
   std::deque<std::shared_ptr<const SegmentReader>> cached_segments_;
 };

@@ -14,6 +14,8 @@ struct ArchiveOptions {
   std::string s3_region = "us-east-1";
   std::string s3_credentials_file;
   std::string s3_ca_file;
+
+  bool is_enabled() const { return !directory.empty() || !s3_url.empty(); }
 };
 
 struct HistoryOptions {
@@ -26,6 +28,7 @@ struct HistoryOptions {
   // Only tests change the rest.
   uint64_t block_bytes = uint64_t{128} << 10;
   Duration retry_interval = 500ms;  // Of background work that is idle or has failed.
+  Duration archive_delay = 10s;     // Of entries whose segment is unfinished.
 
   void visit_options(OptionVisitor& visitor);
 };

@@ -56,6 +56,11 @@ struct HistoryPage {
 // An Error means that this source is unreachable, lacks the range or has a damaged copy of it.
 using HistorySource = std::function<Result<HistoryPage>(const HistoryReadRequest&)>;
 
+// Tells whether a source that failed with `error` is known to have no intact copy of the position.
+inline bool indicates_absent_entry(const Error& error) {
+  return error.error_number == ENOENT || error.error_number == EBADMSG;
+}
+
 // Blocks for one RPC, and checks that the page decodes. The replica never waits for a position to
 // commit. After an Error the caller should try another replica.
 Result<HistoryPage> read_history_from_replica(PeerRpcClient& client, ReplicaIndex replica,

@@ -143,8 +143,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       return page;
     }
     if (!page) {
-      const int error_number = page.get_error().error_number;
-      damaged_count += error_number == ENOENT || error_number == EBADMSG;
+      damaged_count += indicates_absent_entry(page.get_error());
       failure = std::move(page);
     } else if (page->is_trimmed) {
       oldest_positions.push_back(page->oldest_position);

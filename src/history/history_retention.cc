@@ -12,17 +12,19 @@ constexpr uint64_t kTrimBytesPerSecond = uint64_t{64} << 20;
 
 }  // namespace
 
-HistoryRetention::HistoryRetention(SegmentCatalog& catalog, std::unique_ptr<HistoryArchive> archive,
+HistoryRetention::HistoryRetention(SegmentCatalog& catalog, HistorySource local_source,
+                                   std::unique_ptr<HistoryArchive> archive,
                                    const HistoryOptions& options, ReplicaIndex replica_index)
     : catalog_(catalog),
+      local_source_(std::move(local_source)),
       archive_(std::move(archive)),
       options_(options),
       takeover_step_count_(replica_index * kTakeoverStepsPerReplica) {}
 
-Result<bool> HistoryRetention::run_step(TaskRunner& runner) {
+Result<bool> HistoryRetention::run_step(Position overdue_position, TaskRunner& runner) {
   CIDREL_ASSIGN_OR_RETURN(const bool has_trimmed, trim_oldest_segment(runner));
   if (has_trimmed || !archive_) return has_trimmed;
-  return archive_next_range({&runner});
+  return archive_next_range(overdue_position, {&runner});
 }
 
 Result<bool> HistoryRetention::trim_oldest_segment(TaskRunner& runner) {
@@ -43,16 +45,19 @@ Result<bool> HistoryRetention::trim_oldest_segment(TaskRunner& runner) {
   return true;
 }
 
-Result<bool> HistoryRetention::archive_next_range(const IoPacing& pacing) {
+Result<bool> HistoryRetention::archive_next_range(Position overdue_position,
+                                                  const IoPacing& pacing) {
   const Position first = catalog_.get_summary().archived_position + 1;
-  const auto local = catalog_.find_at_or_after(first);
-  if (!local || !local->range.contains(first) || local->is_damaged) return false;
+  auto local = catalog_.find_at_or_after(first);
+  const PositionRange segment_range = local ? local->range : PositionRange{};
+  if (!local) local = CatalogEntry{{{first, overdue_position}}};
+  if (!local->range.contains(first) || local->is_damaged) return false;
 
   const auto archived = archive_->find_segment(first, pacing);
   if (archived && *archived) {
     const PositionRange archived_range = (*archived)->get_range();
     const PositionRange range{first, std::min(archived_range.last, local->range.last)};
-    CIDREL_RETURN_IF_ERROR(compare_with_archive(**archived, range, pacing));
+    CIDREL_RETURN_IF_ERROR(archive_->compare_entries(**archived, local_source_, range, pacing));
     if (archived_range != last_uploaded_range_) waited_step_count_ = 0;
     CIDREL_RETURN_IF_ERROR(catalog_.set_archived_position(range.last));
     return true;
@@ -68,52 +73,32 @@ Result<bool> HistoryRetention::archive_next_range(const IoPacing& pacing) {
     ++waited_step_count_;
     return false;
   }
-  CIDREL_RETURN_IF_ERROR(upload_range({first, local->range.last}, local->range, pacing));
+  CIDREL_RETURN_IF_ERROR(upload_range({first, local->range.last}, segment_range, pacing));
   return true;
-}
-
-Status HistoryRetention::compare_with_archive(const SegmentReader& archived, PositionRange range,
-                                              const IoPacing& pacing) {
-  while (range.get_count() > 0) {
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(get_local_source(), range));
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage remote,
-                            archived.read({range.first, local.entry_count}));
-    if (local.entries != remote.entries) {
-      return make_error(
-          "the archive {} holds different entries than this replica between positions {} and {}",
-          archive_->get_location(), range.first, range.first + (local.entry_count - 1));
-    }
-    range.first = range.first + local.entry_count;
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(local.entries.size() / 4));
-  }
-  return {};
 }
 
 Status HistoryRetention::upload_range(PositionRange range, PositionRange segment_range,
                                       const IoPacing& pacing) {
   FileSystem& file_system = catalog_.get_file_system();
-  Result<Bytes> content;
   // Replicas end their segments at different positions, so a prefix may be archived already.
-  if (range != segment_range &&
-      copy_to_segment(get_local_source(), range, file_system, catalog_.get_directory(),
-                      {options_.block_bytes, std::nullopt, {}, pacing, kTemporarySuffix})) {
-    const std::string path = catalog_.get_path(range) + std::string(kTemporarySuffix);
-    content = read_whole_file(file_system, path, pacing);
-    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, path, pacing));
-  } else {
+  if (range != segment_range) {
+    const auto uploaded =
+        archive_->upload_entries(local_source_, range, file_system, catalog_.get_directory(),
+                                 {options_.block_bytes, std::nullopt, {}, pacing});
+    if (uploaded) {
+      last_uploaded_range_ = range;
+      return {};
+    }
+    if (!is_resource_exhaustion(uploaded.get_error()) || segment_range.get_count() == 0)
+      return uploaded.get_error();
     range = segment_range;
-    CIDREL_RETURN_IF_ERROR(catalog_.verify_segment(range, pacing));
-    content = read_whole_file(file_system, catalog_.get_path(range), pacing);
   }
-  CIDREL_RETURN_IF_ERROR(content);
-  CIDREL_RETURN_IF_ERROR(archive_->upload_segment(range, *content, pacing));
+  CIDREL_RETURN_IF_ERROR(catalog_.verify_segment(range, pacing));
+  CIDREL_ASSIGN_OR_RETURN(const Bytes content,
+                          read_whole_file(file_system, catalog_.get_path(range), pacing));
+  CIDREL_RETURN_IF_ERROR(archive_->upload_segment(range, content, pacing));
   last_uploaded_range_ = range;
-  uploaded_bytes_ += content->size();
   return {};
-}
-
-HistorySource HistoryRetention::get_local_source() {
-  return [this](const HistoryReadRequest& request) { return catalog_.read(request); };
 }
 
 }  // namespace cidrel

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "history/history_archive.h"
@@ -16,31 +15,30 @@ namespace cidrel {
 // time proportional to `i`, and goes on until it sees another's upload.
 class HistoryRetention {
  public:
-  // `archive` may be null.
-  HistoryRetention(SegmentCatalog& catalog, std::unique_ptr<HistoryArchive> archive,
-                   const HistoryOptions& options, ReplicaIndex replica_index);
+  // `archive` may be null. `local_source` reads the catalog and the unfinished segment.
+  HistoryRetention(SegmentCatalog& catalog, HistorySource local_source,
+                   std::unique_ptr<HistoryArchive> archive, const HistoryOptions& options,
+                   ReplicaIndex replica_index);
 
-  // Returns true if it made progress, and should be repeated at once.
-  Result<bool> run_step(TaskRunner& runner);
+  // Returns true if it made progress, and should be repeated at once. Entries through
+  // `overdue_position` are archived even if their segment is unfinished.
+  Result<bool> run_step(Position overdue_position, TaskRunner& runner);
 
   // Thread-safe.
-  uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
+  uint64_t get_uploaded_bytes() const { return archive_ ? archive_->get_uploaded_bytes() : 0; }
 
  private:
   Result<bool> trim_oldest_segment(TaskRunner& runner);
-  Result<bool> archive_next_range(const IoPacing& pacing);
-  Status compare_with_archive(const SegmentReader& archived, PositionRange range,
-                              const IoPacing& pacing);
+  Result<bool> archive_next_range(Position overdue_position, const IoPacing& pacing);
   Status upload_range(PositionRange range, PositionRange segment_range, const IoPacing& pacing);
-  HistorySource get_local_source();
 
   SegmentCatalog& catalog_;
+  const HistorySource local_source_;
   const std::unique_ptr<HistoryArchive> archive_;
   const HistoryOptions options_;
   const uint64_t takeover_step_count_;
   uint64_t waited_step_count_ = 0;
   PositionRange last_uploaded_range_;
-  std::atomic<uint64_t> uploaded_bytes_ = 0;
 };
 
 }  // namespace cidrel

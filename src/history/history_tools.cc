@@ -107,4 +107,29 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
   return {};
 }
 
+Status copy_history_to_archive(const HistorySource& source, PositionRange range,
+                               FileSystem& file_system, const ArchiveOptions& options,
+                               const std::string& cluster_id, const std::string& writer_name,
+                               const std::string& work_directory) {
+  CIDREL_ASSIGN_OR_RETURN(const auto store, create_object_store(file_system, options, writer_name));
+  HistoryArchive archive(store, cluster_id);
+  const HistoryOptions defaults;
+  for (PositionRange uploaded; range.get_count() > 0;) {
+    CIDREL_ASSIGN_OR_RETURN(const auto segment, archive.find_segment(range.first, {}));
+    if (segment) {
+      const Position last = std::min(segment->get_range().last, range.last);
+      CIDREL_RETURN_IF_ERROR(archive.compare_entries(*segment, source, {range.first, last}, {}));
+      range.first = last + 1;
+    } else if (uploaded.contains(range.first)) {
+      return make_error("the upload of position {} to {} cannot be read back", range.first,
+                        archive.get_location());
+    } else {
+      CIDREL_ASSIGN_OR_RETURN(
+          uploaded, archive.upload_entries(source, range, file_system, work_directory,
+                                           {defaults.block_bytes, defaults.segment_bytes}));
+    }
+  }
+  return {};
+}
+
 }  // namespace cidrel

@@ -33,4 +33,12 @@ Result<PositionRange> verify_history(const HistorySource& source);
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
                     const std::string& directory);
 
+// Adds `range` to the archive of the cluster `cluster_id`, and compares all of it with `source`,
+// also what an earlier call has uploaded. Temporary files go to `work_directory`. For
+// `writer_name`, see create_directory_store().
+Status copy_history_to_archive(const HistorySource& source, PositionRange range,
+                               FileSystem& file_system, const ArchiveOptions& options,
+                               const std::string& cluster_id, const std::string& writer_name,
+                               const std::string& work_directory);
+
 }  // namespace cidrel

@@ -1,8 +1,5 @@
 #include "history/object_store.h"
 
-#include <atomic>
-#include <mutex>
-
 #include "history/s3_store.h"
 
 namespace cidrel {
@@ -10,12 +7,10 @@ namespace {
 
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(FileSystem& file_system, std::string directory, std::string writer_name,
-                 std::string marker_path)
+  DirectoryStore(FileSystem& file_system, std::string directory, std::string writer_name)
       : file_system_(file_system),
         directory_(std::move(directory)),
-        writer_name_(std::move(writer_name)),
-        marker_path_(std::move(marker_path)) {}
+        writer_name_(std::move(writer_name)) {}
 
   std::string get_location() const override { return directory_; }
 
@@ -37,11 +32,6 @@ class DirectoryStore final : public ObjectStore {
     if (!writer_name_.empty()) {
       CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(get_parent_path(path)));
     }
-    if (!marker_path_.empty() && !has_marker()) {
-      const std::scoped_lock lock(marker_mutex_);
-      // A full disk must not stop trimming. The next read tries again.
-      has_marker_ = replace_file_atomically(file_system_, marker_path_, directory_).is_ok();
-    }
     return content;
   }
 
@@ -50,24 +40,15 @@ class DirectoryStore final : public ObjectStore {
                                              size_t max_count) override {
     std::vector<std::string> keys;
     CIDREL_RETURN_IF_ERROR(collect_keys(prefix, start_after, max_count, keys));
-    if (keys.empty() && !marker_path_.empty() && has_marker()) {
-      if (const auto names = file_system_.list_directory(join_path(directory_, prefix)); !names) {
-        return make_error(
-            "{}; mount log.archive_dir, or create that directory to start an empty archive",
-            names.get_error().message);
-      }
-    }
     return keys;
   }
 
- private:
-  bool has_marker() {
-    if (has_marker_) return true;
-    const Result<Bytes> content = read_whole_file(file_system_, marker_path_);
-    if (content && *content == directory_) has_marker_ = true;
-    return has_marker_;
+  Status check_prefix(const std::string& prefix) override {
+    CIDREL_RETURN_IF_ERROR(file_system_.list_directory(join_path(directory_, prefix)));
+    return {};
   }
 
+ private:
   Status collect_keys(const std::string& prefix, const std::string& start_after, size_t max_count,
                       std::vector<std::string>& keys) {
     const auto names = file_system_.list_directory(join_path(directory_, prefix));
@@ -89,30 +70,25 @@ class DirectoryStore final : public ObjectStore {
   FileSystem& file_system_;
   const std::string directory_;
   const std::string writer_name_;
-  const std::string marker_path_;
-  std::mutex marker_mutex_;
-  std::atomic<bool> has_marker_ = false;
 };
 
 }  // namespace
 
 std::shared_ptr<ObjectStore> create_directory_store(FileSystem& file_system, std::string directory,
-                                                    std::string writer_name,
-                                                    std::string marker_path) {
-  return std::make_shared<DirectoryStore>(file_system, std::move(directory), std::move(writer_name),
-                                          std::move(marker_path));
+                                                    std::string writer_name) {
+  return std::make_shared<DirectoryStore>(file_system, std::move(directory),
+                                          std::move(writer_name));
 }
 
 Result<std::shared_ptr<ObjectStore>> create_object_store(FileSystem& file_system,
                                                          const ArchiveOptions& options,
-                                                         const std::string& writer_name,
-                                                         const std::string& marker_path) {
+                                                         const std::string& writer_name) {
   if (!options.directory.empty() && !options.s3_url.empty()) {
     return make_error("log.archive_dir and log.archive_s3_url are both set; set only one");
   }
   if (!options.s3_url.empty()) return create_s3_store(file_system, options);
   if (options.directory.empty()) return nullptr;
-  return create_directory_store(file_system, options.directory, writer_name, marker_path);
+  return create_directory_store(file_system, options.directory, writer_name);
 }
 
 }  // namespace cidrel

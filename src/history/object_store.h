@@ -25,22 +25,18 @@ class ObjectStore {
   virtual Result<std::vector<std::string>> list_keys(const std::string& prefix,
                                                      const std::string& start_after,
                                                      size_t max_count) = 0;
+  // Fails if the store is a directory that lacks `prefix`, and so is either new or not mounted.
+  virtual Status check_prefix(const std::string& /*prefix*/) { return {}; }
 };
 
 // `writer_name` distinguishes the temporary files of processes that share the directory.
 // It is empty for a store that only reads.
-//
-// An unmounted directory looks like a new one. So with a `marker_path`, on the caller's own disk,
-// the store records there that it has read from `directory`. From then on, listing a missing prefix
-// is an error.
 std::shared_ptr<ObjectStore> create_directory_store(FileSystem& file_system, std::string directory,
-                                                    std::string writer_name,
-                                                    std::string marker_path = {});
+                                                    std::string writer_name);
 
 // Returns the store that `options` names, or null if they name none. It makes no connection.
 Result<std::shared_ptr<ObjectStore>> create_object_store(FileSystem& file_system,
                                                          const ArchiveOptions& options,
-                                                         const std::string& writer_name,
-                                                         const std::string& marker_path = {});
+                                                         const std::string& writer_name);
 
 }  // namespace cidrel

@@ -104,7 +104,8 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   if (shortened) insert_entry({*shortened});
 
   // The entries may belong to a log that was given up, so they must never be read again. They are
-  // kept for the operator until this replica makes progress, in case the checkpoint was lost.
+  // kept for the operator until this replica has those positions again, in case the checkpoint was
+  // lost.
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
     const auto range = parse_segment_name(name);
@@ -118,14 +119,17 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   return encode_values(bounds_) == old_bounds ? Status{} : store_bounds();
 }
 
-Status SegmentCatalog::remove_orphans(const IoPacing& pacing) {
+Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position,
+                                                               const IoPacing& pacing) {
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
     if (!name.ends_with(kOrphanSuffix)) continue;
+    const auto range = parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size()));
+    if (range && range->last > position) return range->last;
     CIDREL_RETURN_IF_ERROR(
         remove_file_gradually(file_system_, join_path(directory_, name), pacing));
   }
-  return {};
+  return std::nullopt;
 }
 
 Status SegmentCatalog::clear(const IoPacing& pacing) {

@@ -11,7 +11,7 @@
 
 namespace cidrel {
 
-// See create_directory_store(). Its store writes it once, so SegmentCatalog::clear() keeps it.
+// GuardedStore writes it once, so SegmentCatalog::clear() keeps it.
 inline constexpr std::string_view kArchiveMarkerName = "archive-directory";
 
 // The durable part of a history directory besides its segments.
@@ -67,8 +67,9 @@ class SegmentCatalog {
   // Before other threads use the catalog: sets aside the entries after `last_position`.
   Status truncate(Position last_position, const std::string& archive_location,
                   uint64_t block_bytes);
-  // Deletes what truncate() has set aside.
-  Status remove_orphans(const IoPacing& pacing);
+  // Deletes what truncate() has set aside, through `position`. Returns the least last position of
+  // the orphans that remain, if any do.
+  Result<std::optional<Position>> remove_orphans(Position position, const IoPacing& pacing);
   // Deletes every segment, and resets the bounds.
   Status clear(const IoPacing& pacing);
 

@@ -77,8 +77,10 @@ SegmentWriter::SegmentWriter(BlockFileWriter output, std::string directory, Posi
 
 Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::string& directory,
                                             Position first_position, const IoPacing& pacing,
-                                            const std::string& reused_path) {
-  const std::string path = join_path(directory, fmt::format("from-{}", first_position));
+                                            const std::string& reused_path,
+                                            std::string_view name_suffix) {
+  const std::string path =
+      join_path(directory, fmt::format("from-{}{}", first_position, name_suffix));
   CIDREL_ASSIGN_OR_RETURN(
       auto output, BlockFileWriter::create(file_system, path, kSegmentFormat, pacing, reused_path));
   return SegmentWriter(std::move(output), directory, first_position);
@@ -195,8 +197,9 @@ Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange r
   // The first read precedes the creation of the file, because a failed one is often repeated.
   Result<HistoryPage> page = read_next_entries(source, range);
   CIDREL_RETURN_IF_ERROR(page);
-  CIDREL_ASSIGN_OR_RETURN(auto writer, SegmentWriter::create(file_system, directory, range.first,
-                                                             options.write_pacing));
+  CIDREL_ASSIGN_OR_RETURN(
+      auto writer, SegmentWriter::create(file_system, directory, range.first, options.write_pacing,
+                                         {}, options.name_suffix));
   for (; page; page = read_next_entries(source, range)) {
     for (const CopiedBlock& block : split_into_blocks(page->entries, options.block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));

@@ -45,9 +45,11 @@ std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_byte
 
 class SegmentWriter {
  public:
+  // `name_suffix` tells concurrent writers with one `first_position` apart.
   static Result<SegmentWriter> create(FileSystem& file_system, const std::string& directory,
                                       Position first_position, const IoPacing& pacing,
-                                      const std::string& reused_path = {});
+                                      const std::string& reused_path = {},
+                                      std::string_view name_suffix = {});
 
   PositionRange get_range() const { return range_; }
   uint64_t get_raw_bytes() const { return raw_bytes_; }

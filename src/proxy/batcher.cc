@@ -310,8 +310,8 @@ void Batcher::refuse_request(Request& request) {
   }
   connections_.fail_request(
       request, "OVERLOADED",
-      fmt::format("the command waited {} ms and was not submitted; retry after a delay",
-                  convert_to_milliseconds(now_ - request.arrival_time)));
+      fmt::format("this attempt was refused after {} ms in the proxy's queue; {}",
+                  convert_to_milliseconds(now_ - request.arrival_time), kOverloadAdvice));
 }
 
 void Batcher::unlink_request(Request& request) {

@@ -13,6 +13,11 @@
 
 namespace cidrel {
 
+// Ends each OVERLOADED message. Some client libraries resend a command without telling their
+// caller.
+inline constexpr std::string_view kOverloadAdvice =
+    "an earlier attempt may have taken effect, so retry with the same request ID after a delay";
+
 // Forms batches from the connections' queued requests, and answers each request from its batch's
 // results or with a timeout.
 //

@@ -47,7 +47,7 @@ size_t CommandDispatcher::dispatch_commands(MonotonicTime now, Connection& conne
       break;
     }
     immediate_reply_.clear();
-    RespWriter writer(immediate_reply_, connection.version);
+    RespWriter writer(immediate_reply_, connection.format);
     if (!size) {
       writer.write_error("ERR", size.get_error().message);
       connections_.stop_accepting(connection);
@@ -74,7 +74,7 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
   if (connection.is_in_transaction &&
       !ends_transaction(catalog_.find_local_command(arguments_[0]))) {
     return make_error(
-        "{} was not executed: transactions are not supported; send commands without MULTI "
+        "{} is refused after MULTI: transactions are not supported; send commands without MULTI "
         "(redis-py: pipeline(transaction=False))",
         quote_client_text(arguments_[0]));
   }
@@ -128,7 +128,7 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
     if (status) {
       writer.write_error(
           "OVERLOADED",
-          "the proxy's queue has reached proxy.max_queued_bytes; retry after a delay");
+          fmt::format("the proxy's queue has reached proxy.max_queued_bytes; {}", kOverloadAdvice));
     }
     return status;
   }

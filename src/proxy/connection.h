@@ -39,7 +39,7 @@ struct Request {
   Connection* connection = nullptr;
   const CommandSpec* spec = nullptr;
   State state = State::kQueued;
-  RespVersion version = RespVersion::kResp2;
+  RespFormat format;
   bool is_write_after_read = false;  // It cannot share a batch with its predecessor.
   // Not 0 once the leader has deferred it. An earlier copy of that batch may have executed it.
   uint8_t deferral_count = 0;
@@ -62,7 +62,7 @@ enum class PasswordCheck : uint8_t { kNone, kRunning, kRejected };
 
 struct Connection {
   ConnectionId id;
-  RespVersion version = RespVersion::kResp2;
+  RespFormat format;
   // While it runs, the AUTH or HELLO command stays in `input`; afterwards it is parsed again.
   PasswordCheck password_check = PasswordCheck::kNone;
   bool has_input_ended = false;

@@ -26,7 +26,7 @@ void write_hello_reply(const Connection& connection, RespWriter& writer) {
   writer.write_field("server", "cidrel");
   writer.write_field("version", CIDREL_VERSION);
   writer.write_bulk_string("proto");
-  writer.write_integer(static_cast<int64_t>(connection.version));
+  writer.write_integer(static_cast<int64_t>(connection.format.version));
   writer.write_bulk_string("id");
   writer.write_integer(static_cast<int64_t>(connection.client_id));
   writer.write_field("mode", "standalone");
@@ -96,7 +96,8 @@ Status ConnectionCommands::run_command(LocalCommand command, Connection& connect
     case LocalCommand::kExec:
       if (!std::exchange(connection.is_in_transaction, false))
         return make_error("EXEC without MULTI");
-      writer.write_error("EXECABORT", "transactions are not supported; no command was executed");
+      writer.write_error("EXECABORT",
+                         "transactions are not supported; this attempt executed no command");
       return {};
     case LocalCommand::kDiscard:
       if (!std::exchange(connection.is_in_transaction, false))
@@ -173,9 +174,9 @@ Status ConnectionCommands::run_hello(Connection& connection, std::span<const Byt
   }
   if (client_name) connection.client_name = *client_name;
   if (!words.empty()) {
-    connection.version = words[0] == "3" ? RespVersion::kResp3 : RespVersion::kResp2;
+    connection.format.version = words[0] == "3" ? RespVersion::kResp3 : RespVersion::kResp2;
   }
-  writer.set_version(connection.version);
+  writer.set_version(connection.format.version);
   write_hello_reply(connection, writer);
   return {};
 }
@@ -194,6 +195,10 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
                                    : writer.write_bulk_string(connection.client_name);
   } else if (is_subcommand("SETINFO", 2)) {
     writer.write_simple_string("OK");
+  } else if (is_subcommand("NUMBERS", 1) &&
+             (matches_keyword(words[1], "STRING") || matches_keyword(words[1], "INTEGER"))) {
+    connection.format.has_string_numbers = matches_keyword(words[1], "STRING");
+    writer.write_simple_string("OK");
   } else if (is_subcommand("ID", 0)) {
     writer.write_integer(static_cast<int64_t>(connection.client_id));
   } else if (is_subcommand("LIST", 0)) {
@@ -205,7 +210,7 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
   } else {
     return make_error(
         "unknown subcommand or wrong number of arguments for CLIENT {}; expected SETNAME name, "
-        "GETNAME, SETINFO key value, ID, LIST or KILL ID id",
+        "GETNAME, SETINFO key value, NUMBERS STRING|INTEGER, ID, LIST or KILL ID id",
         quote_client_text(words[0]));
   }
   return {};
@@ -218,7 +223,7 @@ void ConnectionCommands::write_client_list(RespWriter& writer) const {
                    "id={} addr={} name={} user={} resp={} pending={} qbuf={} omem={}\n",
                    connection.client_id, connection.peer_address, connection.client_name,
                    connection.user ? connection.user->config.name : "",
-                   static_cast<int>(connection.version), connection.request_count,
+                   static_cast<int>(connection.format.version), connection.request_count,
                    connection.input.size(), connection.output_bytes);
   });
   writer.write_bulk_string(text);

@@ -113,7 +113,7 @@ Request& ConnectionTable::allocate_request() {
 
 void ConnectionTable::add_request(Connection& connection, Request& request, size_t size) {
   request.connection = &connection;
-  request.version = connection.version;
+  request.format = connection.format;
   request.charged_bytes = static_cast<uint32_t>(sizeof(Request) + size);
   request_bytes_ += request.charged_bytes;
   connection.request_bytes += request.charged_bytes;
@@ -137,7 +137,7 @@ void ConnectionTable::release_request(Request& request) {
 
 RespWriter ConnectionTable::start_reply(Request& request) {
   request.bytes.clear();
-  return {request.bytes, request.version};
+  return {request.bytes, request.format};
 }
 
 void ConnectionTable::finish_request(Request& request) {

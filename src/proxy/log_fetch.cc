@@ -28,11 +28,13 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
                                  .max_bytes = static_cast<uint32_t>(remaining_bytes_)});
   if (!page) {
     CIDREL_PROBE("proxy.log_source_failed");
+    if (indicates_absent_entry(page.get_error())) denying_sources_.insert(replica);
     failure_ = fmt::format("replica {}: {}", replica, page.get_error().message);
     return Outcome::kFailed;
   }
   if (page->is_trimmed) {
     if (entry_count_ > 0) return complete_reply();
+    denying_sources_.insert(replica);
     oldest_position_ =
         std::min(oldest_position_.value_or(page->oldest_position), page->oldest_position);
     return Outcome::kTrimmed;
@@ -46,15 +48,24 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
       page->entry_count > 0 && (remaining_bytes_ == 0 || page->last_position >= required_position_);
   if (is_cut_short || range_.from + entry_count_ > required_position_) return complete_reply();
   CIDREL_PROBE("proxy.log_source_lagging");
+  denying_sources_.insert(replica);
   failure_ = fmt::format("replica {} has committed only through position {}, not {}", replica,
                          page->last_position, required_position_);
   return Outcome::kLagging;
 }
 
+std::optional<Position> LogFetch::find_oldest_position(
+    std::span<const ReplicaIndex> sources) const {
+  const auto has_denied = [this](ReplicaIndex source) { return denying_sources_.contains(source); };
+  if (entry_count_ > 0 || sources.empty() || !std::ranges::all_of(sources, has_denied))
+    return std::nullopt;
+  return oldest_position_;
+}
+
 bool LogFetch::render_entries(ByteView entries, uint32_t entry_count,
                               const CommandTable& commands) {
   reply_.reserve(reply_.size() + entries.size() + entry_count * kFramingBytesPerEntry);
-  RespWriter writer(reply_, range_.version);
+  RespWriter writer(reply_, range_.format);
   ByteReader reader(entries);
   HistoryEntry entry;
   ParsedCommand command;
@@ -78,7 +89,7 @@ bool LogFetch::render_entries(ByteView entries, uint32_t entry_count,
 
 LogFetch::Outcome LogFetch::complete_reply() {
   Bytes header;
-  RespWriter(header, range_.version).write_array_header(entry_count_);
+  RespWriter(header, range_.format).write_array_header(entry_count_);
   reply_.insert(0, header);
   return Outcome::kComplete;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 
 #include "base/peer_rpc.h"
@@ -14,7 +16,7 @@ struct LogRange {
   Position from;
   uint32_t count = 0;
   bool has_time = false;
-  RespVersion version = RespVersion::kResp2;
+  RespFormat format;
   auto operator<=>(const LogRange&) const = default;
 };
 
@@ -37,8 +39,9 @@ class LogFetch {
 
   Bytes take_reply() { return std::move(reply_); }
   uint32_t get_entry_count() const { return entry_count_; }
-  // The oldest readable position among the replicas that answered kTrimmed.
-  std::optional<Position> get_oldest_position() const { return oldest_position_; }
+  // Returns the oldest readable position if the range is trimmed. Replicas trim independently, and
+  // one that cannot reach the archive cannot tell, so each of `sources` must have denied the range.
+  std::optional<Position> find_oldest_position(std::span<const ReplicaIndex> sources) const;
   // The cause of the last kLagging or kFailed.
   const std::string& get_failure() const { return failure_; }
 
@@ -52,6 +55,7 @@ class LogFetch {
   Bytes reply_;
   uint32_t entry_count_ = 0;
   std::optional<Position> oldest_position_;
+  std::set<ReplicaIndex> denying_sources_;
   std::string failure_ = "no replica is available";
 };
 

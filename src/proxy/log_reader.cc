@@ -50,7 +50,7 @@ LogReader::LogReader(const ProxyOptions& options, const CommandTable& commands,
       runner_factory_(runner_factory) {}
 
 Status LogReader::prepare_read(Connection& connection, std::span<const ByteView> words) {
-  Read read{.connection = &connection, .range = {.version = connection.version}};
+  Read read{.connection = &connection, .range = {.format = connection.format}};
   CIDREL_ASSIGN_OR_RETURN(read.range.from.value, parse_number("from", words[0], 1, kMaxInteger));
   CIDREL_ASSIGN_OR_RETURN(read.range.count, parse_number("count", words[1], 1, kMaxEntryCount));
   for (size_t index = 2; index < words.size(); ++index) {
@@ -258,7 +258,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
         std::clamp<uint64_t>(page_bytes, kMinPageBytes, kMaxHistoryPageBytes));
   }
   const std::vector<ReplicaIndex> sources = submitter.list_read_sources();
-  group->source_count = sources.size();
+  group->quorum_sources = submitter.has_quorum() ? sources : std::vector<ReplicaIndex>();
   if (sources.empty()) {
     group->outcome = LogFetch::Outcome::kFailed;
     fetched_groups_.push_back(group);
@@ -299,12 +299,10 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group) {
   }
   if (group->outcome == LogFetch::Outcome::kComplete) {
     group->reply = fetch.take_reply();
-  } else if (fetch.get_oldest_position() && fetch.get_entry_count() == 0 &&
-             group->source_offset >= group->source_count) {
-    // Replicas trim independently, so each has been asked.
+  } else if (const auto oldest_position = fetch.find_oldest_position(group->quorum_sources)) {
     group->reply = encode_error(
         "TRIMMED", fmt::format("the oldest stored position is {}, which is after the requested one",
-                               *fetch.get_oldest_position()));
+                               *oldest_position));
   } else if (now >= group->timeout_time) {
     group->reply = encode_error(
         "TIMEOUT", fmt::format("no replica served position {} within {} ms ({})", group->range.from,

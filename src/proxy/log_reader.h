@@ -59,7 +59,7 @@ class LogReader {
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
     size_t source_offset = 0;
-    size_t source_count = 0;
+    std::vector<ReplicaIndex> quorum_sources;  // At the last attempt. Empty without a quorum.
     Bytes reply;
   };
   using GroupPointer = std::shared_ptr<Group>;

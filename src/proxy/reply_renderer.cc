@@ -10,7 +10,7 @@ void render_element(const ReplyElement& element, RespWriter& writer) {
     case ReplyElement::Type::kNull:
       return writer.write_null();
     case ReplyElement::Type::kInteger:
-      return writer.write_integer(element.integer);
+      return writer.write_number(element.integer);
     case ReplyElement::Type::kBytes:
       return writer.write_bulk_string(element.bytes);
   }

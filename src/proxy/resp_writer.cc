@@ -6,7 +6,7 @@
 namespace cidrel {
 
 void RespWriter::write_map_header(size_t pair_count) {
-  if (version_ == RespVersion::kResp3) {
+  if (format_.version == RespVersion::kResp3) {
     write_number_line('%', static_cast<int64_t>(pair_count));
   } else {
     write_array_header(2 * pair_count);
@@ -14,7 +14,12 @@ void RespWriter::write_map_header(size_t pair_count) {
 }
 
 void RespWriter::write_set_header(size_t count) {
-  write_number_line(version_ == RespVersion::kResp3 ? '~' : '*', static_cast<int64_t>(count));
+  write_number_line(format_.version == RespVersion::kResp3 ? '~' : '*',
+                    static_cast<int64_t>(count));
+}
+
+void RespWriter::write_number(int64_t value) {
+  format_.has_string_numbers ? write_bulk_string(std::to_string(value)) : write_integer(value);
 }
 
 void RespWriter::write_bulk_string(ByteView bytes) {
@@ -25,7 +30,7 @@ void RespWriter::write_bulk_string(ByteView bytes) {
 }
 
 void RespWriter::write_null() {
-  output_.append(version_ == RespVersion::kResp3 ? "_\r\n" : "$-1\r\n");
+  output_.append(format_.version == RespVersion::kResp3 ? "_\r\n" : "$-1\r\n");
 }
 
 void RespWriter::write_simple_string(std::string_view text) {

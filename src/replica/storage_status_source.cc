@@ -23,6 +23,7 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   // thread reported it.
   const StateSummary& summary = storage.get_committed_summary();
   status["commit_position"] = storage.get_commit_position().value;
+  status["applied_index"] = summary.point.index.value;
   status["state_hash"] = format_hash(summary.table_hash + summary.request_hash);
   status["has_space"] = storage.has_space();
   if (!storage.has_space()) status["space_shortage"] = storage.describe_shortage();

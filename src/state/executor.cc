@@ -168,8 +168,8 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     ReplyWriter(results_).write_null();
   } else if (batch.header.kind == BatchKind::kLookupOnly) {
     ReplyWriter(results_).write_error(
-        "NOSPACE the replicas are nearly out of disk or memory, and this request ID has not "
-        "committed");
+        "NOSPACE the replicas are nearly out of disk or memory; an earlier attempt may still "
+        "take effect, so retry with the same request ID after a delay");
   } else if (collision == Collision::kResolved) {
     CIDREL_PROBE("state.deferred_new_id");
     results_.append_value(Deferral::kNewId);

@@ -28,9 +28,9 @@ Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), o
   network_.set_conditions(options.network);
   for (ReplicaIndex index = 0; index < options.replica_count; ++index) {
     const std::shared_ptr<ObjectStore> archive_store =
-        options.has_archive
-            ? create_directory_store(archive_disk_, "/archive", get_host_name(index))
-            : nullptr;
+        options.has_archive ? archive_stores_.emplace_back(std::make_shared<MountableStore>(
+                                  archive_disk_, get_host_name(index)))
+                            : nullptr;
     ReplicaHost& host = replicas_.emplace_back(environment_, index, options.replica_count,
                                                options.replica, archive_store);
     host.add_poll_observer([this, &host] {
@@ -109,6 +109,14 @@ void Cluster::exclude_attempts(size_t first_index, size_t end_index) {
 
 void Cluster::start_all() {
   for (Host* host : hosts_) host->start();
+}
+
+void Cluster::set_archive_mounted(HostMask replicas, bool is_mounted) {
+  for (ReplicaIndex index = 0; index < archive_stores_.size(); ++index) {
+    if ((replicas & get_mask(index)) == 0) continue;
+    world_.trace("{} {} the archive", get_host_name(index), is_mounted ? "mounts" : "unmounts");
+    archive_stores_[index]->is_mounted = is_mounted;
+  }
 }
 
 void Cluster::heal() {

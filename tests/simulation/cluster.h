@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulation/invariant_checker.h"
+#include "simulation/mountable_store.h"
 #include "simulation/proxy_host.h"
 #include "simulation/replica_host.h"
 
@@ -52,6 +53,7 @@ class Cluster {
   void exclude_attempts(size_t first_index, size_t end_index);
 
   void start_all();
+  void set_archive_mounted(HostMask replicas, bool is_mounted);
   // Ends every network, clock and hardware fault, and starts what is down.
   void heal();
   // Does what `cidrel accept-loss` does. Returns whether the plan and every replica accepted it.
@@ -81,6 +83,7 @@ class Cluster {
   HostEnvironment environment_{world_, network_};
   std::optional<InvariantChecker> invariants_{std::in_place, world_, options_.replica_count};
   SimulatedFileSystem archive_disk_{world_.get_scheduler()};
+  std::vector<std::shared_ptr<MountableStore>> archive_stores_;
   std::deque<Attempt> history_;
   std::deque<ReplicaHost> replicas_;
   std::deque<ProxyHost> proxies_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/segment_catalog.h"
+
 namespace cidrel::simulation {
 namespace {
 
@@ -37,6 +39,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
     }
   }
   if (random_.draw_chance(probability)) enabled_faults_.push_back(&Self::misconfigure_node);
+  if (cluster.get_options().has_archive) enabled_faults_.push_back(&Self::unmount_archive);
   // Every run has a fault that can depose the leader.
   enabled_faults_.push_back(
       random_.draw_choice({&Self::partition_network, &Self::crash_replicas, &Self::cut_power}));
@@ -310,6 +313,22 @@ void FaultInjector::stall_disks(ReplicaHost& target) {
     world_.trace("{} has a stalled disk for {} us", replica.get_name(), duration / 1us);
     replica.get_disk().stall_until(world_.get_time() + duration);
   }
+}
+
+void FaultInjector::unmount_archive(ReplicaHost& target) {
+  // The operator must mount the directory before its first use.
+  if (!std::ranges::all_of(cluster_.get_replicas(), [](ReplicaHost& replica) {
+        return std::ranges::any_of(replica.get_disk().list_files(), [](const std::string& path) {
+          return path.ends_with(kArchiveMarkerName);
+        });
+      })) {
+    return;
+  }
+  const HostMask replicas = draw_replicas(target, quorums_.get_replica_count());
+  cluster_.set_archive_mounted(replicas, false);
+  world_.get_scheduler().schedule_after(
+      4 * draw_duration(), [this, replicas] { cluster_.set_archive_mounted(replicas, true); });
+  if (random_.draw_chance(0.5)) wipe_disk(target);
 }
 
 void FaultInjector::fill_disks(ReplicaHost& target) {

@@ -59,6 +59,7 @@ class FaultInjector {
   void restart_cleanly(ReplicaHost& target);
   void transfer_leadership(ReplicaHost& target);
   void stall_disks(ReplicaHost& target);
+  void unmount_archive(ReplicaHost& target);
   void fill_disks(ReplicaHost& target);
   void fail_disk_operation(ReplicaHost& target);
   void wipe_disk(ReplicaHost& target);

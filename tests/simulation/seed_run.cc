@@ -5,6 +5,7 @@
 
 #include "base/coverage.h"
 #include "simulation/fault_injector.h"
+#include "simulation/read_barrier_checker.h"
 
 namespace cidrel::simulation {
 namespace {
@@ -62,6 +63,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   replica.history.scrub_interval = random.draw_choice<Duration>({300ms, 1h});
   // Without an archive, retention would delete the log that the history is checked against.
   options.has_archive = random.draw_chance(0.15);
+  replica.history.archive_delay = 20ms;
   if (options.has_archive) replica.history.retention_bytes = 4 * replica.history.segment_bytes;
   return options;
 }
@@ -308,6 +310,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
     run_with_faults(cluster, faults, random.draw_log_uniform(10, 500));
     accept_random_losses(cluster, workload);
   }
+  ReadBarrierChecker read_barrier_checker(cluster);
   run_with_faults(cluster, faults, kCommandsUnderFaults);
   if (!world.get_violation()) require_majority_progress(cluster, workload);
   if (!world.get_violation()) require_full_recovery(cluster, workload);

@@ -52,7 +52,10 @@ class HistoryHarness {
     for (uint32_t index = 0; index < replica_count; ++index) replicas.emplace_back(scheduler);
   }
 
-  void enable_archive() { archive_store = create_directory_store(archive_disk, "/archive", "any"); }
+  void enable_archive() {
+    EXPECT_TRUE(archive_disk.create_directories("/archive/cluster"));
+    archive_store = create_directory_store(archive_disk, "/archive", "any");
+  }
 
   void stop_replica(ReplicaIndex index) {
     servers.get_server(index).stop();

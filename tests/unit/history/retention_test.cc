@@ -77,6 +77,7 @@ TEST_F(RetentionTest, OutageDelaysOnlyTrimming) {
 TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
   options.archive.directory = "/archive";
   simulation::SimulatedFileSystem& disk = replicas[0].disk;
+  ASSERT_TRUE(open_replica(1) && open_replica(2));  // They confirm that an archive is new.
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 1000) && wait_for_trim(0, 500));
   run_for(200ms);
   ASSERT_TRUE(remove_recursively(disk, "/archive/cluster") && disk.sync_directory("/archive"));

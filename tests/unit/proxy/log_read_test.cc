@@ -97,6 +97,16 @@ TEST_F(LogReadTest, IsTrimmedOnlyIfNoReplicaHasThePosition) {
   }
 }
 
+TEST_F(LogReadTest, IsNotTrimmedWhileAReplicaCannotTell) {
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    update_applications([](auto& application) { application.oldest_position = {5}; });
+    get_application(index).is_history_available = false;
+    send_command(reader_, {"LOG.READ", "3", "10"});
+    EXPECT_THAT(receive_bytes(reader_, 6s), StartsWith("-TIMEOUT"));
+    get_application(index).is_history_available = true;
+  }
+}
+
 TEST_F(LogReadTest, BlockedReadersOrderNothingWhileWaitingAndShareOneFetch) {
   std::vector<ConnectionId> readers;
   for (int index = 0; index < 1000; ++index) {
