@@ -27,9 +27,14 @@ backup that runs across an `accept-loss`.
 | **A `log_id` on every message and storage call, and a list of the IDs that it replaces** | Chosen. It costs 8 bytes a message |
 
 To a replica, a peer of another log looks like an empty disk, so no other part of the protocol had to change. A replica
-leaves its log only for one that a majority serves, and only if that names its ID as replaced or its own log is empty.
+leaves its log only for one that a majority has joined, and only if that names its ID as replaced or its own log is empty.
 Otherwise it stops. Epochs still order the logs of one lineage. The ID on storage calls replaced the older rule that f
 peers must confirm a replica's epoch before it serves them.
+
+My first rule required that majority to be alive and serving. About 2 seeds in 1,000 then stalled: the new log had f+1
+members, one failed, and the replicas that had been absent could not join. So a log now records that a majority has
+joined it, and one member's word is enough, unless a majority serves the replica's own log. A late `accept-loss` never gets
+that flag.
 
 ## Founding
 

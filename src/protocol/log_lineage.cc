@@ -36,7 +36,7 @@ LogLineage derive_lineage(std::string_view cluster_id, uint64_t epoch) {
   const auto derive_id = [&] {
     return make_log_id(compute_checksum(encode_values(cluster_id, epoch)));
   };
-  LogLineage lineage{.id = derive_id()};
+  LogLineage lineage{.id = derive_id(), .is_established = epoch > 0};
   while (epoch-- > 0) lineage.add_replaced_log(derive_id());
   return lineage;
 }

@@ -24,7 +24,9 @@ struct LogLineage {
   uint64_t origin_hash = 0;  // Of the restored state at founding, or 0.
   // The logs whose further entries the operator has given up in favor of this one, newest first.
   std::vector<LogId> replaced_ids;
-  CIDREL_FIELDS(id, origin_hash, replaced_ids)
+  // A majority has joined this log after an accepted loss. Until then, the loss may never happen.
+  bool is_established = false;
+  CIDREL_FIELDS(id, origin_hash, replaced_ids, is_established)
   bool operator==(const LogLineage&) const = default;
 
   bool replaces_log(LogId other) const;

@@ -48,7 +48,8 @@ bool LogMembership::update_founding_id(const std::optional<MajorityLog>& majorit
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
     if (peer.lineage.origin_hash == own.origin_hash && get_epoch(peer.view) == 0 &&
-        peer.state != ReplicaState::kDiverged && (!majority || peer.lineage == majority->lineage)) {
+        peer.state != ReplicaState::kDiverged &&
+        (!majority || peer.lineage.id == majority->lineage.id)) {
       best = std::min(best, {peer.is_newly_formatted, peer.lineage.id});
     }
   });
@@ -57,30 +58,49 @@ bool LogMembership::update_founding_id(const std::optional<MajorityLog>& majorit
   return true;
 }
 
+uint32_t LogMembership::count_participants(LogId id) const {
+  const auto is_participating = [](ReplicaState state) {
+    return state == ReplicaState::kNormal || state == ReplicaState::kViewChange;
+  };
+  uint32_t count = context_.get_log_id() == id && is_participating(context_.state);
+  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
+    count += peer_logs_[replica].lineage.id == id && is_participating(peer_logs_[replica].state);
+  });
+  return count;
+}
+
+void LogMembership::update_establishment() {
+  const LogLineage& own = context_.metadata.get_lineage();
+  if (own.is_established || own.id == LogId{} || get_epoch(context_.get_view()) == 0) return;
+  LogLineage lineage = own;
+  lineage.is_established = count_participants(own.id) >= context_.quorums.get_majority() ||
+                           std::ranges::any_of(peer_logs_, [&](const PeerLog& peer) {
+                             return peer.lineage.id == own.id && peer.lineage.is_established;
+                           });
+  if (!lineage.is_established) return;
+  context_.metadata.set_lineage(std::move(lineage));
+  if (context_.state != ReplicaState::kRestarting) context_.metadata.persist();
+}
+
 std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() const {
-  ReplicaMask foreign_peers = 0;
+  const LogId own_id = context_.get_log_id();
+  const auto is_served = [&](LogId id) {
+    return count_participants(id) >= context_.quorums.get_majority();
+  };
+  std::optional<MajorityLog> majority;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
-    if (peer.lineage.id != context_.get_log_id() &&
-        (peer.state == ReplicaState::kNormal || peer.state == ReplicaState::kViewChange)) {
-      foreign_peers |= get_mask(replica);
-    }
-  });
-  std::optional<MajorityLog> majority;
-  for_each_replica(foreign_peers, [&](ReplicaIndex replica) {
-    const PeerLog& peer = peer_logs_[replica];
-    uint32_t member_count = 0;
-    for_each_replica(foreign_peers, [&](ReplicaIndex other) {
-      member_count += peer_logs_[other].lineage.id == peer.lineage.id;
-    });
-    if (member_count >= context_.quorums.get_majority() &&
-        (!majority || peer.view > majority->view)) {
+    if (peer.lineage.id == own_id) return;
+    const bool is_successor =
+        peer.lineage.is_established && peer.lineage.replaces_log(own_id) && !is_served(own_id);
+    const std::pair rank(is_served(peer.lineage.id), peer.view);
+    if ((rank.first || is_successor) &&
+        (!majority || rank > std::pair(is_served(majority->lineage.id), majority->view))) {
       majority = {.lineage = peer.lineage, .view = peer.view};
     }
   });
   if (!majority) return std::nullopt;
 
-  const LogId own_id = context_.get_log_id();
   const uint64_t own_epoch = get_epoch(context_.get_view());
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
   const bool may_leave = own_id == LogId{} || is_empty || majority->lineage.replaces_log(own_id);
@@ -105,25 +125,19 @@ void LogMembership::join_log(const LogLineage& lineage) {
   });
 }
 
-// The disk marks of another log cannot expose a disk that is old or was formatted by mistake.
-std::string LogMembership::describe_restart_conflict() const {
+// The disk marks of another log cannot expose a disk that was formatted by mistake.
+std::string LogMembership::describe_founding_conflict() const {
   const LogLineage& own = context_.metadata.get_lineage();
   std::string conflict;
+  if (!context_.metadata.get().is_newly_formatted) return conflict;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
     if (peer.lineage.id == own.id || peer.state == ReplicaState::kDiverged) return;
-    if (context_.metadata.get().is_newly_formatted) {
-      conflict = fmt::format(
-          "a new cluster starts once all replicas have one log_id, and replica {} {}", replica,
-          peer.lineage.origin_hash == own.origin_hash
-              ? "has another"
-              : "was not restored from the same source and position as this one");
-    } else if (peer.lineage.replaces_log(own.id)) {
-      conflict = fmt::format(
-          "an accept-loss on replica {} has replaced this replica's log_id {:?} by {:?}, which no "
-          "majority serves yet. Start its other replicas, or stop replica {} to ignore it",
-          replica, format_log_id(own.id), format_log_id(peer.lineage.id), replica);
-    }
+    conflict = fmt::format(
+        "a new cluster starts once all replicas have one log_id, and replica {} {}", replica,
+        peer.lineage.origin_hash == own.origin_hash
+            ? "has another"
+            : "was not restored from the same source and position as this one");
   });
   return conflict;
 }

@@ -11,7 +11,7 @@ namespace cidrel {
 //
 // Replicas of different logs exchange nothing but their lineages. Newly formatted replicas agree on
 // a random LogId. After that, a replica leaves its log only at the operator's command, or for a log
-// that a majority serves, and then only if the operator has given up its own or that is empty.
+// that a majority has joined, and then only if the operator has given up its own or that is empty.
 class LogMembership {
  public:
   struct MajorityLog {
@@ -31,13 +31,15 @@ class LogMembership {
   // For a newly formatted replica: among logs with its origin, takes the ID of the majority, or
   // else of a founded peer, or else the lowest one. Returns whether its ID has changed.
   bool update_founding_id(const std::optional<MajorityLog>& majority);
-  // Returns the log that a majority serves, if that is not this replica's.
+  // Returns another log that a majority serves. Unless a majority serves this replica's log, one
+  // peer's word that an established log has replaced it is enough.
   std::optional<MajorityLog> find_majority_log() const;
+  void update_establishment();
   // The change reaches the disk with the next metadata record.
   void join_log(const LogLineage& lineage);
 
-  // Names a peer whose log forbids this replica to end its restart, or returns nothing.
-  std::string describe_restart_conflict() const;
+  // Names a peer whose log keeps this replica from founding a cluster, or returns nothing.
+  std::string describe_founding_conflict() const;
 
  private:
   struct PeerLog {
@@ -49,6 +51,8 @@ class LogMembership {
 
   // The live peers that have answered this process, and that have a LogId.
   ReplicaMask get_identified_peers() const;
+  // Among those and this replica.
+  uint32_t count_participants(LogId id) const;
 
   ReplicaContext& context_;
   PerReplica<PeerLog> peer_logs_;

@@ -14,7 +14,9 @@ class LogSelector {
   bool note_reply(const Quorums& quorums, const Reply& reply, LogId log_id) {
     if (reply.newest_sent < answered_times_[reply.replica]) return false;
     answered_times_[reply.replica] = reply.newest_sent;
-    served_ids_[reply.replica] = reply.state == ReplicaState::kNormal ? log_id : LogId{};
+    const bool is_participating =
+        reply.state == ReplicaState::kNormal || reply.state == ReplicaState::kViewChange;
+    served_ids_[reply.replica] = is_participating ? log_id : LogId{};
     if (log_id == log_id_ || log_id == LogId{} ||
         std::ranges::count(served_ids_, log_id) < quorums.get_majority()) {
       return false;

@@ -10,15 +10,16 @@ namespace {
 
 using Statuses = std::vector<std::optional<ReplicaStatus>>;
 
-bool is_complete(const ReplicaStatus& status, const Statuses& statuses) {
-  const bool is_replaced =
-      status.state == ReplicaState::kRestarting &&
-      std::ranges::any_of(statuses, [&](const std::optional<ReplicaStatus>& other) {
-        return other && other->state != ReplicaState::kDiverged &&
-               other->lineage.replaces_log(status.lineage.id);
-      });
-  return !is_replaced && status.state != ReplicaState::kRecovering &&
+bool is_complete(const ReplicaStatus& status) {
+  return status.state != ReplicaState::kRecovering &&
          get_epoch(status.last_normal_view) == get_epoch(status.view);
+}
+
+// A log that no majority has joined has no entries of its own, and its predecessor may have grown.
+uint64_t get_log_epoch(const ReplicaStatus& status) {
+  const uint64_t epoch = get_epoch(status.last_normal_view);
+  return epoch > 0 && epoch == get_epoch(status.view) && !status.lineage.is_established ? epoch - 1
+                                                                                        : epoch;
 }
 
 // Views and indexes rank only logs that descend from each other. Between others, only the operator
@@ -54,9 +55,8 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
     const std::optional<ReplicaStatus>& status = statuses[replica];
     if (!status || status->state == ReplicaState::kDiverged) continue;
     reachable.push_back(replica);
-    newest_commit =
-        std::max(newest_commit, {get_epoch(status->last_normal_view), status->commit_point});
-    if (is_complete(*status, statuses)) {
+    newest_commit = std::max(newest_commit, {get_log_epoch(*status), status->commit_point});
+    if (is_complete(*status)) {
       complete_count = std::max(complete_count, ++complete_counts[status->lineage.id]);
     }
   }
@@ -75,7 +75,7 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   // A damaged disk can have a recent view and yet lack entries that are known to be committed.
   const ReplicaIndex source = *std::ranges::max_element(reachable, {}, [&](ReplicaIndex replica) {
     const ReplicaStatus& status = *statuses[replica];
-    return std::tuple(get_epoch(status.last_normal_view), status.sync_point >= newest_commit.second,
+    return std::tuple(get_log_epoch(status), status.sync_point >= newest_commit.second,
                       status.last_normal_view, status.sync_point, status.last_index);
   });
 

@@ -95,7 +95,7 @@ void Replica::tick() {
 
   update_membership();
   if (context_.state == ReplicaState::kRestarting &&
-      membership_.describe_restart_conflict().empty()) {
+      membership_.describe_founding_conflict().empty()) {
     finish_restart();
   }
   if (is_participating() && divergence_detector_.has_diverged()) {

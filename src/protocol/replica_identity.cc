@@ -14,6 +14,7 @@ LogId Replica::get_stored_log_id() const {
 
 void Replica::update_membership() {
   if (context_.state == ReplicaState::kDiverged) return;
+  membership_.update_establishment();
   const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
   const bool is_new = context_.metadata.get().is_newly_formatted;
   // The other founding members may have begun a moment earlier.
@@ -26,13 +27,14 @@ void Replica::update_membership() {
     CIDREL_PROBE("protocol.foreign_log_stopped");
     return stop_on_contradiction(majority->conflict);
   }
-  log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority serves",
+  log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority has joined",
             format_log_id(majority->lineage.id));
   membership_.join_log(majority->lineage);
   needs_heartbeat_round_ = true;
   const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
+  // It has voted for nothing in a later epoch. A restart goes on to check that its disk is not old.
+  if (is_later_epoch && is_participating()) return start_view_change(majority->view);
   if (is_later_epoch) context_.metadata.modify().view = majority->view;
-  // Only a restart checks whether this is an old copy of a disk that has voted in that log.
   if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
   }

@@ -21,7 +21,7 @@ ReplicaStatus Replica::get_status() const {
   if (recovery_) {
     status.reason = recovery_->describe_progress();
   } else if (context_.state == ReplicaState::kRestarting) {
-    status.reason = membership_.describe_restart_conflict();
+    status.reason = membership_.describe_founding_conflict();
     if (status.reason.empty()) status.reason = disk_marks_.describe_wait();
     // To the operator, and to `accept-loss`, it is not a complete disk.
     if (disk_marks_.is_unverified_copy()) status.state = ReplicaState::kRecovering;

@@ -30,13 +30,15 @@ void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
 void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
   output["log_id"] = format_log_id(lineage.id);
   output["log_origin"] = format_log_id({lineage.origin_hash});
+  output["is_log_established"] = lineage.is_established;
   nlohmann::json& replaced_ids = output["replaced_log_ids"] = nlohmann::json::array();
   for (const LogId id : lineage.replaced_ids) replaced_ids.push_back(format_log_id(id));
 }
 
 LogLineage parse_lineage_fields(const nlohmann::json& input) {
   LogLineage lineage{.id = parse_log_id(input.at("log_id").get<std::string>()),
-                     .origin_hash = parse_log_id(input.at("log_origin").get<std::string>()).value};
+                     .origin_hash = parse_log_id(input.at("log_origin").get<std::string>()).value,
+                     .is_established = input.at("is_log_established")};
   for (const nlohmann::json& id : input.at("replaced_log_ids")) {
     lineage.add_replaced_log(parse_log_id(id.get<std::string>()));
   }

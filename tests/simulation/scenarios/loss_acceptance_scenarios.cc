@@ -72,6 +72,14 @@ TEST_P(LossScenario, ReplicaWithAnAbandonedCheckpointBeforeTheTrimmedLogRejoins)
   expect_abandoned_replica_to_rejoin(800);
 }
 
+TEST_P(LossScenario, AbsentReplicaCompletesAMajorityOfTheNewLog) {
+  abandon_credits(3);
+  commit_credits(1, "new", 5);
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
+  get_replica(0).start();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
+}
+
 TEST_P(LossScenario, PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskComplete) {
   abandon_credits(400);
   commit_credits(1, "new", 5);

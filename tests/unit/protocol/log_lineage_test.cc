@@ -45,5 +45,24 @@ TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
               testing::HasSubstr("unrelated log_id"));
 }
 
+TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
+  const ReplicaStatus longer{.last_index = {30},
+                             .sync_point = {30},
+                             .commit_point = {30},
+                             .lineage = derive_lineage("a", 0)};
+  const View view{uint64_t{1} << kEpochShift};
+  ReplicaStatus source{.view = view,
+                       .last_normal_view = view,
+                       .last_index = {10},
+                       .sync_point = {10},
+                       .lineage = derive_lineage("a", 1)};
+  const auto choose_source = [&] {
+    return Quorums(3).get_leader(plan_loss_acceptance({longer, source, std::nullopt}, 8)->view);
+  };
+  EXPECT_EQ(choose_source(), 1);
+  source.lineage.is_established = false;
+  EXPECT_EQ(choose_source(), 0);
+}
+
 }  // namespace
 }  // namespace cidrel
