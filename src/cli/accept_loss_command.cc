@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cli/replica_survey.h"
+#include "cli/loss_report.h"
 #include "os/entropy.h"
 #include "protocol/loss_acceptance.h"
 #include "protocol/quorum.h"
@@ -30,19 +30,34 @@ void print_plan(const Config& config, const ReplicaStatuses& statuses, ReplicaIn
   fmt::print("The cluster would resume from the log of {}.\n", config.replicas[source].name);
 }
 
+Status require_confirmation(const AcceptLossArguments& arguments) {
+  if (arguments.is_confirmed) return {};
+  return make_error(
+      "nothing was changed: acknowledged writes may be lost for good, so repeat the command with "
+      "--confirm-data-loss");
+}
+
 Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  const CheckpointDamages damages = fetch_checkpoint_damages(*client, config);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
+  const auto confirm_losses = [&](ReplicaIndex source) {
+    Status status = print_losses(config, statuses, damages, source);
+    if (status) status = require_confirmation(arguments);
+    return status ? give_up_request_ids(*client, config, damages, source) : status;
+  };
+  if (const auto source = choose_damaged_checkpoint(statuses, damages)) {
+    fmt::print("The cluster would resume from the checkpoint of {}.\n",
+               config.replicas[*source].name);
+    return confirm_losses(*source);
+  }
+
   CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
                           plan_loss_acceptance(statuses, generate_random_integer()));
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
-  if (!arguments.is_confirmed) {
-    return make_error(
-        "nothing was changed: acknowledged writes may be lost for good, so repeat the command "
-        "with --confirm-data-loss");
-  }
+  CIDREL_RETURN_IF_ERROR(confirm_losses(source));
 
   // The source goes first: if it refuses, no other replica has given anything up.
   nlohmann::json request{{"view", plan.view.value}};

@@ -41,8 +41,7 @@ struct MergeScheduler::Job {
       return make_system_error(ENOSPC, "a merge of {} bytes has {} free bytes", input_bytes,
                                space.available_bytes);
     }
-    // The last two tiers hold nearly all records, so their block indexes determine the memory.
-    const uint32_t block_bytes = context.get_options().block_bytes * (output_tier >= 2 ? 2 : 1);
+    const uint32_t block_bytes = context.get_options().get_block_bytes(output_tier);
     CIDREL_ASSIGN_OR_RETURN(
         auto output, RunWriter::create(file_system, context.get_directory(), output_name,
                                        block_bytes, {}, context.take_spare_path(input_bytes)));

@@ -30,6 +30,9 @@ struct DedupOptions {
   uint32_t merge_step_bytes = 4 << 20;
   uint32_t max_cached_lookups = 1 << 14;
 
+  // The last two tiers hold nearly all records, so their block indexes determine the memory.
+  uint32_t get_block_bytes(uint32_t tier) const { return block_bytes * (tier >= 2 ? 2 : 1); }
+
   void visit_options(OptionVisitor& visitor);
   // Sizes with which a few hundred records reach every tier, and false positives are frequent.
   static DedupOptions make_tiny();

@@ -16,12 +16,6 @@ Error make_format_error(const Run& run) {
                            run.get_file().name);
 }
 
-bool decode_record(ByteReader& block, KeyedRecord& entry) {
-  block.read(entry.key);
-  entry.record.position = Position{block.read_varint()};
-  return block.read(entry.record.fingerprint, entry.record.reply);
-}
-
 Result<BlockFileReader> open_reader(FileSystem& file_system, const std::string& path,
                                     const BlockFileDigest& digest) {
   CIDREL_ASSIGN_OR_RETURN(auto reader, BlockFileReader::open(file_system, path, kRunFormat));
@@ -43,6 +37,12 @@ std::optional<RunSummary> decode_run_summary(ByteView metadata) {
 }
 
 }  // namespace
+
+bool decode_record(ByteReader& block, KeyedRecord& entry) {
+  block.read(entry.key);
+  entry.record.position = Position{block.read_varint()};
+  return block.read(entry.record.fingerprint, entry.record.reply);
+}
 
 Bytes encode_run_summary(const RunSummary& summary) {
   Bytes metadata;

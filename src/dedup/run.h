@@ -41,6 +41,9 @@ struct KeyedRecord {
   DedupRecord record;
 };
 
+// Reads the next record of a record block. Returns false if it is malformed.
+bool decode_record(ByteReader& block, KeyedRecord& entry);
+
 // The order in which RunWriter takes records: by key, and the newest of one key first.
 inline bool precedes_in_run(const KeyedRecord& left, const KeyedRecord& right) {
   return left.key != right.key ? left.key < right.key

@@ -29,6 +29,10 @@ void LogCompactor::update(LogIndex final_index) {
     context_.wal.release_before(pending_release_->floor);
     pending_release_.reset();
   }
+  // The records after a gap may be the last copies, until a leader can replace them.
+  if (context_.state == ReplicaState::kRecovering &&
+      context_.peers.select([](const Peer& peer) { return peer.heartbeat.is_leading; }) == 0)
+    return;
   // An unverified disk must not be written to: that would hide that it is an old one.
   if (context_.state != ReplicaState::kRestarting && index == checkpoint_index_) {
     release_wal(checkpoint_index_ != context_.metadata.get().checkpoint_index);

@@ -317,6 +317,31 @@ void Replica::stop_on_contradiction(std::string reason) {
   end_role(ReplicaState::kDiverged);
 }
 
+void Replica::extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index) {
+  ReplicaLog& log = context_.log;
+  const LogPoint end = log.get_point(log.get_sync_point());
+  if (!recovery_ || recovery_->get_installer() || end.index >= readable_index ||
+      !fragments.contains(end))
+    return;
+  log_event(LogLevel::kWarning, "log_salvaged",
+            "the peers' records complete the log from index {} through {}", end.index + 1,
+            readable_index);
+  const auto intern_batch = [&](const OrderKey& key) {
+    return context_.pool->intern(key.batch_id, *fragments.payloads.at(key.batch_id));
+  };
+  for (LogIndex index = end.index + 1; index <= readable_index; ++index) {
+    log.append_synced(fragments.get_key(index), intern_batch(fragments.get_key(index)));
+  }
+  if (readable_index < fragments.get_last_index()) return;
+  log.write_sync_marker();
+  log.advance_commit_point(fragments.markers.back().commit_point);
+  for (const OrderKey& key : fragments.unsynced_keys) {
+    if (!fragments.payloads.contains(key.batch_id)) break;
+    if (log.can_accept(key)) log.accept(key, intern_batch(key));
+  }
+  while (log.release_next(ClusterTime::max())) continue;
+}
+
 void Replica::discard_abandoned_state() {
   // Only the operator gives up committed entries.
   if (get_epoch(context_.commit_view) >= get_epoch(context_.get_view())) {

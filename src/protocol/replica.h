@@ -38,6 +38,7 @@ class Replica {
   MonotonicTime poll(ClockReading now);
 
   bool is_leading() const { return leader_.has_value(); }
+  bool is_recovering() const { return recovery_.has_value(); }
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }
@@ -54,6 +55,9 @@ class Replica {
   void prepare_shutdown() {
     if (is_participating()) context_.log.write_commit_marker();
   }
+  // While the replica waits for a recovery: appends the entries through `readable_index` that its
+  // log lacks. It writes no sync marker while that would hide later fragments from a restart.
+  void extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index);
 
  private:
   // Messages from proxies. `source` is empty if a follower has relayed them.

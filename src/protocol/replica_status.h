@@ -25,6 +25,8 @@ struct ReplicaStatus {
   LogIndex sync_point;
   LogIndex commit_point;
   LogIndex executed_index;
+  // While recovering: the newest synced entry that the disk is known to have held.
+  LogIndex held_index;
   Position commit_position;
   uint64_t view_change_count = 0;
   LogLineage lineage;

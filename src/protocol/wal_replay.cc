@@ -35,6 +35,7 @@ void WalReplay::handle_record(WalSequence sequence, ByteView record) {
 void WalReplay::handle_gap() {
   CIDREL_PROBE("protocol.replay_gap");
   has_gap_ = true;
+  accepted_at_gaps_.try_emplace(synced_.size(), accepted_);
 }
 
 void WalReplay::apply(const Metadata& metadata) {
@@ -53,7 +54,11 @@ void WalReplay::apply(const AcceptRecord& record) {
 }
 
 void WalReplay::apply(const SyncRecord& record) {
+  if (has_gap_) guess_lost_keys(record.range);
+  truncate_markers(record.range.first_index - 1);
   replace_from(synced_, record.range);
+  markers_.push_back({record.range.first_index + record.range.keys.size() - 1, record.last_hash,
+                      record.commit_point});
   sync_point_hash_ = record.last_hash;
   commit_point_ = record.commit_point;
   if (!record.range.keys.empty()) {
@@ -64,6 +69,8 @@ void WalReplay::apply(const SyncRecord& record) {
 void WalReplay::apply(const StageRecord& record) { replace_from(staged_, record.range); }
 
 void WalReplay::apply(const InstallRecord& record) {
+  truncate_markers(record.first_index - 1);
+  markers_.push_back({record.last_index, record.last_hash, record.first_index - 1});
   const size_t kept_count = count_after_checkpoint(record.first_index - 1);
   const size_t total_count = std::max(kept_count, count_after_checkpoint(record.last_index));
   synced_.resize(total_count);
@@ -106,26 +113,81 @@ void WalReplay::replace_from(std::vector<KeyedBatch>& entries, const KeyRange& r
   }
 }
 
-bool WalReplay::validate_synced_prefix() {
+void WalReplay::truncate_markers(LogIndex index) {
+  std::optional<SyncMarker> marker;
+  for (; !markers_.empty() && markers_.back().last_index > index; markers_.pop_back()) {
+    marker = markers_.back();
+  }
+  const LogIndex base_index = checkpoint_.point.index;
+  if (!marker || index <= base_index || marker->last_index - base_index > synced_.size()) return;
+  for (; marker->last_index > index; marker->last_index = marker->last_index - 1) {
+    marker->last_hash =
+        marker->last_hash - compute_key_hash(synced_[marker->last_index - base_index - 1].key);
+  }
+  markers_.push_back(*marker);
+}
+
+void WalReplay::guess_lost_keys(const KeyRange& range) {
+  if (range.keys.empty()) return;
+  const auto end = accepted_.lower_bound(range.keys.front());
+  if (synced_.size() + std::distance(accepted_.begin(), end) !=
+      count_after_checkpoint(range.first_index - 1))
+    return;
+  for (auto entry = accepted_.begin(); entry != end; ++entry) synced_.push_back(entry->second);
+}
+
+bool WalReplay::validate_synced_prefix() const {
   LogPoint point = checkpoint_.point;
-  for (size_t offset = 0; offset < synced_.size(); ++offset) {
-    const KeyedBatch& entry = synced_[offset];
-    if (!entry.batch || entry.key <= point.key) {
-      synced_.clear();
-      return false;
-    }
+  for (const KeyedBatch& entry : synced_) {
+    if (!entry.batch || entry.key <= point.key) return false;
     point.key = entry.key;
     point.hash = point.hash + compute_key_hash(entry.key);
   }
-  if (synced_.empty() || point.hash == sync_point_hash_) return true;
-  synced_.clear();
-  return false;
+  return synced_.empty() || point.hash == sync_point_hash_;
+}
+
+LogFragments WalReplay::collect_fragments() const {
+  LogFragments fragments{.base = checkpoint_.point, .markers = markers_};
+  std::erase_if(fragments.markers, [&](const SyncMarker& marker) {
+    return marker.last_index <= fragments.base.index;
+  });
+  for (const KeyedBatch& entry : synced_) fragments.keys.push_back(entry.key);
+  for (const auto& [key, entry] : accepted_) {
+    if (key.view == metadata_.last_normal_view) fragments.unsynced_keys.push_back(key);
+  }
+  for (const BatchPointer& batch : batches_) fragments.payloads[batch->id] = batch->payload;
+  return fragments;
+}
+
+void WalReplay::keep_readable_prefix(const LogFragments& fragments) {
+  // A later marker's commit point may belong to entries that a lost record had replaced.
+  commit_point_ = fragments.find_verified_marker().commit_point;
+  synced_.resize(fragments.find_readable_index() - checkpoint_.point.index);
+  if (!synced_.empty()) CIDREL_PROBE("protocol.replay_keeps_prefix");
+  // The only intact record of a payload may follow its key's.
+  for (KeyedBatch& entry : synced_) {
+    if (!entry.batch) entry = resolve_key(entry.key);
+  }
+  accepted_ = std::move(accepted_at_gaps_[synced_.size()]);
 }
 
 Result<RestoredReplica> WalReplay::finish() {
   if (error_) return *error_;
   if (has_gap_) metadata_.is_complete = false;
   bool is_consistent = validate_synced_prefix();
+  // A log can contradict a checkpoint from a later view. A majority then has a higher last normal
+  // view, so no view change can choose this log, and dropping it loses nothing.
+  const bool is_log_obsolete = checkpoint_.view > metadata_.last_normal_view;
+  const LogIndex held_index = std::max(metadata_.checkpoint_index,
+                                       markers_.empty() ? LogIndex() : markers_.back().last_index);
+  LogFragments fragments;
+  if (!metadata_.is_complete || (!is_consistent && !is_log_obsolete)) {
+    fragments = collect_fragments();
+    if (!is_consistent) keep_readable_prefix(fragments);
+  } else if (!is_consistent) {
+    synced_.clear();
+    accepted_.clear();
+  }
   RestoredLog log{checkpoint_.point, std::move(synced_), {}, {}};
   log.commit_point = std::clamp(commit_point_, log.base.index, log.base.index + log.synced.size());
 
@@ -133,12 +195,10 @@ Result<RestoredReplica> WalReplay::finish() {
   for (auto& [key, entry] : accepted_) {
     if (key <= last_synced_key || key.view != metadata_.last_normal_view) continue;
     is_consistent &= entry.batch != nullptr;
-    if (is_consistent) log.unsynced.push_back(std::move(entry));
+    if (!entry.batch) break;
+    log.unsynced.push_back(std::move(entry));
   }
 
-  // A log can contradict a checkpoint from a later view. A majority then has a higher last normal
-  // view, so no view change can choose this log, and dropping it loses nothing.
-  const bool is_log_obsolete = checkpoint_.view > metadata_.last_normal_view;
   const bool has_lost_checkpoint = checkpoint_.point.index < metadata_.checkpoint_index;
   if (has_lost_checkpoint || (!is_consistent && !is_log_obsolete)) {
     CIDREL_PROBE("protocol.replay_inconsistent");
@@ -158,7 +218,9 @@ Result<RestoredReplica> WalReplay::finish() {
   batches_.clear();
   staged_.clear();
   accepted_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log), metadata_, commit_view, lineage_};
+  accepted_at_gaps_.clear();
+  return RestoredReplica{std::move(pool_), std::move(log),       metadata_, commit_view,
+                         lineage_,         std::move(fragments), held_index};
 }
 
 }  // namespace cidrel

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "protocol/log_fragments.h"
 #include "protocol/log_lineage.h"
 #include "protocol/replica_log.h"
 #include "protocol/wal_records.h"
@@ -23,11 +24,15 @@ struct RestoredReplica {
   Metadata metadata;
   View commit_view;                   // A view in which the commit point was known to be committed.
   std::optional<LogLineage> lineage;  // Release 0.1.0 stored none.
+  // If the disk is incomplete: its intact records, and the newest synced entry that it has held.
+  LogFragments fragments;
+  LogIndex held_index;
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
 // the accepted records above it in key order. Without any record, the disk is empty. A gap or a
-// contradiction makes it incomplete.
+// contradiction makes it incomplete, and the log then ends at the first entry that is unreadable or
+// that no marker's hash confirms.
 class WalReplay : public WalReplayHandler {
  public:
   explicit WalReplay(const CheckpointPoint& checkpoint) : checkpoint_(checkpoint) {}
@@ -47,8 +52,15 @@ class WalReplay : public WalReplayHandler {
   KeyedBatch resolve_key(const OrderKey& key) const;
   void replace_from(std::vector<KeyedBatch>& entries, const KeyRange& range) const;
   size_t count_after_checkpoint(LogIndex last_index) const;
-  // Returns whether `synced_` continues the checkpoint, and clears it otherwise.
-  bool validate_synced_prefix();
+  // Call it before the entries after `index` are replaced.
+  void truncate_markers(LogIndex index);
+  // Fills the hole before `range` with the accepted entries, if a gap has taken only their markers.
+  void guess_lost_keys(const KeyRange& range);
+  // Returns whether `synced_` continues the checkpoint.
+  bool validate_synced_prefix() const;
+  LogFragments collect_fragments() const;
+  // Shortens `synced_` to the readable entries, with the accepted ones that followed them.
+  void keep_readable_prefix(const LogFragments& fragments);
 
   CheckpointPoint checkpoint_;
   std::unique_ptr<BatchPool> pool_ = std::make_unique<BatchPool>();
@@ -60,6 +72,9 @@ class WalReplay : public WalReplayHandler {
   std::vector<KeyedBatch> synced_;
   std::vector<KeyedBatch> staged_;
   absl::btree_map<OrderKey, KeyedBatch> accepted_;
+  // `accepted_` at each gap, by the size that `synced_` had.
+  std::map<size_t, absl::btree_map<OrderKey, KeyedBatch>> accepted_at_gaps_;
+  std::vector<SyncMarker> markers_;
   Hash128 sync_point_hash_;
   LogIndex commit_point_;
   bool has_gap_ = false;

@@ -27,9 +27,10 @@ std::string describe_identity(const DirectoryIdentity& identity) {
 
 bool is_expected_name(std::string_view name) {
   return name.starts_with(kIdentityFileName) || name.starts_with(kStateMachineFileName) ||
-         name.starts_with(kFoundingRecordFileName) || name == kWalDirectoryName ||
-         name == kCheckpointDirectoryName || name == kHistoryDirectoryName ||
-         name == kStagingDirectoryName || name == kLostAndFoundName;
+         name.starts_with(kManifestCopyName) || name.starts_with(kFoundingRecordFileName) ||
+         name == kWalDirectoryName || name == kCheckpointDirectoryName ||
+         name == kHistoryDirectoryName || name == kStagingDirectoryName ||
+         name == kLostAndFoundName;
 }
 
 }  // namespace

@@ -62,12 +62,19 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_ASSIGN_OR_RETURN(
       node->origin_, DirectoryOrigin::open(storage.file_system, storage.directory,
                                            node->wal_->get_last_sequence(), storage.boot_nonce));
-  node->replica_ = std::make_unique<Replica>(
-      ReplicaIdentity{storage.replica_index, storage.replica_count, storage.boot_nonce,
-                      compute_checksum(encode_values(options.storage.dedup_retention)),
-                      node->origin_.get_trust()},
-      options.protocol, std::move(restored), environment.message_sender, *node->wal_,
-      *node->execution_, read_clock());
+  const ReplicaIdentity replica_identity{
+      storage.replica_index, storage.replica_count, storage.boot_nonce,
+      compute_checksum(encode_values(options.storage.dedup_retention)), node->origin_.get_trust()};
+  node->held_index_ = restored.held_index;
+  if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
+    node->log_salvager_
+        .emplace(std::move(restored.fragments), replica_identity, storage.peers,
+                 environment.wal_runner_factory)
+        .register_methods(environment.rpc_registry);
+  }
+  node->replica_ = std::make_unique<Replica>(replica_identity, options.protocol,
+                                             std::move(restored), environment.message_sender,
+                                             *node->wal_, *node->execution_, read_clock());
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
@@ -89,6 +96,7 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   if (has_storage_failed_) return storage_status_.get_error();
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
   origin_.set_high_water_mark(wal_->get_durable_sequence());
+  if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
   const MonotonicTime protocol_time = replica_->poll(now);
   // With Durability::kMemory, a record is durable as soon as it is appended.
   origin_.set_high_water_mark(wal_->get_durable_sequence());
@@ -120,6 +128,12 @@ Status ReplicaNode::close() {
   CIDREL_RETURN_IF_ERROR(wal_->close());
   origin_.set_high_water_mark(wal_->get_flushed_sequence());
   return {};
+}
+
+ReplicaStatus ReplicaNode::get_status() const {
+  ReplicaStatus status = replica_->get_status();
+  if (replica_->is_recovering()) status.held_index = held_index_;
+  return status;
 }
 
 void ReplicaNode::report_metrics(MetricSink& sink) const {

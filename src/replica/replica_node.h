@@ -11,6 +11,7 @@
 #include "protocol/replica.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
+#include "replica/log_salvager.h"
 #include "storage/replicated_storage.h"
 #include "wal/segmented_wal.h"
 
@@ -70,7 +71,7 @@ class ReplicaNode {
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
-  ReplicaStatus get_status() const { return replica_->get_status(); }
+  ReplicaStatus get_status() const;
   // Both of the following.
   void report_metrics(MetricSink& sink) const;
   void report_ordering_metrics(MetricSink& sink) const;
@@ -103,6 +104,8 @@ class ReplicaNode {
   std::unique_ptr<SegmentedWal> wal_;
   DirectoryOrigin origin_;
   std::unique_ptr<Replica> replica_;
+  std::optional<LogSalvager> log_salvager_;
+  LogIndex held_index_;  // See RestoredReplica.
 };
 
 }  // namespace cidrel

@@ -43,6 +43,11 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
+    runtime.register_admin_method("give_up_request_ids", [&node](const json&) -> Result<json> {
+      const auto lock = node.lock_storage();
+      CIDREL_RETURN_IF_ERROR(node.get_application().get_rebuilder().accept_request_id_loss());
+      return json::object();
+    });
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {

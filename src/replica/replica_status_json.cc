@@ -21,6 +21,7 @@ void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
   visit_field("sync_point", status.sync_point.value);
   visit_field("commit_point", status.commit_point.value);
   visit_field("executed_index", status.executed_index.value);
+  visit_field("held_index", status.held_index.value);
   visit_field("commit_position", status.commit_position.value);
   visit_field("view_changes", status.view_change_count);
 }

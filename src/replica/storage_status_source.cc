@@ -25,6 +25,13 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   status["commit_position"] = storage.get_commit_position().value;
   status["applied_index"] = summary.point.index.value;
   status["state_hash"] = format_hash(summary.table_hash + summary.request_hash);
+  if (std::string damage = storage.describe_damage(); !damage.empty()) {
+    const auto& failure = storage.get_rebuilder().get_failure();
+    status["state"] = "recovering";
+    status["checkpoint_damage"] = std::move(damage);
+    if (failure)
+      status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
+  }
   status["has_space"] = storage.has_space();
   if (!storage.has_space()) status["space_shortage"] = storage.describe_shortage();
   if (std::string transfer = storage.describe_transfer(); !transfer.empty())
@@ -33,6 +40,8 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
 
 std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   const auto lock = node_.lock_storage();
+  if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
+    return damage;
   if (const uint64_t count = node_.get_history().get_missing_count(); count > 0) {
     return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
                        count);

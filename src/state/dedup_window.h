@@ -5,8 +5,12 @@
 
 #include "base/codec.h"
 #include "base/types.h"
+#include "state/record.h"
 
 namespace cidrel {
+
+// The state table's record with the encoded DedupWindow.
+inline constexpr TableKey kDedupWindowKey{0, KeySpace::kSystem, "dedup-window"};
 
 // The body of a control batch.
 struct DedupRetention {
@@ -28,6 +32,10 @@ class DedupWindow {
   // False as long as no window was ever set.
   bool may_expire_ids() const { return !changes_.empty(); }
 
+  // If may_expire_ids(): the position at which it became true, or 0 if that is below the floor.
+  Position get_first_change_position() const {
+    return changes_.front().threshold == Position() ? changes_.front().position : Position();
+  }
   Position get_threshold(Position known_position) const;
   // The records through this position are invisible to every batch that is not void at `tail` or
   // later, so the index may drop them.

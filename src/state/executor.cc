@@ -18,8 +18,6 @@ constexpr uint64_t kEntryChargeBytes = 128;
 constexpr size_t kPrefetchBytes = 2048;
 constexpr size_t kTypicalCommandBytes = 256;
 
-constexpr TableKey kWindowKey{0, KeySpace::kSystem, "dedup-window"};
-
 }  // namespace
 
 Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index)
@@ -38,7 +36,7 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
 }
 
 void Executor::load_window() {
-  const auto encoded = table_->find(kWindowKey);
+  const auto encoded = table_->find(kDedupWindowKey);
   window_ = encoded ? decode_value<DedupWindow>(*encoded).value() : DedupWindow();
 }
 
@@ -83,7 +81,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   if (outcome == BatchOutcome::kExecuted && batch.header.kind == BatchKind::kControl) {
     CIDREL_PROBE("state.retention_changed");
     window_.set_retention(batch.retention, executed_.position);
-    transaction_.apply_mutation(kWindowKey, encode_values(window_));
+    transaction_.apply_mutation(kDedupWindowKey, encode_values(window_));
   } else if (outcome == BatchOutcome::kExecuted) {
     execute_commands(batch, deduplication);
   }

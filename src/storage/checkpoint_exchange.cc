@@ -48,6 +48,7 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     const bool is_first_round =
         !transfer_.is_active() || transfer_.get_progress().finished_round_count == 0;
     is_replacing_ = true;
+    is_pausing_ |= state.is_repairing;
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX}, peers_,
                        is_pausing_ || is_first_round, scrubber_.list_damaged_names()});
   } else {
@@ -78,6 +79,11 @@ void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& st
   } else if (state.committed_index > idle_committed_index_ && transfer_.remove_staged_files()) {
     cleanup_time_.reset();
   }
+}
+
+bool CheckpointExchange::has_exhausted_peers() const {
+  return scrubber_.has_unrepairable_file() &&
+         (!has_peers() || (transfer_.is_active() && !transfer_.get_progress().last_error.empty()));
 }
 
 std::optional<FetchedCheckpoint> CheckpointExchange::take_fetched() {

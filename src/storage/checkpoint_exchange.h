@@ -23,6 +23,7 @@ class CheckpointExchange {
     LogIndex committed_index;
     LogIndex executed_index;
     bool is_installing = false;
+    bool is_repairing = false;  // Nothing is executed until the damage is repaired.
   };
 
   // `environment.staging_directory` is the parent of the directories that it uses.
@@ -32,6 +33,7 @@ class CheckpointExchange {
   CheckpointSource& get_source() { return source_; }
   Scrubber& get_scrubber() { return scrubber_; }
   const Status& get_fatal_status() const { return transfer_.get_fatal_status(); }
+  const Scrubber& get_scrubber() const { return scrubber_; }
   bool has_peers() const { return !peers_.empty(); }
 
   // See Application::request_state_transfer().
@@ -45,6 +47,10 @@ class CheckpointExchange {
 
   // While this is true, the caller executes nothing.
   bool is_pausing_execution() const { return is_pausing_; }
+  // Whether a file is damaged, and the latest attempts to copy it and to replace the checkpoint
+  // have both failed.
+  bool has_exhausted_peers() const;
+
   // See StateTransfer::take_fetched(). `replaces_damage` is set for a replacement.
   std::optional<FetchedCheckpoint> take_fetched();
 

@@ -24,19 +24,28 @@ IoPacing make_load_pacing(TaskRunner* runner) {
   return make_unlimited_pacing(runner, size_t{1} << 20);
 }
 
-Status check_dedup_files(FileSystem& file_system, const std::string& directory,
-                         const Manifest& manifest, uint64_t max_content_bytes) {
-  std::vector<CheckpointFile> files = manifest.dedup_files;
+Status verify_checkpoint_file(FileSystem& file_system, const std::string& directory,
+                              const CheckpointFile& file, const IoPacing& pacing) {
+  CIDREL_ASSIGN_OR_RETURN(const BlockFileReader reader,
+                          open_checkpoint_file(file_system, directory, file, {}));
+  return reader.verify(pacing);
+}
+
+std::vector<std::pair<CheckpointFile, Error>> find_damaged_files(FileSystem& file_system,
+                                                                 const std::string& directory,
+                                                                 std::vector<CheckpointFile> files,
+                                                                 uint64_t max_content_bytes) {
   std::ranges::sort(files, {}, [](const CheckpointFile& file) { return file.digest.size; });
+  std::vector<std::pair<CheckpointFile, Error>> damaged_files;
   uint64_t content_bytes = 0;
   for (const CheckpointFile& file : files) {
-    CIDREL_ASSIGN_OR_RETURN(const BlockFileReader reader,
-                            open_checkpoint_file(file_system, directory, file, {}));
     content_bytes += file.digest.size;
-    if (content_bytes <= max_content_bytes)
-      CIDREL_RETURN_IF_ERROR(reader.verify(make_load_pacing()));
+    const auto reader = open_checkpoint_file(file_system, directory, file, {});
+    if (reader && content_bytes > max_content_bytes) continue;
+    const Status status = reader ? reader->verify(make_load_pacing()) : reader.get_error();
+    if (!status) damaged_files.emplace_back(file, status.get_error());
   }
-  return {};
+  return damaged_files;
 }
 
 Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::string& directory,
@@ -49,8 +58,9 @@ Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::str
   }
   CIDREL_RETURN_IF_ERROR(manifest);
   if (identity) CIDREL_RETURN_IF_ERROR(identity->check_manifest(*manifest));
-  CIDREL_RETURN_IF_ERROR(
-      check_dedup_files(file_system, directory, *manifest, max_dedup_content_bytes));
+  const auto damaged_files =
+      find_damaged_files(file_system, directory, manifest->dedup_files, max_dedup_content_bytes);
+  if (!damaged_files.empty()) return damaged_files.front().second;
   CIDREL_ASSIGN_OR_RETURN(auto table, load_state_table(file_system, directory, *manifest,
                                                        make_load_pacing(), runner_factory));
   return LoadedCheckpoint{*std::move(manifest), std::move(table)};

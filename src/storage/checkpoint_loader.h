@@ -23,10 +23,16 @@ struct StateIdentity {
   Status check_manifest(const Manifest& manifest) const;
 };
 
-// Checks the trailer of every deduplication file, and the content of the smallest ones, up to
-// `max_content_bytes` in all.
-Status check_dedup_files(FileSystem& file_system, const std::string& directory,
-                         const Manifest& manifest, uint64_t max_content_bytes);
+// Checks every byte of `file` against its digest.
+Status verify_checkpoint_file(FileSystem& file_system, const std::string& directory,
+                              const CheckpointFile& file, const IoPacing& pacing = {});
+
+// Checks the trailer of each of `files`, and the content of the smallest ones, up to
+// `max_content_bytes` in all. Returns those that fail.
+std::vector<std::pair<CheckpointFile, Error>> find_damaged_files(FileSystem& file_system,
+                                                                 const std::string& directory,
+                                                                 std::vector<CheckpointFile> files,
+                                                                 uint64_t max_content_bytes);
 
 struct LoadedCheckpoint {
   std::optional<Manifest> manifest;  // Nothing if the directory has none: the empty state.

@@ -5,6 +5,8 @@
 #include <set>
 
 #include "base/coverage.h"
+#include "base/logging.h"
+#include "storage/state_file.h"
 
 namespace cidrel {
 namespace {
@@ -16,9 +18,10 @@ constexpr uint64_t kRemovalSeconds = 20;
 }  // namespace
 
 CheckpointStore::CheckpointStore(FileSystem& file_system, std::string directory,
-                                 uint64_t unique_seed)
+                                 uint64_t unique_seed, std::string copy_directory)
     : file_system_(file_system),
       directory_(std::move(directory)),
+      copy_directory_(std::move(copy_directory)),
       unique_seed_(unique_seed),
       spare_files_(file_system, directory_) {}
 
@@ -46,15 +49,43 @@ Status CheckpointStore::publish(const CheckpointPin& manifest, uint64_t epoch) {
       epoch != epoch_ || (current && current->get_index() > manifest->get_index())) {
     return {};
   }
-  CIDREL_RETURN_IF_ERROR(write_manifest(file_system_, directory_, *manifest));
+  CIDREL_RETURN_IF_ERROR(write_manifests(*manifest));
   const std::lock_guard lock(mutex_);
   published_ = manifest;
+  for (const std::string& name : std::exchange(unlisted_names_, {})) retired_sizes_[name] = 0;
   return {};
+}
+
+Status CheckpointStore::write_manifests(const Manifest& manifest) {
+  if (copy_directory_.empty()) return write_manifest(file_system_, directory_, manifest);
+  // The copy goes first, so that a full disk leaves the published manifest unchanged.
+  CIDREL_RETURN_IF_ERROR(
+      write_manifest(file_system_, copy_directory_, manifest, kManifestCopyName));
+  Status status = write_manifest(file_system_, directory_, manifest);
+  if (!status)
+    std::ignore = file_system_.remove_file(join_path(copy_directory_, kManifestCopyName));
+  return status;
+}
+
+Result<Manifest> CheckpointStore::read_stored_manifest() const {
+  Result<Manifest> manifest = read_manifest(file_system_, directory_);
+  if (manifest || copy_directory_.empty() || !indicates_damage(manifest.get_error()))
+    return manifest;
+  Result<Manifest> copy = read_manifest(file_system_, copy_directory_, kManifestCopyName);
+  if (!copy) return indicates_damage(copy.get_error()) ? manifest : copy;
+  CIDREL_PROBE("storage.manifest_copy_used");
+  log_event(LogLevel::kWarning, "manifest_damaged", "using its copy: {}",
+            manifest.get_error().message);
+  return copy;
 }
 
 Status CheckpointStore::unpublish() {
   const std::lock_guard publication_lock(publication_mutex_);
   ++epoch_;
+  if (!copy_directory_.empty()) {
+    CIDREL_RETURN_IF_ERROR(file_system_.remove_file(join_path(copy_directory_, kManifestCopyName)));
+    CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(copy_directory_));
+  }
   CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(kManifestFileName)));
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   const std::lock_guard lock(mutex_);
@@ -67,15 +98,26 @@ Status CheckpointStore::remove_all_except(const CheckpointPin& manifest) {
   if (manifest) {
     // After a process crash, the manifest's rename may not be durable yet.
     CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+    const auto is_stored = [&](const std::string& directory, std::string_view name) {
+      const Result<Manifest> stored = read_manifest(file_system_, directory, name);
+      return stored && encode_manifest(*stored) == encode_manifest(*manifest);
+    };
+    for (const auto& [directory, name] : {std::pair(directory_, kManifestFileName),
+                                          std::pair(copy_directory_, kManifestCopyName)}) {
+      if (directory.empty() || is_stored(directory, name)) continue;
+      const Status status = write_manifest(file_system_, directory, *manifest, name);
+      if (!status && status.get_error().error_number != ENOSPC) return status;
+    }
     kept_names.emplace(kManifestFileName);
     for (const CheckpointFile& file : manifest->list_files()) kept_names.insert(file.name);
-  } else {
-    CIDREL_RETURN_IF_ERROR(unpublish());
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
-    if (!kept_names.contains(name))
+    if (!manifest && !name.ends_with(kTemporarySuffix)) {
+      if (name != kManifestFileName) unlisted_names_.push_back(name);
+    } else if (!kept_names.contains(name)) {
       CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(name)));
+    }
   }
   const std::lock_guard lock(mutex_);
   published_ = manifest;

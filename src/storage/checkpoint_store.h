@@ -19,8 +19,10 @@ using CheckpointPin = std::shared_ptr<const Manifest>;
 // Thread-safe. Only the functions marked so block on the disk.
 class CheckpointStore {
  public:
-  // `directory` exists. `unique_seed` is random per process start.
-  CheckpointStore(FileSystem& file_system, std::string directory, uint64_t unique_seed);
+  // `directory` exists. `unique_seed` is random per process start. `copy_directory`, unless it is
+  // empty, holds a copy of the manifest.
+  CheckpointStore(FileSystem& file_system, std::string directory, uint64_t unique_seed,
+                  std::string copy_directory = {});
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_directory() const { return directory_; }
@@ -41,7 +43,10 @@ class CheckpointStore {
   uint64_t get_epoch() const { return epoch_; }
   // Blocks. Durably removes the published manifest.
   Status unpublish();
-  // Blocks. For start-up: `manifest` is the one on disk, or null. Removes every other file.
+  // Blocks. Reads the manifest, or else its copy. Fails with ENOENT if there is neither.
+  Result<Manifest> read_stored_manifest() const;
+  // Blocks. For start-up: `manifest` is the one on disk. Removes every other file. If `manifest` is
+  // null, it may have been lost, so the complete files stay until the next publish().
   Status remove_all_except(const CheckpointPin& manifest);
 
   // Declares that the live state no longer uses `files`.
@@ -57,12 +62,14 @@ class CheckpointStore {
   Status remove_retired_files(TaskRunner* runner);
 
  private:
+  Status write_manifests(const Manifest& manifest);
   uint64_t count_retired_bytes() const;
   // Returns an unprotected retired name and forgets it, or returns an empty name.
   std::string take_removable_name();
 
   FileSystem& file_system_;
   const std::string directory_;
+  const std::string copy_directory_;
   const uint64_t unique_seed_;
   SpareFilePool spare_files_;
 
@@ -73,6 +80,7 @@ class CheckpointStore {
   CheckpointPin published_;
   std::vector<std::weak_ptr<const Manifest>> pins_;
   std::map<std::string, uint64_t> retired_sizes_;  // By name.
+  std::vector<std::string> unlisted_names_;        // Retired by the next publish().
 };
 
 }  // namespace cidrel

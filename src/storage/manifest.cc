@@ -20,17 +20,19 @@ std::vector<CheckpointFile> Manifest::list_files() const {
 }
 
 Bytes encode_manifest(const Manifest& manifest) {
-  return encode_values(kManifestFormat.version, manifest);
+  return encode_values(kManifestVersion, manifest);
 }
 
 Result<Manifest> decode_manifest(ByteView encoded) {
   ByteReader reader(encoded);
   uint32_t version = 0;
-  if (reader.read(version) && version != kManifestFormat.version) {
+  if (reader.read(version) && version != 1 && version != kManifestVersion) {
     return make_system_error(EPROTO, "manifest has format version {}, expected {}", version,
-                             kManifestFormat.version);
+                             kManifestVersion);
   }
-  std::optional<Manifest> manifest = decode_value<Manifest>(reader.get_remainder());
+  Bytes fields(reader.get_remainder());
+  if (version == 1) fields += encode_values(Manifest().dedup_window);
+  std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {
     return make_system_error(EBADMSG, "manifest of {} bytes is malformed", encoded.size());
@@ -38,16 +40,17 @@ Result<Manifest> decode_manifest(ByteView encoded) {
   return *std::move(manifest);
 }
 
-Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
+Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory,
+                               std::string_view name) {
   CIDREL_ASSIGN_OR_RETURN(
       const Bytes encoded,
-      read_metadata_file(file_system, join_path(directory, kManifestFileName), kManifestFormat));
+      read_metadata_file(file_system, join_path(directory, name), kManifestFormat));
   return decode_manifest(encoded);
 }
 
 Status write_manifest(FileSystem& file_system, const std::string& directory,
-                      const Manifest& manifest) {
-  return write_metadata_file(file_system, join_path(directory, kManifestFileName), kManifestFormat,
+                      const Manifest& manifest, std::string_view name) {
+  return write_metadata_file(file_system, join_path(directory, name), kManifestFormat,
                              encode_manifest(manifest));
 }
 

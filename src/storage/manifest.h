@@ -23,7 +23,11 @@ struct Manifest {
   View view;                                // In which the entry was known to be committed.
   std::vector<CheckpointFile> state_files;  // Oldest first.
   std::vector<CheckpointFile> dedup_files;
-  CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files)
+  // The value of kDedupWindowKey, which is the only part of the state that the history lacks. Empty
+  // if the state has none, or if the manifest has version 1.
+  Bytes dedup_window;
+  CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
+                dedup_window)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
@@ -31,7 +35,10 @@ struct Manifest {
 };
 
 inline constexpr BlockFormat kManifestFormat{"manifest", 1};
+inline constexpr uint32_t kManifestVersion = 2;  // Of the encoding in the file.
 inline constexpr std::string_view kManifestFileName = "manifest";
+// In the data directory. No peer has the manifest, and without it no file can be repaired.
+inline constexpr std::string_view kManifestCopyName = "manifest-copy";
 
 // For the wire. The encoding starts with the format's version. Decoding fails with EPROTO for
 // another version, and with EBADMSG for malformed input, including a file name that is not a plain
@@ -40,9 +47,10 @@ Bytes encode_manifest(const Manifest& manifest);
 Result<Manifest> decode_manifest(ByteView encoded);
 
 // The manifest of a checkpoint directory. The write is atomic and durable.
-Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory);
+Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory,
+                               std::string_view name = kManifestFileName);
 Status write_manifest(FileSystem& file_system, const std::string& directory,
-                      const Manifest& manifest);
+                      const Manifest& manifest, std::string_view name = kManifestFileName);
 
 uint64_t sum_file_sizes(std::span<const CheckpointFile> files);
 

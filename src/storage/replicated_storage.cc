@@ -5,6 +5,7 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "storage/offline_storage.h"
 
 namespace cidrel {
 namespace {
@@ -12,23 +13,65 @@ namespace {
 // Larger indexes are checked by the scrubber, so that the start-up time stays bounded.
 constexpr uint64_t kDedupBytesCheckedAtOpen = uint64_t{128} << 20;
 
-Result<LoadedCheckpoint> load_or_abandon_checkpoint(const StorageEnvironment& environment,
-                                                    const std::string& directory) {
-  Result<LoadedCheckpoint> loaded = load_checkpoint(
-      environment.file_system, directory,
-      StateIdentity::create(environment.state_machine, KeyHasher(environment.request_id_key)),
-      kDedupBytesCheckedAtOpen, &environment.runner_factory.get());
-  if (loaded || !indicates_damage(loaded.get_error())) return loaded;
+constexpr int kRetryDelaysPerRebuild = 100;
+
+// Returns null for the empty state.
+Result<CheckpointPin> find_stored_checkpoint(const StorageEnvironment& environment,
+                                             CheckpointStore& store) {
+  Result<Manifest> manifest = store.read_stored_manifest();
+  if (manifest) {
+    CIDREL_RETURN_IF_ERROR(
+        StateIdentity::create(environment.state_machine, KeyHasher(environment.request_id_key))
+            .check_manifest(*manifest));
+    return store.pin_manifest(*std::move(manifest));
+  }
+  const Error& error = manifest.get_error();
+  if (error.error_number == ENOENT) return CheckpointPin();
+  if (!indicates_damage(error)) return error;
   if (environment.replica_count == 1) {
     return make_error(
-        "the checkpoint is damaged, and there is no peer to recover from; use "
+        "the manifest and its copy are damaged, and there is no peer to recover from; use "
         "`cidrel restore` with a backup, or with this directory's history: {}",
-        loaded.get_error().message);
+        error.message);
   }
+  log_event(LogLevel::kError, "checkpoint_damaged", "recovering from peers: {}", error.message);
+  return CheckpointPin();
+}
+
+struct InspectedCheckpoint {
+  std::unique_ptr<StateTable> table;  // Empty if a file is damaged.
+  std::vector<CheckpointFile> damaged_files;
+};
+
+Result<InspectedCheckpoint> inspect_checkpoint(const StorageEnvironment& environment,
+                                               const std::string& directory,
+                                               const Manifest& manifest) {
+  FileSystem& file_system = environment.file_system;
+  auto failures =
+      find_damaged_files(file_system, directory, manifest.dedup_files, kDedupBytesCheckedAtOpen);
+  auto table = load_state_table(file_system, directory, manifest, make_load_pacing(),
+                                &environment.runner_factory.get());
+  if (table && failures.empty()) return InspectedCheckpoint{*std::move(table)};
+  if (!table) {
+    if (!indicates_damage(table.get_error())) return table.get_error();
+    std::ranges::copy(find_damaged_files(file_system, directory, manifest.state_files, UINT64_MAX),
+                      std::back_inserter(failures));
+    if (failures.empty()) return table.get_error();
+  }
+
   CIDREL_PROBE("storage.damaged_checkpoint_at_open");
-  log_event(LogLevel::kError, "checkpoint_damaged", "recovering from peers: {}",
-            loaded.get_error().message);
-  return LoadedCheckpoint{std::nullopt, std::make_unique<StateTable>()};
+  InspectedCheckpoint checkpoint{std::make_unique<StateTable>()};
+  for (const auto& [file, error] : failures) {
+    if (!indicates_damage(error)) return error;
+    log_event(LogLevel::kError, "checkpoint_damaged", "execution waits for a repair: {}",
+              error.message);
+    checkpoint.damaged_files.push_back(file);
+  }
+  return checkpoint;
+}
+
+std::string get_rebuild_directory(const StorageEnvironment& environment) {
+  return join_path(join_path(environment.directory, kStagingDirectoryName), "rebuild");
 }
 
 std::vector<ReplicaIndex> list_peers(const StorageEnvironment& environment) {
@@ -46,14 +89,17 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
     const DedupOptions& dedup_options, const HistoryOptions& history_options) {
   const std::string directory = join_path(environment.directory, kCheckpointDirectoryName);
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(directory));
-  CIDREL_ASSIGN_OR_RETURN(LoadedCheckpoint loaded,
-                          load_or_abandon_checkpoint(environment, directory));
-  auto store =
-      std::make_unique<CheckpointStore>(environment.file_system, directory, environment.boot_nonce);
+  auto store = std::make_unique<CheckpointStore>(
+      environment.file_system, directory, environment.boot_nonce,
+      environment.keeps_manifest_copy ? environment.directory : "");
+  CIDREL_ASSIGN_OR_RETURN(const CheckpointPin stored, find_stored_checkpoint(environment, *store));
+  const Manifest manifest = stored ? *stored : Manifest();
+  CIDREL_ASSIGN_OR_RETURN(InspectedCheckpoint checkpoint,
+                          inspect_checkpoint(environment, directory, manifest));
+  CIDREL_RETURN_IF_ERROR(store->remove_all_except(stored));
   CIDREL_RETURN_IF_ERROR(
-      store->remove_all_except(loaded.manifest ? store->pin_manifest(*loaded.manifest) : nullptr));
+      remove_recursively(environment.file_system, get_rebuild_directory(environment)));
 
-  const Manifest manifest = loaded.manifest.value_or(Manifest());
   CIDREL_ASSIGN_OR_RETURN(
       std::unique_ptr<History> history,
       History::open(
@@ -69,14 +115,19 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
                                           kHistoryDirectoryName)},
           history_options, manifest.summary.position));
   std::unique_ptr<ReplicatedStorage> storage(new ReplicatedStorage(
-      environment, options, dedup_options, std::move(store), std::move(history)));
-  storage->install_state(manifest, std::move(loaded.table));
+      environment, options, dedup_options, history_options, std::move(store), std::move(history)));
+  storage->install_state(manifest, std::move(checkpoint.table));
+  for (const CheckpointFile& file : checkpoint.damaged_files) {
+    storage->lifecycle_ = StorageLifecycle::kRepairing;
+    storage->exchange_.get_scrubber().report_suspected_damage(file);
+  }
   return storage;
 }
 
 ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
                                      const StorageOptions& options,
                                      const DedupOptions& dedup_options,
+                                     const HistoryOptions& history_options,
                                      std::unique_ptr<CheckpointStore> store,
                                      std::unique_ptr<History> history)
     : options_(options),
@@ -96,6 +147,18 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
       exchange_({options_.transfer, *store_, environment.peers,
                  join_path(environment.directory, kStagingDirectoryName), environment.boot_nonce},
                 list_peers(environment), *history_, environment.runner_factory),
+      rebuilder_(
+          {*store_, commands_, hasher_, dedup_options}, *history_,
+          [&store = *store_, parameters =
+                                 OfflineStorage::Parameters{
+                                     environment.file_system, environment.state_machine,
+                                     get_rebuild_directory(environment), environment.cluster_id,
+                                     environment.request_id_key, environment.boot_nonce, options,
+                                     dedup_options, history_options}](const HistorySource& source,
+                                                                      const Manifest& manifest) {
+            return rebuild_checkpoint(parameters, source, manifest, store);
+          },
+          kRetryDelaysPerRebuild * options.transfer.retry_delay, environment.runner_factory),
       short_task_runner_(environment.runner_factory.get().create_runner("storage-short",
                                                                         TaskPriority::kBackground)),
       long_task_runner_(environment.runner_factory.get().create_runner("storage-long",
@@ -114,7 +177,8 @@ void ReplicatedStorage::register_methods(RpcRegistry& registry) {
 
 void ReplicatedStorage::install_state(const Manifest& manifest, std::unique_ptr<StateTable> table) {
   ++generation_;
-  is_loading_ = false;
+  lifecycle_ = StorageLifecycle::kServing;
+  rebuilder_.cancel();
   replace_table(std::move(table), manifest.summary);
   dedup_index_.reset(manifest.dedup_files);
   dedup_index_.expire_through(manifest.summary.dedup_floor, manifest.summary.dedup_window_commands);
@@ -138,6 +202,7 @@ void ReplicatedStorage::replace_table(std::unique_ptr<StateTable> table,
   // The task's capture unmaps the old table in the background.
   long_task_runner_->submit(
       [old_table = std::shared_ptr(executor_.reset(std::move(table), summary))] {}, {});
+  committed_dedup_window_ = executor_.get_table().find(kDedupWindowKey).value_or("");
 }
 
 bool ReplicatedStorage::can_execute() const {
@@ -145,7 +210,7 @@ bool ReplicatedStorage::can_execute() const {
   const bool awaits_replacement =
       transferred_ && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == executor_.get_executed().point.index;
-  return !awaits_replacement && !exchange_.is_pausing_execution() && !is_loading_ &&
+  return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
          fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
@@ -185,6 +250,10 @@ void ReplicatedStorage::handle_write(Position position, int64_t wall_time_us, By
 
 void ReplicatedStorage::handle_entry(const StateSummary& summary, ByteView mutations) {
   checkpointer_.add_mutations(mutations);
+  if (const auto first = Mutation::take_first(mutations);
+      first && first->get_key() == kDedupWindowKey) {
+    committed_dedup_window_ = first->get_record().get_value();
+  }
   const uint64_t interval = options_.checkpoint_interval_bytes;
   const uint64_t previous_log_bytes = std::exchange(committed_log_bytes_, summary.log_bytes);
   const bool is_boundary = previous_log_bytes / interval != summary.log_bytes / interval;
@@ -197,17 +266,20 @@ void ReplicatedStorage::start_checkpoint() {
   checkpointer_.start_checkpoint({.state_machine_name = identity_.state_machine_name,
                                   .key_fingerprint = identity_.key_fingerprint,
                                   .summary = executor_.get_committed(),
-                                  .view = commit_view_});
+                                  .view = commit_view_,
+                                  .dedup_window = committed_dedup_window_});
 }
 
 std::optional<Bytes> ReplicatedStorage::propose_control_payload() {
-  if (is_loading_) return std::nullopt;
+  if (!has_table()) return std::nullopt;
   return executor_.propose_retention(options_.dedup_retention);
 }
 
 CheckpointExchange::LocalState ReplicatedStorage::get_local_state() const {
   return {executor_.get_committed().point.index, executor_.get_executed().point.index,
-          transferred_ || is_loading_ || is_discarding_};
+          transferred_ || lifecycle_ == StorageLifecycle::kLoading ||
+              lifecycle_ == StorageLifecycle::kDiscarding,
+          lifecycle_ == StorageLifecycle::kRepairing};
 }
 
 void ReplicatedStorage::request_state_transfer(LogIndex minimum_index,
@@ -216,8 +288,9 @@ void ReplicatedStorage::request_state_transfer(LogIndex minimum_index,
 }
 
 bool ReplicatedStorage::is_obsolete(const FetchedCheckpoint& fetched) const {
-  return fetched.manifest->get_index() + (fetched.replaces_damage ? 1 : 0) <=
-         executor_.get_committed().point.index;
+  const LogPoint& committed = executor_.get_committed().point;
+  return fetched.manifest->get_index() <= committed.index &&
+         !(fetched.replaces_damage && fetched.manifest->summary.point == committed);
 }
 
 void ReplicatedStorage::offer_transferred_checkpoint(const FetchedCheckpoint& fetched) {
@@ -260,20 +333,28 @@ CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
   // load must take less time, so it starts from the committed table (journal/state-transfer.md).
   const auto files = std::span(manifest->state_files);
   const size_t shared_file_count =
-      std::ranges::mismatch(files, state_files_.get_files(), {}, &CheckpointFile::digest,
-                            &CheckpointFile::digest)
-          .in1 -
-      files.begin();
+      !has_table() ? 0
+                   : std::ranges::mismatch(files, state_files_.get_files(), {},
+                                           &CheckpointFile::digest, &CheckpointFile::digest)
+                             .in1 -
+                         files.begin();
   roll_back(executor_.get_committed().point.index);
-  auto old_table = std::make_shared<std::unique_ptr<StateTable>>(
-      executor_.reset(std::make_unique<StateTable>(), manifest->summary));
+  auto old_table = executor_.reset(std::make_unique<StateTable>(), manifest->summary);
   install_state(*manifest, std::make_unique<StateTable>());
   history_->skip_to(manifest->summary.position);
-  is_loading_ = true;
+  start_table_load(manifest, std::move(old_table), shared_file_count);
+  return manifest->get_checkpoint();
+}
+
+void ReplicatedStorage::start_table_load(const CheckpointPin& manifest,
+                                         std::unique_ptr<StateTable> old_table,
+                                         size_t shared_file_count) {
+  lifecycle_ = StorageLifecycle::kLoading;
   submit_with_result(
       *long_task_runner_,
-      [&store = *store_, &runner_factory = runner_factory_, manifest, old_table, shared_file_count,
-       pacing = make_load_pacing(long_task_runner_.get())] {
+      [&store = *store_, &runner_factory = runner_factory_, manifest,
+       old_table = std::make_shared<std::unique_ptr<StateTable>>(std::move(old_table)),
+       shared_file_count, pacing = make_load_pacing(long_task_runner_.get())] {
         if (shared_file_count > 0) {
           CIDREL_PROBE("storage.table_updated_incrementally");
           auto table =
@@ -289,14 +370,13 @@ CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
        generation = generation_](Result<std::unique_ptr<StateTable>> table) {
         if (generation != generation_) return;
         if (!table) {
-          // The next start finds the damage too, and recovers from peers.
+          // The next start finds the damage too, and repairs it.
           fatal_status_ = table.get_error();
           return;
         }
         replace_table(*std::move(table), summary);
-        is_loading_ = false;
+        lifecycle_ = StorageLifecycle::kServing;
       });
-  return manifest->get_checkpoint();
 }
 
 void ReplicatedStorage::discard_state() {
@@ -307,18 +387,18 @@ void ReplicatedStorage::discard_state() {
   exchange_.cancel_transfer();
   drop_transferred_checkpoint();
   install_state(Manifest(), std::make_unique<StateTable>());
-  is_discarding_ = true;
+  lifecycle_ = StorageLifecycle::kDiscarding;
   checkpointer_.set_suspended(true);
   history_->discard([this, epoch = store_->get_epoch()] {
     if (epoch != store_->get_epoch()) return;
-    is_discarding_ = false;
+    lifecycle_ = StorageLifecycle::kServing;
     checkpointer_.set_suspended(false);
   });
 }
 
 void ReplicatedStorage::handle_merge_error(const Error& error) {
   // EIO may have come from a sync, which is fatal.
-  if (!indicates_damage(error) || error.error_number == EIO || !exchange_.has_peers()) {
+  if (!indicates_damage(error) || error.error_number == EIO) {
     fatal_status_ = error;
     return;
   }
@@ -330,11 +410,47 @@ void ReplicatedStorage::handle_merge_error(const Error& error) {
 void ReplicatedStorage::report_damaged_dedup_files() {
   for (const DedupFile& file : dedup_index_.take_damaged_files()) {
     exchange_.get_scrubber().report_live_damage(file);
-    if (exchange_.has_peers()) continue;
-    fatal_status_ =
-        make_error("cannot read {}, and there is no peer to repair it from; use `cidrel restore`",
-                   store_->get_path(file.name));
+    const CheckpointPin published = store_->pin_published();
+    if (exchange_.has_peers() ||
+        (published && std::ranges::count(published->dedup_files, file) > 0))
+      continue;
+    fatal_status_ = make_system_error(EBADMSG, "cannot read {}, which a restart will write again",
+                                      store_->get_path(file.name));
   }
+}
+
+void ReplicatedStorage::advance_repair(MonotonicTime now) {
+  std::set<std::string> damaged_names = exchange_.get_scrubber().list_damaged_names();
+  if (damaged_names.empty()) {
+    rebuilder_.cancel();
+    // A published replacement has no damaged file either, but is loaded only by its adoption.
+    if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
+      start_table_load(store_->pin_published());
+  } else if (!transferred_ && exchange_.has_exhausted_peers()) {
+    rebuilder_.start_due_attempt(now, std::move(damaged_names),
+                                 lifecycle_ != StorageLifecycle::kRepairing,
+                                 std::bind_front(&ReplicatedStorage::handle_rebuild, this));
+  }
+}
+
+void ReplicatedStorage::handle_rebuild(const std::optional<FetchedCheckpoint>& replacement) {
+  if (!replacement) return exchange_.get_scrubber().recheck_damaged_files();
+  if (lifecycle_ == StorageLifecycle::kRepairing) return offer_transferred_checkpoint(*replacement);
+  // The live state is ahead of the replacement, and only a start replays the log in between.
+  checkpointer_.set_suspended(true);
+  checkpointer_.publish_transferred(replacement->manifest, [this](const Status& status) {
+    fatal_status_ = status ? make_error("start the replica again, to load its rebuilt checkpoint")
+                           : status.get_error();
+  });
+}
+
+std::string ReplicatedStorage::describe_damage() const {
+  if (const auto& failure = rebuilder_.get_failure()) {
+    return fmt::format("no reachable replica can repair the checkpoint: {}", failure->description);
+  }
+  return lifecycle_ == StorageLifecycle::kRepairing
+             ? "the checkpoint is damaged, and is being repaired from the peers or from the history"
+             : "";
 }
 
 Result<MonotonicTime> ReplicatedStorage::poll(MonotonicTime now) {
@@ -370,6 +486,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   dedup_index_.expire_reservations(now);
   if (exchange_.get_scrubber().list_damaged_names().empty()) state_files_.resume_merges();
   exchange_.run_maintenance(now, get_local_state());
+  advance_repair(now);
   if (exchange_.get_source().take_checkpoint_request()) request_checkpoint();
   const LogIndex committed_index = executor_.get_committed().point.index;
   if (std::exchange(is_checkpoint_requested_, false) && checkpointer_.get_pending_count() == 0 &&
@@ -380,7 +497,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
   space_monitor_.start_measurement(executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
-  if (!is_loading_) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
+  if (has_table()) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
 
   store_->retire_files(dedup_index_.take_obsolete_files());
   store_->limit_spare_files(space_monitor_.get_spare_disk_bytes());

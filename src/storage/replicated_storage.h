@@ -8,6 +8,7 @@
 #include "state/executor.h"
 #include "storage/checkpoint_exchange.h"
 #include "storage/checkpoint_loader.h"
+#include "storage/checkpoint_rebuilder.h"
 #include "storage/checkpointer.h"
 #include "storage/space_monitor.h"
 
@@ -31,14 +32,22 @@ struct StorageEnvironment {
   uint64_t boot_nonce = 0;   // Random for each start.
   MemoryProbe probe_memory;  // In production, measure_process_memory_space. Empty: unlimited.
   std::shared_ptr<ObjectStore> archive_store;  // See HistoryEnvironment.
+  bool keeps_manifest_copy = true;
+};
+
+enum class StorageLifecycle {
+  kRepairing,  // Files of the checkpoint are damaged, so the state cannot be loaded.
+  kLoading,    // The state table is being read in the background.
+  kServing,
+  kDiscarding,  // Entries are executed, but no checkpoint is published until the old history is
+                // gone.
 };
 
 // The Application of a replica: the executor, the deduplication index, the history and their
 // checkpoints. See docs/storage.md. For one thread at a time.
 class ReplicatedStorage final : public Application, private CommitObserver {
  public:
-  // Loads the checkpoint, and blocks. If that is damaged, it opens empty, so that the replica
-  // recovers from its peers; a replica without peers gets an Error, and its files stay untouched.
+  // Loads the checkpoint, and blocks. If that is damaged, execution waits for its repair.
   static Result<std::unique_ptr<ReplicatedStorage>> open(const StorageEnvironment& environment,
                                                          const StorageOptions& options,
                                                          const DedupOptions& dedup_options,
@@ -71,25 +80,33 @@ class ReplicatedStorage final : public Application, private CommitObserver {
 
   const StateSummary& get_committed_summary() const { return executor_.get_committed(); }
   CheckpointStore& get_checkpoint_store() { return *store_; }
-  bool is_state_loaded() const { return !is_loading_ && dedup_index_.is_loaded(); }
+  bool is_state_loaded() const { return has_table() && dedup_index_.is_loaded(); }
   History& get_history() const { return *history_; }
   uint64_t get_disk_reserve_bytes() const { return space_monitor_.get_disk_reserve_bytes(); }
   std::string describe_shortage() const { return space_monitor_.describe_shortage(); }
   std::string describe_transfer() const { return exchange_.describe_transfer(); }
+  // Returns one line about the damaged checkpoint files, or nothing.
+  std::string describe_damage() const;
+  CheckpointRebuilder& get_rebuilder() { return rebuilder_; }
+  const CheckpointRebuilder& get_rebuilder() const { return rebuilder_; }
   void report_metrics(MetricSink& sink) const;
 
  private:
   ReplicatedStorage(const StorageEnvironment& environment, const StorageOptions& options,
-                    const DedupOptions& dedup_options, std::unique_ptr<CheckpointStore> store,
-                    std::unique_ptr<History> history);
+                    const DedupOptions& dedup_options, const HistoryOptions& history_options,
+                    std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
 
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
                     ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
+  bool has_table() const { return lifecycle_ >= StorageLifecycle::kServing; }
   bool can_execute() const;
   void start_checkpoint();
   // Makes `manifest` the live state, with `table`.
   void install_state(const Manifest& manifest, std::unique_ptr<StateTable> table);
+  // `old_table` has the effects of the manifest's first `shared_file_count` state files.
+  void start_table_load(const CheckpointPin& manifest, std::unique_ptr<StateTable> old_table = {},
+                        size_t shared_file_count = 0);
   void replace_table(std::unique_ptr<StateTable> table, const StateSummary& summary);
   CheckpointExchange::LocalState get_local_state() const;
   // The checkpoint is published and then adopted, or its new files are retired.
@@ -99,6 +116,8 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   void drop_transferred_checkpoint();
   void handle_merge_error(const Error& error);
   void report_damaged_dedup_files();
+  void advance_repair(MonotonicTime now);
+  void handle_rebuild(const std::optional<FetchedCheckpoint>& replacement);
   void run_maintenance(MonotonicTime now);
   void supply_spare_chunk();
 
@@ -114,17 +133,18 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   StateFileSet state_files_;
   Checkpointer checkpointer_;
   CheckpointExchange exchange_;
+  CheckpointRebuilder rebuilder_;
 
   Deduplication deduplication_ = Deduplication::kEnabled;
   View commit_view_;
   uint64_t committed_log_bytes_ = 0;
   LogIndex last_started_index_;  // Of a checkpoint.
   StateDigest newest_digest_;
+  Bytes committed_dedup_window_;                  // See Manifest::dedup_window.
   std::optional<FetchedCheckpoint> transferred_;  // Not yet adopted.
   bool is_publishing_transferred_ = false;
   uint64_t generation_ = 0;  // Counts replacements of the state.
-  bool is_loading_ = false;
-  bool is_discarding_ = false;
+  StorageLifecycle lifecycle_ = StorageLifecycle::kServing;
   bool is_execution_blocked_ = false;
   bool is_checkpoint_requested_ = false;
   bool is_removing_files_ = false;

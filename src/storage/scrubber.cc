@@ -5,12 +5,39 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
-#include "storage/state_file.h"
+#include "storage/checkpoint_loader.h"
 
 namespace cidrel {
 namespace {
 
 constexpr int kRetryDelaysPerRepair = 100;
+
+// Stages the bitwise majority of the local copy and two peers' copies, which is the file unless two
+// of them are damaged in the same bit. The download verifies the result.
+Status combine_damaged_copies(const DownloadEnvironment& environment, const CheckpointFile& file,
+                              std::span<const ReplicaIndex> peers, const IoPacing& pacing) {
+  CIDREL_ASSIGN_OR_RETURN(const auto local, environment.store.get_file_system().open_file(
+                                                environment.store.get_path(file.name),
+                                                OpenMode::kRead, Caching::kDirect));
+  CIDREL_RETURN_IF_ERROR(remove_staged_files(environment));
+  const StagedFile staged = make_staged_file(environment, file.digest);
+  FileDownload download(environment, peers[0], staged);
+  for (bool is_complete = false; !is_complete;) {
+    const uint64_t offset = download.get_offset();
+    CIDREL_ASSIGN_OR_RETURN(const Bytes first, download.fetch_chunk(offset));
+    CIDREL_ASSIGN_OR_RETURN(const Bytes second,
+                            FileDownload(environment, peers[1], staged).fetch_chunk(offset));
+    CIDREL_ASSIGN_OR_RETURN(Bytes chunk, read_file_range(*local, offset, first.size()));
+    chunk.resize(first.size());
+    for (size_t index = 0; index < chunk.size(); ++index) {
+      chunk[index] = static_cast<char>((first[index] & second[index]) |
+                                       (chunk[index] & (first[index] | second[index])));
+    }
+    CIDREL_ASSIGN_OR_RETURN(is_complete, download.download_step(pacing.runner, std::move(chunk)));
+    CIDREL_RETURN_IF_ERROR(pacing.pause_after(first.size()));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -61,6 +88,14 @@ void Scrubber::drop_unpublished_files() {
   std::erase_if(files_, [](const auto& entry) { return !entry.second.is_published; });
 }
 
+void Scrubber::recheck_damaged_files() {
+  for (auto& [name, record] : files_) {
+    if (record.condition != Condition::kUnrepairable) continue;
+    record.condition = Condition::kSuspected;
+    record.due_time = now_;
+  }
+}
+
 void Scrubber::start_due_work(MonotonicTime now) {
   now_ = now;
   track_published_files();
@@ -83,10 +118,7 @@ void Scrubber::start_due_work(MonotonicTime now) {
 
 Status Scrubber::verify_file(const CheckpointFile& file, const IoPacing& pacing) const {
   const CheckpointStore& store = environment_.store;
-  CIDREL_ASSIGN_OR_RETURN(
-      const BlockFileReader reader,
-      open_checkpoint_file(store.get_file_system(), store.get_directory(), file, {}));
-  return reader.verify(pacing);
+  return verify_checkpoint_file(store.get_file_system(), store.get_directory(), file, pacing);
 }
 
 void Scrubber::start_verification(const FileRecord& record) {
@@ -139,10 +171,17 @@ Scrubber::RepairOutcome Scrubber::repair_file(const CheckpointFile& file,
   }
   const StagedFile staged = make_staged_file(environment_, file.digest);
   const DownloadPlan plan{.renames = {{staged.path, environment_.store.get_path(file.name)}}};
-  const bool is_repaired = std::ranges::any_of(peers_, [&](ReplicaIndex peer) {
-    return pacing.pause_after(0) && FileDownload(environment_, peer, staged).download_all(pacing) &&
-           install_download(environment_, plan);
+  std::vector<ReplicaIndex> damaged_peers;
+  const bool has_intact_copy = std::ranges::any_of(peers_, [&](ReplicaIndex peer) {
+    if (!pacing.pause_after(0)) return false;
+    const Status status = FileDownload(environment_, peer, staged).download_all(pacing);
+    if (!status && status.get_error().error_number == EBADMSG) damaged_peers.push_back(peer);
+    return status.is_ok();
   });
+  const bool is_repaired =
+      (has_intact_copy || (damaged_peers.size() >= 2 &&
+                           combine_damaged_copies(environment_, file, damaged_peers, pacing))) &&
+      install_download(environment_, plan);
   std::ignore = remove_staged_files(environment_);
   if (!is_repaired) return RepairOutcome::kFailed;
   log_event(LogLevel::kInfo, "checkpoint_file_repaired", "replaced {} by a peer's copy", file.name);

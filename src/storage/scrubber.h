@@ -26,6 +26,8 @@ class Scrubber {
   void report_live_damage(const CheckpointFile& file);
   // Call it when the live state has been replaced.
   void drop_unpublished_files();
+  // Call it when damaged files have been repaired by other means.
+  void recheck_damaged_files();
   // Call it periodically.
   void start_due_work(MonotonicTime now);
 

@@ -25,15 +25,29 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
   for (const Host* host : cluster.get_hosts()) hosts_ |= host->get_host_mask();
   using Self = FaultInjector;
   const double probability = random_.draw_choice({0.15, 0.3, 0.5, 0.9});
-  for (const Fault fault :
-       {&Self::partition_network,   &Self::cut_links,         &Self::inject_message_faults,
-        &Self::suppress_sync,       &Self::split_submissions, &Self::pause_host,
-        &Self::change_clocks,       &Self::crash_proxy,       &Self::crash_replicas,
-        &Self::cut_power,           &Self::crash_during_io,   &Self::restart_cleanly,
-        &Self::transfer_leadership, &Self::stall_disks,       &Self::fill_disks,
-        &Self::fail_disk_operation, &Self::wipe_disk,         &Self::damage_file,
-        &Self::restore_old_disk,    &Self::abort_recoveries,  &Self::supersede_view_change_log,
-        &Self::roll_back_disk}) {
+  for (const Fault fault : {&Self::partition_network,
+                            &Self::cut_links,
+                            &Self::inject_message_faults,
+                            &Self::suppress_sync,
+                            &Self::split_submissions,
+                            &Self::pause_host,
+                            &Self::change_clocks,
+                            &Self::crash_proxy,
+                            &Self::crash_replicas,
+                            &Self::cut_power,
+                            &Self::crash_during_io,
+                            &Self::restart_cleanly,
+                            &Self::transfer_leadership,
+                            &Self::stall_disks,
+                            &Self::fill_disks,
+                            &Self::fail_disk_operation,
+                            &Self::wipe_disk,
+                            &Self::damage_file,
+                            &Self::restore_old_disk,
+                            &Self::abort_recoveries,
+                            &Self::supersede_view_change_log,
+                            &Self::roll_back_disk,
+                            &Self::damage_all_checkpoints}) {
     if (random_.draw_chance(probability)) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
@@ -377,6 +391,26 @@ void FaultInjector::damage_file(ReplicaHost& target) {
   } else if (!path.ends_with("identity")) {
     // Without its identity file, a directory is refused as one with foreign content.
     target.delete_file(path);
+  }
+}
+
+// More than f replicas are damaged, but the history yields every checkpoint again.
+void FaultInjector::damage_all_checkpoints(ReplicaHost&) {
+  if (cluster_.get_options().replica.history.retention_bytes > 0 ||
+      std::ranges::any_of(cluster_.get_replicas(), &ReplicaHost::may_be_incomplete)) {
+    return;
+  }
+  for (ReplicaHost& replica : cluster_.get_replicas()) {
+    replica.crash();
+    schedule_start(replica);
+    std::vector<std::string> paths = replica.get_disk().list_files();
+    std::erase_if(paths, [&](const std::string& path) {
+      return !path.starts_with("/data/checkpoint/") || replica.get_disk().get_content(path).empty();
+    });
+    if (paths.empty()) continue;
+    const std::string& path = random_.draw_element(paths);
+    const uint64_t bit_index = random_.draw_below(8 * replica.get_disk().get_content(path).size());
+    random_.draw_chance(0.7) ? replica.flip_bit(path, bit_index) : replica.delete_file(path);
   }
 }
 

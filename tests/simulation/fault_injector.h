@@ -64,6 +64,7 @@ class FaultInjector {
   void fail_disk_operation(ReplicaHost& target);
   void wipe_disk(ReplicaHost& target);
   void damage_file(ReplicaHost& target);
+  void damage_all_checkpoints(ReplicaHost& target);
   void restore_old_disk(ReplicaHost& target);
   void roll_back_disk(ReplicaHost& target);
   void abort_recoveries(ReplicaHost& target);

@@ -289,7 +289,8 @@ bool ReplicaHost::is_still_damaged(const DamagedFile& file) const {
 }
 
 bool ReplicaHost::may_be_incomplete() {
-  if (has_unrepaired_loss_ && is_normal() && node_->get_history().get_missing_count() == 0 &&
+  if (has_unrepaired_loss_ && is_normal() && node_->get_application().describe_damage().empty() &&
+      node_->get_history().get_missing_count() == 0 &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
     has_unrepaired_loss_ = !damaged_files_.empty();

@@ -68,10 +68,11 @@ TEST_F(ReplicatedStorageTest, DigestsDependOnTheLogAlone) {
   EXPECT_EQ(storage->get_newest_digest(), digest);
 }
 
-TEST_F(ReplicatedStorageTest, DamagedCheckpointOpensEmpty) {
+TEST_F(ReplicatedStorageTest, AnyDamagedFileIsRebuiltFromTheHistory) {
   commit_checkpointed_log(300);
   ASSERT_TRUE(open_storage());
   close_storage();
+  extend_log(100);
   const simulation::DiskImage image = file_system.copy_image();
   for (const std::string& path : list_checkpoint_files()) {
     for (const bool is_truncated : {false, true}) {
@@ -82,16 +83,54 @@ TEST_F(ReplicatedStorageTest, DamagedCheckpointOpensEmpty) {
       is_truncated ? file_system.truncate_file(path, bit_index / 8)
                    : file_system.flip_bit(path, bit_index);
       ASSERT_TRUE(open_storage());
-      EXPECT_EQ(storage->get_committed_summary(), StateSummary());
+      EXPECT_EQ(executed_index, LogIndex{300});
+      EXPECT_TRUE(replay_log() && matches_reference());
     }
   }
-  EXPECT_TRUE(replay_log() && matches_reference());
 }
 
-TEST_F(ReplicatedStorageTest, SoleReplicaKeepsADamagedCheckpoint) {
+TEST_F(ReplicatedStorageTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
+  commit_checkpointed_log(60);
+  const std::string name = storage->get_checkpoint_store().pin_published()->state_files[0].name;
+  close_storage();
+  file_system.flip_bit("/data/checkpoint/" + name, 100);
+  const simulation::DiskImage image = file_system.copy_image();
+  extend_log(20);
+  replica_count = 1;
+  for (uint64_t operation_count = 0;; ++operation_count) {
+    close_storage();
+    file_system.restore_image(image);
+    ASSERT_TRUE(open_storage());
+    file_system.crash_after(operation_count);
+    run_for(100ms);
+    if (!file_system.is_crashed()) break;
+    file_system.lose_power();
+    ASSERT_TRUE(open_storage());
+    ASSERT_EQ(executed_index, LogIndex{60});
+    ASSERT_TRUE(replay_log() && matches_reference()) << operation_count;
+  }
+  EXPECT_TRUE(storage->is_state_loaded());
+}
+
+TEST_F(ReplicatedStorageTest, FilesWithoutAManifestStayUntilTheNextCheckpoint) {
+  commit_checkpointed_log(100);
+  close_storage();
+  const std::vector<std::string> paths = list_checkpoint_files("state-");
+  file_system.flip_bit("/data/checkpoint/manifest", 100);
+  file_system.flip_bit("/data/manifest-copy", 100);
+  ASSERT_TRUE(open_storage());
+  run_for(100ms);
+  EXPECT_EQ(list_checkpoint_files("state-"), paths);
+  ASSERT_TRUE(replay_log());
+  write_checkpoint();
+  EXPECT_THAT(list_checkpoint_files("state-"), testing::Not(testing::Contains(paths[0])));
+}
+
+TEST_F(ReplicatedStorageTest, SoleReplicaKeepsACheckpointWithoutAnIntactManifest) {
   commit_checkpointed_log(100);
   close_storage();
   file_system.flip_bit("/data/checkpoint/manifest", 100);
+  file_system.flip_bit("/data/manifest-copy", 100);
   const auto files = file_system.copy_image().files;
   replica_count = 1;
   EXPECT_THAT(open_storage().get_error().message, HasSubstr("no peer to recover from"));

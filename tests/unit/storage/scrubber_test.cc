@@ -5,8 +5,6 @@
 namespace cidrel::testing_support {
 namespace {
 
-using testing::HasSubstr;
-
 class ScrubberTest : public testing::Test, public ExchangeCluster {
  protected:
   // With `has_equal_files`, the local files are copies of the first peer's. Otherwise the local
@@ -136,14 +134,14 @@ TEST_F(ScrubberTest, KeepsServingWhilePeersAreUnreachable) {
   expect_correct_state();
 }
 
-TEST_F(ScrubberTest, DamagedRunIsFatalWithoutPeers) {
+TEST_F(ScrubberTest, RebuildsDamagedRunsWithoutPeers) {
   local.replica_count = 1;
   prepare_checkpoint(false);
   for (const CheckpointFile& file : manifest_.dedup_files) damage_file(file.name);
   extend_log(1000);
-  EXPECT_FALSE(local.replay_log());
-  ASSERT_FALSE(local.fatal_status);
-  EXPECT_THAT(local.fatal_status.get_error().message, HasSubstr("no peer to repair it from"));
+  EXPECT_TRUE(local.replay_log());
+  run_for(1s);
+  EXPECT_TRUE(is_checkpoint_intact());
 }
 
 }  // namespace

@@ -1,0 +1,51 @@
+# Salvage of damaged files
+
+## Problem
+
+Release 0.1.0 answered any damage at start-up by becoming an empty replica, which is right only while a
+majority is intact. Three cases lost data that the disks still held:
+
+- One flipped bit in a different checkpoint file on each replica made all of them delete their checkpoints.
+- On a last disk, a bad bit in a deduplication run resumed at position 0, with the whole history beside it.
+- A bad record for write 991 of 1,000 cleared the 990 before it: the replay checked only the newest sync marker.
+
+## Checkpoints
+
+| Option | Outcome |
+|---|---|
+| Move the damaged checkpoint aside and start empty | Rejected. Nothing is deleted, but every replica is incomplete, and the cluster needs an operator for damage that loses nothing. |
+| Repair inside the blocking open | Rejected. A starting process refuses calls, so five damaged replicas wait for each other. |
+| Keep the manifest published, vote, and hold execution | Chosen. The log still continues the checkpoint, so the disk is complete for the protocol. A running replica with a damaged run was already in this state, so the scrubber and the replacement by transfer serve both. |
+
+The history is the last resort, because a replay costs the whole log. A deduplication run has a shortcut: its
+records follow from each write's ID, command and reply, without execution, and only the keys of the bad
+blocks are kept in memory. With a window, unpinning adds records that only execution yields, so the shortcut
+counts only if it reproduces the digest.
+
+Two things were missing from the disk:
+
+- **The window's record** is in the state hash but not in the history, so a replay could never match the manifest.
+  Reading it from the state files fails exactly when it matters, since a small state has one block. It is now in the manifest.
+- **The manifest** differs between replicas and maps the log index to a position. It now has a copy, outside
+  `checkpoint/`. The copy is written first: a full disk must not fail a publication that has taken effect.
+
+Equal logs give equal files, and the largest file is the likeliest to be hit on several replicas. A bitwise
+majority of three copies repairs that without knowing the format.
+
+## The write-ahead log
+
+The prefix ends at the newest sync marker whose hash the keys give. Taking the entries before the first hole
+would be wrong: a lost record may have replaced them in a later view, whose commit point would then cover them.
+So the commit point comes from the verified marker too.
+
+The same hash makes any source of keys safe, so replicas with different gaps fill each other's. They still count as
+incomplete, because a gap may have held a vote above the last marker. `accept-loss` is needed, but gives up nothing known.
+
+Rejected: applying the intact writes after an unreadable one, which would change their positions and replies; and
+correcting single bits by trying all 4,096 of a sector against its checksum, which fixes only the example.
+
+## Not covered
+
+- A running replica whose state file no peer can replace keeps serving from memory, but cannot merge, and does
+  not write the file again from its table.
+- A replay starts at position 1. State files carry no position, so it cannot start from the intact older ones.

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cli/replica_survey.h"
+
+// What `cidrel accept-loss` would give up because of damaged files.
+
+namespace cidrel {
+
+struct CheckpointDamage {
+  enum class Stage { kRepairing, kLacksRequestIds, kLacksState };
+  Stage stage = Stage::kRepairing;
+  std::string description;
+};
+
+// Indexed by ReplicaIndex. An unreachable replica, or one with a usable checkpoint, has none.
+using CheckpointDamages = std::vector<std::optional<CheckpointDamage>>;
+
+// Waits up to a minute for the repairs under way.
+CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config);
+
+// If a majority has complete logs, but no reachable replica can execute them: returns the replica
+// whose checkpoint needs the smallest loss.
+std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& statuses,
+                                                      const CheckpointDamages& damages);
+
+// Prints what resuming from `source` gives up. Fails if its checkpoint cannot be used, or not yet.
+Status print_losses(const Config& config, const ReplicaStatuses& statuses,
+                    const CheckpointDamages& damages, ReplicaIndex source);
+
+// Makes `source` use its checkpoint without the request IDs that it has lost, if any.
+Status give_up_request_ids(AdminClient& client, const Config& config,
+                           const CheckpointDamages& damages, ReplicaIndex source);
+
+}  // namespace cidrel

@@ -1,0 +1,150 @@
+#include "storage/checkpoint_rebuilder.h"
+
+#include <algorithm>
+
+#include "base/background_task.h"
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "storage/checkpoint_loader.h"
+
+namespace cidrel {
+
+CheckpointRebuilder::CheckpointRebuilder(RunSalvageEnvironment environment, History& history,
+                                         ReplayFunction replay, Duration retry_delay,
+                                         TaskRunnerFactory& runner_factory)
+    : environment_(environment),
+      history_(history),
+      replay_(std::move(replay)),
+      retry_delay_(retry_delay),
+      runner_(runner_factory.create_runner("rebuild", TaskPriority::kBackground)) {}
+
+void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::string> damaged_names,
+                                            bool must_keep_manifest, Completion completion) {
+  if (is_running_) return;
+  if (const auto start_time = std::exchange(start_time_, std::nullopt)) {
+    // Failing attempts take at most a fifth of the time.
+    next_attempt_time_ = now + std::max(retry_delay_, 4 * (now - *start_time));
+  }
+  CheckpointPin manifest = environment_.store.pin_published();
+  if (!manifest || (now < next_attempt_time_ && !is_loss_accepted_)) return;
+
+  is_running_ = true;
+  start_time_ = now;
+  submit_with_result(
+      *runner_,
+      [this, attempt = Attempt{std::move(manifest), std::move(damaged_names), must_keep_manifest,
+                               std::exchange(is_loss_accepted_, false), generation_}] {
+        return run_attempt(attempt);
+      },
+      [this, generation = generation_.load(),
+       completion = std::move(completion)](const Outcome& outcome) {
+        is_running_ = false;
+        if (outcome.replacement && (outcome.failure || generation != generation_)) {
+          environment_.store.retire_files(outcome.replacement->new_files);
+        }
+        if (generation != generation_) return;
+        if (outcome.failure && !failure_) {
+          log_event(LogLevel::kError, "checkpoint_rebuild_failed", "{}",
+                    outcome.failure->description);
+        }
+        failure_ = outcome.failure;
+        if (failure_) return;
+        log_event(LogLevel::kWarning, "checkpoint_rebuilt",
+                  "rebuilt the damaged checkpoint files from the history");
+        completion(outcome.replacement);
+      });
+}
+
+void CheckpointRebuilder::cancel() {
+  ++generation_;
+  is_loss_accepted_ = false;
+  failure_.reset();
+  start_time_.reset();
+}
+
+Status CheckpointRebuilder::accept_request_id_loss() {
+  if (!failure_ || !failure_->lacks_only_request_ids) {
+    return make_error("this replica's checkpoint is not waiting for lost request IDs");
+  }
+  log_event(LogLevel::kWarning, "loss_accepted", "the operator accepts that {}",
+            failure_->description);
+  is_loss_accepted_ = true;
+  return {};
+}
+
+bool CheckpointRebuilder::is_damaged(const Attempt& attempt, const CheckpointFile& file) const {
+  const CheckpointStore& store = environment_.store;
+  return attempt.damaged_names.contains(file.name) &&
+         !verify_checkpoint_file(store.get_file_system(), store.get_directory(), file);
+}
+
+CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& attempt) const {
+  const HistorySource history = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    if (attempt.generation == generation_ && runner_->pause_for({})) return history_.read(request);
+    return make_system_error(ECANCELED, "the rebuild has ended");
+  };
+  const auto& state_files = attempt.manifest->state_files;
+  const auto state_file = std::ranges::find_if(
+      state_files, [&](const CheckpointFile& file) { return is_damaged(attempt, file); });
+  Outcome outcome =
+      state_file == state_files.end()
+          ? salvage_runs(attempt, history)
+          : Outcome{
+                .failure = {{false, fmt::format("{} is damaged or missing", state_file->name)}}};
+  if (outcome.failure && outcome.failure->lacks_only_request_ids && attempt.is_loss_accepted) {
+    outcome.failure.reset();
+  } else if (attempt.must_keep_manifest && outcome.replacement && !outcome.failure) {
+    outcome.failure = {false, "a deduplication run can be rebuilt only after a restart"};
+  }
+  if (!outcome.failure || attempt.must_keep_manifest) return outcome;
+
+  const Result<Manifest> replayed = replay_(history, *attempt.manifest);
+  if (!replayed) {
+    outcome.failure->description +=
+        fmt::format(", and a replay of the history failed: {}", replayed.get_error().message);
+    return outcome;
+  }
+  CIDREL_PROBE("storage.checkpoint_rebuilt");
+  if (outcome.replacement) environment_.store.retire_files(outcome.replacement->new_files);
+  return {{{environment_.store.pin_manifest(*replayed), replayed->list_files(), true}}};
+}
+
+CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& attempt,
+                                                               const HistorySource& history) const {
+  CheckpointStore& store = environment_.store;
+  Manifest manifest = *attempt.manifest;
+  std::vector<CheckpointFile> new_files;
+  PositionRange incomplete{Position{UINT64_MAX}, {}};
+  const auto replace_run = [&](CheckpointFile& file) -> Status {
+    CIDREL_ASSIGN_OR_RETURN(const SalvagedRun run,
+                            salvage_run(environment_, history, manifest, file));
+    CIDREL_PROBE("storage.run_salvaged");
+    if (run.file.digest == file.digest) {
+      CIDREL_RETURN_IF_ERROR(store.get_file_system().rename_file(store.get_path(run.file.name),
+                                                                 store.get_path(file.name)));
+      return store.get_file_system().sync_directory(store.get_directory());
+    }
+    file = new_files.emplace_back(run.file);
+    if (!run.is_complete) {
+      incomplete = {std::min(incomplete.first, run.positions.first),
+                    std::max(incomplete.last, run.positions.last)};
+    }
+    return {};
+  };
+  Status status;
+  for (CheckpointFile& file : manifest.dedup_files) {
+    if (status && is_damaged(attempt, file)) status = replace_run(file);
+  }
+
+  Outcome outcome;
+  if (!new_files.empty()) outcome.replacement = {store.pin_manifest(manifest), new_files, true};
+  if (!status) {
+    outcome.failure = {false, status.get_error().message};
+  } else if (incomplete.get_count() > 0) {
+    outcome.failure = {true, fmt::format("some request IDs of the positions {} to {} are lost",
+                                         incomplete.first, incomplete.last)};
+  }
+  return outcome;
+}
+
+}  // namespace cidrel

@@ -1,0 +1,168 @@
+#include "storage/offline_storage.h"
+
+#include "history/history_tools.h"
+
+namespace cidrel {
+namespace {
+
+constexpr Duration kNoScrub = 24h * 365 * 100;
+constexpr uint64_t kEntriesPerPoll = 1024;
+constexpr uint64_t kStepsPerDiskCheck = 200;
+constexpr uint64_t kMaxStepsWithoutProgress = 100'000;
+
+Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySource& history,
+                          const Manifest& manifest) {
+  const StateSummary& expected = manifest.summary;
+  parameters.storage_options.dedup_retention = {};
+  parameters.history_options.retention_bytes = 4 * parameters.history_options.segment_bytes;
+  OfflineStorage storage;
+  CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
+
+  // With a window in force, an unpinned ID enters the index again. This window starts where the
+  // original one did, and forgets no ID after the manifest's floor.
+  const DedupWindow window =
+      decode_value<DedupWindow>(manifest.dedup_window).value_or(DedupWindow());
+  if (window.may_expire_ids()) {
+    CIDREL_RETURN_IF_ERROR(storage.replay_through(history, window.get_first_change_position()));
+    CIDREL_RETURN_IF_ERROR(
+        storage.set_dedup_retention({expected.position - expected.dedup_floor + 1, 1}));
+  }
+  CIDREL_RETURN_IF_ERROR(storage.replay_through(history, expected.position));
+  if (storage.get_storage().get_committed_summary().request_hash != expected.request_hash) {
+    return make_error("the writes through position {} do not have the checkpoint's hash",
+                      expected.position);
+  }
+  return storage.publish_checkpoint();
+}
+
+// Moves the checkpoint files in `directory` to `store`, and appends them to `manifest`.
+Status move_checkpoint_files(const std::string& directory, CheckpointStore& store,
+                             Manifest& manifest) {
+  FileSystem& file_system = store.get_file_system();
+  CIDREL_ASSIGN_OR_RETURN(const Manifest replayed, read_manifest(file_system, directory));
+  for (const auto& [files, prefix] :
+       {std::pair(&Manifest::state_files, "state"), std::pair(&Manifest::dedup_files, "dedup")}) {
+    for (const CheckpointFile& file : replayed.*files) {
+      const std::string name = store.generate_file_name(prefix);
+      CIDREL_RETURN_IF_ERROR(
+          file_system.rename_file(join_path(directory, file.name), store.get_path(name)));
+      (manifest.*files).push_back({name, file.digest});
+    }
+  }
+  if (!manifest.dedup_window.empty()) {
+    AppendBuffer encoding;
+    MutationBuffer buffer;
+    buffer.append(
+        Mutation::append(encoding, kDedupWindowKey, manifest.dedup_window).get_encoding());
+    CIDREL_ASSIGN_OR_RETURN(CheckpointFile file, write_state_file(buffer, {store}));
+    manifest.state_files.push_back(std::move(file));
+  }
+  CIDREL_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  CIDREL_RETURN_IF_ERROR(file_system.sync_directory(store.get_directory()));
+  CIDREL_RETURN_IF_ERROR(load_state_table(file_system, store.get_directory(), manifest, {}));
+  return {};
+}
+
+}  // namespace
+
+Status OfflineStorage::open(Parameters parameters) {
+  parameters.history_options.archive = {};
+  parameters.history_options.scrub_interval = kNoScrub;
+  parameters.storage_options.transfer.scrub_interval = kNoScrub;
+  time_step_ = parameters.storage_options.maintenance_interval;
+  CIDREL_ASSIGN_OR_RETURN(
+      storage_, ReplicatedStorage::open({.file_system = parameters.file_system,
+                                         .runner_factory = runner_factory_,
+                                         .peers = peers_,
+                                         .state_machine = parameters.state_machine,
+                                         .directory = parameters.directory,
+                                         .cluster_id = parameters.cluster_id,
+                                         .request_id_key = parameters.request_id_key,
+                                         .boot_nonce = parameters.unique_seed,
+                                         .keeps_manifest_copy = false},
+                                        parameters.storage_options, parameters.dedup_options,
+                                        parameters.history_options));
+  // The history lacks the changes of the deduplication window, and may reuse a forgotten ID.
+  storage_->disable_deduplication();
+  index_ = storage_->get_checkpoint().point.index;
+  // The checkpoint's window may be smaller than the one that the source had later.
+  return commit_payload(storage_->propose_control_payload().value_or(encode_values(BatchHeader())));
+}
+
+Status OfflineStorage::set_dedup_retention(const DedupRetention& retention) {
+  return commit_payload(encode_values(BatchHeader{.kind = BatchKind::kControl}, retention));
+}
+
+Status OfflineStorage::replay_through(const HistorySource& history, Position last_position) {
+  const auto replay_entry = [this](Position position, const HistoryEntry& entry) -> Status {
+    const BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
+    CIDREL_RETURN_IF_ERROR(commit_payload(encode_values(header, entry.command)));
+    if (results_ == encode_values(BatchOutcome::kExecuted, entry.reply)) return {};
+    return make_error(
+        "the write at position {} does not get its recorded reply: the history "
+        "belongs to another state or another state machine",
+        position);
+  };
+  return visit_history(history, {storage_->get_commit_position() + 1, last_position}, replay_entry);
+}
+
+Status OfflineStorage::publish_checkpoint() {
+  return run_until([this] {
+    storage_->request_checkpoint();
+    return storage_->get_checkpoint().point.index == index_;
+  });
+}
+
+Status OfflineStorage::commit_payload(Bytes payload) {
+  const auto shared_payload = std::make_shared<const Bytes>(std::move(payload));
+  results_.clear();
+  CIDREL_RETURN_IF_ERROR(
+      run_until([&] { return storage_->execute({index_ + 1}, shared_payload, &results_); }));
+  storage_->commit(++index_, {});
+  return index_.value % kEntriesPerPoll == 0 ? run_background_work() : Status();
+}
+
+Status OfflineStorage::run_background_work() {
+  CIDREL_RETURN_IF_ERROR(storage_->poll(now_ += time_step_));
+  runner_factory_.run_tasks();
+  return {};
+}
+
+Status OfflineStorage::run_until(const std::function<bool()>& condition) {
+  for (uint64_t step = 1; !condition(); ++step) {
+    // Background work retries after a full disk or a failed read for as long as it takes.
+    if (step % kStepsPerDiskCheck == 0) {
+      const CheckpointStore& store = storage_->get_checkpoint_store();
+      CIDREL_RETURN_IF_ERROR(store.get_file_system().get_space(store.get_directory()));
+      if (!storage_->has_space() || step >= kMaxStepsWithoutProgress) {
+        return make_error("the restore makes no progress at position {}: {}",
+                          storage_->get_commit_position(),
+                          storage_->has_space() ? "the disk fails" : storage_->describe_shortage());
+      }
+    }
+    CIDREL_RETURN_IF_ERROR(run_background_work());
+  }
+  return {};
+}
+
+Result<Manifest> rebuild_checkpoint(OfflineStorage::Parameters parameters,
+                                    const HistorySource& history, Manifest manifest,
+                                    CheckpointStore& store) {
+  if (const Position position = manifest.summary.position; position != Position()) {
+    CIDREL_RETURN_IF_ERROR(read_next_entries(history, {Position{1}, Position{1}}));
+  }
+  const std::string directory = parameters.directory;
+  manifest.state_files.clear();
+  manifest.dedup_files.clear();
+  Status status = remove_recursively(store.get_file_system(), directory);
+  if (status) status = replay_to_manifest(std::move(parameters), history, manifest);
+  if (status) {
+    status = move_checkpoint_files(join_path(directory, kCheckpointDirectoryName), store, manifest);
+  }
+  std::ignore = remove_recursively(store.get_file_system(), directory);
+  if (status) return manifest;
+  store.retire_files(manifest.list_files());
+  return status.get_error();
+}
+
+}  // namespace cidrel

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "storage/offline_peers.h"
+#include "storage/queued_task_runner.h"
+#include "storage/replicated_storage.h"
+
+namespace cidrel {
+
+// Executes the writes of a history again, without the protocol and without threads, in simulated
+// time. Every call blocks.
+class OfflineStorage {
+ public:
+  struct Parameters {
+    FileSystem& file_system;
+    const StateMachine& state_machine;
+    std::string directory;
+    std::string cluster_id;
+    Bytes request_id_key;
+    uint64_t unique_seed = 0;
+    StorageOptions storage_options;
+    DedupOptions dedup_options;
+    HistoryOptions history_options;  // Its archive is ignored.
+  };
+
+  Status open(Parameters parameters);
+  const ReplicatedStorage& get_storage() const { return *storage_; }
+
+  Status set_dedup_retention(const DedupRetention& retention);
+  // Executes the writes through `last_position`, and fails unless each gets its recorded reply.
+  Status replay_through(const HistorySource& history, Position last_position);
+  Status publish_checkpoint();
+
+ private:
+  Status commit_payload(Bytes payload);
+  Status run_background_work();
+  Status run_until(const std::function<bool()>& condition);
+
+  QueuedTaskRunnerFactory runner_factory_;
+  OfflinePeers peers_;
+  std::unique_ptr<ReplicatedStorage> storage_;
+  MonotonicTime now_;
+  Duration time_step_{};
+  LogIndex index_;
+  Bytes results_;
+};
+
+// Builds the state of `manifest` from position 1 of `history`, in the temporary directory
+// `parameters.directory`. Returns `manifest` with new files, which are durable in `store` and have
+// the manifest's hashes.
+Result<Manifest> rebuild_checkpoint(OfflineStorage::Parameters parameters,
+                                    const HistorySource& history, Manifest manifest,
+                                    CheckpointStore& store);
+
+}  // namespace cidrel

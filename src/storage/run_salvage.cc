@@ -1,0 +1,195 @@
+#include "storage/run_salvage.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "dedup/run.h"
+#include "history/history_tools.h"
+#include "state/request_record.h"
+#include "storage/state_file.h"
+
+namespace cidrel {
+namespace {
+
+// The history is read once for each such part of the lost bytes, which bounds the memory.
+constexpr uint64_t kMaxBytesPerPass = uint64_t{64} << 20;
+constexpr uint64_t kPrefixCount = uint64_t{1} << 32;
+
+// The keys whose first 32 bits are in [first, last].
+struct PrefixRange {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+// Merges the records of the history into those of a run's intact blocks, in key order.
+class RunSalvager {
+ public:
+  RunSalvager(const RunSalvageEnvironment& environment, const HistorySource& history,
+              PositionRange positions, RunWriter& writer)
+      : preparer_(environment.commands, environment.hasher),
+        history_(history),
+        positions_(positions),
+        writer_(writer) {}
+
+  bool has_read_all_positions() const { return has_read_all_positions_; }
+
+  // `ranges` are ascending.
+  Status load_history_records(std::span<const PrefixRange> ranges) {
+    PositionRange positions = positions_;
+    if (const auto page = history_({positions.first, 1}); page && page->is_trimmed) {
+      positions.first = page->oldest_position;
+    }
+    const Status status =
+        visit_history(history_, positions, [&](Position position, const HistoryEntry& entry) {
+          return add_history_record(ranges, position, entry);
+        });
+    if (!status && status.get_error().error_number == ECANCELED) return status;
+    has_read_all_positions_ &= status.is_ok() && positions == positions_;
+    std::ranges::sort(records_, precedes_in_run, &OwnedRecord::get_view);
+    return {};
+  }
+
+  // Writes the loaded records that precede `next`, or all of them, and then `next`.
+  Status write_records(const std::optional<KeyedRecord>& next) {
+    for (; !records_.empty() && (!next || precedes_in_run(records_.front().get_view(), *next));
+         records_.pop_front()) {
+      CIDREL_RETURN_IF_ERROR(writer_.append(records_.front().get_view()));
+    }
+    return next ? writer_.append(*next) : Status();
+  }
+
+ private:
+  struct OwnedRecord {
+    DedupKey key;
+    OwnedDedupRecord record;
+
+    KeyedRecord get_view() const { return {key, record.get_view()}; }
+  };
+
+  Status add_history_record(std::span<const PrefixRange> ranges, Position position,
+                            const HistoryEntry& entry) {
+    preparer_.prepare_batch(
+        std::make_shared<const Bytes>(encode_values(BatchHeader(), entry.command)), batch_);
+    if (batch_.request_keys.size() != 1) {
+      return make_error("the entry at position {} is not a write", position);
+    }
+    const uint64_t prefix = get_key_prefix(batch_.request_keys[0], 32);
+    const auto range = std::ranges::lower_bound(ranges, prefix, {}, &PrefixRange::last);
+    if (range == ranges.end() || range->first > prefix) return {};
+
+    ByteReader reply(entry.reply);
+    reply.read_raw(sizeof(ReplyShape));
+    reply.read_varint();
+    const DedupRecord record = encode_index_record(
+        {position, batch_.fingerprints[0], reply.get_remainder()}, position, buffer_);
+    records_.push_back(
+        {batch_.request_keys[0], {position, record.fingerprint, Bytes(record.reply)}});
+    return {};
+  }
+
+  BatchPreparer preparer_;
+  const HistorySource& history_;
+  const PositionRange positions_;
+  RunWriter& writer_;
+  PreparedBatch batch_;
+  AppendBuffer buffer_;
+  std::deque<OwnedRecord> records_;
+  bool has_read_all_positions_ = true;
+};
+
+struct RunPlacement {
+  PositionRange positions;
+  uint32_t tier = 0;
+};
+
+// For a run without readable metadata: the smallest range with all unexpired positions that no
+// readable run of `manifest` spans, and the tier of the run that is closest in size.
+RunPlacement infer_placement(const CheckpointStore& store, const Manifest& manifest,
+                             uint64_t file_bytes) {
+  std::pair<uint64_t, uint32_t> closest{UINT64_MAX, 0};  // The ratio of the sizes, and the tier.
+  std::vector<PositionRange> covered;
+  for (const CheckpointFile& file : manifest.dedup_files) {
+    if (const RunResult run = Run::open(store.get_file_system(), store.get_directory(), file)) {
+      covered.push_back(
+          {(*run)->get_summary().first_position, (*run)->get_summary().last_position});
+      const auto [smaller, larger] = std::minmax(file_bytes, file.digest.size);
+      closest = std::min(closest, {larger / (smaller + 1), (*run)->get_summary().tier});
+    }
+  }
+  std::ranges::sort(covered, {}, &PositionRange::first);
+  PositionRange uncovered{manifest.summary.dedup_floor + 1, manifest.summary.position};
+  for (const PositionRange& range : covered) {
+    if (range.contains(uncovered.first)) uncovered.first = range.last + 1;
+  }
+  std::ranges::reverse(covered);
+  for (const PositionRange& range : covered) {
+    if (range.contains(uncovered.last)) uncovered.last = range.first - 1;
+  }
+  return {uncovered, closest.second};
+}
+
+Status salvage_blocks(const Run& run, RunSalvager& salvager) {
+  const BlockIndex& blocks = run.get_summary().record_blocks;
+  std::vector<PrefixRange> lost_ranges;
+  std::vector<bool> is_lost(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const Result<Bytes> payload = run.read_block(blocks[index]);
+    if (payload) continue;
+    if (!indicates_damage(payload.get_error())) return payload.get_error();
+    is_lost[index] = true;
+    lost_ranges.push_back({blocks[index].first_prefix, index + 1 < blocks.size()
+                                                           ? blocks[index + 1].first_prefix
+                                                           : UINT32_MAX});
+  }
+  if (!lost_ranges.empty()) CIDREL_RETURN_IF_ERROR(salvager.load_history_records(lost_ranges));
+
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (is_lost[index]) continue;
+    CIDREL_ASSIGN_OR_RETURN(const Bytes payload, run.read_block(blocks[index]));
+    ByteReader block(payload);
+    for (KeyedRecord entry; !block.get_remainder().empty() && decode_record(block, entry);) {
+      CIDREL_RETURN_IF_ERROR(salvager.write_records(entry));
+    }
+  }
+  return salvager.write_records(std::nullopt);
+}
+
+Status rebuild_all_blocks(uint64_t file_bytes, RunSalvager& salvager) {
+  const uint64_t step = kPrefixCount / (file_bytes / kMaxBytesPerPass + 1) + 1;
+  for (uint64_t first = 0; first < kPrefixCount; first += step) {
+    const PrefixRange range{first, first + step - 1};
+    CIDREL_RETURN_IF_ERROR(salvager.load_history_records({&range, 1}));
+    CIDREL_RETURN_IF_ERROR(salvager.write_records(std::nullopt));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
+                                const HistorySource& history, const Manifest& manifest,
+                                const CheckpointFile& damaged) {
+  CheckpointStore& store = environment.store;
+  const RunResult run = Run::open(store.get_file_system(), store.get_directory(), damaged);
+  if (!run && !indicates_damage(run.get_error())) return run.get_error();
+  const RunSummary* summary = run ? &(*run)->get_summary() : nullptr;
+  const auto [positions, tier] =
+      run ? RunPlacement{{summary->first_position, summary->last_position}, summary->tier}
+          : infer_placement(store, manifest, damaged.digest.size);
+
+  CIDREL_ASSIGN_OR_RETURN(RunWriter writer,
+                          RunWriter::create(store.get_file_system(), store.get_directory(),
+                                            store.generate_file_name("dedup-salvaged"),
+                                            environment.dedup_options.get_block_bytes(tier), {}));
+  RunSalvager salvager(environment, history, positions, writer);
+  CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager)
+                             : rebuild_all_blocks(damaged.digest.size, salvager));
+  CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
+  // With a window, unpinning an ID adds a record that only execution can yield.
+  return SalvagedRun{output->get_file(), positions,
+                     output->get_file().digest == damaged.digest ||
+                         (manifest.summary.dedup_window_commands == 0 &&
+                          manifest.dedup_window.empty() && salvager.has_read_all_positions())};
+}
+
+}  // namespace cidrel

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "history/history_read.h"
+#include "state/prepared_batch.h"
+#include "storage/checkpoint_store.h"
+
+namespace cidrel {
+
+struct RunSalvageEnvironment {
+  CheckpointStore& store;
+  const CommandTable& commands;
+  const KeyHasher& hasher;
+  DedupOptions dedup_options;
+};
+
+struct SalvagedRun {
+  CheckpointFile file;
+  PositionRange positions;   // Includes every record of the damaged run that has not expired.
+  bool is_complete = false;  // It has every such record.
+};
+
+// Writes a new file in the store for the run `damaged` of `manifest`: the records of the intact
+// blocks, and in place of the others those that `history` yields without execution. Blocks.
+Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
+                                const HistorySource& history, const Manifest& manifest,
+                                const CheckpointFile& damaged);
+
+}  // namespace cidrel

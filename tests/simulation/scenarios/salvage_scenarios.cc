@@ -1,0 +1,149 @@
+// Damaged files on more replicas than the cluster tolerates, or on its last disk.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class SalvageScenario : public Scenario {
+ protected:
+  void commit_and_stop(int credit_count) {
+    start_cluster();
+    commit_credits(0, "account", credit_count);
+    wait_for_convergence();
+    world_.run_for(100ms);
+    for (ReplicaHost& replica : cluster_->get_replicas()) replica.stop_cleanly();
+  }
+
+  // The state files and the deduplication runs of a stopped replica's checkpoint.
+  std::vector<std::string> list_checkpoint_files(ReplicaIndex index) {
+    SimulatedFileSystem& disk = get_replica(index).get_disk();
+    disk.restart();
+    std::vector<std::string> paths;
+    for (const CheckpointFile& file : read_manifest(disk, "/data/checkpoint")->list_files()) {
+      paths.push_back("/data/checkpoint/" + file.name);
+    }
+    return paths;
+  }
+
+  void flip_random_bit(ReplicaIndex index, const std::string& path) {
+    const uint64_t bit_count = 8 * get_replica(index).get_disk().get_content(path).size();
+    get_replica(index).flip_bit(path, world_.get_random().draw_below(bit_count));
+  }
+
+  // A sector header may split the request ID, so this takes the first whole one from `number` on.
+  int damage_logged_credit(ReplicaIndex index, int number) {
+    const SimulatedFileSystem& disk = get_replica(index).get_disk();
+    for (const int candidate : {number, number + 1, number + 2}) {
+      for (const std::string& path : disk.list_files()) {
+        const size_t offset = disk.get_content(path).find(fmt::format("credit-{}", candidate));
+        if (!path.starts_with("/data/wal/") || offset == Bytes::npos) continue;
+        get_replica(index).flip_bit(path, 8 * offset);
+        return candidate;
+      }
+    }
+    throw std::runtime_error("the write-ahead log lacks the credit");
+  }
+
+  void resume_from_last_disk(ReplicaIndex survivor) {
+    for (ReplicaHost& replica : cluster_->get_replicas()) {
+      if (replica.get_index() != survivor) replica.wipe_disk();
+    }
+    start_and_accept_loss();
+  }
+
+  void start_and_accept_loss() {
+    // The second start must find everything that the first one did.
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+      cluster_->start_all();
+      world_.run_for(1s);
+    }
+    ASSERT_EQ(cluster_->find_leader(), nullptr);
+    ASSERT_TRUE(cluster_->accept_loss());
+  }
+
+  // Every retry gets its original reply.
+  void expect_credits(int count) {
+    ASSERT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, count);
+    for (int number = 1; number <= count; ++number) {
+      const std::string id = fmt::format("credit-{}", number);
+      ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", id, "account", "1"}).position, number);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SalvageScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(SalvageScenario, S24DifferentCheckpointFileIsDamagedOnEveryReplica) {
+  commit_and_stop(400);
+  for (ReplicaIndex index = 0; index < 4; ++index) {
+    const std::vector<std::string> paths = list_checkpoint_files(index);
+    flip_random_bit(index, paths[index % paths.size()]);
+  }
+  flip_random_bit(4, "/data/checkpoint/manifest");
+  cluster_->start_all();
+  expect_credits(400);
+}
+
+TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
+  commit_and_stop(400);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    for (const std::string& path : replica.get_disk().list_files()) {
+      if (path.starts_with("/data/checkpoint/")) replica.delete_file(path);
+    }
+  }
+  cluster_->start_all();
+  expect_credits(400);
+}
+
+TEST_P(SalvageScenario, CheckpointsWithADedupWindowAreRebuiltUnderLoad) {
+  options_.replica.storage.dedup_retention = {.window_commands = 5000,
+                                              .max_batch_age_commands = 5000};
+  start_cluster();
+  start_load();
+  workload_->require_progress(1000);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    replica.crash();
+    replica.delete_file(list_checkpoint_files(replica.get_index()).front());
+  }
+  cluster_->start_all();
+  workload_->require_progress(200);
+  EXPECT_GT(count_probe_hits("storage.checkpoint_rebuilt"), 0u);
+}
+
+TEST_P(SalvageScenario, S25LastDiskHasADamagedDedupRun) {
+  commit_and_stop(400);
+  flip_random_bit(1, list_checkpoint_files(1).back());
+  resume_from_last_disk(1);
+  expect_credits(400);
+}
+
+TEST_P(SalvageScenario, LastDiskHasADamagedStateFileAndManifest) {
+  commit_and_stop(400);
+  flip_random_bit(1, list_checkpoint_files(1).front());
+  flip_random_bit(1, "/data/checkpoint/manifest");
+  resume_from_last_disk(1);
+  expect_credits(400);
+}
+
+TEST_P(SalvageScenario, S25LastDiskHasADamagedLogRecord) {
+  options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+  commit_and_stop(100);
+  const auto survivor = static_cast<ReplicaIndex>(GetParam() - 1);
+  const int kept_count = damage_logged_credit(survivor, 91) - 1;
+  cluster_->exclude_attempts(kept_count, 100);
+  resume_from_last_disk(survivor);
+  expect_credits(kept_count);
+}
+
+TEST_P(SalvageScenario, DifferentLogRecordIsDamagedOnEveryReplica) {
+  options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+  commit_and_stop(100);
+  for (int index = 0; index < 5; ++index) damage_logged_credit(index, 20 + 10 * index);
+  start_and_accept_loss();
+  expect_credits(100);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
