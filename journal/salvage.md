@@ -44,6 +44,12 @@ incomplete, because a gap may have held a vote above the last marker. `accept-lo
 Rejected: applying the intact writes after an unreadable one, which would change their positions and replies; and
 correcting single bits by trying all 4,096 of a sector against its checksum, which fixes only the example.
 
+## The history
+
+A test with one bad history block on a last disk found a further case. The empty replicas waited for each other's
+copy forever, and the cluster never served. They now skip exactly the lost positions, found by an exponential search,
+copy the rest, and become ready.
+
 ## Not covered
 
 - A running replica whose state file no peer can replace keeps serving from memory, but cannot merge, and does

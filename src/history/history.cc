@@ -174,6 +174,7 @@ class OpenHistory final : public History {
     });
   }
 
+  uint64_t get_lost_count() const override { return repair_.get_lost_count(); }
   uint64_t get_missing_count() const override {
     return catalog_.get_summary().count_missing(get_durable_position());
   }

@@ -77,6 +77,8 @@ class History {
 
   // The number of positions that are known to be missing or damaged locally.
   virtual uint64_t get_missing_count() const = 0;
+  // How many of those no replica can supply.
+  virtual uint64_t get_lost_count() const = 0;
   virtual void report_metrics(MetricSink& sink) const = 0;
 };
 

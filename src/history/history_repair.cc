@@ -33,6 +33,7 @@ Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runn
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
   Position from = catalog_.get_summary().first_position;
+  uint64_t lost_count = 0;
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     const Status repaired = repair_range(*missing, runner);
@@ -40,8 +41,28 @@ Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runn
     result = repaired.get_error();
     if (!runner.pause_for({})) break;
     from = missing->range.last + 1;
+    if (repaired.get_error().error_number != ENODATA) continue;
+    if (!missing->is_damaged) from = skip_lost_positions(missing->range);
+    lost_count += from - missing->range.first;
   }
+  lost_count_ = lost_count;
   return result;
+}
+
+Position HistoryRepair::skip_lost_positions(PositionRange range) {
+  const auto is_lost = [this](Position position) {
+    const auto page =
+        read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false});
+    return !page && page.get_error().error_number == ENODATA;
+  };
+  // An exponential search, and then a binary one.
+  Position lost = range.first;
+  uint64_t step = 1;
+  for (; lost + step <= range.last && is_lost(lost + step); step *= 2) lost = lost + step;
+  for (step /= 2; step > 0; step /= 2) {
+    if (lost + step <= range.last && is_lost(lost + step)) lost = lost + step;
+  }
+  return lost + 1;
 }
 
 Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runner) {
@@ -144,6 +165,8 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
     }
     if (!page) {
       damaged_count += indicates_absent_entry(page.get_error());
+      // The peer has yet to join this log.
+      lagging_count += page.get_error().error_number == ESTALE;
       failure = std::move(page);
     } else if (page->is_trimmed) {
       oldest_positions.push_back(page->oldest_position);

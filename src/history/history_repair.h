@@ -27,6 +27,10 @@ class HistoryRepair {
   // The page is trimmed only if enough peers say so for this replica to give the position up.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request);
+  // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
+  Position skip_lost_positions(PositionRange range);
+  // How many of the missing positions no replica has, as of the last step without progress.
+  uint64_t get_lost_count() const { return lost_count_; }
   // Returns blocks from the start of `range`, or none if the preferred peer sends no valid ones. It
   // is several times faster than reading entries, since nothing has to be compressed again.
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
@@ -41,6 +45,7 @@ class HistoryRepair {
   PeerRpcClient& client_;
   const std::vector<ReplicaIndex> peers_;
   std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
+  std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;
 };
 

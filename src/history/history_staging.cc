@@ -145,7 +145,7 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
       if (page.get_error().error_number != ENODATA) return page.get_error();
       // Waiting would keep this replica out of the cluster forever. The repair goes on looking.
       log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
-      return FetchedBlocks{range.last + 1};
+      return FetchedBlocks{repair_.skip_lost_positions(range)};
     }
     blocks = split_into_blocks(page->entries, options_.block_bytes);
   }

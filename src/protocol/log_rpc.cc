@@ -16,8 +16,9 @@ void LogRpcRegistry::register_method(std::string_view method, RpcHandler handler
         if (reader.read(id) && (is_open || (id != LogId{} && id == stored_log_id.load()))) {
           return handler(reader.get_remainder());
         }
-        return make_error("this replica's state is not known to belong to log_id {:?}",
-                          format_log_id(id));
+        return Error{fmt::format("this replica's state is not known to belong to log_id {:?}",
+                                 format_log_id(id)),
+                     ESTALE};
       });
 }
 

@@ -7,6 +7,12 @@ namespace {
 
 std::string format_hash(Hash128 hash) { return fmt::format("{:016x}{:016x}", hash.high, hash.low); }
 
+// Entries that no replica has must not keep every replica unready for good.
+uint64_t count_entries_to_copy(const History& history) {
+  const uint64_t missing_count = history.get_missing_count();
+  return missing_count == history.get_lost_count() ? 0 : missing_count;
+}
+
 }  // namespace
 
 void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
@@ -15,7 +21,7 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   const StateDigest digest = storage.get_newest_digest();
   // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
   // the missing entries.
-  if (node_.get_history().get_missing_count() > 0) status["state"] = "recovering";
+  if (count_entries_to_copy(node_.get_history()) > 0) status["state"] = "recovering";
   status["checkpoint_index"] = storage.get_checkpoint().point.index.value;
   status["digest_index"] = digest.index.value;
   status["digest"] = format_hash(digest.hash);
@@ -42,7 +48,7 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   const auto lock = node_.lock_storage();
   if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
     return damage;
-  if (const uint64_t count = node_.get_history().get_missing_count(); count > 0) {
+  if (const uint64_t count = count_entries_to_copy(node_.get_history()); count > 0) {
     return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
                        count);
   }
