@@ -394,7 +394,7 @@ void FaultInjector::damage_file(ReplicaHost& target) {
   }
 }
 
-// More than f replicas are damaged, but the history yields every checkpoint again.
+// This counts as no loss, because each replica's history yields its checkpoint again.
 void FaultInjector::damage_all_checkpoints(ReplicaHost&) {
   if (cluster_.get_options().replica.history.retention_bytes > 0 ||
       std::ranges::any_of(cluster_.get_replicas(), &ReplicaHost::may_be_incomplete)) {
@@ -410,7 +410,9 @@ void FaultInjector::damage_all_checkpoints(ReplicaHost&) {
     if (paths.empty()) continue;
     const std::string& path = random_.draw_element(paths);
     const uint64_t bit_index = random_.draw_below(8 * replica.get_disk().get_content(path).size());
-    random_.draw_chance(0.7) ? replica.flip_bit(path, bit_index) : replica.delete_file(path);
+    random_.draw_chance(0.7) ? replica.get_disk().flip_bit(path, bit_index)
+                             : replica.get_disk().truncate_file(path, bit_index / 8);
+    world_.trace("{} has damage in byte {} of {}", replica.get_name(), bit_index / 8, path);
   }
 }
 

@@ -12,12 +12,13 @@ namespace cidrel::simulation {
 // Under 3% of the seeds reach these, so only a long run must.
 inline constexpr uint64_t kLongRunSeedCount = 10'000;
 inline constexpr std::string_view kRareProbes[] = {
-    "dedup.read_failure",          "history.backfill_trimmed",
-    "history.segment_shortened",   "protocol.checkpoint_replaces_obsolete_log",
-    "scrubber.execution_paused",   "scrubber.file_repaired",
-    "scrubber.manifest_rewritten", "storage.checkpoint_replaced_in_place",
-    "transfer.damaged_copy",       "transfer.lagging_source_replaced",
-    "transfer.lease_expired",      "wal.manifest_rebuilt",
+    "dedup.read_failure",           "history.backfill_trimmed",
+    "history.segment_shortened",    "protocol.checkpoint_replaces_obsolete_log",
+    "scrubber.execution_paused",    "scrubber.file_repaired",
+    "scrubber.manifest_rewritten",  "storage.checkpoint_replaced_in_place",
+    "transfer.damaged_copy",        "transfer.lagging_source_replaced",
+    "transfer.lease_expired",       "wal.manifest_rebuilt",
+    "protocol.replay_keeps_prefix",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {

@@ -61,6 +61,7 @@ class SalvageScenario : public Scenario {
     }
     ASSERT_EQ(cluster_->find_leader(), nullptr);
     ASSERT_TRUE(cluster_->accept_loss());
+    wait_for_convergence();
   }
 
   // Every retry gets its original reply.
