@@ -54,4 +54,8 @@ copy the rest, and become ready.
 
 - A running replica whose state file no peer can replace keeps serving from memory, but cannot merge, and does
   not write the file again from its table.
+- An open hold that reused an expired ID stores whether the old record was above the floor when its batch began. The
+  history has no batch boundaries, so a reuse within one batch of the floor fails the hash check, and the replica waits
+  for a peer. The simulator found this in 4 of 250 seeds, while the replay still ignored every reuse. It damages all
+  checkpoints at once only in seeds without a window.
 - A replay starts at position 1. State files carry no position, so it cannot start from the intact older ones.

@@ -150,10 +150,10 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   if (constexpr size_t kDistance = 4; request_index + kDistance < batch.request_keys.size()) {
     index_.prefetch_recent(batch.request_keys[request_index + kDistance]);
   }
-  if (deduplication == Deduplication::kEnabled) {
-    if (const auto record = transaction_.find_request(batch.request_keys[request_index])) {
-      return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
-    }
+  // The lookup also notes the expired record that the write supersedes.
+  if (const auto record = transaction_.find_request(batch.request_keys[request_index]);
+      record && deduplication == Deduplication::kEnabled) {
+    return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
   }
   // Whether there is a collision depends on the log alone. Its kind only selects among replies.
   const Collision collision = batch.is_deferrable[request_index] == 0

@@ -18,14 +18,20 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   OfflineStorage storage;
   CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
 
-  // With a window in force, an unpinned ID enters the index again. This window starts where the
-  // original one did, and forgets no ID after the manifest's floor.
+  // With a window in force, an unpinned ID enters the index again. A reused ID that is pinned
+  // also depends on the floor, so the result can differ if the window has changed.
   const DedupWindow window =
       decode_value<DedupWindow>(manifest.dedup_window).value_or(DedupWindow());
   if (window.may_expire_ids()) {
     CIDREL_RETURN_IF_ERROR(storage.replay_through(history, window.get_first_change_position()));
-    CIDREL_RETURN_IF_ERROR(
-        storage.set_dedup_retention({expected.position - expected.dedup_floor + 1, 1}));
+    // The replay must keep every ID after the manifest's floor.
+    const uint64_t kept_count = expected.position - expected.dedup_floor;
+    DedupRetention retention = window.get_retention();
+    if (retention.window_commands == 0 ||
+        retention.window_commands + retention.max_batch_age_commands < kept_count) {
+      retention.window_commands = kept_count + 1;
+    }
+    CIDREL_RETURN_IF_ERROR(storage.set_dedup_retention(retention));
   }
   CIDREL_RETURN_IF_ERROR(storage.replay_through(history, expected.position));
   if (storage.get_storage().get_committed_summary().request_hash != expected.request_hash) {

@@ -396,7 +396,9 @@ void FaultInjector::damage_file(ReplicaHost& target) {
 
 // This counts as no loss, because each replica's history yields its checkpoint again.
 void FaultInjector::damage_all_checkpoints(ReplicaHost&) {
-  if (cluster_.get_options().replica.history.retention_bytes > 0 ||
+  const ReplicaNodeOptions& options = cluster_.get_options().replica;
+  // With a window, an open hold that reused an ID can depend on batch boundaries.
+  if (options.history.retention_bytes > 0 || options.storage.dedup_retention.window_commands > 0 ||
       std::ranges::any_of(cluster_.get_replicas(), &ReplicaHost::may_be_incomplete)) {
     return;
   }
