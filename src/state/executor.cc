@@ -7,6 +7,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "base/prefetch.h"
+#include "protocol/batch_group.h"
 
 namespace cidrel {
 namespace {
@@ -40,7 +41,7 @@ void Executor::load_window() {
   window_ = encoded ? decode_value<DedupWindow>(*encoded).value() : DedupWindow();
 }
 
-BatchOutcome Executor::classify_batch(const PreparedBatch& batch) {
+BatchOutcome Executor::classify_batch(const PreparedMember& batch) {
   if (!batch.is_well_formed) {
     if (std::has_single_bit(++malformed_batch_count_)) {
       log_event(LogLevel::kError, "malformed_batch",
@@ -65,48 +66,67 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
                 point.index, executed_.point.index);
   BatchQueue::Entry& queued = queue_.advance_to(payload);
   const PreparedBatch& batch = queued.batch;
-  const BatchOutcome outcome = classify_batch(batch);
-  const Position threshold = window_.get_threshold(batch.header.known_position);
-  if (outcome == BatchOutcome::kExecuted &&
-      !index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
-                              {batch.is_deferrable, threshold, results != nullptr})) {
+  // Members may repeat a request ID, so all of them judge collisions alike. Without a collision, a
+  // lookup is exact for any lower threshold too.
+  Position collision_threshold;
+  for (const PreparedMember& member : batch.members) {
+    collision_threshold =
+        std::max(collision_threshold, window_.get_threshold(member.header.known_position));
+  }
+  if (!index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
+                              {batch.is_deferrable, collision_threshold, results != nullptr})) {
     return false;
   }
 
-  transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids());
-  queue_.set_requests_may_be_pinned(window_.may_expire_ids());
+  transaction_.begin_entry(collision_threshold);
   write_locations_.clear();
   results_.clear();
-  results_.append_value(outcome);
-  if (outcome == BatchOutcome::kExecuted && batch.header.kind == BatchKind::kControl) {
-    CIDREL_PROBE("state.retention_changed");
-    window_.set_retention(batch.retention, executed_.position);
-    transaction_.apply_mutation(kDedupWindowKey, encode_values(window_));
-  } else if (outcome == BatchOutcome::kExecuted) {
-    execute_commands(batch, deduplication);
+  const bool is_group = is_batch_group(*payload);
+  for (const PreparedMember& member : batch.members) {
+    const size_t offset = results_.get_size();
+    member_ = &member;
+    execute_member(batch, deduplication);
+    if (results == nullptr) continue;
+    if (is_group) ByteWriter(*results).write_varint(results_.get_size() - offset);
+    results->append(results_.get_view().substr(offset));
   }
-  if (results != nullptr) results->append(results_.get_view());
 
   executed_.point = point;
   executed_.table_hash = table_->get_hash();
   executed_.log_bytes += payload->size() + kEntryChargeBytes;
-  executed_.dedup_floor = window_.get_floor(executed_.position);
   executed_.dedup_window_commands = window_.get_retention().window_commands;
 
   const ByteView undo_log = transaction_.get_undo_log();
   const ByteView redo_log = transaction_.get_redo_log();
   const ByteView locations = write_locations_.get_view();
   SpeculativeEntry& entry = speculative_entries_.emplace_back(SpeculativeEntry{
-      executed_, std::move(queued.batch.payload), batch.header.wall_time_us,
-      static_cast<uint32_t>(undo_log.size()), static_cast<uint32_t>(redo_log.size())});
+      executed_, std::move(queued.batch.payload), static_cast<uint32_t>(undo_log.size()),
+      static_cast<uint32_t>(redo_log.size())});
   entry.effects.reserve(undo_log.size() + redo_log.size() + locations.size() + results_.get_size());
   entry.effects.append(undo_log).append(redo_log).append(locations).append(results_.get_view());
   queue_.pop_entry();
   return true;
 }
 
+void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplication) {
+  const BatchOutcome outcome = classify_batch(*member_);
+  const Position threshold = window_.get_threshold(member_->header.known_position);
+  transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids());
+  queue_.set_requests_may_be_pinned(window_.may_expire_ids());
+  results_.append_value(outcome);
+  if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
+    CIDREL_PROBE("state.retention_changed");
+    window_.set_retention(member_->retention, executed_.position);
+    transaction_.apply_mutation(kDedupWindowKey, encode_values(window_));
+  } else if (outcome == BatchOutcome::kExecuted) {
+    execute_commands(batch, deduplication);
+  }
+  executed_.dedup_floor = window_.get_floor(executed_.position);
+}
+
 void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication) {
-  for (size_t index = 0; index < batch.commands.size(); ++index) {
+  const size_t end_index = member_->first_command + member_->command_count;
+  for (size_t index = member_->first_command; index < end_index; ++index) {
     if (index % BatchQueue::kGroupCommands == 0) {
       queue_.prefetch_from(index / BatchQueue::kGroupCommands);
     }
@@ -164,7 +184,7 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
     results_.append_value(Deferral::kReading);
   } else if (!command.parsed.spec->is_write()) {
     ReplyWriter(results_).write_null();
-  } else if (batch.header.kind == BatchKind::kLookupOnly) {
+  } else if (member_->header.kind == BatchKind::kLookupOnly) {
     ReplyWriter(results_).write_error(
         "NOSPACE the replicas are nearly out of disk or memory; an earlier attempt may still "
         "take effect, so retry with the same request ID after a delay");
@@ -231,6 +251,7 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   executed_.request_hash =
       executed_.request_hash + compute_hash128(get_reply(), key.low ^ fingerprint);
   write_locations_.append_value(WriteLocation{
+      member_->header.wall_time_us,
       static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
       static_cast<uint32_t>(command.canonical.size()), static_cast<uint32_t>(reply_offset_ - 1)});
 }
@@ -253,7 +274,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
       const size_t ahead = std::min(location.command_offset + kPrefetchBytes, payload.size());
       prefetch_bytes(payload.substr(ahead, kTypicalCommandBytes));
       ByteReader reply(results.substr(location.reply_offset));
-      observer.handle_write(++committed_.position, entry.wall_time_us,
+      observer.handle_write(++committed_.position, location.wall_time_us,
                             payload.substr(location.command_offset, location.command_size),
                             reply.read_raw(reply.read_varint()));
     }

@@ -56,6 +56,7 @@ class Executor {
  private:
   // Where a write's command is in the payload, and its reply in the results.
   struct WriteLocation {
+    int64_t wall_time_us;
     uint32_t command_offset;
     uint32_t command_size;
     uint32_t reply_offset;  // Of its length.
@@ -63,13 +64,14 @@ class Executor {
   struct SpeculativeEntry {
     StateSummary summary;
     SharedBytes payload;
-    int64_t wall_time_us = 0;
     uint32_t undo_size = 0;
     uint32_t redo_size = 0;
     Bytes effects;  // The undo log, the redo log, each WriteLocation, and the results.
   };
 
-  BatchOutcome classify_batch(const PreparedBatch& batch);
+  BatchOutcome classify_batch(const PreparedMember& batch);
+  // These execute `*member_`, and append its results to `results_`.
+  void execute_member(const PreparedBatch& batch, Deduplication deduplication);
   void execute_commands(const PreparedBatch& batch, Deduplication deduplication);
   // These append the encoded reply of `command` to `results_`.
   void execute_request(const PreparedBatch& batch, const PreparedCommand& command,
@@ -95,7 +97,8 @@ class Executor {
   StateSummary committed_;
   std::deque<SpeculativeEntry> speculative_entries_;
 
-  // Of the current batch.
+  // Of the current entry.
+  const PreparedMember* member_ = nullptr;
   AppendBuffer results_;
   size_t reply_offset_ = 0;
   AppendBuffer write_locations_;

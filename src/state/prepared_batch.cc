@@ -1,10 +1,14 @@
 #include "state/prepared_batch.h"
 
 #include "base/prefetch.h"
+#include "protocol/batch_group.h"
 #include "protocol/options.h"
 
 namespace cidrel {
 namespace {
+
+// Another core wrote the payload, and each command's address depends on the previous command.
+constexpr size_t kPrefetchBytes = 2048;
 
 class HintCollector final : public KeyPrefetcher {
  public:
@@ -30,15 +34,17 @@ class HintCollector final : public KeyPrefetcher {
 void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& batch) {
   batch.payload = payload;
   batch.commands = {};
-  batch.is_deferrable.clear();
-  batch.keys.clear();
-  batch.pin_ids.clear();
-  batch.pin_key_offsets.clear();
-  request_ids_.clear();
-  request_commands_.clear();
-  wildcard_indexes_.clear();
-  batch.is_well_formed = parse_payload(batch);
-  if (!batch.is_well_formed) request_ids_.clear();
+  batch.members.clear();
+  truncate_hints({}, batch);
+  if (is_batch_group(*payload)) {
+    prefetch_bytes(ByteView(*payload).substr(0, kPrefetchBytes));
+    ByteReader reader(ByteView(*payload).substr(sizeof(kBatchGroupMarker)));
+    while (!reader.get_remainder().empty() && batch.members.size() < kMaxGroupMembers) {
+      add_member(reader.read_raw(reader.read_varint()), batch);
+    }
+  } else {
+    add_member(*payload, batch);
+  }
 
   hasher_.hash_request_ids(request_ids_, batch.request_keys);
   hasher_.hash_table_keys(batch.keys, batch.key_hashes);
@@ -69,10 +75,34 @@ void BatchPreparer::hash_pin_ids(PreparedBatch& batch) {
   }
 }
 
-bool BatchPreparer::parse_payload(PreparedBatch& batch) {
-  // Another core wrote the payload, and each command's address depends on the previous command.
-  constexpr size_t kPrefetchBytes = 2048;
-  const ByteView payload = *batch.payload;
+HintCounts BatchPreparer::count_hints(const PreparedBatch& batch) const {
+  return {static_cast<uint32_t>(request_ids_.size()), static_cast<uint32_t>(batch.keys.size()),
+          static_cast<uint32_t>(batch.pin_ids.size())};
+}
+
+void BatchPreparer::truncate_hints(HintCounts counts, PreparedBatch& batch) {
+  batch.is_deferrable.resize(counts.requests);
+  request_ids_.resize(counts.requests);
+  request_commands_.resize(counts.requests);
+  std::erase_if(wildcard_indexes_, [&](uint32_t index) { return index >= counts.requests; });
+  batch.keys.resize(counts.keys);
+  batch.pin_ids.resize(counts.pins);
+  batch.pin_key_offsets.resize(counts.pins);
+}
+
+void BatchPreparer::add_member(ByteView payload, PreparedBatch& batch) {
+  const HintCounts previous_counts = count_hints(batch);
+  PreparedMember& member = batch.members.emplace_back();
+  member.first_command = batch.commands.size();
+  member.is_well_formed = parse_member(payload, member, batch);
+  if (!member.is_well_formed) {
+    member.command_count = 0;
+    truncate_hints(previous_counts, batch);
+  }
+  batch.commands = {batch.command_storage.data(), member.first_command + member.command_count};
+}
+
+bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, PreparedBatch& batch) {
   size_t prefetched_bytes = 0;
   const auto prefetch_payload = [&](size_t end_offset) {
     for (end_offset = std::min(end_offset, payload.size()); prefetched_bytes < end_offset;
@@ -83,23 +113,23 @@ bool BatchPreparer::parse_payload(PreparedBatch& batch) {
   prefetch_payload(kPrefetchBytes);
 
   ByteReader reader(payload);
-  if (!reader.read(batch.header) || batch.header.version != kBatchFormatVersion ||
-      batch.header.kind > BatchKind::kControl) {
+  if (!reader.read(member.header) || member.header.version != kBatchFormatVersion ||
+      member.header.kind > BatchKind::kControl) {
     return false;
   }
-  if (batch.header.kind == BatchKind::kControl) {
-    return reader.read(batch.retention) && reader.get_remainder().empty();
+  if (member.header.kind == BatchKind::kControl) {
+    return reader.read(member.retention) && reader.get_remainder().empty();
   }
   HintCollector collector(batch);
   size_t result_bytes = sizeof(BatchOutcome);
-  size_t command_count = 0;
-  HintCounts counts;
-  for (; !reader.get_remainder().empty(); ++command_count) {
-    if (command_count % 4 == 0) {
+  HintCounts counts = count_hints(batch);
+  for (; !reader.get_remainder().empty(); ++member.command_count) {
+    if (member.command_count % 4 == 0) {
       prefetch_payload(payload.size() - reader.get_remainder().size() + kPrefetchBytes);
     }
-    if (command_count == batch.command_storage.size()) batch.command_storage.emplace_back();
-    PreparedCommand& command = batch.command_storage[command_count];
+    const size_t index = member.first_command + member.command_count;
+    if (index == batch.command_storage.size()) batch.command_storage.emplace_back();
+    PreparedCommand& command = batch.command_storage[index];
     const ByteView canonical = reader.read_raw(reader.read_varint());
     if (!reader.is_ok() || !commands_.decode_command(canonical, command.parsed)) return false;
     const CommandSpec& spec = *command.parsed.spec;
@@ -111,7 +141,6 @@ bool BatchPreparer::parse_payload(PreparedBatch& batch) {
       if (!spec.is_write() || spec.opcode == kRequestCancelOpcode) {
         wildcard_indexes_.push_back(counts.requests);
       }
-      ++counts.requests;
       const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
       reader.read_raw(is_deferrable ? sizeof(kDeferrableMarker) : 0);
       batch.is_deferrable.push_back(is_deferrable ? 1 : 0);
@@ -121,11 +150,8 @@ bool BatchPreparer::parse_payload(PreparedBatch& batch) {
     if (spec.opcode >= kFirstApplicationOpcode) {
       commands_.get_state_machine().prefetch_keys(command.parsed, collector);
     }
-    counts.keys = static_cast<uint32_t>(batch.keys.size());
-    counts.pins = static_cast<uint32_t>(batch.pin_ids.size());
-    command.end = counts;
+    command.end = counts = count_hints(batch);
   }
-  batch.commands = {batch.command_storage.data(), command_count};
   return true;
 }
 

@@ -29,13 +29,21 @@ struct PreparedCommand {
   ParsedCommand parsed;
 };
 
-// The part of executing a batch that does not depend on the state: validation and hashing.
+// One proxy's batch within a log entry.
+struct PreparedMember {
+  bool is_well_formed = false;  // Otherwise it has no commands.
+  BatchHeader header;
+  DedupRetention retention;  // Of a control batch.
+  size_t first_command = 0;
+  size_t command_count = 0;
+};
+
+// The part of executing a batch or a batch group that does not depend on the state: validation and
+// hashing.
 struct PreparedBatch {
   SharedBytes payload;
-  bool is_well_formed = false;
-  BatchHeader header;
-  DedupRetention retention;                   // Of a control batch.
-  std::span<const PreparedCommand> commands;  // Empty unless the batch is well-formed.
+  std::vector<PreparedMember> members;        // Exactly one, unless the payload is a group.
+  std::span<const PreparedCommand> commands;  // Of all members.
 
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;
@@ -62,7 +70,10 @@ class BatchPreparer {
   void prepare_batch(const SharedBytes& payload, PreparedBatch& batch);
 
  private:
-  bool parse_payload(PreparedBatch& batch);
+  void add_member(ByteView payload, PreparedBatch& batch);
+  bool parse_member(ByteView payload, PreparedMember& member, PreparedBatch& batch);
+  HintCounts count_hints(const PreparedBatch& batch) const;
+  void truncate_hints(HintCounts counts, PreparedBatch& batch);
   void hash_pin_ids(PreparedBatch& batch);
 
   const CommandTable& commands_;

@@ -4,12 +4,16 @@
 
 namespace cidrel {
 
+void Transaction::begin_entry(Position collision_threshold) {
+  collision_threshold_ = collision_threshold;
+  redo_log_.clear();
+  undo_log_.clear();
+}
+
 void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids) {
   floor_ = floor;
   threshold_ = threshold;
   may_expire_ids_ = may_expire_ids;
-  redo_log_.clear();
-  undo_log_.clear();
 }
 
 std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {

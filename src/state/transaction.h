@@ -10,16 +10,18 @@
 
 namespace cidrel {
 
-// The reads and mutations of one batch, on the state table and the deduplication index. It records
-// the table's mutations and their inverses.
+// The reads and mutations of one log entry, on the state table and the deduplication index. It
+// records the table's mutations and their inverses.
 class Transaction final : public StateWriter {
  public:
   // The table may be replaced between batches.
   Transaction(const KeyHasher& hasher, const std::unique_ptr<StateTable>& table, DedupIndex& index)
       : hasher_(hasher), table_(table), index_(index) {}
 
-  // Clears both logs. The batch sees the request IDs after `threshold`. The index of every
-  // replica has those after `floor`.
+  // Clears both logs. `collision_threshold` is that of the entry's DeferralRule.
+  void begin_entry(Position collision_threshold);
+  // The batch sees the request IDs after `threshold`, which is at most the collision threshold. The
+  // index of every replica has those after `floor`.
   void begin_batch(Position threshold, Position floor, bool may_expire_ids);
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
@@ -38,7 +40,7 @@ class Transaction final : public StateWriter {
   std::optional<RequestRecord> find_request(const DedupKey& key);
   // Follows the command's find_request(), with the same `key`.
   Collision find_collision(const DedupKey& key) const {
-    return may_collide_ ? index_.find_collision(key, threshold_) : Collision::kNone;
+    return may_collide_ ? index_.find_collision(key, collision_threshold_) : Collision::kNone;
   }
   // Whether the batch would see an earlier record of the ID, had `record` not replaced it.
   bool hides_visible_record(const RequestRecord& record) const {
@@ -65,6 +67,7 @@ class Transaction final : public StateWriter {
   const std::unique_ptr<StateTable>& table_;
   DedupIndex& index_;
 
+  Position collision_threshold_;
   Position threshold_;
   Position floor_;
   bool may_expire_ids_ = false;
