@@ -23,6 +23,24 @@
 #define AT(v, r) ((v) * REPLICAS + (r))
 #define NONE 255
 
+/* Views after the first may have a designated quorum in the code. Here each view's is a parameter, a
+ * set of replicas or 0 for the super-quorum, and all replicas start with view 0 installed. */
+#ifndef DESIGNATED_0
+#define DESIGNATED_0 0
+#endif
+#ifndef DESIGNATED_1
+#define DESIGNATED_1 0
+#endif
+#define DESIGNATED(v) ((v) == 0 -> DESIGNATED_0 : DESIGNATED_1)
+#ifdef BUG_BOTH_FAST_QUORUMS
+#define ACCEPTS_SUPER_QUORUM(v) 1
+#else
+#define ACCEPTS_SUPER_QUORUM(v) (DESIGNATED(v) == 0)
+#endif
+#define IS_FAST_QUORUM(set, v) \
+  ((DESIGNATED(v) != 0 && ((set) & DESIGNATED(v)) == DESIGNATED(v)) || \
+   (ACCEPTS_SUPER_QUORUM(v) && COUNT(set) >= FAST_QUORUM))
+
 mtype = { FOLLOWING, LEADING, CHANGING_VIEW, RECOVERING }
 
 /* Replicas. Releases and syncs change `log` and `synced`, and reach the disk with a later flush. */
@@ -47,7 +65,7 @@ byte vote_log[REPLICAS], vote_vector[REPLICAS], acknowledgers;
 #define TARGET_VIEW (target / KEYS)
 
 byte crash_count, wiped;
-hidden byte i, k, count, best, chosen, merged;
+hidden byte i, k, count, best, chosen, merged, witnesses, threshold;
 
 /* The promise: every later view starts with the log that a committed result was computed on. */
 inline check_commit() {
@@ -60,7 +78,7 @@ inline check_commit() {
   }
   if
   :: result_log != 0 &&
-     (COUNT(chosen | acknowledgers) >= FAST_QUORUM || COUNT(acknowledgers) >= MAJORITY) ->
+     (IS_FAST_QUORUM(chosen | acknowledgers, TARGET_VIEW) || COUNT(acknowledgers) >= MAJORITY) ->
 #ifdef PROBE_COMMIT_THEN_VIEW_CHANGE
     assert(AFTER(started_views, TARGET_VIEW) == 0 || COUNT(wiped) < WIPES);
 #endif
@@ -176,15 +194,24 @@ inline start_view(r, members) {
       :: else
       fi
     }
+    witnesses = members;
+    threshold = REBUILD_THRESHOLD + COUNT(members) - MAJORITY;
+#ifndef BUG_THRESHOLD_REBUILD
+    if
+    :: DESIGNATED(sent_normal_view[AT(view[r], best)]) != 0 ->
+      witnesses = members & DESIGNATED(sent_normal_view[AT(view[r], best)]);
+      threshold = COUNT(witnesses)
+    :: else
+    fi;
+#endif
     chosen = sent_synced[AT(view[r], best)];
     for (k : 0 .. KEY_COUNT - 1) {
       count = 0;
       for (i : 0 .. REPLICAS - 1) {
-        count = count + (HAS(members, i) && HAS(sent_log[AT(view[r], i)], k) &&
+        count = count + (HAS(witnesses, i) && HAS(sent_log[AT(view[r], i)], k) &&
                          sent_normal_view[AT(view[r], i)] == sent_normal_view[AT(view[r], best)])
       }
-      chosen = chosen | ((BIT(k) > sent_synced[AT(view[r], best)] &&
-                          count >= REBUILD_THRESHOLD + COUNT(members) - MAJORITY) << k)
+      chosen = chosen | ((BIT(k) > sent_synced[AT(view[r], best)] && count >= threshold) << k)
     }
     assert(!HAS(started_views, view[r]));
     /* A stale view may lack what a later view has committed; it can no longer commit itself. */

@@ -87,7 +87,7 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
       {"late-skew", [](BenchOptions& options) { options.faults = {"skew"}; }},
       {"late-spikes", [](BenchOptions& options) { options.faults = {"spikes"}; }},
       {"late-batches", [](BenchOptions& options) {
-         options.settings = {"ordering=deadline", "protocol.injected_late_percent=5"};
+         options.settings = {"enable_faults=true", "ordering=deadline", "protocol.injected_late_percent=5"};
        }},
       {"lossy", [](BenchOptions& options) { options.faults = {"loss"}; }},
       {"zone-down", [](BenchOptions& options) { options.faults = {"kill-followers"}; }},

@@ -131,6 +131,9 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   if (const Status status = check_replica_count(replica_tables.size()); !status) {
     reader.reject_key("replicas", status.get_error().message);
   }
+  if (config.protocol.injected_late_percent > 0 && !config.enable_faults) {
+    reader.reject_key("protocol.injected_late_percent", "needs enable_faults = true");
+  }
   CIDREL_RETURN_IF_ERROR(reader.finish());
 
   NodeRegistry registry;

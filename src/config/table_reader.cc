@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "config/option_list.h"
+#include "config/removed_keys.h"
 
 namespace cidrel {
 
@@ -106,6 +107,12 @@ Status TableReader::check_keys(const toml::table& table, const std::string& pref
     const bool has_dot = name.str().find('.') != std::string_view::npos;
     const std::string key = prefix + (has_dot ? quote_string(name.str()) : std::string(name.str()));
     if (known_keys_.contains(key)) continue;
+    if (const auto* removed = std::ranges::find(kRemovedKeys, key, &RemovedKey::key);
+        removed != std::end(kRemovedKeys)) {
+      return make_source_error(
+          name.source(), fmt::format("{} was removed in release {}; delete it from the file: {}",
+                                     key, removed->release, removed->reason));
+    }
     const auto first_member = known_keys_.lower_bound(key + '.');
     if (node.is_table() && first_member != known_keys_.end() &&
         first_member->starts_with(key + '.')) {

@@ -29,8 +29,9 @@ class Batch : public std::enable_shared_from_this<Batch> {
   WalSequence payload_sequence;
   // The newest key under which the batch is in the early buffer or the log.
   std::optional<OrderKey> key;
-  // The proxy sent it to the leader alone, and expects no answer from the followers.
-  bool is_forwarded = false;
+  // These replicas get the payload from the leader, and send the proxy no acknowledgement. For a
+  // batch group, that is all of them. A follower knows only its own bit.
+  uint8_t skipped_replicas = 0;
   bool is_in_late_buffer = false;
   bool was_synced = false;  // Since it last entered the late buffer.
 

@@ -12,12 +12,12 @@ enum class CommitPath { kFast, kSlow };
 class CommitTracker {
  public:
   void add_result(const BatchResult& result) {
-    result_ = {result.index, result.hash, Bytes(result.results)};
+    result_ = {result.index, result.hash, Bytes(result.results), result.designated_quorum};
   }
   // A replica votes again after a sync has repaired its log. Only the last vote can match, but
   // votes may be reordered, so one that matches is never replaced.
   void add_vote(ReplicaIndex replica, Hash128 hash) {
-    if (!result_ || votes_[replica] != result_->hash) votes_[replica] = hash;
+    if (!is_matching(replica)) votes_[replica] = hash;
   }
 
   bool has_result() const { return result_.has_value(); }
@@ -31,17 +31,17 @@ class CommitTracker {
     ReplicaMask matching = 0;
     ReplicaMask covering = 0;
     for_each_replica(quorums.get_all_replicas(), [&](ReplicaIndex replica) {
-      if (votes_[replica] == result_->hash) matching |= get_mask(replica);
+      if (is_matching(replica)) matching |= get_mask(replica);
       if (sync_points[replica] >= result_->index) covering |= get_mask(replica);
     });
-    if (matching != 0 && count_replicas(matching | covering) >= quorums.get_fast_quorum()) {
+    if (matching != 0 && quorums.is_fast_quorum(matching | covering, result_->designated_quorum)) {
       return CommitPath::kFast;
     }
     if (count_replicas(covering) >= quorums.get_majority()) return CommitPath::kSlow;
     return std::nullopt;
   }
 
-  // The leader's majority may include replicas that this proxy cannot hear.
+  // A replica's majority may include replicas that this proxy cannot hear.
   bool is_covered_by(LogIndex commit_point) const {
     return result_ && result_->index <= commit_point;
   }
@@ -56,9 +56,14 @@ class CommitTracker {
  private:
   struct LeaderResult {
     LogIndex index;
-    Hash128 hash;
+    std::optional<Hash128> hash;
     Bytes results;
+    ReplicaMask designated_quorum;
   };
+
+  bool is_matching(ReplicaIndex replica) const {
+    return result_ && result_->hash && votes_[replica] == result_->hash;
+  }
 
   std::optional<LeaderResult> result_;
   PerReplica<std::optional<Hash128>> votes_;

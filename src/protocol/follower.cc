@@ -15,14 +15,17 @@ constexpr int kMaxSyncedEntriesPerPoll = 1024;
 
 Follower::Follower(ReplicaContext& context, ProxyTable& proxies)
     : context_(context),
+      proxies_(proxies),
       voter_(context, proxies),
+      acknowledgements_(context.quorums),
+      responder_(proxies),
       fetcher_(context, context.get_leader(), context.log.get_sync_point() + 1),
       first_hash_(context.log.get_point(context.log.get_sync_point()).hash) {}
 
 void Follower::handle_submit(const Submit& submit) {
   const BatchId id{submit.header.incarnation, submit.sequence};
   const BatchPointer batch = context_.pool->intern(id, submit.payload);
-  batch->is_forwarded = false;
+  batch->skipped_replicas = 0;
   if (batch->key && batch->key->view == context_.get_view()) {
     if (const auto index = context_.log.find_index(*batch->key)) voter_.repeat_vote(*index);
     return;
@@ -73,7 +76,10 @@ void Follower::handle_sync(const Sync& sync) {
     leader_time_ = {sync.sent, context_.now.monotonic};
   }
   leader_commit_point_ = std::max(leader_commit_point_, sync.commit_point);
-  if (sync.needs_prompt_ack) awaited_index_ = std::max(awaited_index_, sync.last_index);
+  if (sync.ack_destinations[context_.self] != 0 && sync.last_index > awaited_index_) {
+    ack_destinations_ = sync.ack_destinations[context_.self];
+    awaited_index_ = sync.last_index;
+  }
   fetcher_.extend_target(sync.last_index);
   fetcher_.handle_sync(sync);
 }
@@ -105,6 +111,17 @@ void Follower::poll() {
        context_.is_due(last_ack_time_ + (needs_sync_ ? kSyncRequestInterval : kAckInterval)))) {
     send_sync_ack();
   }
+  answer_committed_groups();
+}
+
+// The log's own commit point follows the leader's alone: a follower that trimmed its log beyond the
+// leader's commit point would make the leader resign.
+void Follower::answer_committed_groups() {
+  acknowledgements_.record(context_.self, voter_.get_durable_sync_point());
+  const LogIndex commit_point =
+      std::max(leader_commit_point_, acknowledgements_.get_majority_index());
+  proxies_.set_known_commit_point(commit_point);
+  responder_.answer_through(commit_point);
 }
 
 void Follower::apply_synced_entries() {
@@ -143,12 +160,13 @@ void Follower::apply_synced_entries() {
 }
 
 void Follower::send_sync_ack() {
+  const ReplicaMask destinations = get_mask(context_.get_leader()) |
+                                   (reported_sync_point_ < awaited_index_ ? ack_destinations_ : 0);
   reported_sync_point_ = voter_.get_durable_sync_point();
   last_ack_time_ = context_.now.monotonic;
   const SyncAck ack{context_.get_view(), reported_sync_point_, std::exchange(needs_sync_, false),
                     std::exchange(has_near_miss_, false)};
-  if (context_.get_leader() != context_.self)
-    context_.outbox.send(PeerId{context_.get_leader()}, ack);
+  context_.outbox.multicast(destinations & context_.peers.get_all(), ack);
 }
 
 }  // namespace cidrel

@@ -2,7 +2,9 @@
 
 #include <optional>
 
+#include "protocol/acknowledgement_table.h"
 #include "protocol/log_fetcher.h"
+#include "protocol/responder.h"
 #include "protocol/voter.h"
 
 namespace cidrel {
@@ -17,6 +19,10 @@ class Follower {
   void handle_submit(const Submit& submit);
   void handle_restamp(const Restamp& restamp);
   void handle_sync(const Sync& sync);
+  void handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
+    acknowledgements_.record(source, ack.durable_sync_point);
+  }
+  void handle_group_results(const GroupResults& results) { responder_.hold_results(results); }
   void poll();
   void send_sync_ack();
 
@@ -28,9 +34,13 @@ class Follower {
  private:
   bool try_accept(const OrderKey& key, const BatchPointer& batch);
   void apply_synced_entries();
+  void answer_committed_groups();
 
   ReplicaContext& context_;
+  ProxyTable& proxies_;
   Voter voter_;
+  AcknowledgementTable acknowledgements_;
+  Responder responder_;
   LogFetcher fetcher_;
   Hash128 first_hash_;
   bool has_contradiction_ = false;
@@ -43,7 +53,9 @@ class Follower {
   // A late batch that the leader has probably restamped, and how long to wait for the announcement.
   std::optional<std::pair<BatchId, MonotonicTime>> awaited_restamp_;
   LogIndex reported_sync_point_;
-  LogIndex awaited_index_;  // The leader needs acknowledgements through it at once.
+  // These responders need acknowledgements through the index at once.
+  ReplicaMask ack_destinations_ = 0;
+  LogIndex awaited_index_;
   MonotonicTime last_ack_time_;
 };
 

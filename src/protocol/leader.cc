@@ -1,9 +1,9 @@
 #include "protocol/leader.h"
 
 #include <algorithm>
-#include <span>
 
 #include "base/coverage.h"
+#include "protocol/designated_quorum.h"
 
 namespace cidrel {
 namespace {
@@ -11,8 +11,10 @@ namespace {
 constexpr Duration kPromptSyncPeriod = 300us;
 // A follower that trails the commit point by this long is down or catching up, and cannot vote.
 constexpr Duration kLagCheckInterval = 3ms;
-// Load lengthens round trips, and must not end forwarding by that alone.
-constexpr int kForwardingHysteresis = 3;
+// After a lost sync all followers are active for this long, so that commits go on while one of them
+// repairs a gap (journal/loss-and-lag.md).
+constexpr Duration kGapPeriod = 10ms;
+constexpr Duration kDesignatedQuorumTimeout = 200ms;
 
 }  // namespace
 
@@ -21,30 +23,60 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       proxies_(proxies),
       executor_(executor),
       voter_(context, proxies),
-      controller_(context.options, context.now.monotonic, context.last_policy),
+      controller_(context.options, context.now.monotonic, context.last_policy,
+                  context.metadata.get().designated_quorum),
       view_start_index_(context.log.get_sync_point()),
-      sync_sender_(context, acknowledged_indexes_),
-      answered_index_(view_start_index_) {
+      acknowledgements_(context.quorums),
+      active_quorum_(context),
+      sync_sender_(context, active_quorum_),
+      grouper_(context, proxies),
+      best_quorum_time_(context.now.monotonic) {
   tick();
   proxies_.queue_reply_to_all();
 }
 
 void Leader::handle_submit(const Submit& submit) {
   context_.clock.absorb_backward_jump(context_.now);
+  if (!submit.responder) {
+    order_batch(submit);
+  } else if (*submit.responder < context_.quorums.get_replica_count()) {
+    add_to_group(submit);
+  }
+}
+
+bool Leader::admit_batch(const Submit& submit) {
+  if (!has_capacity()) {
+    CIDREL_PROBE("protocol.leader_backpressure");
+    ++context_.counters.refused_batches;
+    return false;
+  }
+  controller_.note_batch(submit);
+  proxies_.note_held_batch({submit.header.incarnation, submit.sequence});
+  return true;
+}
+
+void Leader::add_to_group(const Submit& submit) {
+  const BatchId id{submit.header.incarnation, submit.sequence};
+  if (grouper_.answer_if_known(id) || !admit_batch(submit)) return;
+  active_quorum_.note_responder(*submit.responder);
+  grouper_.add_batch(id, *submit.responder, submit.payload);
+  if (grouper_.is_open_group_full()) close_group();
+}
+
+void Leader::close_group() {
+  const BatchPointer group = grouper_.close_group();
+  context_.log.accept(restamp(group->id, 0ns), group);
+}
+
+void Leader::order_batch(const Submit& submit) {
   const BatchId id{submit.header.incarnation, submit.sequence};
   const BatchPointer batch = context_.pool->intern(id, submit.payload);
   if (batch->key && batch->key->view == context_.get_view()) {
     answer_resent_batch(*batch->key);
     return;
   }
-  if (!has_capacity()) {
-    CIDREL_PROBE("protocol.leader_backpressure");
-    ++context_.counters.refused_batches;
-    return;
-  }
-  controller_.note_batch(context_.now.monotonic, submit);
-  proxies_.note_held_batch(id);
-  batch->is_forwarded = submit.needs_forwarding;
+  if (!admit_batch(submit)) return;
+  batch->skipped_replicas = submit.skipped_replicas & context_.peers.get_all();
 
   const ClusterTime now = context_.get_cluster_time();
   OrderKey key{context_.get_view(), submit.deadline.value_or(now), id};
@@ -57,7 +89,8 @@ void Leader::handle_submit(const Submit& submit) {
     ++context_.counters.late_batches;
     if (submit.deadline > now - kMaxMargin) controller_.note_miss();
     key = restamp(id, announcement_delay_);
-    context_.outbox.multicast(context_.peers.get_all(), Restamp{key});
+    context_.outbox.multicast(context_.peers.get_all() & ~ReplicaMask{batch->skipped_replicas},
+                              Restamp{key});
   } else {
     key = restamp(id, 0ns);
   }
@@ -90,21 +123,45 @@ void Leader::answer_resent_batch(const OrderKey& key) {
 }
 
 void Leader::handle_probe(const Probe& probe) {
-  if (probe.needs_sync) request_prompt_syncs();
+  if (!probe.needs_sync) return;
+  request_prompt_syncs();
+  grouper_.answer_uncommitted_batches(probe.header.incarnation);
 }
 
 void Leader::handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
-  acknowledged_indexes_[source] = std::max(acknowledged_indexes_[source], ack.durable_sync_point);
+  acknowledgements_.record(source, ack.durable_sync_point);
+  active_quorum_.note_acknowledgement(source, ack.durable_sync_point);
   if (ack.has_near_miss) controller_.note_miss();
   if (ack.needs_sync) request_prompt_syncs();
 }
 
 void Leader::request_prompt_syncs() {
-  sync_sender_.request_prompt_syncs(kPromptSyncPeriod + announcement_delay_);
+  sync_sender_.await_sync(context_.peers.get_all());
+  prompt_sync_end_time_ = context_.now.monotonic + kPromptSyncPeriod + announcement_delay_;
 }
 
 void Leader::poll() {
   context_.clock.absorb_backward_jump(context_.now);
+  active_quorum_.update();
+  if (grouper_.has_open_group() && context_.is_due(sync_sender_.get_next_sync_time())) {
+    close_group();
+  }
+  release_batches();
+  // Every commit needs this acknowledgement then, and it can share a flush and a packet.
+  const bool uses_deadlines = get_policy().uses_deadlines;
+  if (!uses_deadlines) voter_.acknowledge_sync_point();
+
+  voter_.poll(executor_.get_executed_index());
+  advance_commit_point();
+  const bool has_sent_sync = sync_sender_.poll();
+  if (has_sent_sync && uses_deadlines) acknowledge_sync_point();
+  grouper_.collect_results(executor_.get_executed_index());
+  // An open group's sync is about to leave, and these messages can share its packets.
+  if (has_sent_sync || !grouper_.has_open_group()) inform_responders();
+  grouper_.answer_committed_batches();
+}
+
+void Leader::release_batches() {
   ReplicaLog& log = context_.log;
   const MonotonicTime now = context_.now.monotonic;
   const ClusterTime cluster_now = context_.get_cluster_time();
@@ -112,19 +169,29 @@ void Leader::poll() {
   while (log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
-    if (uses_deadlines) voter_.vote(log.get_last_index());
+    bool needs_all_followers = now < prompt_sync_end_time_;
+    if (grouper_.note_entry(entry.key.batch_id, log.get_last_index())) {
+      last_group_index_ = log.get_last_index();
+      sync_sender_.await_sync(active_quorum_.get_active_followers());
+      needs_all_followers |= context_.last_key_request_time > now - kGapPeriod;
+    } else {
+      if (uses_deadlines) voter_.vote(log.get_last_index());
+      needs_all_followers |= !uses_deadlines || lacks_fast_quorum_;
+    }
+    if (needs_all_followers) sync_sender_.await_sync(context_.peers.get_all());
   }
-  // Every commit needs this acknowledgement then, and it can share a flush and a packet.
-  if (!uses_deadlines) voter_.acknowledge_sync_point();
-  if (const auto deadline = log.get_next_deadline())
+  if (const auto deadline = log.get_next_deadline()) {
     context_.wake_at(now + (*deadline - cluster_now));
-
-  voter_.poll(executor_.get_executed_index());
-  advance_commit_point();
-  answer_forwarded_batches();
-  if (sync_sender_.poll(get_policy(), !uses_deadlines || lacks_fast_quorum_) && uses_deadlines) {
-    acknowledge_sync_point();
   }
+}
+
+void Leader::inform_responders() {
+  grouper_.send_results();
+  if (reported_sync_point_ >= std::min(voter_.get_durable_sync_point(), last_group_index_)) return;
+  reported_sync_point_ = voter_.get_durable_sync_point();
+  context_.outbox.multicast(
+      active_quorum_.get_ack_destinations()[context_.self] & context_.peers.get_all(),
+      SyncAck{context_.get_view(), reported_sync_point_});
 }
 
 void Leader::send_sync() {
@@ -138,41 +205,28 @@ void Leader::acknowledge_sync_point() {
   context_.wake_at(context_.now.monotonic);
 }
 
-void Leader::answer_forwarded_batches() {
-  ReplicaLog& log = context_.log;
-  answered_index_ = std::max(answered_index_, log.get_base_index());
-  while (answered_index_ < std::min(log.get_commit_point(), executor_.get_executed_index())) {
-    const ReplicaLog::Entry& entry = log.get_entry(++answered_index_);
-    if (!entry.is_forwarded) continue;
-    CIDREL_PROBE("protocol.forwarded_batch_committed");
-    proxies_.queue_reply(entry.key.batch_id.proxy_incarnation);
-  }
-}
-
 void Leader::advance_commit_point() {
-  acknowledged_indexes_[context_.self] = voter_.get_durable_sync_point();
-  PerReplica<LogIndex> indexes = acknowledged_indexes_;
-  const auto majority_index = indexes.begin() + context_.quorums.get_fault_limit();
-  std::nth_element(indexes.begin(), majority_index, indexes.end(), std::greater<>());
-  context_.log.advance_commit_point(*majority_index);
+  if (acknowledgements_[context_.self] < context_.log.get_sync_point()) {
+    active_quorum_.note_sync(context_.self, context_.log.get_sync_point());
+  }
+  handle_sync_ack(context_.self, {.durable_sync_point = voter_.get_durable_sync_point()});
+  context_.log.advance_commit_point(acknowledgements_.get_majority_index());
 }
 
-void Leader::check_follower_distance(ReplicaMask followers) {
-  const Duration limit =
-      context_.options.forwarding_round_trip * (are_followers_near_ ? kForwardingHysteresis : 1);
-  const ReplicaMask near_followers = context_.peers.select([&](const Peer& peer) {
-    const Duration round_trip = peer.round_trip.get_low_quantile();
-    return round_trip > 0ns && round_trip < limit;
-  });
-  are_followers_near_ = limit > 0ns && (followers & ~near_followers) == 0 &&
-                        count_replicas(followers) >= context_.quorums.get_fault_limit();
+bool Leader::is_fast_quorum(ReplicaMask replicas) const {
+  return context_.quorums.is_fast_quorum(replicas, context_.metadata.get().designated_quorum);
+}
+
+bool Leader::needs_new_view() const {
+  return context_.now.monotonic - best_quorum_time_ > kDesignatedQuorumTimeout;
 }
 
 void Leader::check_follower_lag() {
-  const auto current_count = std::ranges::count_if(
-      std::span(acknowledged_indexes_).first(context_.quorums.get_replica_count()),
-      [&](LogIndex index) { return index >= checked_commit_point_; });
-  lacks_fast_quorum_ = current_count < context_.quorums.get_fast_quorum();
+  ReplicaMask current_replicas = 0;
+  for_each_replica(context_.quorums.get_all_replicas(), [&](ReplicaIndex replica) {
+    if (acknowledgements_[replica] >= checked_commit_point_) current_replicas |= get_mask(replica);
+  });
+  lacks_fast_quorum_ = !is_fast_quorum(current_replicas);
   checked_commit_point_ = context_.log.get_commit_point();
   next_lag_check_time_ = context_.now.monotonic + kLagCheckInterval;
 }
@@ -180,16 +234,15 @@ void Leader::check_follower_lag() {
 void Leader::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= next_lag_check_time_) check_follower_lag();
+  if (!has_better_designated_quorum(context_)) best_quorum_time_ = now;
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;
   });
-  check_follower_distance(followers);
-  const uint32_t lagging_count =
-      count_replicas(followers & context_.peers.select(
-                                     [](const Peer& peer) { return peer.heartbeat.is_lagging; }));
-  const uint32_t current_count = count_replicas(followers) + 1 - lagging_count;
-  controller_.update(now, {current_count >= context_.quorums.get_fast_quorum(), lagging_count,
-                           are_followers_near_, context_.wal.is_flush_awaited()});
+  const ReplicaMask lagging_followers =
+      context_.peers.select([](const Peer& peer) { return peer.heartbeat.is_lagging; });
+  controller_.update(now,
+                     is_fast_quorum((followers & ~lagging_followers) | get_mask(context_.self)),
+                     context_.wal.is_flush_awaited() ? context_.wal.get_flush_time() : 0ns);
   proxies_.set_policy(get_policy());
 
   std::vector<Duration> delays{0ns};
@@ -200,7 +253,11 @@ void Leader::tick() {
   const size_t quorum = std::min<size_t>(delays.size(), context_.quorums.get_fast_quorum());
   announcement_delay_ = std::min(delays[quorum - 1] + get_policy().margin_us * 1us,
                                  context_.options.get_max_hold() / 2);
+  propose_control_batch();
+}
 
+void Leader::propose_control_batch() {
+  const MonotonicTime now = context_.now.monotonic;
   if (now < next_control_time_ || executor_.get_executed_index() < context_.log.get_sync_point() ||
       !has_capacity()) {
     return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "protocol/acknowledgement_table.h"
+#include "protocol/batch_grouper.h"
 #include "protocol/log_executor.h"
 #include "protocol/ordering_controller.h"
 #include "protocol/sync_sender.h"
@@ -25,18 +27,27 @@ class Leader {
 
   LogIndex get_view_start_index() const { return view_start_index_; }
   const SubmitPolicy& get_policy() const { return controller_.get_policy(); }
+  // Whether this replica should start another view, to change the designated quorum.
+  bool needs_new_view() const;
 
  private:
   bool has_capacity() const;
   // Returns the first key for `batch_id` that can be accepted with a deadline `delay` from now.
   OrderKey restamp(BatchId batch_id, Duration delay) const;
+  void order_batch(const Submit& submit);
+  void add_to_group(const Submit& submit);
+  // Returns false if the leader has no capacity for the batch.
+  bool admit_batch(const Submit& submit);
+  void close_group();
+  void release_batches();
   void answer_resent_batch(const OrderKey& key);
   void request_prompt_syncs();
   void advance_commit_point();
   void acknowledge_sync_point();
-  void answer_forwarded_batches();
+  void inform_responders();
+  void propose_control_batch();
   void check_follower_lag();
-  void check_follower_distance(ReplicaMask followers);
+  bool is_fast_quorum(ReplicaMask replicas) const;
 
   ReplicaContext& context_;
   ProxyTable& proxies_;
@@ -44,10 +55,14 @@ class Leader {
   Voter voter_;
   OrderingController controller_;
   LogIndex view_start_index_;
-  PerReplica<LogIndex> acknowledged_indexes_{};
+  AcknowledgementTable acknowledgements_;
+  ActiveQuorum active_quorum_;
   SyncSender sync_sender_;
-  LogIndex answered_index_;  // Forwarded batches through it have been answered.
-  bool are_followers_near_ = false;
+  BatchGrouper grouper_;
+  LogIndex last_group_index_;
+  LogIndex reported_sync_point_;        // To the responders.
+  MonotonicTime prompt_sync_end_time_;  // Until then, every follower gets every sync at once.
+  MonotonicTime best_quorum_time_;      // When the designated quorum was last good enough.
   bool lacks_fast_quorum_ = false;
   LogIndex checked_commit_point_;
   MonotonicTime next_lag_check_time_;

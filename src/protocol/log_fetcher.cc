@@ -26,7 +26,9 @@ void send_forwarded_payloads(ReplicaContext& context, ReplicaIndex destination,
        ++index) {
     const ReplicaLog::Entry& entry = context.log.get_entry(index);
     total_bytes += entry.get_payload().size();
-    if (!entry.is_forwarded || total_bytes > kMaxPayloadBytesPerAnswer) return;
+    if (!contains_replica(entry.skipped_replicas, destination) ||
+        total_bytes > kMaxPayloadBytesPerAnswer)
+      return;
     context.outbox.send(PeerId{destination},
                         ForwardedBatch{entry.key.batch_id, entry.get_payload()});
   }
@@ -43,7 +45,8 @@ Sync make_sync(ReplicaContext& context, LogIndex first_index, uint64_t max_count
             .commit_point = log.get_commit_point(),
             .last_index = last.index,
             .last_hash = last.hash,
-            .sent = context.get_cluster_time()};
+            .sent = context.get_cluster_time(),
+            .designated_quorum = context.metadata.get().designated_quorum};
   const uint64_t count = std::min(max_count, last.index + 1 - first_index);
   sync.keys.reserve(count);
   for (uint64_t offset = 0; offset < count; ++offset) {

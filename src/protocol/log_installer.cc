@@ -18,6 +18,7 @@ LogInstaller::LogInstaller(ReplicaContext& context, ReplicaIndex source, LogInde
 
 void LogInstaller::handle_sync(const Sync& sync) {
   source_commit_point_ = std::max(source_commit_point_, sync.commit_point);
+  designated_quorum_ = sync.designated_quorum;
   fetcher_.handle_sync(sync);
 }
 
@@ -57,9 +58,10 @@ LogInstaller::Progress LogInstaller::poll() {
   return Progress::kFetching;
 }
 
-void install_view(ReplicaContext& context) {
+void install_view(ReplicaContext& context, uint8_t designated_quorum) {
   Metadata& metadata = context.metadata.modify();
   metadata.last_normal_view = metadata.view;
+  metadata.designated_quorum = designated_quorum;
   metadata.is_complete = true;
   context.log.install_staged(metadata);
   context.commit_view = metadata.view;

@@ -28,6 +28,8 @@ class LogInstaller {
 
   LogFetcher& get_fetcher() { return fetcher_; }
   LogIndex get_target_index() const { return target_index_; }
+  // Of the source's last normal view, once poll() has returned kStaged.
+  uint8_t get_designated_quorum() const { return designated_quorum_; }
 
  private:
   bool is_unverifiable() const;
@@ -35,12 +37,13 @@ class LogInstaller {
   ReplicaContext& context_;
   LogIndex target_index_;
   LogIndex source_commit_point_;
+  uint8_t designated_quorum_ = 0;
   Hash128 first_hash_;
   LogFetcher fetcher_;
 };
 
 // Makes the staged entries the log of the current view, and that view the last normal one.
-void install_view(ReplicaContext& context);
+void install_view(ReplicaContext& context, uint8_t designated_quorum);
 // Stages the replica's own entries through `last_index`.
 void stage_own_entries(ReplicaContext& context, LogIndex last_index);
 

@@ -49,7 +49,8 @@ bool is_valid(const T& value) {
 }
 
 bool is_valid(const Submit& submit) {
-  return are_fields_valid(submit) && submit.payload.size() <= kMaxPayloadBytes;
+  return are_fields_valid(submit) &&
+         submit.payload.size() <= (submit.responder ? kMaxForwardedBytes : kMaxPayloadBytes);
 }
 bool is_valid(const Sync& sync) {
   return are_fields_valid(sync) && sync.first_index.value > 0 &&

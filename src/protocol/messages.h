@@ -31,23 +31,17 @@ struct ProxyHeader {
   CIDREL_FIELDS(incarnation, sent, relay)
 };
 
-// The proxy's newest commit, for the leader's OrderingController.
-struct CommitSample {
-  uint32_t latency_us = 0;
-  uint32_t queueing_us = 0;  // By how much recent round trips exceed the shortest.
-  bool had_deadline = false;
-  bool was_fast = false;
-  CIDREL_FIELDS(latency_us, queueing_us, had_deadline, was_fast)
-};
-
 struct Submit {
   ProxyHeader header;
   uint64_t sequence = 0;
   std::optional<ClusterTime> deadline;  // Without one, the leader orders the batch on arrival.
-  bool needs_forwarding = false;        // Only the leader was sent the batch.
-  std::optional<CommitSample> sample;
+  uint8_t skipped_replicas = 0;         // They get the payload from the leader.
+  // Asks for forwarding: only the leader was sent the batch, and this replica alone answers it.
+  std::optional<uint8_t> responder;
+  bool follows_slow_commit = false;  // The proxy's last commit had a deadline, and was not fast.
   ByteView payload;
-  CIDREL_FIELDS(header, sequence, deadline, needs_forwarding, sample, payload)
+  CIDREL_FIELDS(header, sequence, deadline, skipped_replicas, responder, follows_slow_commit,
+                payload)
 };
 
 // Asks for a Reply.
@@ -70,18 +64,19 @@ struct Vote {
 struct BatchResult {
   uint64_t sequence = 0;
   LogIndex index;
-  Hash128 hash;  // As in Vote.
+  std::optional<Hash128> hash;  // As in Vote. A member of a batch group has none.
   ByteView results;
-  CIDREL_FIELDS(sequence, index, hash, results)
+  uint8_t designated_quorum = 0;  // Of the view. See Quorums::is_fast_quorum().
+  CIDREL_FIELDS(sequence, index, hash, results, designated_quorum)
 };
 
 // How the leader asks proxies to submit.
 struct SubmitPolicy {
   bool uses_deadlines = true;
   uint32_t margin_us = 0;
-  uint32_t spacing_us = 0;       // Least time between two batches of one proxy.
-  bool uses_forwarding = false;  // Batches go to the leader alone, which answers at their commit.
-  CIDREL_FIELDS(uses_deadlines, margin_us, spacing_us, uses_forwarding)
+  bool uses_forwarding = false;  // For batches of at most kMaxForwardedBytes.
+  uint8_t designated_quorum = 0;
+  CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum)
 };
 
 struct Reply {
@@ -90,7 +85,7 @@ struct Reply {
   ReplicaState state = ReplicaState::kRestarting;
   View view;
   LogIndex durable_sync_point;  // The cumulative sync acknowledgement for `view`.
-  LogIndex commit_point;
+  LogIndex commit_point;        // It may exceed the sender's own log.
   Position commit_position;
   bool has_space = false;
   bool is_far_behind = false;  // It has no room for further batches, and will fetch them.
@@ -130,9 +125,11 @@ struct Heartbeat {
   bool is_leading = false;
   bool suspects_leader = false;  // The pre-vote. A leader that cannot serve sets it too.
   bool can_lead = false;
-  bool is_lagging = false;  // A follower that is far behind the leader.
+  bool is_lagging = false;     // A follower that is far behind the leader.
+  bool is_far_behind = false;  // As in Reply.
   bool needs_heartbeat = false;
   ReplicaMask reachable_replicas = 0;
+  PerReplica<uint32_t> round_trips_us{};
   LogIndex base_index;  // Entries through this index are no longer in memory.
   Hash128 base_hash;
   View commit_view;  // A view in which they were known to be committed.
@@ -153,10 +150,10 @@ struct Heartbeat {
   std::optional<ClockEcho> echo;
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
-                needs_heartbeat, reachable_replicas, base_index, base_hash, commit_view,
-                checkpoint_index, sync_point, last_index, view_start_index, policy, delays,
-                incarnations, digest, own_mark, has_copied_disk, recorded_marks, echoed_boot_nonce,
-                echo)
+                needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas, base_index,
+                base_hash, commit_view, checkpoint_index, sync_point, last_index, view_start_index,
+                policy, delays, incarnations, digest, own_mark, has_copied_disk, recorded_marks,
+                echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -169,9 +166,11 @@ struct Sync {
   LogIndex last_index;
   Hash128 last_hash;
   ClusterTime sent;
-  bool needs_prompt_ack = false;  // A proxy waits for the leader's commit point.
+  uint8_t designated_quorum = 0;  // Of the sender's last normal view.
+  // For each follower, the responders that wait for its acknowledgement of `last_index`.
+  PerReplica<uint8_t> ack_destinations{};
   CIDREL_FIELDS(view, first_index, previous_hash, keys, commit_point, last_index, last_hash, sent,
-                needs_prompt_ack)
+                designated_quorum, ack_destinations)
 };
 
 struct SyncAck {
@@ -216,8 +215,9 @@ struct ViewChangeLog {
   LogIndex last_index;
   Hash128 last_hash;
   IncarnationVector incarnations;
+  uint8_t designated_quorum = 0;  // Of the last normal view.
   CIDREL_FIELDS(view, last_normal_view, commit_point, sync_point, last_index, last_hash,
-                incarnations)
+                incarnations, designated_quorum)
 };
 
 struct RecoveryRequest {
@@ -236,23 +236,46 @@ struct RecoveryReply {
   CIDREL_FIELDS(nonce, view, is_leading, last_index, incarnations)
 };
 
-// An encoded Submit or Probe on its way to the leader, or an encoded Reply on its way back.
+// An encoded Submit or Probe on its way to the leader, an encoded Reply on its way back, or the
+// leader's encoded Sync on its way from a supplier.
 struct Relayed {
   ByteView message;
   CIDREL_FIELDS(message)
 };
 
-// The payload of a batch that only the leader was sent. It precedes the Sync with the batch's key.
+// The payload of a batch that the receiver was not sent. It precedes the Sync with the batch's key.
 struct ForwardedBatch {
   BatchId batch_id;
   ByteView payload;
   CIDREL_FIELDS(batch_id, payload)
 };
 
+struct MemberResults {
+  BatchId batch_id;
+  ByteView results;
+  CIDREL_FIELDS(batch_id, results)
+};
+
+// The leader's speculative results for the members of a batch group that the receiver answers.
+struct GroupResults {
+  View view;
+  LogIndex index;
+  std::vector<MemberResults> members;
+  CIDREL_FIELDS(view, index, members)
+};
+
+// Asks an active follower, the supplier, to send these payloads and then the Sync to a passive one.
+struct SupplyRequest {
+  uint8_t follower = 0;
+  std::vector<OrderKey> payload_keys;
+  ByteView sync;
+  CIDREL_FIELDS(follower, payload_keys, sync)
+};
+
 // The order of the alternatives is part of the wire format.
 using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
                              PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
-                             RecoveryReply, Relayed, ForwardedBatch>;
+                             RecoveryReply, Relayed, ForwardedBatch, GroupResults, SupplyRequest>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

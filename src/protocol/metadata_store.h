@@ -31,7 +31,7 @@ class MetadataStore {
   // Returns the sequence of the record that has the current metadata.
   WalSequence persist() {
     if (std::exchange(is_dirty_, false)) {
-      sequence_ = writer_.append(metadata_, encode_values(lineage_));
+      sequence_ = writer_.append(metadata_, encode_values(lineage_, metadata_.designated_quorum));
     }
     return sequence_;
   }

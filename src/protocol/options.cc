@@ -12,11 +12,15 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
       {"protocol.fixed_hold_us",
        "Time from sending a batch to its deadline. 0 derives it from measured delays."},
       fixed_hold, 0us, 1s);
-  visitor.visit_duration(
-      {"protocol.forwarding_round_trip_us",
-       "While the round trips between the leader and its followers are shorter, batches without a "
-       "deadline go to the leader alone, which forwards them. 0 turns that off."},
-      forwarding_round_trip, 0us, 1s);
+  visitor.visit_integer(
+      {"protocol.forwarding_datagram_rate",
+       "Datagrams per second from the proxies above which small batches go to the leader alone, "
+       "which forwards them in groups. `ordering = \"deadline\"` never forwards."},
+      forwarding_datagram_rate, 0, 1000000000);
+  visitor.visit_enum({"protocol.fast_quorum",
+                      "The replicas whose votes commit a batch by its deadline: any 4 of 5 with "
+                      "`super`, or the majority that the view names with `designated`."},
+                     fast_quorum, {"super", "designated"});
   visitor.visit_duration({"protocol.leader_timeout_ms",
                           "Least silence after which a follower with waiting batches suspects the "
                           "leader. It grows by itself on a machine that stalls."},
@@ -44,10 +48,6 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_integer(
       {"protocol.max_in_flight_bytes", "Bound on the uncommitted batches of one proxy."},
       max_in_flight_bytes, 1 << 10, kMaxBytes);
-  visitor.visit_integer({"protocol.max_batch_rate",
-                         "Batches per second above which the leader asks proxies to space them. It "
-                         "lowers the rate by itself, to no less than 8,000, while packets queue."},
-                        max_batch_rate, 100, 10000000);
   visitor.visit_integer({"protocol.injected_late_percent",
                          "For benchmarks: the share of batches that a proxy stamps 200 us too "
                          "early, so that they are late despite clock correction."},

@@ -8,23 +8,27 @@
 namespace cidrel {
 
 enum class Ordering : uint8_t { kAuto, kDeadline, kLeader };
+enum class FastQuorum : uint8_t { kSuper, kDesignated };
 
 // The largest payload of one batch, and the largest encoded results of one batch.
 inline constexpr size_t kMaxPayloadBytes = size_t{256} << 10;
 inline constexpr size_t kMaxResultBytes = size_t{960} << 10;
+// A larger batch fills its datagrams, so forwarding would save no packets, and would only move the
+// bytes to the leader's link.
+inline constexpr size_t kMaxForwardedBytes = 1024;
 
 // Settings shared by replicas and proxies.
 struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
   Duration fixed_hold = 0us;
-  Duration forwarding_round_trip = 80us;
+  uint64_t forwarding_datagram_rate = 20000;
+  FastQuorum fast_quorum = FastQuorum::kSuper;
   Duration leader_timeout = 25ms;
   Duration slow_leader_timeout = 2s;
   Duration disk_stall_timeout = 500ms;
   uint64_t max_uncommitted_bytes = uint64_t{128} << 20;
   uint64_t log_memory_bytes = uint64_t{512} << 20;
   uint64_t catch_up_memory_bytes = uint64_t{2} << 30;
-  uint64_t max_batch_rate = 40000;
   uint64_t injected_late_percent = 0;
   uint64_t max_in_flight_bytes = uint64_t{1} << 20;
 

@@ -9,8 +9,6 @@ constexpr Duration kSessionTimeout = 10s;
 // A Reply is sent early beyond these sizes, so that one lost datagram costs little.
 constexpr size_t kMaxQueuedResultBytes = 4096;
 constexpr size_t kMaxQueuedVotes = 48;
-// A larger result needs several datagrams.
-constexpr size_t kMaxSharedResultBytes = 1024;
 
 }  // namespace
 
@@ -62,6 +60,11 @@ void ProxyTable::note_held_batch(BatchId batch_id) {
   if (found != sessions_.end()) found->second->held_sequences.insert(batch_id.sequence);
 }
 
+void ProxyTable::release_held_batch(BatchId batch_id) {
+  const auto found = sessions_.find(batch_id.proxy_incarnation);
+  if (found != sessions_.end()) found->second->held_sequences.erase(batch_id.sequence);
+}
+
 void ProxyTable::queue_reply(uint64_t incarnation) { find_and_queue(incarnation); }
 
 void ProxyTable::queue_reply_to_all() {
@@ -77,13 +80,19 @@ void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
 }
 
 void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
-  const auto found = sessions_.find(entry.key.batch_id.proxy_incarnation);
-  if (found == sessions_.end()) return;
-  Session* session = found->second.get();
-  if (!entry.is_forwarded) queue_session(*session);
-  const size_t size = entry.results.size() + sizeof(BatchResult);
-  const BatchResult result{entry.key.batch_id.sequence, index,
-                           context_.metadata.compute_vote_hash(entry.hash), entry.results};
+  add_result(entry.key.batch_id.proxy_incarnation,
+             {entry.key.batch_id.sequence, index, context_.metadata.compute_vote_hash(entry.hash),
+              entry.results, context_.metadata.get().designated_quorum});
+}
+
+void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results) {
+  add_result(batch_id.proxy_incarnation, {batch_id.sequence, index, std::nullopt, results});
+}
+
+void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
+  Session* session = find_and_queue(incarnation);
+  if (session == nullptr) return;
+  const size_t size = result.results.size() + sizeof(BatchResult);
   if (size > kMaxSharedResultBytes) {
     send_result_alone(*session, result);
   } else {
@@ -113,7 +122,7 @@ void ProxyTable::flush() {
 void ProxyTable::send_reply(Session& session) {
   Reply& reply = session.reply;
   reply.durable_sync_point = durable_sync_point_;
-  reply.commit_point = context_.log.get_commit_point();
+  reply.commit_point = std::max(context_.log.get_commit_point(), known_commit_point_);
   reply.commit_position = context_.execution.get_commit_position();
   reply.is_far_behind = is_far_behind_;
   reply.first_held_sequence.reset();
@@ -148,7 +157,7 @@ void ProxyTable::reset_view() {
     session->result_bytes = 0;
     session->held_sequences.clear();
   }
-  durable_sync_point_ = {};
+  durable_sync_point_ = known_commit_point_ = {};
   is_far_behind_ = false;
   policy_.reset();
 }

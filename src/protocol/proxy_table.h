@@ -11,6 +11,9 @@
 
 namespace cidrel {
 
+// A larger result needs several datagrams.
+inline constexpr size_t kMaxSharedResultBytes = 1024;
+
 // The proxies that have contacted a replica, and their unsent replies. All that is queued for a
 // proxy during one poll leaves in one Reply. Anything for an unknown proxy is dropped: it will
 // resend.
@@ -25,17 +28,22 @@ class ProxyTable {
 
   // The leader has accepted the batch, and will call queue_result() for it.
   void note_held_batch(BatchId batch_id);
+  // Another replica answers the batch.
+  void release_held_batch(BatchId batch_id);
   void queue_reply(uint64_t incarnation);
   void queue_reply_to_all();
   void queue_vote(BatchId batch_id, Hash128 log_hash);
-  // The result of a forwarded batch waits for the next reply that is queued for its proxy. `entry`
-  // must stay in the log until the flush() that sends it. A large result leaves at once.
+  // The results must stay valid until the next flush(). A large result leaves at once.
   void queue_result(LogIndex index, const ReplicaLog::Entry& entry);
+  void queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results);
   void flush();
 
   // These go into every Reply. The sync point is 0 unless the replica is normal.
   void set_durable_sync_point(LogIndex index) { durable_sync_point_ = index; }
   void set_far_behind(bool is_far_behind) { is_far_behind_ = is_far_behind; }
+  bool is_far_behind() const { return is_far_behind_; }
+  // A follower may know of commits beyond its own log.
+  void set_known_commit_point(LogIndex index) { known_commit_point_ = index; }
   void set_policy(std::optional<SubmitPolicy> policy) { policy_ = policy; }
   // Drops all that refers to the view or role that is ending.
   void reset_view();
@@ -58,6 +66,7 @@ class ProxyTable {
 
   Session* find_and_queue(uint64_t incarnation);
   void queue_session(Session& session);
+  void add_result(uint64_t incarnation, const BatchResult& result);
   void send_reply(Session& session);
   void send_result_alone(const Session& session, const BatchResult& result);
   // Adds the replica's index, state, view and space.
@@ -67,6 +76,7 @@ class ProxyTable {
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
   LogIndex durable_sync_point_;
+  LogIndex known_commit_point_;
   bool is_far_behind_ = false;
   std::optional<SubmitPolicy> policy_;
 };

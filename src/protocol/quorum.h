@@ -35,7 +35,13 @@ class Quorums {
   uint32_t get_fault_limit() const { return replica_count_ / 2; }
   uint32_t get_majority() const { return get_fault_limit() + 1; }
   uint32_t get_fast_quorum() const { return get_majority() + (get_fault_limit() + 1) / 2; }
-  // The least overlap of a fast quorum and `log_count` replicas: ceil(f/2)+1 for a majority, and
+  // A view has one kind of fast quorum: all members of its `designated_quorum`, a majority with the
+  // leader, or, if that is 0, any get_fast_quorum() replicas, the super-quorum.
+  bool is_fast_quorum(ReplicaMask replicas, ReplicaMask designated_quorum) const {
+    if (designated_quorum != 0) return (designated_quorum & ~replicas) == 0;
+    return count_replicas(replicas) >= get_fast_quorum();
+  }
+  // The least overlap of a super-quorum and `log_count` replicas: ceil(f/2)+1 for a majority, and
   // one more for each further log. It exceeds the number of replicas outside a fast quorum, so
   // those cannot add an entry before a fast-committed one.
   uint32_t get_rebuild_threshold(uint32_t log_count) const {

@@ -81,7 +81,9 @@ LogInstaller::Progress Recovery::poll() {
   }
 
   const LogInstaller::Progress progress = installer_->poll();
-  if (progress == LogInstaller::Progress::kStaged) install_view(context_);
+  if (progress == LogInstaller::Progress::kStaged) {
+    install_view(context_, installer_->get_designated_quorum());
+  }
   return progress;
 }
 

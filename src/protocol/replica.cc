@@ -109,6 +109,11 @@ void Replica::tick() {
   update_buffers();
   proxies_.remove_inactive_proxies();
   if (leader_) leader_->tick();
+  if (leader_ && leader_->needs_new_view()) {
+    CIDREL_PROBE("protocol.designated_quorum_replaced");
+    leader_->send_sync();
+    start_view_change(context_.quorums.get_next_view_of(context_.self, context_.get_view()));
+  }
   hand_over_if_slow();
 
   stall_detector_.update(executor_.get_blocked_duration());

@@ -75,6 +75,8 @@ class Replica {
   void handle_from_replica(ReplicaIndex source, const PayloadRequest& request);
   void handle_from_replica(ReplicaIndex source, const PayloadReply& reply);
   void handle_from_replica(ReplicaIndex source, const ForwardedBatch& forwarded);
+  void handle_from_replica(ReplicaIndex source, const GroupResults& results);
+  void handle_from_replica(ReplicaIndex source, const SupplyRequest& request);
   void handle_from_replica(ReplicaIndex source, const ViewChangeLog& log);
   void handle_from_replica(ReplicaIndex source, const RecoveryRequest& request);
   void handle_from_replica(ReplicaIndex source, const RecoveryReply& reply);

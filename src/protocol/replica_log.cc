@@ -238,7 +238,8 @@ void ReplicaLog::install_staged(const Metadata& metadata) {
   marked_index_ = get_sync_point();
   needs_truncation_marker_ = false;
   marker_sequence_ = vote_barrier_ = writer_.append(
-      InstallRecord{first_index, marked_index_, get_point(marked_index_).hash, metadata});
+      InstallRecord{first_index, marked_index_, get_point(marked_index_).hash, metadata},
+      encode_values(metadata.designated_quorum));
 }
 
 void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
@@ -330,8 +331,8 @@ void ReplicaLog::push_synced(KeyedBatch entry) {
                               entry.batch->get_memory_bytes();
   entry.batch->key = entry.key;
   entry.batch->was_synced = true;
-  const bool is_forwarded = entry.batch->is_forwarded;
-  synced_.push_back({std::move(entry), hash, end_offset, is_forwarded, {}, {}});
+  const uint8_t skipped_replicas = entry.batch->skipped_replicas;
+  synced_.push_back({std::move(entry), hash, end_offset, skipped_replicas, {}, {}});
 }
 
 void ReplicaLog::push_unsynced(KeyedBatch entry) {

@@ -41,11 +41,11 @@ struct RestoredLog {
 class ReplicaLog {
  public:
   struct Entry : KeyedBatch {
-    Hash128 hash;               // Of the log through this entry.
-    uint64_t end_offset = 0;    // Running total of Batch::get_memory_bytes().
-    bool is_forwarded = false;  // As in Batch.
-    Bytes results;              // Kept by the leader, for a proxy that resends the batch.
-    ByteView retired_payload;   // Replaces `batch` once the entry is retired.
+    Hash128 hash;                  // Of the log through this entry.
+    uint64_t end_offset = 0;       // Running total of Batch::get_memory_bytes().
+    uint8_t skipped_replicas = 0;  // As in Batch.
+    Bytes results;                 // Kept by the leader, for a proxy that resends the batch.
+    ByteView retired_payload;      // Replaces `batch` once the entry is retired.
 
     ByteView get_payload() const { return batch ? ByteView(*batch->payload) : retired_payload; }
   };

@@ -61,6 +61,8 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& subm
   note_waiting_batch();
   if (leader_) {
     leader_->handle_submit(submit);
+  } else if (submit.responder) {
+    return;  // No sync will name this batch, only its group.
   } else if (follower_) {
     follower_->handle_submit(submit);
   } else if (context_.state != ReplicaState::kDiverged) {
@@ -88,6 +90,9 @@ void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
   if (!inner) return;
   if (const auto* reply = std::get_if<Reply>(&*inner)) {
     proxies_.relay_reply(reply->proxy_incarnation, relayed.message);
+  } else if (const auto* sync = std::get_if<Sync>(&*inner)) {
+    const ReplicaIndex leader = context_.quorums.get_leader(sync->view);
+    if (leader != context_.self) handle_from_replica(leader, *sync);
   } else if (const auto* submit = std::get_if<Submit>(&*inner); submit && leader_) {
     handle_from_proxy(std::nullopt, *submit);
   } else if (const auto* probe = std::get_if<Probe>(&*inner); probe && leader_) {
@@ -157,6 +162,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .suspects_leader = is_participating() && failure_detector_.suspects_leader(),
                       .can_lead = is_participating() && failure_detector_.can_lead(),
                       .is_lagging = follower_ && follower_->is_lagging(),
+                      .is_far_behind = proxies_.is_far_behind(),
                       .needs_heartbeat = needs_answer,
                       .reachable_replicas = context_.peers.select(
                           [&](const Peer& peer) { return peer.is_alive(now); }),
@@ -175,6 +181,9 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .has_copied_disk = disk_marks_.is_unverified_copy(),
                       .recorded_marks = metadata.peer_marks};
   heartbeat.delays.recent_stall = stall_detector_.get_recent_stall();
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
+  });
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
@@ -197,7 +206,19 @@ void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const SyncAck& ack) {
-  if (leader_ && ack.view == context_.get_view()) leader_->handle_sync_ack(source, ack);
+  if (ack.view != context_.get_view()) return;
+  if (leader_) leader_->handle_sync_ack(source, ack);
+  if (follower_) follower_->handle_sync_ack(source, ack);
+}
+
+void Replica::handle_from_replica(ReplicaIndex source, const GroupResults& results) {
+  if (follower_ && results.view == context_.get_view() && source == context_.get_leader()) {
+    follower_->handle_group_results(results);
+  }
+}
+
+void Replica::handle_from_replica(ReplicaIndex, const SupplyRequest& request) {
+  answer_supply_request(context_, request);
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Restamp& restamp) {
@@ -237,7 +258,7 @@ void Replica::handle_from_replica(ReplicaIndex, const ForwardedBatch& forwarded)
   ++context_.counters.received_batches;
   note_waiting_batch();
   BatchPointer batch = context_.pool->intern(forwarded.batch_id, forwarded.payload);
-  batch->is_forwarded = true;
+  batch->skipped_replicas = static_cast<uint8_t>(get_mask(context_.self));
   context_.late_buffer.add(std::move(batch), context_.now.monotonic);
 }
 

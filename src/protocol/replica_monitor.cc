@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kReplicaTimeout = 1s;
 constexpr Duration kMaxDelay = 1s;
+constexpr Duration kMinResponderGain = 150us;
+constexpr Duration kResponderExclusion = 100ms;
 
 // A stall of a replica delays many consecutive samples. A longer hold would not have helped those
 // batches, and would delay the following ones.
@@ -23,6 +25,7 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   info.state = reply.state;
   info.has_space = reply.has_space;
   info.last_receive_time = now.monotonic;
+  if (!reply.results.empty()) info.last_result_time = now.monotonic;
   far_behind_replicas_ &= ~get_mask(reply.replica);
   if (reply.is_far_behind) far_behind_replicas_ |= get_mask(reply.replica);
   if (!is_direct || !reply.echo || reply.echo->sent <= info.newest_echoed) return;
@@ -34,6 +37,7 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   if (reply.policy) clock_.add_leader_echo(now, echo);
   const Duration round_trip = std::min(echo.get_round_trip(now.monotonic), kMaxDelay);
   info.round_trip.add_sample(round_trip);
+  info.queueing.add_round_trip(now.monotonic, round_trip);
   if (clock_.is_synchronized()) {
     // The replica's own estimate of cluster time decides when it releases, so its error belongs in
     // the delay. But the delay cannot exceed the round trip: a jump must not inflate the hold.
@@ -77,30 +81,46 @@ ReplicaMask ReplicaMonitor::get_normal_replicas(MonotonicTime now) const {
   return replicas;
 }
 
-Duration ReplicaMonitor::estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader) const {
+Duration ReplicaMonitor::estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader,
+                                               ReplicaMask designated_quorum) const {
+  const ReplicaMask voters =
+      designated_quorum != 0 ? designated_quorum : quorums_.get_all_replicas();
   PerReplica<Duration> delays{};
   size_t count = 0;
-  for_each_replica(get_normal_replicas(now) & ~get_mask(leader), [&](ReplicaIndex replica) {
-    if (is_reachable(now, replica))
-      delays[count++] = estimate_delay_bound(replicas_[replica].one_way_delay);
-  });
+  for_each_replica(get_normal_replicas(now) & voters & ~get_mask(leader),
+                   [&](ReplicaIndex replica) {
+                     if (is_reachable(now, replica))
+                       delays[count++] = estimate_delay_bound(replicas_[replica].one_way_delay);
+                   });
   const Duration leader_delay = estimate_delay_bound(replicas_[leader].one_way_delay);
-  const size_t needed_count = quorums_.get_fast_quorum() - 1;
+  const size_t needed_count =
+      (designated_quorum != 0 ? quorums_.get_majority() : quorums_.get_fast_quorum()) - 1;
   // Without a fast quorum, holding a batch for the followers gains nothing.
   if (needed_count == 0 || count < needed_count) return leader_delay;
   std::nth_element(delays.begin(), delays.begin() + needed_count - 1, delays.begin() + count);
   return std::max(leader_delay, delays[needed_count - 1]);
 }
 
-Duration ReplicaMonitor::estimate_queueing_delay(MonotonicTime now, ReplicaIndex leader) const {
-  std::vector<Duration> delays{0ns};
-  for_each_replica(get_normal_replicas(now) & ~get_mask(leader), [&](ReplicaIndex replica) {
-    if (is_reachable(now, replica))
-      delays.push_back(replicas_[replica].round_trip.get_queueing_delay());
-  });
-  std::ranges::sort(delays);
-  const size_t rank = std::min<size_t>(quorums_.get_fault_limit(), delays.size() - 1);
-  return std::max(replicas_[leader].round_trip.get_queueing_delay(), delays[rank]);
+// All proxies of a zone take its first replica, so that its others can stay passive.
+ReplicaIndex ReplicaMonitor::choose_responder(MonotonicTime now, ReplicaIndex leader) const {
+  const Duration leader_round_trip = replicas_[leader].round_trip.get_low_quantile();
+  const Duration limit = std::min(leader_round_trip * 2 / 3, leader_round_trip - kMinResponderGain);
+  const ReplicaMask normal_replicas = get_normal_replicas(now);
+  for (ReplicaIndex replica = 0; replica < quorums_.get_replica_count(); ++replica) {
+    const ReplicaInfo& info = replicas_[replica];
+    if (contains_replica(normal_replicas & ~far_behind_replicas_, replica) &&
+        is_reachable(now, replica) && now >= info.exclusion_end_time &&
+        info.round_trip.get_low_quantile() < limit) {
+      return replica;
+    }
+  }
+  return leader;
+}
+
+void ReplicaMonitor::note_missing_answer(MonotonicTime now, ReplicaIndex responder,
+                                         MonotonicTime time) {
+  ReplicaInfo& info = replicas_[responder];
+  if (info.last_result_time < time) info.exclusion_end_time = now + kResponderExclusion;
 }
 
 bool ReplicaMonitor::has_space(MonotonicTime now) const {

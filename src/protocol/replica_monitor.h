@@ -6,6 +6,7 @@
 
 #include "clock/delay_estimator.h"
 #include "protocol/messages.h"
+#include "protocol/queueing_estimator.h"
 
 namespace cidrel {
 
@@ -31,9 +32,16 @@ class ReplicaMonitor {
   ReplicaMask get_far_behind_replicas() const { return far_behind_replicas_; }
   // The one-way delay to the nearest fast quorum that includes `leader`. A replica outside that
   // quorum does not raise it, however slow it is.
-  Duration estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader) const;
-  // The queueing delay of a round trip to the least congested majority that includes `leader`.
-  Duration estimate_queueing_delay(MonotonicTime now, ReplicaIndex leader) const;
+  Duration estimate_quorum_delay(MonotonicTime now, ReplicaIndex leader,
+                                 ReplicaMask designated_quorum) const;
+  // Of a round trip to `replica`.
+  Duration get_queueing_delay(ReplicaIndex replica) const {
+    return replicas_[replica].queueing.get_delay();
+  }
+  // The replica that should answer forwarded batches: the leader, unless a follower is much nearer.
+  ReplicaIndex choose_responder(MonotonicTime now, ReplicaIndex leader) const;
+  // Excludes `responder` for a while, unless it has sent a result since `time`.
+  void note_missing_answer(MonotonicTime now, ReplicaIndex responder, MonotonicTime time);
   Duration get_round_trip(ReplicaIndex replica) const {
     return replicas_[replica].round_trip.get_high_quantile();
   }
@@ -53,6 +61,9 @@ class ReplicaMonitor {
     std::optional<MonotonicTime> unanswered_since;
     DelayEstimator one_way_delay;
     DelayEstimator round_trip;
+    QueueingEstimator queueing;
+    MonotonicTime last_result_time;
+    MonotonicTime exclusion_end_time;
   };
 
   bool is_alive(MonotonicTime now, ReplicaIndex replica) const;

@@ -33,10 +33,11 @@ constexpr uint64_t kMinWindowBytes = 128 << 10;
 constexpr uint64_t kMinBatchesPerWindow = 4;
 // The window grows by this fraction of the answered bytes.
 constexpr uint64_t kWindowGrowthDivisor = 8;
-
-uint32_t convert_to_microseconds(Duration duration) {
-  return static_cast<uint32_t>(std::clamp<int64_t>(duration / 1us, 0, UINT32_MAX));
-}
+// Wake-ups and polling threads cause this much queueing delay at any load.
+constexpr Duration kNormalQueueingDelay = 100us;
+constexpr Duration kMaxSpacing = 5ms;
+// After an overdue commit, batches go to the replicas outside a designated quorum for this long.
+constexpr Duration kOverduePeriod = 10ms;
 
 }  // namespace
 
@@ -57,6 +58,14 @@ bool Submitter::has_leader() const {
   return leader_receive_time_ > now_.monotonic - kLeaderTimeout;
 }
 
+// Fewer and larger batches relieve whatever is saturated on the path to the leader. A command waits
+// half the spacing, so a spacing as long as the queueing delay costs at most half of what it can
+// save.
+Duration Submitter::get_spacing() const {
+  return std::clamp(monitor_.get_queueing_delay(get_leader()) - kNormalQueueingDelay, 0ns,
+                    kMaxSpacing);
+}
+
 MonotonicTime Submitter::get_next_submit_time() const {
   if (!has_leader() || pending_bytes_ >= options_.max_in_flight_bytes ||
       unanswered_bytes_ >= window_bytes_) {
@@ -64,7 +73,7 @@ MonotonicTime Submitter::get_next_submit_time() const {
   }
   const auto excess_count =
       static_cast<int64_t>(std::max(pending_.size(), kUnpacedBatchCount) - kUnpacedBatchCount);
-  return last_submit_time_ + policy_.spacing_us * 1us +
+  return last_submit_time_ + get_spacing() +
          std::min(excess_count * kSpacingPerPendingBatch, kMaxBacklogSpacing);
 }
 
@@ -80,7 +89,7 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload) {
   PendingBatch& batch = pending_.try_emplace(pending_.end(), ++last_sequence_)->second;
   batch.payload = payload;
   batch.submit_time = now.monotonic;
-  batch.sample = std::exchange(unsent_sample_, std::nullopt);
+  batch.follows_slow_commit = was_last_commit_slow_;
   unanswered_bytes_ += payload.size();
   pending_bytes_ += payload.size();
   stamp_and_send(last_sequence_, batch);
@@ -100,11 +109,14 @@ Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batc
 void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
   batch.stamp_time = now_.monotonic;
   batch.deadline.reset();
+  batch.responder.reset();
+  batch.skipped_replicas = 0;
   hold_ = 0ns;
   if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
     hold_ = options_.fixed_hold > 0ns
                 ? options_.fixed_hold
-                : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader()) +
+                : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader(),
+                                                          policy_.designated_quorum) +
                                policy_.margin_us * 1us,
                            options_.get_max_hold() / 2);
     hold_histogram_.record(hold_);
@@ -112,11 +124,19 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
     if (sequence * options_.injected_late_percent % 100 < options_.injected_late_percent) {
       *batch.deadline -= hold_ + 200us;
     }
+    if (contains_replica(policy_.designated_quorum, get_leader()) &&
+        now_.monotonic > last_overdue_time_ + kOverduePeriod) {
+      batch.skipped_replicas =
+          quorums_.get_all_replicas() & ~ReplicaMask{policy_.designated_quorum};
+    }
+  } else if (policy_.uses_forwarding && !relay_ && batch.payload.size() <= kMaxForwardedBytes) {
+    batch.responder = responder_;
   }
-  const bool is_forwarded = policy_.uses_forwarding && !relay_;
-  send_batch(sequence, batch, is_forwarded ? get_mask(get_leader()) : quorums_.get_all_replicas());
+  send_batch(sequence, batch,
+             batch.responder ? get_mask(get_leader())
+                             : quorums_.get_all_replicas() & ~ReplicaMask{batch.skipped_replicas});
   batch.timer.reset(now_.monotonic + get_resend_timeout() +
-                    (is_forwarded ? commit_latency_.get_median() : 0ns));
+                    (batch.responder ? commit_latency_.get_median() : 0ns));
   next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
 }
 
@@ -124,10 +144,10 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
   batch.send_time = now_.monotonic;
   destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
-  const bool needs_forwarding = policy_.uses_forwarding && destinations == get_mask(get_leader());
   const ProxyHeader header{incarnation_, batch.stamp_time, relay_};
-  outbox_.multicast(destinations, Submit{header, sequence, batch.deadline, needs_forwarding,
-                                         batch.sample, batch.payload});
+  outbox_.multicast(destinations,
+                    Submit{header, sequence, batch.deadline, batch.skipped_replicas,
+                           batch.responder, batch.follows_slow_commit, batch.payload});
 }
 
 // When the leader's result is overdue.
@@ -184,8 +204,9 @@ void Submitter::enter_log() {
 void Submitter::enter_view(View view) {
   view_ = view;
   sync_points_ = {};
-  leader_commit_point_ = {};
+  commit_point_ = {};
   relay_.reset();
+  responder_ = get_leader();
   unanswered_bytes_ = pending_bytes_;
   for (auto& [sequence, batch] : pending_) {
     CIDREL_PROBE("protocol.batch_resent_in_new_view");
@@ -197,8 +218,8 @@ void Submitter::enter_view(View view) {
 void Submitter::record_evidence(const Reply& reply) {
   bool has_advanced = reply.durable_sync_point > sync_points_[reply.replica];
   if (has_advanced) sync_points_[reply.replica] = reply.durable_sync_point;
-  if (reply.policy && reply.commit_point > leader_commit_point_) {
-    leader_commit_point_ = reply.commit_point;
+  if (reply.commit_point > commit_point_) {
+    commit_point_ = reply.commit_point;
     has_advanced = true;
   }
 
@@ -211,7 +232,7 @@ void Submitter::record_evidence(const Reply& reply) {
   }
   for (const BatchResult& result : reply.results) {
     const auto found = pending_.find(result.sequence);
-    if (found == pending_.end() || reply.replica != get_leader()) continue;
+    if (found == pending_.end()) continue;
     PendingBatch& batch = found->second;
     if (!batch.tracker.has_result()) {
       unanswered_bytes_ -= batch.payload.size();
@@ -232,7 +253,7 @@ void Submitter::record_evidence(const Reply& reply) {
 Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterator batch) {
   const CommitTracker& tracker = batch->second.tracker;
   std::optional<CommitPath> path = tracker.decide(quorums_, sync_points_);
-  if (!path && tracker.is_covered_by(leader_commit_point_)) path = CommitPath::kSlow;
+  if (!path && tracker.is_covered_by(commit_point_)) path = CommitPath::kSlow;
   if (!path) {
     needs_sync_ |= tracker.has_mismatch();
     return std::next(batch);
@@ -244,8 +265,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     next_resend_time_ = std::min(next_resend_time_, next_probe_time);
   }
   commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_hold()));
-  unsent_sample_ = {convert_to_microseconds(latency), convert_to_microseconds(queueing_delay_),
-                    batch->second.deadline.has_value(), path == CommitPath::kFast};
+  was_last_commit_slow_ = batch->second.deadline && path == CommitPath::kSlow;
   listener_.handle_commit(batch->first, tracker.get_results(), *path);
   return erase_batch(batch);
 }
@@ -314,8 +334,15 @@ void Submitter::resend_overdue_batches() {
     if (is_lost && (!has_result || lacks_votes)) {
       if (!has_result) shrink_window(batch);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
-      send_batch(sequence, batch,
-                 is_first_loss ? get_mask(get_leader()) : quorums_.get_all_replicas());
+      if (batch.responder.value_or(get_leader()) != get_leader()) {
+        CIDREL_PROBE("protocol.responder_bypassed");
+        monitor_.note_missing_answer(now, *batch.responder, now - get_resend_timeout());
+        responder_ = monitor_.choose_responder(now, get_leader());
+        batch.responder = get_leader();
+      }
+      send_batch(
+          sequence, batch,
+          is_first_loss || batch.responder ? get_mask(get_leader()) : quorums_.get_all_replicas());
       ++resend_count;
       ++resend_count_;
       resend_pause_end_ =
@@ -332,6 +359,7 @@ void Submitter::resend_overdue_batches() {
   if (now >= overdue_probe_timer_.get_due_time()) {
     // A second probe also tells the followers that the leader is expected to speak.
     if (overdue_probe_timer_.get_attempt_count() > 0) probed_replicas = quorums_.get_all_replicas();
+    last_overdue_time_ = now;
     send_probe(probed_replicas, probed_replicas == quorums_.get_all_replicas());
     overdue_probe_timer_.record_attempt(now, get_resend_timeout() - hold_);
   }
@@ -342,7 +370,7 @@ void Submitter::send_probes() {
   const MonotonicTime now = now_.monotonic;
   update_relay();
   has_space_ = monitor_.has_space(now);
-  queueing_delay_ = monitor_.estimate_queueing_delay(now, get_leader());
+  responder_ = monitor_.choose_responder(now, get_leader());
   const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
   last_probe_time_ = now;
   monitor_.note_probe(now, destinations);
@@ -396,10 +424,14 @@ void Submitter::report_metrics(MetricSink& sink) const {
                  has_quorum() ? 1 : 0);
   sink.add_gauge({"proxy_uses_deadlines", "1 while batches carry deadlines."},
                  policy_.uses_deadlines ? 1 : 0);
+  sink.add_gauge({"proxy_uses_forwarding", "1 while small batches go to the leader alone."},
+                 policy_.uses_forwarding ? 1 : 0);
+  sink.add_gauge({"proxy_responder", "Index of the replica that answers forwarded batches."},
+                 responder_);
   sink.add_gauge({"proxy_uses_relay", "1 while the leader is reached through a follower."},
                  relay_ ? 1 : 0);
   sink.add_gauge({"proxy_batch_spacing_seconds", "Least time between two batches."},
-                 convert_to_seconds(policy_.spacing_us * 1us));
+                 convert_to_seconds(get_spacing()));
   sink.add_gauge({"proxy_in_flight_batches", "Batches submitted and not yet committed."},
                  static_cast<double>(pending_.size()));
   sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},

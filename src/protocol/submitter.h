@@ -22,7 +22,7 @@ class CommitListener {
 };
 
 // The proxy's half of the protocol: a deterministic state machine with no system call, thread or
-// clock. It stamps batches with deadlines, sends them to all replicas, resends them through losses
+// clock. It sends batches by the path that the leader has chosen, resends them through losses
 // and view changes, and decides when each has committed.
 class Submitter {
  public:
@@ -71,7 +71,9 @@ class Submitter {
     // Every copy within a view is the same message, so that its fragments add up at the receiver.
     MonotonicTime stamp_time;
     std::optional<ClusterTime> deadline;
-    std::optional<CommitSample> sample;
+    uint8_t skipped_replicas = 0;
+    std::optional<uint8_t> responder;
+    bool follows_slow_commit = false;
     MonotonicTime submit_time;
     MonotonicTime send_time;  // Of the newest copy.
     CommitTracker tracker;
@@ -81,7 +83,8 @@ class Submitter {
 
   ReplicaIndex get_leader() const { return quorums_.get_leader(view_); }
   bool has_leader() const;
-  // Gives the batch a new deadline and sends it to all replicas.
+  Duration get_spacing() const;
+  // Chooses the batch's path for this view, and sends it.
   void stamp_and_send(uint64_t sequence, PendingBatch& batch);
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
   Duration get_resend_timeout() const;
@@ -110,13 +113,15 @@ class Submitter {
   LogSelector log_selector_;
   View view_;
   PerReplica<LogIndex> sync_points_{};
-  LogIndex leader_commit_point_;
+  LogIndex commit_point_;
   SubmitPolicy policy_;
   std::optional<MonotonicTime> leader_receive_time_;
   Position known_position_;
   bool is_position_watched_ = false;
   bool has_space_ = true;
   std::optional<ReplicaIndex> relay_;
+  ReplicaIndex responder_ = 0;
+  MonotonicTime last_overdue_time_;
 
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
@@ -139,8 +144,7 @@ class Submitter {
   MonotonicTime last_sync_request_time_;
 
   DelayEstimator commit_latency_;
-  Duration queueing_delay_{};
-  std::optional<CommitSample> unsent_sample_;
+  bool was_last_commit_slow_ = false;
   Duration hold_{};
   uint64_t resend_count_ = 0;
   Histogram hold_histogram_;

@@ -8,111 +8,132 @@
 namespace cidrel {
 namespace {
 
-// While the fast path works nobody waits for a sync, so syncs are rare. After a miss, and without
-// deadlines, commits wait for them.
 constexpr Duration kLazySyncInterval = 1ms;
-constexpr Duration kPromptSyncInterval = 30us;
-// With forwarding (journal/forwarding.md). The last is also the longest that a prompt follower can
-// delay commits by stalling.
-constexpr Duration kForwardingInterval = 20us;
-constexpr Duration kFlushedForwardingInterval = 40us;
-constexpr Duration kSpareFollowerInterval = 400us;
-constexpr Duration kGapPeriod = 10ms;
+// A sync costs a packet to and from each follower. A command waits half the interval between two,
+// which is 2% of the commit latency.
+constexpr int kSyncsPerCommitLatency = 24;
+constexpr Duration kMinSyncInterval = 20us;
+constexpr Duration kMaxSyncInterval = 250us;
 constexpr uint64_t kMaxKeysPerSync = 256;
 
 }  // namespace
 
-SyncSender::SyncSender(ReplicaContext& context, const PerReplica<LogIndex>& acknowledged_indexes)
+SyncSender::SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum)
     : context_(context),
-      acknowledged_indexes_(acknowledged_indexes),
-      prompt_sent_index_(context.log.get_sync_point()),
-      all_sent_index_(prompt_sent_index_) {}
-
-void SyncSender::request_prompt_syncs(Duration duration) {
-  is_sync_requested_ = true;
-  prompt_sync_end_ = context_.now.monotonic + duration;
+      active_quorum_(active_quorum),
+      all_sent_index_(context.log.get_sync_point()) {
+  sent_indexes_.fill(all_sent_index_);
 }
 
-bool SyncSender::poll(const SubmitPolicy& policy, bool is_awaited) {
-  const MonotonicTime now = context_.now.monotonic;
+MonotonicTime SyncSender::get_next_sync_time() const {
+  return last_sync_time_ + std::clamp(active_quorum_.get_commit_latency() / kSyncsPerCommitLatency,
+                                      kMinSyncInterval, kMaxSyncInterval);
+}
+
+bool SyncSender::poll() {
   const ReplicaLog& log = context_.log;
-  const bool has_unsent_keys = prompt_sent_index_ < log.get_sync_point();
-  const MonotonicTime spare_time = last_full_sync_time_ + kSpareFollowerInterval;
-  if (is_sync_requested_ || (has_unsent_keys && (is_awaited || now < prompt_sync_end_))) {
-    // Where votes wait for a flush, the fastest two of four flushes are worth the packets.
-    const bool is_flush_awaited = context_.wal.is_flush_awaited();
-    Duration interval = is_flush_awaited ? kFlushedForwardingInterval : kForwardingInterval;
-    if (!policy.uses_forwarding) {
-      interval = std::clamp<Duration>(policy.spacing_us * 1us / 4, kPromptSyncInterval,
-                                      4 * kPromptSyncInterval);
-      // A long spacing means that packets are scarce, and a sync takes one for each follower.
-      interval = std::clamp<Duration>(policy.spacing_us * 1us / 8, interval, kLazySyncInterval / 2);
-    }
-    if (!context_.is_due(last_sync_time_ + interval)) return false;
-    if (policy.uses_forwarding && !is_flush_awaited && !is_sync_requested_ &&
-        !context_.is_due(spare_time)) {
-      CIDREL_PROBE("protocol.sync_for_majority_only");
-      send_entries(prompt_followers_, prompt_sent_index_);
+  if (all_sent_index_ < log.get_sync_point() || sent_commit_point_ < log.get_commit_point()) {
+    unsent_since_ = unsent_since_.value_or(context_.now.monotonic);
+    if (context_.is_due(*unsent_since_ + kLazySyncInterval)) {
+      send_to_all();
       return true;
     }
-  } else if (all_sent_index_ < prompt_sent_index_) {
-    if (!context_.is_due(spare_time)) return false;
-  } else if (has_unsent_keys || sent_commit_point_ < log.get_commit_point()) {
-    unsent_since_ = unsent_since_.value_or(now);
-    if (!context_.is_due(*unsent_since_ + kLazySyncInterval)) return false;
-  } else {
-    return false;
   }
-  send_to_all();
+  if (awaited_followers_ == 0 || !context_.is_due(get_next_sync_time())) return false;
+  last_sync_time_ = context_.now.monotonic;
+  send_directly(std::exchange(awaited_followers_, 0));
   return true;
 }
 
 void SyncSender::send_to_all() {
-  ReplicaMask followers = context_.peers.get_all();
-  if (all_sent_index_ < prompt_sent_index_) {
-    send_entries(prompt_followers_, prompt_sent_index_);
-    followers &= ~prompt_followers_;
-  }
-  send_entries(followers, all_sent_index_);
-  prompt_sent_index_ = all_sent_index_;
-  sent_commit_point_ = context_.log.get_commit_point();
-  last_full_sync_time_ = context_.now.monotonic;
-  unsent_since_.reset();
-  is_sync_requested_ = false;
-  choose_prompt_followers();
-}
-
-void SyncSender::send_entries(ReplicaMask followers, LogIndex& sent_index) {
-  sent_index = std::max(sent_index, context_.log.get_base_index());
-  do {
-    Sync sync = make_sync(context_, sent_index + 1, kMaxKeysPerSync);
-    for (const OrderKey& key : sync.keys) {
-      const ReplicaLog::Entry& entry = context_.log.get_entry(++sent_index);
-      if (!entry.is_forwarded) continue;
-      context_.outbox.multicast(followers, ForwardedBatch{key.batch_id, entry.get_payload()});
-      sync.needs_prompt_ack = true;
+  ReplicaLog& log = context_.log;
+  if (awaited_followers_ != 0) last_sync_time_ = context_.now.monotonic;
+  // Only payloads are worth a detour. The newest entry stands for the others.
+  ReplicaMask passive_followers = 0;
+  if (std::max(all_sent_index_, log.get_base_index()) < log.get_sync_point()) {
+    const ReplicaMask skipped = log.get_entry(log.get_sync_point()).skipped_replicas;
+    passive_followers = skipped & context_.peers.get_all() & ~awaited_followers_;
+    if (contains_replica(skipped, context_.self)) {
+      passive_followers &= ~active_quorum_.get_active_followers();
     }
-    context_.outbox.multicast(followers, sync);
-  } while (sent_index < context_.log.get_sync_point());
-  last_sync_time_ = context_.now.monotonic;
+  }
+  ReplicaMask suppliers = context_.peers.get_all() & ~passive_followers;
+  send_directly(suppliers);
+  for_each_replica(passive_followers, [&](ReplicaIndex follower) {
+    const std::optional<ReplicaIndex> supplier = active_quorum_.find_supplier(follower, suppliers);
+    if (supplier) suppliers &= ~get_mask(*supplier);
+    send_entries(get_mask(follower), supplier);
+  });
+  awaited_followers_ = 0;
+  all_sent_index_ = log.get_sync_point();
+  sent_commit_point_ = log.get_commit_point();
+  unsent_since_.reset();
 }
 
-// A prompt follower is ahead of the others unless it has stalled.
-void SyncSender::choose_prompt_followers() {
-  const ReplicaMask previous = std::exchange(prompt_followers_, 0);
-  const auto get_rank = [&](ReplicaIndex replica) {
-    return std::pair(acknowledged_indexes_[replica], contains_replica(previous, replica));
-  };
-  // One more follower lets commits go on while another repairs a gap (journal/loss-and-lag.md).
-  const bool has_gaps = context_.last_key_request_time > context_.now.monotonic - kGapPeriod;
-  const uint32_t prompt_count = context_.quorums.get_fault_limit() + (has_gaps ? 1 : 0);
-  for (uint32_t count = 0; count < prompt_count; ++count) {
-    std::optional<ReplicaIndex> best;
-    for_each_replica(context_.peers.get_all() & ~prompt_followers_, [&](ReplicaIndex replica) {
-      if (!best || get_rank(replica) > get_rank(*best)) best = replica;
+void SyncSender::send_directly(ReplicaMask followers) {
+  while (followers != 0) {
+    const LogIndex sent_index = sent_indexes_[std::countr_zero(followers)];
+    ReplicaMask equal_followers = 0;
+    for_each_replica(followers, [&](ReplicaIndex follower) {
+      if (sent_indexes_[follower] == sent_index) equal_followers |= get_mask(follower);
     });
-    if (best) prompt_followers_ |= get_mask(*best);
+    send_entries(equal_followers, std::nullopt);
+    followers &= ~equal_followers;
   }
+}
+
+void SyncSender::send_entries(ReplicaMask followers, std::optional<ReplicaIndex> supplier) {
+  ReplicaLog& log = context_.log;
+  const ReplicaMask payload_receivers = followers & context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && !peer.heartbeat.is_far_behind;
+  });
+  LogIndex index = std::max(sent_indexes_[std::countr_zero(followers)], log.get_base_index());
+  do {
+    Sync sync = make_sync(context_, index + 1, kMaxKeysPerSync);
+    std::vector<OrderKey> payload_keys;
+    for (const OrderKey& key : sync.keys) {
+      const ReplicaLog::Entry& entry = log.get_entry(++index);
+      if (contains_replica(entry.skipped_replicas, context_.self)) {
+        sync.ack_destinations = active_quorum_.get_ack_destinations();
+      }
+      const ReplicaMask receivers = entry.skipped_replicas & payload_receivers;
+      if (!supplier) {
+        context_.outbox.multicast(receivers, ForwardedBatch{key.batch_id, entry.get_payload()});
+      } else if (receivers != 0) {
+        payload_keys.push_back(key);
+      }
+    }
+    if (supplier) {
+      const Bytes encoded(context_.outbox.encode(sync));
+      const auto follower = static_cast<uint8_t>(std::countr_zero(followers));
+      context_.outbox.send(PeerId{*supplier},
+                           SupplyRequest{follower, std::move(payload_keys), encoded});
+    } else {
+      context_.outbox.multicast(followers, sync);
+    }
+  } while (index < log.get_sync_point());
+  for_each_replica(followers, [&](ReplicaIndex follower) {
+    if (std::exchange(sent_indexes_[follower], index) < index) {
+      active_quorum_.note_sync(follower, index);
+    }
+  });
+}
+
+void answer_supply_request(ReplicaContext& context, const SupplyRequest& request) {
+  if (request.follower >= kMaxReplicas ||
+      !contains_replica(context.peers.get_all(), request.follower)) {
+    return;
+  }
+  CIDREL_PROBE("protocol.passive_follower_supplied");
+  const PeerId follower{request.follower};
+  for (const OrderKey& key : request.payload_keys) {
+    const BatchPointer batch = context.pool->find(key.batch_id);
+    if (const std::optional<ByteView> payload =
+            batch ? ByteView(*batch->payload) : context.log.find_payload(key)) {
+      context.outbox.send(follower, ForwardedBatch{key.batch_id, *payload});
+    }
+  }
+  context.outbox.send(follower, Relayed{request.sync});
 }
 
 }  // namespace cidrel

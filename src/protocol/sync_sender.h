@@ -1,42 +1,42 @@
 #pragma once
 
-#include "protocol/replica_context.h"
+#include "protocol/active_quorum.h"
 
 namespace cidrel {
 
-// Sends the leader's order to the followers, with the payloads of forwarded batches, and decides
-// when: a sync costs a packet for each follower, and they are most of a leader's packets.
+// Sends the leader's order to the followers, with the payloads that their proxies did not send
+// them, and decides when: at once where a commit waits for it, and otherwise once a millisecond.
 class SyncSender {
  public:
-  // `acknowledged_indexes` are the followers' durable sync points, and must outlive the sender.
-  SyncSender(ReplicaContext& context, const PerReplica<LogIndex>& acknowledged_indexes);
+  SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum);
 
-  // Makes the next poll send a sync, and treats commits as waiting for syncs for `duration`.
-  void request_prompt_syncs(Duration duration);
-  // Returns whether it sent a sync. `is_awaited` says that no batch can commit without one.
-  bool poll(const SubmitPolicy& policy, bool is_awaited);
+  // A commit waits until `followers` have the entries that are in the log now.
+  void await_sync(ReplicaMask followers) { awaited_followers_ |= followers; }
+  // The earliest time for the next awaited sync.
+  MonotonicTime get_next_sync_time() const;
+  // Returns whether it sent a sync.
+  bool poll();
   // Sends every follower the keys that it has not been sent, or an empty Sync, which exposes a lost
   // one.
   void send_to_all();
 
  private:
-  // Sends the entries after `sent_index`, and advances it.
-  void send_entries(ReplicaMask followers, LogIndex& sent_index);
-  void choose_prompt_followers();
+  void send_directly(ReplicaMask followers);
+  // `followers` have been sent the same entries. With a `supplier`, there is one follower.
+  void send_entries(ReplicaMask followers, std::optional<ReplicaIndex> supplier);
 
   ReplicaContext& context_;
-  const PerReplica<LogIndex>& acknowledged_indexes_;
-  // The f followers that complete a majority. With forwarding, the others may get fewer syncs.
-  ReplicaMask prompt_followers_ = 0;
-  LogIndex prompt_sent_index_;
+  ActiveQuorum& active_quorum_;
+  PerReplica<LogIndex> sent_indexes_;
+  ReplicaMask awaited_followers_ = 0;
+  MonotonicTime last_sync_time_;
+  // What every follower has been sent, and since when that is not everything.
   LogIndex all_sent_index_;
   LogIndex sent_commit_point_;
-  MonotonicTime last_sync_time_;
-  MonotonicTime last_full_sync_time_;
-  MonotonicTime prompt_sync_end_;
-  // Since when the followers have lacked a key or the commit point.
   std::optional<MonotonicTime> unsent_since_;
-  bool is_sync_requested_ = false;
 };
+
+// Runs at the supplier.
+void answer_supply_request(ReplicaContext& context, const SupplyRequest& request);
 
 }  // namespace cidrel

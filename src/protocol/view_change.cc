@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/designated_quorum.h"
 
 namespace cidrel {
 namespace {
@@ -27,7 +28,8 @@ ViewChange::ViewChange(ReplicaContext& context)
 
 void ViewChange::start_with_own_log() {
   stage_own_entries(context_, context_.log.get_last_index());
-  install_view(context_);
+  // Founders follow the first view without installing it, and so assume the super-quorum.
+  install_view(context_, 0);
   barrier_ = context_.wal.get_last_sequence();
   is_installed_ = true;
 }
@@ -41,7 +43,8 @@ ViewChangeLog ViewChange::describe_log() const {
           .sync_point = log.get_sync_point(),
           .last_index = log.get_last_index(),
           .last_hash = log.get_point(log.get_last_index()).hash,
-          .incarnations = metadata.incarnations};
+          .incarnations = metadata.incarnations,
+          .designated_quorum = metadata.designated_quorum};
 }
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }
@@ -101,7 +104,7 @@ ViewChange::Progress ViewChange::poll_follower() {
   const LogInstaller::Progress progress = installer_->poll();
   if (progress == LogInstaller::Progress::kFetching) return Progress::kPending;
   if (progress == LogInstaller::Progress::kContradiction) return Progress::kContradiction;
-  install_view(context_);
+  install_view(context_, installer_->get_designated_quorum());
   return Progress::kFollow;
 }
 
@@ -127,7 +130,7 @@ ViewChange::Progress ViewChange::poll_candidate() {
       choose_suffix();
     }
     if (!stage_suffix()) return Progress::kPending;
-    install_view(context_);
+    install_view(context_, choose_designated_quorum(context_));
     rebuild_.reset();
     barrier_ = context_.wal.get_last_sequence();
     is_installed_ = true;
@@ -161,10 +164,18 @@ void ViewChange::select_logs() {
   rebuild_start_time_ = context_.now.monotonic;
   Rebuild& rebuild = rebuild_.emplace(context_);
   rebuild.threshold = context_.quorums.get_rebuild_threshold(count_replicas(members));
+  // Every member of a designated quorum holds what committed fast, and a majority includes one.
+  const ReplicaMask designated_quorum = logs_[best]->designated_quorum;
+  const ReplicaMask witnesses = designated_quorum != 0 ? members & designated_quorum : members;
+  if (designated_quorum != 0) {
+    CIDREL_PROBE("protocol.rebuilt_from_designated_quorum");
+    rebuild.threshold = count_replicas(witnesses);
+  }
   for_each_replica(members, [&](ReplicaIndex replica) {
     const ViewChangeLog& log = *logs_[replica];
     if (log.last_normal_view != logs_[best]->last_normal_view) return;
     rebuild.logs[replica] = log;
+    if (!contains_replica(witnesses, replica)) return;
     if (replica == self) {
       for (LogIndex index = log.sync_point + 1; index <= log.last_index; ++index) {
         const KeyedBatch& entry = context_.log.get_keyed_batch(index);

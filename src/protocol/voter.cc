@@ -49,7 +49,8 @@ void Voter::poll(LogIndex last_index) {
   proxies_.set_durable_sync_point(durable_sync_point_);
   while (index < std::min(durable_sync_point_, last_index)) {
     const ReplicaLog::Entry& entry = context_.log.get_entry(++index);
-    if (!entry.is_forwarded) proxies_.queue_reply(entry.key.batch_id.proxy_incarnation);
+    if (contains_replica(entry.skipped_replicas, context_.self)) continue;
+    proxies_.queue_reply(entry.key.batch_id.proxy_incarnation);
   }
   for (; !votes_.empty() && votes_.front().barrier <= durable_sequence &&
          votes_.front().index <= last_index;

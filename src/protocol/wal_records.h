@@ -28,6 +28,10 @@ struct Metadata {
   LogIndex checkpoint_index;
   CIDREL_FIELDS(view, last_normal_view, is_complete, is_newly_formatted, incarnations, peer_marks,
                 checkpoint_index)
+
+  // Of the last normal view; see Quorums::is_fast_quorum(). It is the last byte of the record's
+  // payload, and 0 in a record of release 0.1.0, which has no payload.
+  uint8_t designated_quorum = 0;
 };
 
 // The payload follows the record.

@@ -38,8 +38,15 @@ void WalReplay::handle_gap() {
   accepted_at_gaps_.try_emplace(synced_.size(), accepted_);
 }
 
-void WalReplay::apply(const Metadata& metadata) {
+void WalReplay::set_metadata(const Metadata& metadata) {
   metadata_ = metadata;
+  if (payload_.empty()) return;
+  metadata_.designated_quorum = static_cast<uint8_t>(payload_.back());
+  payload_.remove_suffix(1);
+}
+
+void WalReplay::apply(const Metadata& metadata) {
+  set_metadata(metadata);
   if (!metadata.is_newly_formatted) lineage_ = decode_value<LogLineage>(payload_);
 }
 
@@ -80,7 +87,7 @@ void WalReplay::apply(const InstallRecord& record) {
   accepted_.clear();
   sync_point_hash_ = record.last_hash;
   commit_point_ = record.first_index - 1;
-  metadata_ = record.metadata;
+  set_metadata(record.metadata);
   // Only this record makes the lost ones irrelevant. A plain Metadata record after a gap may have
   // been written before the damage.
   has_gap_ = false;

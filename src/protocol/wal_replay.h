@@ -43,6 +43,7 @@ class WalReplay : public WalReplayHandler {
   Result<RestoredReplica> finish();
 
  private:
+  void set_metadata(const Metadata& metadata);
   void apply(const Metadata& metadata);
   void apply(const PayloadRecord& record);
   void apply(const AcceptRecord& record);

@@ -15,12 +15,15 @@ from .recorder import execute_with_retries, record_run
 @pytest.mark.parametrize("seed, durability, ordering, dedup_retention", [
     (1, "disk", "auto", 0),
     (2, "memory", "deadline", 200),
+    (3, "disk", "leader", 200),
 ])
 def test_promises_hold_during_faults(new_cluster: Cluster, seed: int, durability: str,
                                      ordering: str, dedup_retention: int) -> None:
     new_cluster.create_cluster(
         "--enable-faults", "--durability", durability, "--set", f"ordering={ordering}",
         "--set", f"dedup.retention_commands={dedup_retention}",
+        # With leader ordering, even this light load takes the path of the peak load.
+        *(("--set", "protocol.forwarding_datagram_rate=0") if ordering == "leader" else ()),
         "--set", "storage.checkpoint_interval_bytes=262144")
     injector = FaultInjector(new_cluster, seed, list(FAULT_KINDS))
 

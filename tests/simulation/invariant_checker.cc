@@ -89,10 +89,17 @@ void InvariantChecker::check_message(const ReplicaHost& source, const Message& m
   } else if (const auto* reply = std::get_if<Reply>(&message)) {
     if (reply->replica != source.get_index()) return;  // It is being relayed.
     if (!reply->votes.empty()) check_promise(source, reply->view, false);
-    if (!reply->results.empty()) check_leader(source, reply->view);
+    // A follower passes on the results of batch groups, which have no hash.
+    if (std::ranges::any_of(reply->results, [&](const BatchResult& result) {
+          return result.hash || reply->policy;
+        })) {
+      check_leader(source, reply->view);
+    }
     for (const LogPoint& point : votes_.record_reply(source, *reply, fast_quorum_)) {
       record_commit(source, reply->view, point);
     }
+  } else if (const auto* results = std::get_if<GroupResults>(&message)) {
+    check_leader(source, results->view);
   } else if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (heartbeat->is_leading) check_leader(source, heartbeat->view);
   } else if (const auto* sync = std::get_if<Sync>(&message)) {

@@ -61,6 +61,10 @@ std::string describe(const std::vector<T>& values) {
   for (const T& value : values) texts.push_back(describe(value));
   return fmt::format("[{}]", fmt::join(texts, " "));
 }
+template <typename T, size_t kSize>
+std::string describe(const std::array<T, kSize>& values) {
+  return describe(std::vector(values.begin(), values.end()));
+}
 template <HasFields T>
 std::string describe(const T& value) {
   return std::apply(
@@ -90,7 +94,7 @@ std::string describe(const Heartbeat& heartbeat) {
       heartbeat.suspects_leader, heartbeat.can_lead, heartbeat.reachable_replicas,
       heartbeat.base_index, heartbeat.checkpoint_index, heartbeat.sync_point,
       describe(heartbeat.incarnations), describe(heartbeat.own_mark),
-      describe(std::vector(heartbeat.recorded_marks.begin(), heartbeat.recorded_marks.end())));
+      describe(heartbeat.recorded_marks));
 }
 
 }  // namespace

@@ -27,7 +27,9 @@ ProtocolOptions draw_protocol_options(Random& random) {
   return {.ordering = random.draw_choice(
               {Ordering::kAuto, Ordering::kDeadline, Ordering::kDeadline, Ordering::kLeader}),
           .fixed_hold = random.draw_chance(0.2) ? random.draw_log_uniform(200us, 3ms) : 0us,
-          .forwarding_round_trip = random.draw_choice<Duration>({0us, 300us, 1s}),
+          .forwarding_datagram_rate = random.draw_choice<uint64_t>({0, 0, 2000, 20000}),
+          .fast_quorum =
+              random.draw_choice({FastQuorum::kSuper, FastQuorum::kSuper, FastQuorum::kDesignated}),
           .leader_timeout = random.draw_choice({10ms, 25ms, 25ms}),
           .slow_leader_timeout = random.draw_choice<Duration>({20ms, 2s}),
           .disk_stall_timeout = random.draw_choice({50ms, 500ms}),

@@ -13,7 +13,11 @@ std::vector<LogPoint> VoteChecker::record_reply(const ReplicaHost& source, const
   std::vector<LogPoint> committed_points;
   const auto bind_voters = [&](const Ballot& ballot) {
     if (!ballot.point) return;
-    if (count_replicas(ballot.voters) >= fast_quorum) committed_points.push_back(*ballot.point);
+    const ReplicaMask members = ballot.designated_quorum;
+    if (members != 0 ? (ballot.voters & members) == members
+                     : count_replicas(ballot.voters) >= fast_quorum) {
+      committed_points.push_back(*ballot.point);
+    }
     for_each_replica(ballot.voters, [&](ReplicaIndex voter) {
       Obligation* obligation = find_obligation(voter, reply.view);
       if (obligation && obligation->voted_point.index < ballot.point->index) {
@@ -23,8 +27,9 @@ std::vector<LogPoint> VoteChecker::record_reply(const ReplicaHost& source, const
   };
   const ReplicaLog& log = source.get_node()->get_replica().get_log();
   for (const BatchResult& result : reply.results) {
-    if (result.index < log.get_base_index()) continue;
-    Ballot& ballot = ballots_[result.hash.low];
+    if (!result.hash || result.index < log.get_base_index()) continue;
+    Ballot& ballot = ballots_[result.hash->low];
+    ballot.designated_quorum = result.designated_quorum;
     ballot.point = log.get_point(result.index);
     bind_voters(ballot);
   }

@@ -23,6 +23,7 @@ class VoteChecker {
   struct Ballot {
     std::optional<LogPoint> point;  // Once the leader has sent a result with this hash.
     ReplicaMask voters = 0;
+    ReplicaMask designated_quorum = 0;
   };
   struct Obligation {
     View view;

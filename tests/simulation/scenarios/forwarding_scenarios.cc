@@ -1,4 +1,4 @@
-// Leader ordering with short round trips, where the leader forwards batches to the followers.
+// The commit path under load, where the leader forwards groups of batches to an active quorum.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -11,6 +11,7 @@ class ForwardingScenario : public Scenario {
     options_.network.delay = 10us;
     options_.replica.durability = Durability::kMemory;
     options_.replica.protocol.ordering = Ordering::kLeader;
+    options_.replica.protocol.forwarding_datagram_rate = 0;
     start_cluster();
     get_network().add_observer([this](HostIndex, HostMask destinations, const Message& message) {
       if (!std::holds_alternative<Submit>(message)) return;
@@ -34,18 +35,6 @@ class ForwardingScenario : public Scenario {
 INSTANTIATE_TEST_SUITE_P(, ForwardingScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
 
-TEST_P(ForwardingScenario, EndsWhileAFollowerIsFarAndThenResumes) {
-  world_.run_for(500ms);
-  EXPECT_EQ(measure_forwarded_share(), 1);
-  const RuleId delay = get_network().add_rule(
-      {.destinations = get_replica_mask(4), .action = LinkRule::Action::kDelay, .delay = 1ms});
-  world_.run_for(500ms);
-  EXPECT_EQ(measure_forwarded_share(), 0);
-  get_network().remove_rule(delay);
-  world_.run_for(500ms);
-  EXPECT_EQ(measure_forwarded_share(), 1);
-}
-
 TEST_P(ForwardingScenario, CommitsContinueWhenAnyTwoFollowersFallSilent) {
   for (const HostMask followers : {get_replica_mask(1, 2), get_replica_mask(3, 4)}) {
     world_.run_for(500ms);
@@ -54,7 +43,7 @@ TEST_P(ForwardingScenario, CommitsContinueWhenAnyTwoFollowersFallSilent) {
     EXPECT_EQ(measure_forwarded_share(), 1);
     get_network().remove_rule(partition);
   }
-  EXPECT_GT(count_probe_hits("protocol.sync_for_majority_only"), 0u);
+  EXPECT_GT(count_probe_hits("protocol.active_replica_replaced"), 0u);
   EXPECT_EQ(cluster_->get_view_count(), 1u);
 }
 

@@ -79,6 +79,8 @@ TEST(ConfigTest, ErrorsNameTheLineAndTheCause) {
            {"durability = \"memory\"", "secrets = 1", 2, "unknown key secrets"},
            {"[protocol]", "[protocols]", 3, "unknown key protocols"},
            {"leader_timeout_ms", "timeout_ms", 4, "unknown key protocol.timeout_ms"},
+           {"leader_timeout_ms", "max_batch_rate", 4, "removed in release 0.2.0; delete it"},
+           {"leader_timeout_ms", "injected_late_percent", 4, "needs enable_faults = true"},
            {"= 40", "= 0", 4, "integer from 1 to"},
            {"= 40", "= -1", 4, "got -1"},
            {"= 40", "= 40.0", 4, "got 40.0"},

@@ -107,9 +107,11 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
     node.log.replay = &replay;
     format_replica_log(node.log);
     node.log.replay = nullptr;
-    node.replica = std::make_unique<Replica>(ReplicaIdentity{index, kReplicaCount, index + 1},
-                                             ProtocolOptions{}, *replay.finish(), node.sender,
-                                             node.log, node.execution, scheduler_.read_clock());
+    node.replica = std::make_unique<Replica>(
+        ReplicaIdentity{index, kReplicaCount, index + 1},
+        // RecordingApplication executes no batch groups.
+        ProtocolOptions{.forwarding_datagram_rate = UINT64_MAX}, *replay.finish(), node.sender,
+        node.log, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
           if (index != paused_replica_)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+namespace cidrel {
+
+// A configuration key of an earlier release.
+struct RemovedKey {
+  std::string_view key;
+  std::string_view release;
+  std::string_view reason;
+};
+
+inline constexpr RemovedKey kRemovedKeys[] = {
+    {"protocol.forwarding_round_trip_us", "0.2.0",
+     "forwarding now depends on protocol.forwarding_datagram_rate"},
+    {"protocol.max_batch_rate", "0.2.0", "a proxy now spaces its batches only while they queue"},
+};
+
+}  // namespace cidrel
