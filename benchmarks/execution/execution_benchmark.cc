@@ -1,5 +1,5 @@
 // Measures the CPU time of a leader's execution thread for the commands of `cidrel bench`: the
-// ExecutionPipeline over a ReplicatedStorage with real files and background threads.
+// StorageServer over a ReplicatedStorage with real files and background threads.
 //
 //   execution_benchmark DIRECTORY BATCH_SIZE QUEUED_BATCHES [COMMANDS=8000000] [ACCOUNTS=10000000]
 //
@@ -16,7 +16,7 @@
 #include "net/thread_task_runner.h"
 #include "node/heap_prefaulter.h"
 #include "os/threads.h"
-#include "protocol/execution_pipeline.h"
+#include "protocol/storage_server.h"
 #include "proxy/resp_parser.h"
 #include "storage/offline_peers.h"
 #include "storage/replicated_storage.h"
@@ -109,29 +109,29 @@ class Benchmark {
 
   void execute_round(const std::vector<SharedBytes>& payloads, uint64_t queued_batch_count,
                      uint64_t uncommitted_batch_count) {
-    const LogIndex last_index = pipeline_.get_submitted_index() + payloads.size();
+    const LogIndex last_index = client_.get_submitted_index() + payloads.size();
     auto next = payloads.begin();
     loop_->run([&] {
       MonotonicTime now = read_monotonic_time();
       // The loop's own system call is not part of a slice, so it runs only now and then.
       for (const MonotonicTime end_time = now + 200us; now < end_time;) {
         while (next != payloads.end() &&
-               pipeline_.get_submitted_index() - pipeline_.get_executed_index() <
-                   queued_batch_count) {
-          pipeline_.submit({pipeline_.get_submitted_index() + 1}, *next++, true);
+               client_.get_submitted_index() - client_.get_executed_index() < queued_batch_count) {
+          client_.submit({client_.get_submitted_index() + 1}, *next++, true);
         }
-        const LogIndex index = pipeline_.get_executed_index();
-        pipeline_.set_commit_point(
+        const LogIndex index = client_.get_executed_index();
+        client_.set_commit_point(
             index == last_index ? index : index - std::min(index.value, uncommitted_batch_count),
             {});
-        const bool has_advanced = pipeline_.execute_slice();
-        *storage_->poll(now);
+        client_.send_requests(now, true);
+        const bool has_advanced = server_.poll(now).has_advanced;
+        *client_.receive_events();
         const MonotonicTime start_time = std::exchange(now, read_monotonic_time());
         slice_times_.record(now - start_time);
-        while (pipeline_.get_collected_index() < pipeline_.get_executed_index()) {
-          pipeline_.collect_results();
+        while (client_.get_collected_index() < client_.get_executed_index()) {
+          client_.collect_results();
         }
-        if (pipeline_.get_final_index() == last_index) {
+        if (client_.get_final_index() == last_index) {
           loop_->stop();
           break;
         }
@@ -149,8 +149,8 @@ class Benchmark {
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create(PollMode::kOff);
   ThreadTaskRunnerFactory runner_factory_{*loop_};
   std::unique_ptr<ReplicatedStorage> storage_;
-  HandoffMutex mutex_;
-  ExecutionPipeline pipeline_{*storage_, mutex_};
+  StorageServer server_{*storage_};
+  StorageClient client_{server_.get_queues()};
   Histogram slice_times_;
 };
 

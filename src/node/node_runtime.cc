@@ -431,12 +431,14 @@ PeerRpcClient& NodeRuntime::get_peer_rpc_client() { return *implementation_->rep
 
 RpcRegistry& NodeRuntime::get_rpc_registry() { return *implementation_->rpc_server_; }
 
-void NodeRuntime::register_admin_method(std::string_view method, AdminHandler handler) {
+void NodeRuntime::register_admin_method(std::string_view method, AdminHandler handler,
+                                        EventLoop* loop) {
+  if (loop == nullptr) loop = &get_event_loop();
   Implementation* runtime = implementation_.get();
   runtime->register_json_method(
-      method, [runtime, loop_handler = std::move(handler)](const json& request) {
+      method, [runtime, loop, loop_handler = std::move(handler)](const json& request) {
         return runtime->call_on_loop<json>(
-            *runtime->loop_, kAdminTimeout, [loop_handler, request]() -> Result<json> {
+            *loop, kAdminTimeout, [loop_handler, request]() -> Result<json> {
               try {
                 return loop_handler(request);
               } catch (const json::exception& exception) {

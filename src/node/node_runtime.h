@@ -80,9 +80,10 @@ class NodeRuntime {
   PeerRpcClient& get_peer_rpc_client();
   // Methods are registered before run().
   RpcRegistry& get_rpc_registry();
-  // `handler` runs on the loop's thread, and may throw on a malformed request. AdminClient calls
-  // it.
-  void register_admin_method(std::string_view method, AdminHandler handler);
+  // `handler` runs on the thread of `loop`, by default the node's, and may throw on a malformed
+  // request. AdminClient calls it.
+  void register_admin_method(std::string_view method, AdminHandler handler,
+                             EventLoop* loop = nullptr);
   // Call it before run(). `source` is called after the service, on the thread that runs `loop`, and
   // must exist until that loop has stopped.
   void add_status_source(EventLoop& loop, const StatusSource& source);

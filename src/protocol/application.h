@@ -5,17 +5,22 @@
 
 #include "base/bytes.h"
 #include "base/log_point.h"
+#include "base/result.h"
 
 namespace cidrel {
 
 // What the protocol needs from the replicated state. Payloads and results are opaque to it.
-// ExecutionPipeline makes every call, one at a time, and none may block.
+// StorageServer makes every call, on the execution thread.
 //
 // When the application has been opened, its executed and committed index both equal the index of
 // get_checkpoint().
 class Application {
  public:
   virtual ~Application() = default;
+
+  // Starts background work, after each group of the calls below. Returns the time of the next call,
+  // which is `now` if execution can resume. An Error is fatal.
+  virtual Result<MonotonicTime> poll(MonotonicTime /*now*/) { return kNever; }
 
   // A hint that `payload` will probably be executed soon.
   virtual void prefetch(const SharedBytes& payload) = 0;
@@ -53,8 +58,11 @@ class Application {
   // one. The call is repeated, with a growing `minimum_index`, for as long as the need lasts.
   virtual void request_state_transfer(LogIndex minimum_index,
                                       const std::vector<ReplicaIndex>& sources) = 0;
-  // Returns, once, a transferred checkpoint that is on stable storage and after the committed
-  // index. This call itself replaces the state: the executed and the committed index become the
+  // A transferred checkpoint that is on stable storage. It stays available until it is taken, the
+  // committed index reaches it, or the state is discarded.
+  virtual std::optional<CheckpointPoint> get_transferred_checkpoint() const { return std::nullopt; }
+
+  // Returns the same, and replaces the state: the executed and the committed index become the
   // checkpoint's. execute() may return false until the state has been loaded.
   virtual std::optional<CheckpointPoint> take_transferred_checkpoint() = 0;
 

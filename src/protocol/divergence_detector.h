@@ -16,7 +16,7 @@ class DivergenceDetector {
       differing_peers_ &= ~get_mask(peer);
       return;
     }
-    const auto& digests = context_.execution.get_summary().digests;
+    const auto& digests = context_.execution.get_recent_digests();
     const auto own = std::ranges::find(digests, heartbeat.digest.index, &StateDigest::index);
     if (heartbeat.digest.index.value == 0 || own == digests.end()) return;
     differing_peers_ &= ~get_mask(peer);

@@ -266,12 +266,8 @@ void Leader::propose_control_batch() {
     return peer.is_alive(now) && peer.heartbeat.control_fingerprint == context_.control_fingerprint;
   });
   if (count_replicas(supporters) < context_.quorums.get_fault_limit()) return;
-  std::optional<Bytes> payload;
-  context_.execution.try_call([&](Application& application) {
-    next_control_time_ = now + 1s;
-    payload = application.propose_control_payload();
-  });
-  if (payload) {
+  next_control_time_ = now + 1s;
+  if (const std::optional<Bytes>& payload = context_.execution.get_summary().control_payload) {
     // The leader acts as a proxy with an incarnation of its own for each view.
     const BatchId id{compute_checksum(encode_values(context_.boot_nonce, context_.get_view())),
                      ++control_batch_count_};

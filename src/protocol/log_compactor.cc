@@ -61,7 +61,7 @@ void LogCompactor::release_wal(bool has_new_checkpoint) {
   const bool is_full = !context_.wal.has_capacity();
   if (!has_new_checkpoint && !is_full) return;
   if (is_full && checkpoint_index_ < context_.log.get_commit_point()) {
-    context_.execution.try_call([](Application& application) { application.request_checkpoint(); });
+    context_.execution.request_checkpoint();
   }
   const WalSequence floor =
       context_.log.raise_wal_floor(std::max(checkpoint_index_, context_.log.get_base_index()));

@@ -35,7 +35,7 @@ class LogExecutor {
   }
 
   ReplicaContext& context_;
-  ExecutionPipeline& pipeline_;
+  StorageClient& pipeline_;
   ProxyTable& proxies_;
   std::optional<MonotonicTime> blocked_since_;
   uint64_t wait_progress_ = 0;

@@ -246,9 +246,7 @@ void LogFetcher::request_state_transfer() {
                    [&](ReplicaIndex replica) { sources.push_back(replica); });
   sources.push_back(source_);
   CIDREL_PROBE("protocol.state_transfer_requested");
-  context_.execution.try_call([&](Application& application) {
-    application.request_state_transfer(minimum_index, sources);
-  });
+  context_.execution.request_state_transfer(minimum_index, sources);
 }
 
 }  // namespace cidrel

@@ -17,7 +17,7 @@ constexpr Duration kCandidateTimeout = 1s;
 
 Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options,
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& wal,
-                 ExecutionPipeline& execution, ClockReading now)
+                 StorageClient& execution, ClockReading now)
     : context_(identity, options, std::move(restored), sender, wal, execution, now),
       membership_(context_),
       proxies_(context_),
@@ -35,6 +35,12 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
 }
 
 MonotonicTime Replica::poll(ClockReading now) {
+  // The next records describe another log, and a restart must never combine them with the old
+  // checkpoint. So the replica waits for its removal, which takes two directory syncs.
+  if (context_.execution.is_discarding()) {
+    context_.execution.send_requests(now.monotonic, false);
+    return now.monotonic + kBusyTickInterval;
+  }
   context_.now = now;
   context_.wake_time = kNever;
   executor_.collect_results(leader_.has_value());
@@ -45,6 +51,7 @@ MonotonicTime Replica::poll(ClockReading now) {
     executor_.submit_entries(leader_.has_value(),
                              follower_ && failure_detector_.is_leader_silent());
   }
+  context_.execution.send_requests(now.monotonic, leader_.has_value());
   proxies_.flush();
   compactor_.poll(executor_.get_final_index());
 
@@ -261,7 +268,7 @@ void Replica::adopt_trimmed_prefixes() {
       executor_.get_blocked_duration() < context_.options.disk_stall_timeout) {
     return;
   }
-  if (const auto checkpoint = context_.execution.try_take_transferred_checkpoint()) {
+  if (const auto checkpoint = context_.execution.adopt_transferred_checkpoint()) {
     adopt_checkpoint(*checkpoint);
   }
 }

@@ -29,8 +29,7 @@ namespace cidrel {
 class Replica {
  public:
   Replica(const ReplicaIdentity& identity, const ProtocolOptions& options, RestoredReplica restored,
-          MessageSender& sender, WriteAheadLog& wal, ExecutionPipeline& execution,
-          ClockReading now);
+          MessageSender& sender, WriteAheadLog& wal, StorageClient& execution, ClockReading now);
 
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Call after each group of messages, after each completion of a write or a task, and at the

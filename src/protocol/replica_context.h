@@ -3,13 +3,13 @@
 #include <memory>
 
 #include "base/histogram.h"
-#include "protocol/execution_pipeline.h"
 #include "protocol/late_buffer.h"
 #include "protocol/messages.h"
 #include "protocol/metadata_store.h"
 #include "protocol/options.h"
 #include "protocol/peer_table.h"
 #include "protocol/replica_log.h"
+#include "protocol/storage_client.h"
 #include "protocol/wal_replay.h"
 
 namespace cidrel {
@@ -49,7 +49,7 @@ struct ReplicaCounters {
 struct ReplicaContext {
   ReplicaContext(const ReplicaIdentity& replica_identity, const ProtocolOptions& protocol_options,
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& write_ahead_log,
-                 ExecutionPipeline& execution_pipeline, ClockReading start_time)
+                 StorageClient& storage_client, ClockReading start_time)
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
         control_fingerprint(replica_identity.control_fingerprint),
@@ -58,7 +58,7 @@ struct ReplicaContext {
         options(protocol_options),
         outbox(sender),
         wal(write_ahead_log),
-        execution(execution_pipeline),
+        execution(storage_client),
         pool(std::move(restored.pool)),
         // A smaller buffer could drop a payload before the next poll uses it.
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
@@ -91,7 +91,7 @@ struct ReplicaContext {
   const ProtocolOptions options;
   MessageOutbox outbox;
   WriteAheadLog& wal;
-  ExecutionPipeline& execution;
+  StorageClient& execution;
   std::unique_ptr<BatchPool> pool;
   LateBuffer late_buffer;
   LateBuffer fetched_buffer;  // Apart, or fetched payloads would stay behind a backlog.

@@ -41,6 +41,8 @@ void Replica::update_membership() {
 }
 
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
+  if (context_.execution.is_discarding())
+    return make_error("replica {} is discarding its state; try again", context_.self);
   context_.now = now;
   const Metadata& metadata = context_.metadata.get();
   const LogId log_id = context_.get_log_id();

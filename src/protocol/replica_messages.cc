@@ -14,6 +14,7 @@ constexpr Duration kMaxRelaySilence = kIdleHeartbeatInterval * 3 / 2;
 }  // namespace
 
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
+  if (context_.execution.is_discarding()) return;
   context_.now = now;
   current_message_ = message;
   LogId log_id;
@@ -176,7 +177,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
                       .delays = slow_leader_detector_.get_own_delays(),
                       .incarnations = metadata.incarnations,
-                      .digest = context_.execution.get_summary().digests.back(),
+                      .digest = context_.execution.get_summary().digest,
                       .own_mark = disk_marks_.get_own_mark(),
                       .has_copied_disk = disk_marks_.is_unverified_copy(),
                       .recorded_marks = metadata.peer_marks};

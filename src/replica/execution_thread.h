@@ -4,59 +4,46 @@
 #include <memory>
 #include <thread>
 
+#include "base/prefetch.h"
 #include "net/event_loop.h"
 #include "net/thread_task_runner.h"
-#include "replica/replica_node.h"
+#include "protocol/storage_server.h"
 
 namespace cidrel {
 
-// Decides which thread runs ReplicaNode::poll_execution (journal/execution-thread.md).
-//
-// Under light load the ordering thread does, which saves two hand-offs for each batch. Once
-// execution takes a large share of a core, this thread does, so that votes never wait for it. The
-// storage's task completions always run here.
+// The thread that owns the storage: it polls the StorageServer, and runs the storage's task
+// completions (journal/execution-thread.md).
 class ExecutionThread {
  public:
-  static Result<std::unique_ptr<ExecutionThread>> create(EventLoop& ordering_loop,
-                                                         PollMode poll_mode);
+  static Result<std::unique_ptr<ExecutionThread>> create(PollMode poll_mode);
 
   // For the storage. Its runners must be destroyed after stop() and before this object.
   TaskRunnerFactory& get_runner_factory() { return runner_factory_; }
   EventLoop& get_event_loop() { return *loop_; }
-  void start(ReplicaNode& node);
+
+  void start(StorageServer& server);
   void stop();
 
-  // For the ordering thread, after each ReplicaNode::poll. Returns whether it executed entries, so
-  // that the node has results to collect.
-  bool dispatch_work(MonotonicTime now);
-
-  bool is_offloading() const { return is_offloading_; }
+  // For the ordering thread; see StorageClient's `wake_server`.
+  void announce_requests(bool is_urgent);
 
   void report_metrics(MetricSink& sink) const;
 
  private:
-  ExecutionThread(EventLoop& ordering_loop, std::unique_ptr<EventLoop> loop);
+  explicit ExecutionThread(std::unique_ptr<EventLoop> loop)
+      : loop_(std::move(loop)), runner_factory_(*loop_) {}
 
-  MonotonicTime run_iteration();
-  ExecutionOutcome poll_node(MonotonicTime now, bool is_own_thread);
-  void update_offload_decision(MonotonicTime now);
+  MonotonicTime run_iteration(StorageServer& server);
 
-  EventLoop& ordering_loop_;
   std::unique_ptr<EventLoop> loop_;
   ThreadTaskRunnerFactory runner_factory_;
-  ReplicaNode* node_ = nullptr;
   std::thread thread_;
 
-  std::atomic<bool> is_offloading_ = false;
-  std::atomic<bool> is_leading_ = false;
-  // When this thread polls next without being woken.
-  std::atomic<MonotonicTime> wake_time_{};
-  std::atomic<int64_t> busy_nanoseconds_ = 0;
+  // While it is set, this thread looks for requests every millisecond without being woken.
+  alignas(kCacheLineBytes) std::atomic<bool> is_active_ = false;
 
-  // For the ordering thread.
-  const bool has_enough_cores_;
-  MonotonicTime sample_start_time_;
-  int64_t sample_start_nanoseconds_ = 0;
+  alignas(kCacheLineBytes) std::atomic<int64_t> busy_nanoseconds_ = 0;
+  MonotonicTime next_burst_time_;
 };
 
 }  // namespace cidrel

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/wal_replay.h"
-#include "replica/locking_runner_factory.h"
 #include "storage/transfer_messages.h"
 
 namespace cidrel {
@@ -30,14 +29,13 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity));
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
-  node->storage_runner_factory_ =
-      std::make_unique<LockingRunnerFactory>(storage.runner_factory, node->storage_mutex_);
-  StorageEnvironment locking_storage = storage;
-  locking_storage.peers = node->peers_.emplace(storage.peers.get());
-  locking_storage.runner_factory = *node->storage_runner_factory_;
-  CIDREL_ASSIGN_OR_RETURN(node->storage_, ReplicatedStorage::open(locking_storage, options.storage,
+  StorageEnvironment scoped_storage = storage;
+  scoped_storage.peers = node->peers_.emplace(storage.peers.get());
+  CIDREL_ASSIGN_OR_RETURN(node->storage_, ReplicatedStorage::open(scoped_storage, options.storage,
                                                                   options.dedup, options.history));
-  node->execution_ = std::make_unique<ExecutionPipeline>(*node->storage_, node->storage_mutex_);
+  node->storage_server_ = std::make_unique<StorageServer>(*node->storage_, environment.wake_owner);
+  node->execution_ = std::make_unique<StorageClient>(node->storage_server_->get_queues(),
+                                                     environment.wake_execution);
   // Padding makes the log grow faster than its payloads, so its size also triggers checkpoints. It
   // must fit well within the disk's reserve, or reads alone could leave no room for a manifest.
   node->max_retained_wal_bytes_ =
@@ -93,7 +91,6 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 }
 
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
-  if (has_storage_failed_) return storage_status_.get_error();
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
@@ -103,23 +100,12 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   stored_log_id_.store(replica_->get_stored_log_id(), std::memory_order_release);
   peers_->set_log_id(replica_->get_log_id());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
-  if (wal_->get_retained_bytes() > max_retained_wal_bytes_) needs_checkpoint_ = true;
+  if (wal_->get_retained_bytes() > max_retained_wal_bytes_) execution_->request_checkpoint();
   return std::min(protocol_time, wal_time);
 }
 
-ExecutionOutcome ReplicaNode::poll_execution(MonotonicTime now, bool should_wait,
-                                             const std::function<void()>& announce_results) {
-  const auto lock =
-      should_wait ? lock_storage() : std::unique_lock(storage_mutex_, std::try_to_lock);
-  if (!lock) return {.wake_time = now};
-  if (has_storage_failed_) return {.has_failed = true, .wake_time = kNever};
-  if (needs_checkpoint_.exchange(false)) storage_->request_checkpoint();
-  const bool has_advanced = execution_->execute_slice(announce_results);
-  const Result<MonotonicTime> wake_time = storage_->poll(now);
-  if (wake_time) return {.has_advanced = has_advanced, .wake_time = *wake_time};
-  storage_status_ = wake_time.get_error();
-  has_storage_failed_ = true;
-  return {.has_failed = true, .wake_time = kNever};
+void ReplicaNode::receive_storage_events() {
+  if (fatal_status_) fatal_status_ = execution_->receive_events();
 }
 
 Status ReplicaNode::close() {
@@ -146,9 +132,6 @@ void ReplicaNode::report_ordering_metrics(MetricSink& sink) const {
   wal_->report_metrics(sink);
 }
 
-void ReplicaNode::report_storage_metrics(MetricSink& sink) const {
-  const auto lock = lock_storage();
-  storage_->report_metrics(sink);
-}
+void ReplicaNode::report_storage_metrics(MetricSink& sink) const { storage_->report_metrics(sink); }
 
 }  // namespace cidrel

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 
 #include "base/message_sender.h"
 #include "protocol/log_rpc.h"
 #include "protocol/options.h"
 #include "protocol/replica.h"
+#include "protocol/storage_server.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
 #include "replica/log_salvager.h"
@@ -35,19 +35,16 @@ struct ReplicaNodeEnvironment {
   TaskRunnerFactory& wal_runner_factory;  // Its completions run on the thread that calls poll().
   MessageSender& message_sender;
   RpcRegistry& rpc_registry;
-  // Called on any thread when a flush completes. The owner must then call poll().
+  // Called on any thread when a flush completes or the storage has events. The owner must then call
+  // poll().
   std::function<void()> wake_owner = [] {};
-};
-
-struct ExecutionOutcome {
-  bool has_advanced = false;
-  bool has_failed = false;  // ReplicaNode::poll returns the Error.
-  MonotonicTime wake_time;
+  // See StorageClient's `wake_server`.
+  std::function<void(bool is_urgent)> wake_execution = [](bool) {};
 };
 
 // One replica without its sockets, threads and clock: the protocol, the write-ahead log and the
-// storage. The process and the simulator both drive it. Any thread may call poll_execution() and
-// deliver the storage's task completions; all else belongs to one ordering thread. Destruction
+// storage. The process and the simulator both drive it. The storage and its task completions belong
+// to the execution thread, and all else to the ordering thread. Destruction
 // without close() has the effect of a process crash.
 class ReplicaNode {
  public:
@@ -61,13 +58,9 @@ class ReplicaNode {
   // Call it after every group of messages, wake-up and task completion, and at the returned time;
   // then flush the transport. An Error is fatal: the node does nothing more, and the owner exits.
   Result<MonotonicTime> poll(ClockReading now);
-  // Executes a slice of the log and starts the storage's background work. Call it while
-  // get_execution().has_work(), after the storage's task completions, and at the returned time;
-  // poll() then collects its results. Without `should_wait`, it does nothing if another thread is
-  // in the storage, and returns `now`.
-  // `announce_results` is that of ExecutionPipeline::execute_slice().
-  ExecutionOutcome poll_execution(MonotonicTime now, bool should_wait = true,
-                                  const std::function<void()>& announce_results = {});
+  // Call it before poll().
+  void receive_storage_events();
+
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
@@ -75,15 +68,14 @@ class ReplicaNode {
   // Both of the following.
   void report_metrics(MetricSink& sink) const;
   void report_ordering_metrics(MetricSink& sink) const;
-  // For any thread. It waits for the storage mutex.
+  // For the execution thread.
   void report_storage_metrics(MetricSink& sink) const;
 
   Replica& get_replica() const { return *replica_; }
-  const ExecutionPipeline& get_execution() const { return *execution_; }
-  // With several threads, hold this lock to use get_application() or get_history().
-  std::unique_lock<HandoffMutex> lock_storage() const { return std::unique_lock(storage_mutex_); }
-  ReplicatedStorage& get_application() const { return *storage_; }
   SegmentedWal& get_wal() const { return *wal_; }
+  // For the execution thread.
+  StorageServer& get_storage_server() const { return *storage_server_; }
+  ReplicatedStorage& get_application() const { return *storage_; }
   History& get_history() const { return storage_->get_history(); }
 
  private:
@@ -94,13 +86,9 @@ class ReplicaNode {
   Status fatal_status_;
   std::atomic<LogId> stored_log_id_;
   std::optional<LogRpcClient> peers_;
-  mutable HandoffMutex storage_mutex_;
-  Status storage_status_;  // Constant once `has_storage_failed_` is set.
-  std::atomic<bool> has_storage_failed_ = false;
-  std::atomic<bool> needs_checkpoint_ = false;
-  std::unique_ptr<TaskRunnerFactory> storage_runner_factory_;
   std::unique_ptr<ReplicatedStorage> storage_;
-  std::unique_ptr<ExecutionPipeline> execution_;
+  std::unique_ptr<StorageServer> storage_server_;
+  std::unique_ptr<StorageClient> execution_;
   std::unique_ptr<SegmentedWal> wal_;
   DirectoryOrigin origin_;
   std::unique_ptr<Replica> replica_;

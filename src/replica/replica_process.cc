@@ -43,11 +43,13 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
-    runtime.register_admin_method("give_up_request_ids", [&node](const json&) -> Result<json> {
-      const auto lock = node.lock_storage();
-      CIDREL_RETURN_IF_ERROR(node.get_application().get_rebuilder().accept_request_id_loss());
-      return json::object();
-    });
+    runtime.register_admin_method(
+        "give_up_request_ids",
+        [&node](const json&) -> Result<json> {
+          CIDREL_RETURN_IF_ERROR(node.get_application().get_rebuilder().accept_request_id_loss());
+          return json::object();
+        },
+        &execution_thread.get_event_loop());
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
@@ -56,13 +58,8 @@ class ReplicaService final : public NodeService {
   }
 
   MonotonicTime poll(ClockReading now) override {
-    Result<MonotonicTime> wake_time = node_.poll(now);
-    // Syncs and acknowledgements do not wait for this thread to execute.
-    if (wake_time && !execution_thread_.is_offloading()) runtime_.flush_messages();
-    if (wake_time && execution_thread_.dispatch_work(now.monotonic)) {
-      wake_time = node_.poll(runtime_.read_clock());
-      if (wake_time && node_.get_execution().has_work()) wake_time = now.monotonic;
-    }
+    node_.receive_storage_events();
+    const Result<MonotonicTime> wake_time = node_.poll(now);
     if (!wake_time) {
       runtime_.stop(wake_time.get_error());
       return kNever;
@@ -178,7 +175,7 @@ Status run_replica_process(const Config& config, std::string_view name,
                            static_cast<uint32_t>(config.replicas.size())));
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
-                          ExecutionThread::create(loop, config.network.poll_mode));
+                          ExecutionThread::create(config.network.poll_mode));
   const ReplicaNodeEnvironment environment{
       .storage = {.file_system = *file_system,
                   .runner_factory = execution_thread->get_runner_factory(),
@@ -195,7 +192,9 @@ Status run_replica_process(const Config& config, std::string_view name,
       .wal_runner_factory = runtime->get_task_runner_factory(),
       .message_sender = runtime->get_message_sender(),
       .rpc_registry = runtime->get_rpc_registry(),
-      .wake_owner = [&loop] { loop.wake(); }};
+      .wake_owner = [&loop] { loop.wake(); },
+      .wake_execution =
+          std::bind_front(&ExecutionThread::announce_requests, execution_thread.get())};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));
@@ -204,7 +203,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   ReplicaService service(*runtime, *node, *execution_thread, founding_record);
   const StorageStatusSource storage_status(*node);
   runtime->add_status_source(execution_thread->get_event_loop(), storage_status);
-  execution_thread->start(*node);
+  execution_thread->start(node->get_storage_server());
   const Status status = runtime->run(service);
   execution_thread->stop();
   CIDREL_RETURN_IF_ERROR(status);

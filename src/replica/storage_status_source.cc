@@ -16,7 +16,6 @@ uint64_t count_entries_to_copy(const History& history) {
 }  // namespace
 
 void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
-  const auto lock = node_.lock_storage();
   const ReplicatedStorage& storage = node_.get_application();
   const StateDigest digest = storage.get_newest_digest();
   // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
@@ -45,7 +44,6 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
 }
 
 std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
-  const auto lock = node_.lock_storage();
   if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
     return damage;
   if (const uint64_t count = count_entries_to_copy(node_.get_history()); count > 0) {

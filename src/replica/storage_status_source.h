@@ -5,8 +5,7 @@
 
 namespace cidrel {
 
-// The part of a replica's status and metrics that needs the storage mutex. It runs on the execution
-// thread, so that the ordering thread never waits for execution on behalf of a monitor.
+// The storage's part of a replica's status and metrics. It runs on the execution thread.
 class StorageStatusSource final : public StatusSource {
  public:
   explicit StorageStatusSource(const ReplicaNode& node) : node_(node) {}

@@ -318,11 +318,16 @@ void ReplicatedStorage::drop_transferred_checkpoint() {
   store_->retire_files(std::exchange(transferred_, std::nullopt)->new_files);
 }
 
-std::optional<CheckpointPoint> ReplicatedStorage::take_transferred_checkpoint() {
+std::optional<CheckpointPoint> ReplicatedStorage::get_transferred_checkpoint() const {
   if (!transferred_ || is_publishing_transferred_ ||
       transferred_->manifest->get_index() <= executor_.get_committed().point.index) {
     return std::nullopt;
   }
+  return transferred_->manifest->get_checkpoint();
+}
+
+std::optional<CheckpointPoint> ReplicatedStorage::take_transferred_checkpoint() {
+  if (!get_transferred_checkpoint()) return std::nullopt;
   return adopt_transferred_checkpoint();
 }
 

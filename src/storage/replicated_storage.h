@@ -44,7 +44,7 @@ enum class StorageLifecycle {
 };
 
 // The Application of a replica: the executor, the deduplication index, the history and their
-// checkpoints. See docs/storage.md. For one thread at a time.
+// checkpoints. See docs/storage.md. It belongs to the execution thread.
 class ReplicatedStorage final : public Application, private CommitObserver {
  public:
   // Loads the checkpoint, and blocks. If that is damaged, execution waits for its repair.
@@ -55,10 +55,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   ~ReplicatedStorage() override;
 
   void register_methods(RpcRegistry& registry);
-  // Starts background work. Call it in every iteration, after the protocol's poll. Returns the time
-  // of the next iteration, which is `now` if execution can resume. An Error is fatal.
-  Result<MonotonicTime> poll(MonotonicTime now);
-
+  Result<MonotonicTime> poll(MonotonicTime now) override;
   void prefetch(const SharedBytes& payload) override;
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) override;
   uint64_t get_wait_progress() const override;
@@ -72,6 +69,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   StateDigest get_newest_digest() const override { return newest_digest_; }
   void request_state_transfer(LogIndex minimum_index,
                               const std::vector<ReplicaIndex>& sources) override;
+  std::optional<CheckpointPoint> get_transferred_checkpoint() const override;
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
   void discard_state() override;
 

@@ -1,18 +1,12 @@
-"""Execution on its own thread, which only heavy load starts. ThreadSanitizer sees it here."""
+"""Execution on its own thread under heavy load. ThreadSanitizer sees it here."""
 
-import os
 import signal
 import subprocess
 
-import pytest
-
 from harness import BINARY, wait_until
 
-pytestmark = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3,
-                                reason="execution stays on the ordering thread below 3 cores")
 
-
-def test_offloaded_execution_survives_view_changes_and_a_restart(start_cluster):
+def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster):
     cluster = start_cluster("--replicas", 3, "--proxies", 2, "--enable-faults",
                             "--set", "storage.checkpoint_interval_bytes=1048576")
     arguments = (BINARY, "bench", "--config", cluster.config_path, "--rate", 0, "--connections", 4,
@@ -21,16 +15,17 @@ def test_offloaded_execution_survives_view_changes_and_a_restart(start_cluster):
                  "--warmup", 0, "--client-timeout", 60, "--tolerate-unavailability")
     replicas = cluster.list_node_names("replicas")
 
-    def wait_until_offloaded():
+    def wait_until_executing():
         cluster.wait_until_ready()
         for name in replicas:
-            wait_until(lambda: cluster.get_metric(name, "execution_is_offloaded") == 1)
+            position = cluster.get_metric(name, "replica_commit_position") + 10_000
+            wait_until(lambda: cluster.get_metric(name, "replica_commit_position") > position)
 
     with subprocess.Popen([str(argument) for argument in arguments]) as load:
         try:
-            wait_until_offloaded()
+            wait_until_executing()
             cluster.run_with_config("transfer-leader")
-            wait_until_offloaded()
+            wait_until_executing()
 
             # The isolated leader executes batches that it must roll back when it rejoins.
             leader = cluster.wait_for_leader()
@@ -39,16 +34,14 @@ def test_offloaded_execution_survives_view_changes_and_a_restart(start_cluster):
                 cluster.inject_fault("network", follower, leader, "--loss", 1)
             wait_until(lambda: cluster.wait_for_leader() != leader)
             cluster.inject_fault("clear")
-            wait_until_offloaded()
+            wait_until_executing()
 
             leader = cluster.wait_for_leader()
             cluster.kill_nodes(leader)
             cluster.start_node(leader)
-            wait_until_offloaded()
+            wait_until_executing()
         finally:
             load.send_signal(signal.SIGINT)
     assert load.returncode == 0
 
-    for name in replicas:
-        wait_until(lambda: cluster.get_metric(name, "execution_is_offloaded") == 0)
     wait_until(lambda: len({cluster.get_node_status(name)["state_hash"] for name in replicas}) == 1)

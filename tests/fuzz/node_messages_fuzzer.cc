@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "protocol/replica.h"
+#include "protocol/storage_server.h"
 #include "protocol/submitter.h"
 #include "support/instant_wal.h"
 
@@ -87,7 +88,7 @@ struct ReplicaFixture {
   void start(ReplicaIndex index, bool is_formatted, ClockReading now) {
     replica.reset();
     application = {};
-    execution.emplace(application, application_mutex);
+    execution.emplace(server.emplace(application).get_queues());
     RestoredReplica restored = *WalReplay({}).finish();
     restored.metadata = {.is_complete = is_formatted, .is_newly_formatted = is_formatted};
     replica.emplace(ReplicaIdentity{index, kReplicaCount, ++start_count}, ProtocolOptions{},
@@ -97,8 +98,8 @@ struct ReplicaFixture {
   QueueSender sender;
   InstantWal wal{WalSequence{1}};
   IndexApplication application;
-  HandoffMutex application_mutex;
-  std::optional<ExecutionPipeline> execution;
+  std::optional<StorageServer> server;
+  std::optional<StorageClient> execution;
   std::optional<Replica> replica;
   uint64_t start_count = 0;
 };
@@ -162,7 +163,9 @@ class FuzzedCluster : CommitListener {
     }
     for (ReplicaFixture& fixture : replicas_) {
       fixture.replica->poll(now_);
-      if (fixture.execution->execute_slice()) fixture.replica->poll(now_);
+      fixture.server->poll(now_.monotonic);
+      *fixture.execution->receive_events();
+      fixture.replica->poll(now_);
     }
     submitter_.poll(now_);
   }

@@ -47,7 +47,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
                             &Self::abort_recoveries,
                             &Self::supersede_view_change_log,
                             &Self::roll_back_disk,
-                            &Self::damage_all_checkpoints}) {
+                            &Self::damage_all_checkpoints,
+                            &Self::delay_storage_queues}) {
     if (random_.draw_chance(probability)) {
       enabled_faults_.insert(enabled_faults_.end(), random_.draw_between(1, 3), fault);
     }
@@ -232,6 +233,20 @@ void FaultInjector::split_submissions(ReplicaHost& target) {
 void FaultInjector::pause_host(ReplicaHost& target) {
   Host& host = random_.draw_chance(0.7) ? target : *random_.draw_element(cluster_.get_hosts());
   host.pause_for(draw_duration());
+}
+
+void FaultInjector::delay_storage_queues(ReplicaHost& target) {
+  if (random_.draw_chance(0.5)) {
+    // A deposed leader then rolls back entries whose results are still in the queue.
+    target.delay_storage_queue(ReplicaHost::kEvents, max_duration_ + 20ms);
+    return partition_network(target);
+  }
+  const HostMask replicas = draw_replicas(target, quorums_.get_replica_count());
+  for (ReplicaHost& replica : cluster_.get_replicas()) {
+    if ((replica.get_host_mask() & replicas) == 0) continue;
+    const auto queue = random_.draw_choice({ReplicaHost::kRequests, ReplicaHost::kEvents});
+    replica.delay_storage_queue(queue, draw_duration());
+  }
 }
 
 void FaultInjector::change_clocks(ReplicaHost& target) {

@@ -63,6 +63,7 @@ class FaultInjector {
   void fill_disks(ReplicaHost& target);
   void fail_disk_operation(ReplicaHost& target);
   void wipe_disk(ReplicaHost& target);
+  void delay_storage_queues(ReplicaHost& target);
   void damage_file(ReplicaHost& target);
   void damage_all_checkpoints(ReplicaHost& target);
   void restore_old_disk(ReplicaHost& target);

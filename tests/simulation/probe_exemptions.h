@@ -18,7 +18,7 @@ inline constexpr std::string_view kRareProbes[] = {
     "scrubber.manifest_rewritten",  "storage.checkpoint_replaced_in_place",
     "transfer.damaged_copy",        "transfer.lagging_source_replaced",
     "transfer.lease_expired",       "wal.manifest_rebuilt",
-    "protocol.replay_keeps_prefix",
+    "protocol.replay_keeps_prefix", "protocol.rolled_back_result_dropped",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {

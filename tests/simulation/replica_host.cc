@@ -92,7 +92,10 @@ bool ReplicaHost::create_process() {
       .message_sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
                                     replica_count_),
       .rpc_registry = environment_.rpc_servers.get_server(get_index()),
-      .wake_owner = [this] { request_poll(); }};
+      .wake_owner = [this] {
+        has_storage_events_ = true;
+        request_poll();
+      }};
   auto node = ReplicaNode::open(environment, options, [this] { return read_clock(); });
   if (!node) {
     handle_fatal_error(node.get_error());
@@ -112,19 +115,42 @@ void ReplicaHost::handle_message(PeerId source, ByteView message) {
   node_->handle_message(read_clock(), source, message);
 }
 
-MonotonicTime ReplicaHost::poll_process() {
-  // The execution thread runs at arbitrary times between two polls of the ordering thread.
-  const MonotonicTime now = read_clock().monotonic;
-  Result<MonotonicTime> wake_time = node_->poll(read_clock());
-  if (wake_time && world_.get_random().draw_below(8) == 0) {
-    wake_time = std::min(*wake_time, now + 10us);
-  } else if (wake_time) {
-    const ExecutionOutcome outcome = node_->poll_execution(now);
-    if (outcome.has_advanced || outcome.has_failed) wake_time = node_->poll(read_clock());
-    if (wake_time) {
-      wake_time = std::min(*wake_time, node_->get_execution().has_work() ? now : outcome.wake_time);
-    }
+void ReplicaHost::delay_storage_queue(StorageQueue queue, Duration duration) {
+  world_.trace("{} has its storage {} delayed for {} us", get_name(),
+               queue == kRequests ? "requests" : "events", duration / 1us);
+  queue_resume_times_[queue] = world_.get_time() + duration;
+}
+
+Duration ReplicaHost::draw_queue_delay(StorageQueue queue) {
+  MonotonicTime& resume_time = queue_resume_times_[queue];
+  if (resume_time <= world_.get_time() && world_.get_random().draw_below(8) == 0) {
+    resume_time = world_.get_time() + world_.get_random().draw_log_uniform(1us, 20us);
   }
+  return resume_time - world_.get_time();
+}
+
+Result<MonotonicTime> ReplicaHost::poll_ordering_thread() {
+  const Duration delay = has_storage_events_ ? draw_queue_delay(kEvents) : 0ns;
+  if (delay <= 0ns && std::exchange(has_storage_events_, false)) node_->receive_storage_events();
+  const ClockReading now = read_clock();
+  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime wake_time, node_->poll(now));
+  return delay > 0ns ? std::min(wake_time, now.monotonic + delay) : wake_time;
+}
+
+Result<MonotonicTime> ReplicaHost::poll_threads() {
+  CIDREL_ASSIGN_OR_RETURN(MonotonicTime wake_time, poll_ordering_thread());
+  const MonotonicTime now = read_clock().monotonic;
+  if (const Duration delay = draw_queue_delay(kRequests); delay > 0ns)
+    return std::min(wake_time, now + delay);
+  const ExecutionOutcome outcome = node_->get_storage_server().poll(now);
+  if (has_storage_events_) {
+    CIDREL_ASSIGN_OR_RETURN(wake_time, poll_ordering_thread());
+  }
+  return std::min(wake_time, outcome.wake_time);
+}
+
+MonotonicTime ReplicaHost::poll_process() {
+  const Result<MonotonicTime> wake_time = poll_threads();
   if (!wake_time) {
     handle_fatal_error(wake_time.get_error());
     return kNever;
@@ -266,6 +292,7 @@ void ReplicaHost::limit_free_space(std::optional<uint64_t> free_bytes) {
 
 void ReplicaHost::repair_hardware() {
   disk_.stall_until({});
+  queue_resume_times_ = {};
   disk_.cancel_armed_faults();
   is_power_loss_armed_ = false;
   limit_free_space(std::nullopt);

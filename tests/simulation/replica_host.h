@@ -61,6 +61,9 @@ class ReplicaHost final : public Host {
   void arm_crash(uint64_t operation_count, bool is_power_loss);
   // Keeps `free_bytes` of the disk available, or everything.
   void limit_free_space(std::optional<uint64_t> free_bytes);
+  // Besides this, each queue between the two threads has short random delays of its own.
+  enum StorageQueue : uint8_t { kRequests, kEvents };
+  void delay_storage_queue(StorageQueue queue, Duration duration);
   // Ends the stall, the capacity limit and the armed faults.
   void repair_hardware();
 
@@ -84,6 +87,9 @@ class ReplicaHost final : public Host {
   void handle_message(PeerId source, ByteView message) override;
   MonotonicTime poll_process() override;
 
+  Duration draw_queue_delay(StorageQueue queue);
+  Result<MonotonicTime> poll_ordering_thread();
+  Result<MonotonicTime> poll_threads();
   void handle_fatal_error(const Error& error);
   void exit_and_restart(bool is_power_loss);
   bool is_still_damaged(const DamagedFile& file) const;
@@ -97,6 +103,8 @@ class ReplicaHost final : public Host {
   std::unique_ptr<ReplicaNode> node_;
   std::vector<std::function<void()>> poll_observers_;
 
+  std::array<MonotonicTime, 2> queue_resume_times_{};  // By StorageQueue.
+  bool has_storage_events_ = false;
   uint64_t failure_count_at_start_ = 0;
   bool is_space_limited_ = false;
   bool was_space_limited_ = false;  // Since the start of the process.

@@ -1,6 +1,7 @@
 #include "unit/proxy/proxy_fixture.h"
 
 #include "history/history_read.h"
+#include "protocol/storage_server.h"
 #include "protocol/wal_replay.h"
 #include "proxy/resp_writer.h"
 #include "support/instant_wal.h"
@@ -93,8 +94,8 @@ class ProxyFixture::Sender : public MessageSender {
 struct ProxyFixture::Node {
   Sender sender;
   RecordingApplication application;
-  HandoffMutex application_mutex;
-  ExecutionPipeline execution{application, application_mutex};
+  StorageServer server{application};
+  StorageClient execution{server.get_queues()};
   InstantWal log;
   std::unique_ptr<Replica> replica;
   MonotonicTime poll_time = kNever;
@@ -193,7 +194,8 @@ void ProxyFixture::poll_replica(ReplicaIndex index) {
   Node& node = *nodes_[index];
   const WalSequence sequence = node.log.get_last_sequence();
   const MonotonicTime time = node.replica->poll(scheduler_.read_clock());
-  const bool has_executed = node.execution.execute_slice();
+  const bool has_executed = node.server.poll(scheduler_.get_time()).has_advanced;
+  CIDREL_ASSERT(node.execution.receive_events().is_ok());
   schedule_poll(
       sequence == node.log.get_last_sequence() && !has_executed ? time : scheduler_.get_time(),
       node.poll_time, [this, index] { poll_replica(index); });
