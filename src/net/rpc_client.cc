@@ -20,6 +20,8 @@ namespace {
 constexpr size_t kMaxIdleConnectionsPerAddress = 8;
 // Bounds the descriptors of a command that calls hundreds of nodes.
 constexpr size_t kMaxIdleConnections = 32;
+// For the handshakes, and for TCP's slow start on the largest response.
+constexpr int kExtraRoundTripCount = 16;
 
 // A channel with a reactor of its own, which runs on the calling thread.
 class Connection {
@@ -46,6 +48,7 @@ class Connection {
                    });
     io_context_.restart();
     io_context_.run_for(deadline - read_monotonic_time());
+    if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
     if (response) return *std::move(response);
     channel_.close_socket();
     io_context_.run();
@@ -54,6 +57,14 @@ class Connection {
   }
 
  private:
+  // The kernel's estimate, or 0 before the connection is established.
+  Duration get_round_trip() {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    ::getsockopt(channel_.get_socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return info.tcpi_rtt * 1us;
+  }
+
   asio::awaitable<Result<Bytes>> exchange_frames(const std::string& address,
                                                  std::string_view method, Bytes label,
                                                  ByteView request) {

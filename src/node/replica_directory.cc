@@ -7,7 +7,8 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kResolutionInterval = 5s;
-constexpr Duration kCallTimeout = 3s;
+// It bounds the round trip with which a connection can be established.
+constexpr Duration kCallTimeout = 4s;
 
 }  // namespace
 

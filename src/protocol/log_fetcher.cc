@@ -213,7 +213,7 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
     return std::nullopt;
   }
   BatchPointer batch = context_.pool->find(keys_.front().batch_id);
-  if (!(batch && batch->key) && !context_.wal.has_capacity()) return std::nullopt;
+  if (!(batch && batch->key) && !context_.admission.can_store_ordered_entry()) return std::nullopt;
   if (batch) {
     if (const auto start = std::exchange(payload_wait_start_, std::nullopt)) {
       context_.counters.payload_wait.record(context_.now.monotonic - *start);

@@ -107,7 +107,7 @@ struct Reply {
 struct MachineDelays {
   Duration majority_round_trip{};  // To the farthest replica of its nearest majority, or 0.
   Duration flush_time{};
-  Duration recent_stall{};  // See StallDetector::get_recent_stall().
+  Duration recent_stall{};  // See StallMeter::get_recent_stall().
   CIDREL_FIELDS(majority_round_trip, flush_time, recent_stall)
 };
 

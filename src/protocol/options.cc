@@ -33,9 +33,11 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_duration({"protocol.disk_stall_timeout_ms",
                           "Time without a completed flush after which a leader steps down."},
                          disk_stall_timeout, 1ms, 1h);
-  visitor.visit_integer({"protocol.max_uncommitted_bytes",
-                         "Bound on the batches that a replica holds beyond its commit point."},
-                        max_uncommitted_bytes, 1 << 20, kMaxBytes);
+  visitor.visit_integer(
+      {"protocol.max_uncommitted_bytes",
+       "Bound on the batches that a replica holds beyond its commit point. Unless raised, it is at "
+       "most an eighth of the disk's reserve or 8 MiB, whichever is more."},
+      max_uncommitted_bytes, 1 << 20, kMaxBytes);
   visitor.visit_integer(
       {"protocol.log_memory_bytes",
        "Committed batches kept in memory for followers that lag. A follower "

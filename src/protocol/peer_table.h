@@ -56,6 +56,19 @@ class PeerTable {
     return selected;
   }
 
+  // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer live.
+  Duration get_nearest_round_trip(MonotonicTime now, uint32_t peer_count) const {
+    PerReplica<Duration> round_trips;
+    round_trips.fill(Duration::max());
+    for_each_replica(mask_, [&](ReplicaIndex replica) {
+      const Peer& peer = peers_[replica];
+      if (peer.is_alive(now)) round_trips[replica] = peer.round_trip.get_median();
+    });
+    std::ranges::sort(round_trips);
+    const Duration round_trip = peer_count == 0 ? 0ns : round_trips[peer_count - 1];
+    return round_trip == Duration::max() ? 0ns : round_trip;
+  }
+
  private:
   ReplicaMask mask_;
   PerReplica<Peer> peers_;

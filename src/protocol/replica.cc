@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kBusyTickInterval = 2ms;
 constexpr Duration kBusyHeartbeatInterval = 10ms;
 constexpr Duration kUrgentHeartbeatInterval = 4ms;
-constexpr Duration kCandidateTimeout = 1s;
+// A leader that is awaited for this long is asked for a heartbeat.
+constexpr Duration kLeaderOverdueDelay = 2ms;
 
 }  // namespace
 
@@ -24,9 +25,7 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       executor_(context_, proxies_),
       compactor_(context_),
       disk_marks_(context_),
-      stall_detector_(context_),
-      failure_detector_(context_),
-      slow_leader_detector_(context_),
+      leadership_(context_),
       divergence_detector_(context_),
       recovery_responder_(context_),
       next_tick_time_(now.monotonic),
@@ -49,7 +48,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   recovery_responder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),
-                             follower_ && failure_detector_.is_leader_silent());
+                             follower_ && leader_timer_.get_waiting_duration() >= kMaxAdaptedDelay);
   }
   context_.execution.send_requests(now.monotonic, leader_.has_value());
   proxies_.flush();
@@ -98,7 +97,7 @@ void Replica::poll_role() {
 
 void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
-  if (now > scheduled_tick_time_) failure_detector_.note_own_stall(now - scheduled_tick_time_);
+  if (now > scheduled_tick_time_) leader_timer_.note_own_stall(now - scheduled_tick_time_);
 
   update_membership();
   if (context_.state == ReplicaState::kRestarting &&
@@ -113,37 +112,15 @@ void Replica::tick() {
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();
   if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
   compactor_.update(executor_.get_final_index());
+  context_.admission.update(now,
+                            compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
   update_buffers();
   proxies_.remove_inactive_proxies();
   if (leader_) leader_->tick();
-  if (leader_ && leader_->needs_new_view()) {
-    CIDREL_PROBE("protocol.designated_quorum_replaced");
-    leader_->send_sync();
-    start_view_change(context_.quorums.get_next_view_of(context_.self, context_.get_view()));
-  }
-  hand_over_if_slow();
+  update_leadership();
 
-  stall_detector_.update(executor_.get_blocked_duration());
-  if (is_participating()) {
-    const bool was_suspecting = failure_detector_.suspects_leader();
-    if (view_change_) failure_detector_.note_waiting();
-    failure_detector_.update(
-        follower_ || (view_change_ && view_change_->get_idle_duration() > kCandidateTimeout),
-        stall_detector_.get_outage_duration());
-    if (failure_detector_.suspects_leader() != was_suspecting) {
-      needs_heartbeat_round_ = true;
-      if (!was_suspecting) {
-        log_event(LogLevel::kWarning, "leader_suspected", "replica {} does not serve view {}",
-                  context_.get_leader(), context_.get_view());
-      }
-    }
-    if (const std::optional<View> view =
-            failure_detector_.choose_view(follower_ && follower_->is_lagging()))
-      start_view_change(*view);
-  }
-
-  const bool is_urgent = context_.state == ReplicaState::kViewChange ||
-                         (is_participating() && failure_detector_.suspects_leader());
+  const bool is_urgent =
+      context_.state == ReplicaState::kViewChange || leadership_.suspects_leader();
   // With a full backlog no batch arrives to show the load, and a transferred checkpoint must still
   // be adopted before the leader trims the entries after it.
   const bool is_busy = is_urgent || now < busy_until_ || context_.late_buffer.is_backlog_full();
@@ -151,7 +128,11 @@ void Replica::tick() {
                                       : is_busy ? kBusyHeartbeatInterval
                                                 : kIdleHeartbeatInterval;
   if (now >= last_heartbeat_time_ + heartbeat_interval) needs_heartbeat_round_ = true;
-  if (now >= scheduled_tick_time_ && is_participating() && failure_detector_.is_leader_overdue()) {
+  // Further requests would only fill the socket buffer of a stalled leader.
+  const Duration waiting_duration = leader_timer_.get_waiting_duration();
+  if (now >= scheduled_tick_time_ && is_participating() &&
+      waiting_duration >= kLeaderOverdueDelay &&
+      waiting_duration <= context_.options.leader_timeout) {
     send_heartbeats(get_mask(context_.get_leader()) & context_.peers.get_all(), true);
   }
   const MonotonicTime next_time =
@@ -170,17 +151,21 @@ void Replica::update_buffers() {
   proxies_.set_far_behind(context_.late_buffer.is_backlog_full());
 }
 
-void Replica::hand_over_if_slow() {
-  const std::optional<ReplicaIndex> successor =
-      slow_leader_detector_.choose_successor(leader_ && context_.now.monotonic < busy_until_);
-  if (!successor || !transfer_leadership(context_.now, successor)) return;
-  const MachineDelays own = slow_leader_detector_.get_own_delays();
-  const MachineDelays other = context_.peers[*successor].heartbeat.delays;
-  log_event(LogLevel::kWarning, "leader_slow",
-            "handing over to replica {}, whose round trip to a majority is {} us instead of {} and "
-            "whose flush takes {} us instead of {}",
-            *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
-            other.flush_time / 1us, own.flush_time / 1us);
+void Replica::update_leadership() {
+  const bool was_suspecting = leadership_.suspects_leader();
+  const std::optional<View> view = leadership_.update(
+      {.is_leading = leader_.has_value(),
+       .is_following = follower_.has_value(),
+       .view_change_idle_duration =
+           view_change_ ? std::optional(view_change_->get_idle_duration()) : std::nullopt,
+       .is_lagging = follower_ && follower_->is_lagging(),
+       .is_under_load = context_.now.monotonic < busy_until_,
+       .needs_new_quorum = leader_ && leader_->needs_new_view(),
+       .execution_blocked_duration = executor_.get_blocked_duration()});
+  needs_heartbeat_round_ |= leadership_.suspects_leader() != was_suspecting;
+  if (!view) return;
+  if (leader_) leader_->send_sync();
+  start_view_change(*view);
 }
 
 bool Replica::is_participating() const {
@@ -193,7 +178,7 @@ void Replica::end_role(ReplicaState next_state) {
   view_change_.reset();
   recovery_.reset();
   proxies_.reset_view();
-  failure_detector_.reset_for_new_view();
+  leadership_.note_role_end();
   context_.state = next_state;
   needs_heartbeat_round_ = true;
   next_tick_time_ = context_.now.monotonic;
@@ -387,16 +372,16 @@ Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex
   context_.now = now;
   if (!leader_) return make_error("replica {} is not the leader", context_.self);
   if (successor == context_.self) return {};
-  if (!successor) successor = failure_detector_.choose_successor();
-  if (!successor) return make_error("no follower is ready to lead");
-  if (*successor >= context_.quorums.get_replica_count() ||
-      !context_.peers[*successor].is_alive(now.monotonic) ||
-      context_.peers[*successor].heartbeat.state != ReplicaState::kNormal ||
-      !context_.peers[*successor].heartbeat.can_lead) {
-    return make_error("replica {} is not a follower that is ready to lead", *successor);
+  const ReplicaMask candidates = successor ? get_mask(*successor) : context_.peers.get_all();
+  const ReplicaMask followers = context_.peers.select(
+      [](const Peer& peer) { return peer.heartbeat.state == ReplicaState::kNormal; });
+  const std::optional<ReplicaIndex> chosen = leadership_.choose_successor(candidates & followers);
+  if (!chosen) {
+    return successor ? make_error("replica {} is not a follower that is ready to lead", *successor)
+                     : make_error("no follower is ready to lead");
   }
   leader_->send_sync();
-  start_view_change(context_.quorums.get_next_view_of(*successor, context_.get_view()));
+  start_view_change(context_.quorums.get_next_view_of(*chosen, context_.get_view()));
   return {};
 }
 

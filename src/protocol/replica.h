@@ -7,15 +7,13 @@
 #include "base/result.h"
 #include "protocol/disk_marks.h"
 #include "protocol/divergence_detector.h"
-#include "protocol/failure_detector.h"
 #include "protocol/follower.h"
 #include "protocol/leader.h"
+#include "protocol/leadership_policy.h"
 #include "protocol/log_compactor.h"
 #include "protocol/log_membership.h"
 #include "protocol/loss_acceptance.h"
 #include "protocol/recovery.h"
-#include "protocol/slow_leader_detector.h"
-#include "protocol/stall_detector.h"
 #include "protocol/view_change.h"
 
 namespace cidrel {
@@ -86,7 +84,7 @@ class Replica {
   void poll_role();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
   void update_buffers();
-  void hand_over_if_slow();
+  void update_leadership();
   void update_membership();
   bool is_participating() const;
 
@@ -114,9 +112,8 @@ class Replica {
   LogExecutor executor_;
   LogCompactor compactor_;
   DiskMarks disk_marks_;
-  StallDetector stall_detector_;
-  FailureDetector failure_detector_;
-  SlowLeaderDetector slow_leader_detector_;
+  LeadershipPolicy leadership_;
+  LeaderTimer& leader_timer_ = leadership_.get_leader_timer();
   DivergenceDetector divergence_detector_;
   RecoveryResponder recovery_responder_;
 

@@ -4,6 +4,7 @@
 
 #include "base/histogram.h"
 #include "protocol/late_buffer.h"
+#include "protocol/log_admission.h"
 #include "protocol/messages.h"
 #include "protocol/metadata_store.h"
 #include "protocol/options.h"
@@ -96,6 +97,7 @@ struct ReplicaContext {
   LateBuffer late_buffer;
   LateBuffer fetched_buffer;  // Apart, or fetched payloads would stay behind a backlog.
   ReplicaLog log;
+  LogAdmission admission{wal};
   MetadataStore metadata;
   PeerTable peers;
   ClusterClock clock;

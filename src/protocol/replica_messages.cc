@@ -10,6 +10,8 @@ constexpr Duration kBusyPeriod = 100ms;
 // A leader that is silent to the follower too is stalled, not cut off from the proxy. Relayed
 // copies would only fill its socket buffer, and double its backlog.
 constexpr Duration kMaxRelaySilence = kIdleHeartbeatInterval * 3 / 2;
+// A longer sample is that of a paused process.
+constexpr Duration kMaxRoundTrip = 10s;
 
 }  // namespace
 
@@ -83,7 +85,7 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe
 void Replica::note_waiting_batch() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= std::exchange(busy_until_, now + kBusyPeriod)) next_tick_time_ = now;
-  if (!leader_) failure_detector_.note_waiting();
+  leader_timer_.note_waiting();
 }
 
 void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
@@ -137,10 +139,10 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   }
   const bool is_from_leader =
       source == context_.get_leader() && heartbeat.view == context_.get_view();
-  if (is_from_leader && peer.is_participating()) failure_detector_.note_leader_message();
+  if (is_from_leader && peer.is_participating()) leader_timer_.note_message();
   if (is_from_leader && heartbeat.is_leading) context_.last_policy = heartbeat.policy;
   if (peer.has_answered && heartbeat.echo) {
-    peer.round_trip.add_sample(std::min<Duration>(heartbeat.echo->get_round_trip(now), 1s));
+    peer.round_trip.add_sample(std::min(heartbeat.echo->get_round_trip(now), kMaxRoundTrip));
     if (is_from_leader && heartbeat.is_leading) {
       context_.clock.add_leader_echo(context_.now, *heartbeat.echo);
     }
@@ -160,8 +162,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .lineage = context_.metadata.get_lineage(),
                       .is_newly_formatted = metadata.is_newly_formatted,
                       .is_leading = leader_.has_value(),
-                      .suspects_leader = is_participating() && failure_detector_.suspects_leader(),
-                      .can_lead = is_participating() && failure_detector_.can_lead(),
+                      .suspects_leader = leadership_.suspects_leader(),
+                      .can_lead = is_participating() && leadership_.can_lead(),
                       .is_lagging = follower_ && follower_->is_lagging(),
                       .is_far_behind = proxies_.is_far_behind(),
                       .needs_heartbeat = needs_answer,
@@ -175,13 +177,12 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
-                      .delays = slow_leader_detector_.get_own_delays(),
+                      .delays = leadership_.get_own_delays(),
                       .incarnations = metadata.incarnations,
                       .digest = context_.execution.get_summary().digest,
                       .own_mark = disk_marks_.get_own_mark(),
                       .has_copied_disk = disk_marks_.is_unverified_copy(),
                       .recorded_marks = metadata.peer_marks};
-  heartbeat.delays.recent_stall = stall_detector_.get_recent_stall();
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });
@@ -201,7 +202,7 @@ void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {
   if (sync.view != context_.get_view()) return;
   if (view_change_) view_change_->handle_sync(source, sync);
   if (source != context_.get_leader()) return;
-  failure_detector_.note_leader_message();
+  leader_timer_.note_message();
   if (follower_) follower_->handle_sync(sync);
   if (recovery_ && recovery_->get_installer()) recovery_->get_installer()->handle_sync(sync);
 }

@@ -30,7 +30,7 @@ ReplicaStatus Replica::get_status() const {
         contradiction_ + "; stop the replica, move its data directory away and start it again";
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
     status.reason = "the log has been copied from the other replicas, and is not yet durable";
-  } else if (view_change_ || failure_detector_.suspects_leader()) {
+  } else if (view_change_ || leadership_.suspects_leader()) {
     const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
       return peer.is_alive(context_.now.monotonic) && peer.is_participating();
     });
@@ -38,6 +38,8 @@ ReplicaStatus Replica::get_status() const {
         "view {} has no working leader; a view change needs {} replicas with complete disks, and "
         "{} are connected",
         metadata.view, context_.quorums.get_majority(), count_replicas(peers) + 1);
+  } else if (!context_.wal.has_capacity() && !leadership_.can_lead()) {
+    status.reason = "the write-ahead log is full or stalled, and accepts no new batch";
   }
   return status;
 }
@@ -70,7 +72,7 @@ void Replica::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},
                  convert_to_seconds(context_.clock.get_offset()));
   sink.add_gauge({"replica_leader_timeout_seconds", "The failure detector's current timeout."},
-                 convert_to_seconds(failure_detector_.get_timeout()));
+                 convert_to_seconds(leader_timer_.get_timeout()));
   sink.add_counter({"replica_batches_total", "Batches received from proxies, resends included."},
                    counters.received_batches);
   sink.add_counter({"replica_late_batches_total", "Batches that could not keep their deadline."},

@@ -10,7 +10,9 @@ namespace {
 
 constexpr Duration kLogResendInterval = 4ms;
 // A replica that the candidate fetches from may have failed; another majority is then selected.
+// Or it may be slow, so the timeout doubles each time.
 constexpr Duration kRebuildTimeout = 100ms;
+constexpr Duration kMaxRebuildTimeout = 1min;
 // The wait for further logs is about as long as the copying that they may save, and at most 50 ms.
 constexpr Duration kLogWaitPerEntry = 10us;
 constexpr uint64_t kMaxAwaitedEntries = 5000;
@@ -18,7 +20,9 @@ constexpr uint64_t kMaxAwaitedEntries = 5000;
 }  // namespace
 
 ViewChange::ViewChange(ReplicaContext& context)
-    : context_(context), last_progress_time_(context.now.monotonic) {
+    : context_(context),
+      rebuild_timeout_(kRebuildTimeout),
+      last_progress_time_(context.now.monotonic) {
   // A restart would release the early buffer too, so the described log is the durable one.
   while (context_.log.release_next(ClusterTime::max())) continue;
   context_.log.write_sync_marker();
@@ -109,11 +113,12 @@ ViewChange::Progress ViewChange::poll_follower() {
 }
 
 ViewChange::Progress ViewChange::poll_candidate() {
-  if (rebuild_ &&
-      context_.is_due(std::max(last_progress_time_, rebuild_start_time_) + kRebuildTimeout)) {
+  if (rebuild_ && context_.is_due(std::max(last_progress_time_, rebuild_start_time_) +
+                                  rebuild_timeout_ + 2 * rebuild_->round_trip)) {
     CIDREL_PROBE("protocol.rebuild_restarted");
     unresponsive_ |= get_awaited_sources();
     rebuild_.reset();
+    rebuild_timeout_ = std::min(2 * rebuild_timeout_, kMaxRebuildTimeout);
     logs_ = {};
     exclusion_end_time_ = context_.now.monotonic + kRebuildTimeout;
   }
@@ -162,7 +167,7 @@ void ViewChange::select_logs() {
   if (should_await_further_logs(members, *logs_[best])) return;
 
   rebuild_start_time_ = context_.now.monotonic;
-  Rebuild& rebuild = rebuild_.emplace(context_);
+  Rebuild& rebuild = rebuild_.emplace(context_, members);
   rebuild.threshold = context_.quorums.get_rebuild_threshold(count_replicas(members));
   // Every member of a designated quorum holds what committed fast, and a majority includes one.
   const ReplicaMask designated_quorum = logs_[best]->designated_quorum;

@@ -40,8 +40,13 @@ class ViewChange {
  private:
   // The candidate's work on one majority of logs.
   struct Rebuild {
-    explicit Rebuild(ReplicaContext& context) : payload_fetcher(context) {}
+    Rebuild(ReplicaContext& context, ReplicaMask members) : payload_fetcher(context) {
+      for_each_replica(members, [&](ReplicaIndex replica) {
+        round_trip = std::max(round_trip, context.peers[replica].round_trip.get_median());
+      });
+    }
 
+    Duration round_trip{};                          // To the farthest member.
     PerReplica<std::optional<ViewChangeLog>> logs;  // Those with the highest last normal view.
     uint32_t threshold = 0;  // How many of `logs` must hold an unsynced entry.
     std::optional<LogInstaller> prefix_installer;  // Unless the candidate's prefix is longest.
@@ -76,6 +81,7 @@ class ViewChange {
   PerReplica<std::optional<ViewChangeLog>> logs_;
   std::optional<MonotonicTime> majority_time_;  // When `logs_` first had a majority.
   std::optional<Rebuild> rebuild_;
+  Duration rebuild_timeout_;
   // A replica whose log arrives may not receive requests. The next selection tries without it.
   ReplicaMask unresponsive_ = 0;
   MonotonicTime exclusion_end_time_;

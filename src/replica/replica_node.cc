@@ -70,9 +70,16 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                  environment.wal_runner_factory)
         .register_methods(environment.rpc_registry);
   }
-  node->replica_ = std::make_unique<Replica>(replica_identity, options.protocol,
-                                             std::move(restored), environment.message_sender,
-                                             *node->wal_, *node->execution_, read_clock());
+  // The disk's reserve must hold the uncommitted entries of several replicas; see LogAdmission.
+  ProtocolOptions protocol = options.protocol;
+  if (protocol.max_uncommitted_bytes <= ProtocolOptions().max_uncommitted_bytes) {
+    protocol.max_uncommitted_bytes = std::min(
+        protocol.max_uncommitted_bytes,
+        std::max(node->storage_->get_disk_reserve_bytes() / 8, options.wal.segment_bytes / 2));
+  }
+  node->replica_ = std::make_unique<Replica>(replica_identity, protocol, std::move(restored),
+                                             environment.message_sender, *node->wal_,
+                                             *node->execution_, read_clock());
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);

@@ -81,6 +81,9 @@ void Network::multicast(PeerId source, ReplicaMask destinations, ByteView bytes)
 
 bool Network::can_connect(HostIndex source, HostIndex destination) {
   for (const auto& [id, rule] : rules_) {
+    if (rule.delays_calls && rule.covers_link(source, destination)) {
+      world_.get_scheduler().add_blocking_time(2 * rule.delay);
+    }
     if (rule.types == kAllMessageTypes && !rule.predicate &&
         rule.action != LinkRule::Action::kDelay &&
         (rule.covers_link(source, destination) || rule.covers_link(destination, source)) &&

@@ -47,6 +47,7 @@ struct LinkRule {
   Action action = Action::kDrop;
   double probability = 1;
   Duration delay{};
+  bool delays_calls = false;  // `delay` applies to each direction of a TCP exchange too.
   bool is_bidirectional = false;
   std::function<bool(const Message&)> predicate;
 };
@@ -76,7 +77,7 @@ class Network {
 
   void send(PeerId source, PeerId destination, ByteView bytes);
   void multicast(PeerId source, ReplicaMask destinations, ByteView bytes);
-  // Draws whether a TCP exchange between two hosts succeeds.
+  // Draws whether a TCP exchange between two hosts succeeds, and blocks the caller for its delay.
   bool can_connect(HostIndex source, HostIndex destination);
 
  private:

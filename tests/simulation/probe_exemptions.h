@@ -12,13 +12,23 @@ namespace cidrel::simulation {
 // Under 3% of the seeds reach these, so only a long run must.
 inline constexpr uint64_t kLongRunSeedCount = 10'000;
 inline constexpr std::string_view kRareProbes[] = {
-    "dedup.read_failure",           "history.backfill_trimmed",
-    "history.segment_shortened",    "protocol.checkpoint_replaces_obsolete_log",
-    "scrubber.execution_paused",    "scrubber.file_repaired",
-    "scrubber.manifest_rewritten",  "storage.checkpoint_replaced_in_place",
-    "transfer.damaged_copy",        "transfer.lagging_source_replaced",
-    "transfer.lease_expired",       "wal.manifest_rebuilt",
-    "protocol.replay_keeps_prefix", "protocol.rolled_back_result_dropped",
+    "leadership.candidate_timed_out",
+    "leadership.stalled_candidate",
+    "leadership.slow_leader_replaced",
+    "dedup.read_failure",
+    "history.backfill_trimmed",
+    "history.segment_shortened",
+    "protocol.checkpoint_replaces_obsolete_log",
+    "scrubber.execution_paused",
+    "scrubber.file_repaired",
+    "scrubber.manifest_rewritten",
+    "storage.checkpoint_replaced_in_place",
+    "transfer.damaged_copy",
+    "transfer.lagging_source_replaced",
+    "transfer.lease_expired",
+    "wal.manifest_rebuilt",
+    "protocol.replay_keeps_prefix",
+    "protocol.rolled_back_result_dropped",
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {

@@ -5,6 +5,7 @@
 
 #include "base/coverage.h"
 #include "simulation/fault_injector.h"
+#include "simulation/lasting_faults.h"
 #include "simulation/read_barrier_checker.h"
 
 namespace cidrel::simulation {
@@ -67,6 +68,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.has_archive = random.draw_chance(0.15);
   replica.history.archive_delay = 20ms;
   if (options.has_archive) replica.history.retention_bytes = 4 * replica.history.segment_bytes;
+  if (random.draw_chance(0.4)) replica.wal.max_bytes = 1 << 20;
   return options;
 }
 
@@ -316,6 +318,11 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   run_with_faults(cluster, faults, kCommandsUnderFaults);
   if (!world.get_violation()) require_majority_progress(cluster, workload);
   if (!world.get_violation()) require_full_recovery(cluster, workload);
+  if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.2)) {
+    const bool has_small_logs = options.replica.wal.max_bytes < WalOptions().max_bytes;
+    (has_small_logs ? fill_logs_with_uncommitted_entries : change_view_on_slow_links)(cluster,
+                                                                                      workload);
+  }
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
   return {world.get_violation(),

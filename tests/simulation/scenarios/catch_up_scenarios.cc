@@ -24,7 +24,8 @@ class CatchUpScenario : public Scenario {
                      .filter_shard_size_bits = 10,
                      .block_bytes = 256};
     start_cluster();
-    constexpr int kAccountCount = 30'000;
+    // A merge at 32,768 IDs replaces every run, and must not fall between two transfers.
+    constexpr int kAccountCount = 34'000;
     for (int number = 1; number <= kAccountCount; ++number) {
       const std::string name = fmt::format("account-{}", number);
       const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", name, name, "1"});

@@ -1,4 +1,4 @@
-#include "protocol/stall_detector.h"
+#include "protocol/stall_meter.h"
 
 #include <algorithm>
 
@@ -10,22 +10,23 @@ constexpr int kMaxRememberedTimeouts = 4;
 
 }  // namespace
 
-StallDetector::StallDetector(const ReplicaContext& context)
+StallMeter::StallMeter(const ReplicaContext& context)
     : context_(context),
       durable_progress_{.time = context.now.monotonic},
       flush_progress_(durable_progress_),
       last_update_time_(context.now.monotonic) {}
 
-Duration StallDetector::measure_stall(Progress& progress, WalSequence sequence) const {
+Duration StallMeter::measure_stall(Progress& progress, WalSequence sequence) const {
   const bool has_advanced = std::exchange(progress.sequence, sequence) != sequence;
-  if (context_.wal.has_capacity() &&
-      (has_advanced || sequence == context_.wal.get_last_sequence())) {
-    progress.time = context_.now.monotonic;
-  }
+  const bool has_capacity = context_.wal.has_capacity();
+  const bool is_idle = has_capacity && sequence == context_.wal.get_last_sequence();
+  // A record may have been appended just now, however long ago the last update was.
+  const bool was_idle = std::exchange(progress.is_idle, is_idle);
+  if (is_idle || was_idle || (has_capacity && has_advanced)) progress.time = context_.now.monotonic;
   return context_.now.monotonic - progress.time;
 }
 
-void StallDetector::update(Duration blocked_duration) {
+void StallMeter::update(Duration blocked_duration) {
   const MonotonicTime now = context_.now.monotonic;
   const Duration elapsed = now - std::exchange(last_update_time_, now);
   const Duration timeout = context_.options.disk_stall_timeout;

@@ -5,9 +5,9 @@
 namespace cidrel {
 
 // Measures how long this replica's disk or execution has made no progress.
-class StallDetector {
+class StallMeter {
  public:
-  explicit StallDetector(const ReplicaContext& context);
+  explicit StallMeter(const ReplicaContext& context);
 
   // Call every few milliseconds. `blocked_duration`: for how long execution has been blocked.
   void update(Duration blocked_duration);
@@ -23,6 +23,7 @@ class StallDetector {
   struct Progress {
     WalSequence sequence;
     MonotonicTime time;
+    bool is_idle = false;
   };
   Duration measure_stall(Progress& progress, WalSequence sequence) const;
 

@@ -1,0 +1,52 @@
+#include "simulation/lasting_faults.h"
+
+#include <algorithm>
+
+namespace cidrel::simulation {
+
+void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
+  World& world = cluster.get_world();
+  workload.stop();
+  const Duration delay = world.get_random().draw_log_uniform(50ms, 1500ms);
+  const MessageTypeMask types = world.get_random().draw_choice(
+      {kAllMessageTypes, kAllMessageTypes & ~kMessageTypes<Heartbeat>});
+  cluster.get_network().add_rule(
+      {.types = types, .action = LinkRule::Action::kDelay, .delay = delay});
+  world.run_for(world.get_random().draw_choice({0, 1, 4}) * delay);
+  // The silence before the first delayed message may have begun a view change.
+  View view;
+  for (const ReplicaHost& replica : cluster.get_replicas()) {
+    view = std::max(view, replica.get_status().view);
+  }
+  const Quorums quorums(cluster.get_options().replica_count);
+  cluster.get_replica(quorums.get_leader(view)).crash();
+  const auto has_new_majority = [&] {
+    const ReplicaHost* successor = cluster.find_leader();
+    if (!successor || successor->get_status().view <= view) return false;
+    return std::ranges::count_if(cluster.get_replicas(), [&](const ReplicaHost& replica) {
+             return replica.is_normal() &&
+                    replica.get_status().view == successor->get_status().view;
+           }) >= quorums.get_majority();
+  };
+  cluster.require("a view change on slow links", has_new_majority, 5s + 60 * delay);
+  cluster.heal();
+  workload.start();
+  workload.require_progress(20);
+}
+
+void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
+  Random& random = cluster.get_world().get_random();
+  Network& network = cluster.get_network();
+  network.partition_hosts(kAllReplicas, kAllReplicas);
+  network.add_rule({.types = kMessageTypes<Submit>, .probability = random.draw_choice({0.0, 0.3})});
+  cluster.get_world().run_for(2s);
+  const uint32_t fault_limit = Quorums(cluster.get_options().replica_count).get_fault_limit();
+  for (uint64_t count = random.draw_between(0, fault_limit); count > 0; --count) {
+    random.draw_element(cluster.get_replicas()).crash();
+  }
+  network.remove_all_rules();
+  workload.require_progress(20);
+  cluster.heal();
+}
+
+}  // namespace cidrel::simulation

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "simulation/workload.h"
+
+// Faults that last far longer than those of FaultInjector. Each begins with a healthy cluster under
+// load, and requires commits at its end.
+
+namespace cidrel::simulation {
+
+// Delays every link by up to 1.5 s and crashes the leader. A new one must serve despite the delay.
+void change_view_on_slow_links(Cluster& cluster, Workload& workload);
+// Cuts the replicas from each other but not from the proxies, and may crash some of them.
+void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload);
+
+}  // namespace cidrel::simulation
