@@ -5,6 +5,7 @@
 
 #include "base/background_task.h"
 #include "base/logging.h"
+#include "os/threads.h"
 
 namespace cidrel {
 namespace {
@@ -13,6 +14,11 @@ namespace {
 // as several replies, so a short slice starves the replies (journal/proxy-event-loop.md).
 constexpr Duration kTimeSlice = 1ms;
 constexpr size_t kMaxTransferBytes = size_t{64} << 10;
+// More threads would wait for the event loop, which parses and answers every command.
+constexpr size_t kMaxTransferThreads = 5;
+// A group of this size takes several times as long as waking a thread for it.
+constexpr size_t kMinOffloadedReads = 32;
+constexpr size_t kMinOffloadedWrites = 16;
 constexpr size_t kMaxSocketChangesPerPoll = 8;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr Duration kLingerTimeout = 1s;
@@ -45,7 +51,10 @@ ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core)
       core_(core),
       max_client_count_(compute_max_client_count(runtime.get_open_file_limit())),
       now_(runtime.read_clock()),
-      read_buffer_(kMaxTransferBytes) {}
+      read_buffer_(kMaxTransferBytes),
+      transfer_pool_(runtime.get_task_runner_factory(),
+                     std::min(count_available_cores() - 1, kMaxTransferThreads),
+                     std::bind_front(&ClientServer::finish_offloaded_transfer, this)) {}
 
 ClientServer::~ClientServer() {
   handshake_runner_.reset();
@@ -80,12 +89,12 @@ MonotonicTime ClientServer::poll(ClockReading now) {
   queue_changed_connections();
   // The batch leaves before the replies. A reply costs three times as much as a read, and commands
   // that arrived during a pass over the replies would otherwise miss the batch.
-  serve_queue(read_queue_, &ClientServer::read_input);
+  serve_queue(read_queue_, TransferKind::kRead);
   MonotonicTime core_time = core_.poll(now_);
   queue_changed_connections();
   if (!write_queue_.empty()) {
     runtime_.flush_messages();
-    serve_queue(write_queue_, &ClientServer::write_output);
+    serve_queue(write_queue_, TransferKind::kWrite);
     core_time = now_.monotonic;  // Sent output may have ended backpressure.
   }
 
@@ -158,9 +167,9 @@ void ClientServer::refuse_client(const Descriptor& socket) {
 }
 
 void ClientServer::handle_events(Client& client, uint32_t events) {
-  if (client.phase == Phase::kHandshake) {
+  if (client.phase == Phase::kHandshake || client.has_task) {
     client.deferred_events |= events;
-    if (!client.has_handshake_task) start_handshake_task(client);
+    if (!client.has_task) start_handshake_task(client);
     return;
   }
   if ((events & EPOLLERR) != 0) return close_client(client);
@@ -177,14 +186,14 @@ void ClientServer::start_handshake_task(Client& client) {
         runtime_.get_task_runner_factory().create_runner("tls", TaskPriority::kLatencySensitive);
   }
   client.stream.record_events(std::exchange(client.deferred_events, 0));
-  client.has_handshake_task = true;
+  client.has_task = true;
   submit_with_result(
       *handshake_runner_, [&client] { return client.stream.continue_handshake(); },
       [this, &client](const Result<bool>& result) { finish_handshake_task(client, result); });
 }
 
 void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_complete) {
-  client.has_handshake_task = false;
+  client.has_task = false;
   if (!is_complete) {
     ++failed_handshake_count_;
     if (should_log_refusal()) {
@@ -196,7 +205,7 @@ void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_
   } else if (*is_complete) {
     set_close_time(client, kNever);
     open_connection(client);
-    handle_events(client, client.deferred_events);
+    handle_events(client, std::exchange(client.deferred_events, 0));
   } else if (client.close_time == kNever) {
     close_client(client);  // The handshake timed out during the task.
   } else if (client.deferred_events != 0) {
@@ -227,32 +236,57 @@ void ClientServer::queue_changed_connections() {
   }
 }
 
-void ClientServer::serve_queue(std::deque<int>& queue, void (ClientServer::*serve)(Client&)) {
-  const MonotonicTime end_time = now_.monotonic + kTimeSlice;
+void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
+  const size_t min_group_size =
+      kind == TransferKind::kRead ? kMinOffloadedReads : kMinOffloadedWrites;
   // A client that is queued again, for a bulk transfer, waits for the next iteration.
-  for (size_t count = queue.size(); count > 0 && now_.monotonic < end_time; --count) {
-    Client* client = clients_[queue.front()].get();
-    queue.pop_front();
-    if (client == nullptr || client->phase == Phase::kHandshake) continue;
-    (this->*serve)(*client);
-    runtime_.get_event_loop().mark_busy();
+  size_t count = queue.size();
+  while (count >= min_group_size && transfer_pool_.get_idle_thread_count() > 0) {
+    const size_t group_count =
+        std::min(count / min_group_size, transfer_pool_.get_idle_thread_count());
+    const size_t remaining_count = count - count / group_count;
+    for (; count > remaining_count && !transfer_pool_.is_group_full(); --count) {
+      serve_client(queue, kind, true);
+    }
+    transfer_pool_.start_group(kind);
+  }
+  const MonotonicTime end_time = now_.monotonic + kTimeSlice;
+  for (; count > 0 && now_.monotonic < end_time; --count) {
+    serve_client(queue, kind, false);
     now_ = runtime_.read_clock();
   }
 }
 
-void ClientServer::read_input(Client& client) {
+void ClientServer::serve_client(std::deque<int>& queue, TransferKind kind, bool is_offloaded) {
+  Client* client = clients_[queue.front()].get();
+  queue.pop_front();
+  if (client == nullptr || client->phase == Phase::kHandshake) return;
+  kind == TransferKind::kRead ? read_input(*client, is_offloaded)
+                              : write_output(*client, is_offloaded);
+  runtime_.get_event_loop().mark_busy();
+}
+
+void ClientServer::read_input(Client& client, bool is_offloaded) {
   client.is_read_queued = false;
   const bool is_open = client.phase == Phase::kOpen;
   const size_t capacity = is_open ? core_.get_input_capacity(client.connection) : kMaxTransferBytes;
-  if (capacity == 0) return;
+  if (capacity == 0 || client.has_task) return;
   ++read_call_count_;
+  // The replies of a client that sends continuously must not wait behind one task after another.
+  if (is_offloaded && is_open && !client.is_write_queued) {
+    client.has_task = true;
+    return transfer_pool_.add_read(client.stream, capacity);
+  }
   const Transfer transfer =
       client.stream.read({read_buffer_.data(), std::min(capacity, kMaxTransferBytes)});
+  finish_read(client, transfer, {read_buffer_.data(), transfer.size});
+}
+
+void ClientServer::finish_read(Client& client, const Transfer& transfer, ByteView input) {
+  const bool is_open = client.phase == Phase::kOpen;
   switch (transfer.state) {
     case StreamState::kOpen:
-      if (is_open) {
-        core_.handle_input(now_, client.connection, {read_buffer_.data(), transfer.size});
-      }
+      if (is_open) core_.handle_input(now_, client.connection, input);
       return queue_read(client);
     case StreamState::kBlocked:
       return queue_read(client);  // The input may have ended inside a TLS record.
@@ -263,25 +297,49 @@ void ClientServer::read_input(Client& client) {
   }
 }
 
-void ClientServer::write_output(Client& client) {
+void ClientServer::write_output(Client& client, bool is_offloaded) {
   client.is_write_queued = false;
-  if (client.phase != Phase::kOpen) return;
-  const ByteView output = core_.get_output(client.connection);
-  if (!output.empty() && !client.is_write_blocked) {
-    ++write_call_count_;
-    const Transfer transfer = client.stream.write(output.substr(0, kMaxTransferBytes));
-    if (transfer.state == StreamState::kBlocked) {
-      client.is_write_blocked = true;
-    } else if (transfer.state == StreamState::kOpen) {
-      if (transfer.size < output.size()) queue_write(client);
-      core_.consume_output(now_, client.connection, transfer.size);
-    } else {
-      return close_client(client);
-    }
+  client.has_deferred_write = client.has_task;
+  if (client.phase != Phase::kOpen || client.has_task) return;
+  const ByteView output = core_.get_output(client.connection).substr(0, kMaxTransferBytes);
+  if (output.empty() || client.is_write_blocked) return resume_or_finish(client);
+  ++write_call_count_;
+  if (!is_offloaded) return finish_write(client, client.stream.write(output));
+  client.has_task = true;
+  transfer_pool_.add_write(client.stream, output);
+}
+
+void ClientServer::finish_write(Client& client, const Transfer& transfer) {
+  // It is 0 if the connection was aborted during an offloaded write.
+  const size_t output_size = core_.get_output(client.connection).size();
+  if (transfer.state == StreamState::kBlocked) {
+    client.is_write_blocked = true;
+  } else if (transfer.state != StreamState::kOpen) {
+    return close_client(client);
+  } else if (output_size > 0) {
+    if (transfer.size < output_size) queue_write(client);
+    core_.consume_output(now_, client.connection, transfer.size);
   }
+  resume_or_finish(client);
+}
+
+void ClientServer::resume_or_finish(Client& client) {
   if (core_.is_finished(client.connection)) return start_lingering(client);
   // The change may be the end of backpressure.
   queue_read(client);
+}
+
+void ClientServer::finish_offloaded_transfer(int descriptor, TransferKind kind,
+                                             const Transfer& transfer, ByteView input) {
+  ++offloaded_count_;
+  now_ = runtime_.read_clock();
+  Client& client = *clients_[descriptor];
+  client.has_task = false;
+  if (std::exchange(client.has_deferred_write, false)) queue_write(client);
+  const uint32_t events = std::exchange(client.deferred_events, 0);
+  kind == TransferKind::kRead ? finish_read(client, transfer, input)
+                              : finish_write(client, transfer);
+  if (events != 0 && clients_[descriptor]) handle_events(*clients_[descriptor], events);
 }
 
 void ClientServer::start_lingering(Client& client) {
@@ -300,7 +358,7 @@ void ClientServer::set_close_time(Client& client, MonotonicTime time) {
 
 void ClientServer::close_client(Client& client) {
   set_close_time(client, kNever);
-  if (client.has_handshake_task) return;  // Its completion closes the client.
+  if (client.has_task) return;  // Its completion closes the client.
   if (client.phase == Phase::kOpen) core_.close_connection(client.connection);
   runtime_.get_event_loop().remove_descriptor(client.descriptor);
   --client_count_;
@@ -324,6 +382,9 @@ void ClientServer::report_metrics(MetricSink& sink) const {
   constexpr std::string_view kCallsHelp = "Reads and writes on client sockets.";
   sink.add_counter({kCallsName, kCallsHelp, "call=\"read\""}, read_call_count_);
   sink.add_counter({kCallsName, kCallsHelp, "call=\"write\""}, write_call_count_);
+  sink.add_counter({"proxy_offloaded_socket_calls_total",
+                    "Reads and writes on client sockets by the client-io threads."},
+                   offloaded_count_);
 }
 
 }  // namespace cidrel

@@ -11,6 +11,7 @@
 #include "node/node_runtime.h"
 #include "proxy/proxy_core.h"
 #include "proxy/tls_context.h"
+#include "proxy/transfer_pool.h"
 
 namespace cidrel {
 
@@ -18,7 +19,7 @@ namespace cidrel {
 //
 // An epoll event only queues its connection. poll() gives each queued connection one transfer, for
 // a bounded time, so that a burst of clients cannot delay replicas' messages and the next batch for
-// long. TLS handshakes run on a background thread.
+// long. TLS handshakes run on a background thread, and so do the transfers of a long queue.
 class ClientServer {
  public:
   ClientServer(NodeRuntime& runtime, ProxyCore& core);
@@ -55,8 +56,10 @@ class ClientServer {
     bool is_read_queued = false;
     bool is_write_queued = false;
     bool is_write_blocked = false;
-    // While a handshake task runs, the stream belongs to it, and events accumulate here.
-    bool has_handshake_task = false;
+    // While a handshake or a transfer runs on another thread, the stream belongs to that task, and
+    // events accumulate here.
+    bool has_task = false;
+    bool has_deferred_write = false;
     uint32_t deferred_events = 0;
     MonotonicTime close_time = kNever;
     SocketAddress address;
@@ -72,9 +75,17 @@ class ClientServer {
   void queue_read(Client& client);
   void queue_write(Client& client);
   void queue_changed_connections();
-  void serve_queue(std::deque<int>& queue, void (ClientServer::*serve)(Client&));
-  void read_input(Client& client);
-  void write_output(Client& client);
+  void serve_queue(std::deque<int>& queue, TransferKind kind);
+  // Serves the first client of `queue` at once, or in the pool's next group.
+  void serve_client(std::deque<int>& queue, TransferKind kind, bool is_offloaded);
+  void read_input(Client& client, bool is_offloaded);
+  void write_output(Client& client, bool is_offloaded);
+  // These may close the client.
+  void finish_read(Client& client, const Transfer& transfer, ByteView input);
+  void finish_write(Client& client, const Transfer& transfer);
+  void finish_offloaded_transfer(int descriptor, TransferKind kind, const Transfer& transfer,
+                                 ByteView input);
+  void resume_or_finish(Client& client);
 
   void start_lingering(Client& client);
   void set_close_time(Client& client, MonotonicTime time);
@@ -103,7 +114,10 @@ class ClientServer {
   uint64_t failed_handshake_count_ = 0;
   uint64_t read_call_count_ = 0;
   uint64_t write_call_count_ = 0;
-  std::unique_ptr<TaskRunner> handshake_runner_;  // Last, because its tasks use `clients_`.
+  uint64_t offloaded_count_ = 0;
+  // Last, because their tasks use `clients_`.
+  std::unique_ptr<TaskRunner> handshake_runner_;
+  TransferPool transfer_pool_;
 };
 
 }  // namespace cidrel
