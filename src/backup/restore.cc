@@ -97,6 +97,7 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& history, P
 Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::string& directory) {
   CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
   manifest.view = {};
+  manifest.streams.clear();
   manifest.summary.point = {.index = {1}, .hash = manifest.summary.compute_state_hash()};
   manifest.summary.log_bytes = 0;
   CIDREL_RETURN_IF_ERROR(write_manifest(file_system, directory, manifest));

@@ -13,6 +13,8 @@ struct ProxyOptions {
   uint64_t max_queued_bytes = uint64_t{256} << 20;
   uint64_t max_client_buffer_bytes = uint64_t{512} << 20;
   uint64_t max_pipelined_commands = 1024;
+  // Not in the file. The simulator sets a power of two, so that streams displace each other.
+  uint64_t stream_id_increment = 1;
 
   std::string tls_certificate_file;
   std::string tls_key_file;

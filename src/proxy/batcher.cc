@@ -21,8 +21,9 @@ constexpr Duration kFirstDeferralDelay = 500us;
 // still return before the leader drops their records (dedup/disk_lookups.h).
 constexpr Duration kSaturatedDeferralSpacing = 50us;
 constexpr Duration kMaxDeferralDelay = 500ms;
-// Commands that queued up during a stall would share a batch and stall it again, because only the
-// last is deferrable. So for this long after a deferral, short queues are submitted one by one.
+// Commands that queued up during a stall would share a segment and stall execution again, because
+// only the last is deferrable. So for this long after a deferral, each command of a short queue is
+// a segment.
 constexpr Duration kSeparationPeriod = 250ms;
 constexpr uint32_t kMaxSeparatedRequestCount = 32;
 
@@ -31,21 +32,39 @@ constexpr std::string_view kUnknownOutcome =
 
 int64_t convert_to_milliseconds(Duration duration) { return duration / 1ms; }
 
+// The batches of a connection may commit in any order.
+void insert_in_order(Connection& connection, Request& request) {
+  RequestQueue& queue = connection.queued_requests;
+  const auto previous = std::ranges::find(
+      std::reverse_iterator(connection.requests.iterator_to(request)),
+      std::reverse_iterator(connection.requests.begin()), Request::State::kQueued, &Request::state);
+  queue.insert(previous.base() == connection.requests.begin()
+                   ? queue.begin()
+                   : std::next(queue.iterator_to(*previous)),
+               request);
+}
+
 }  // namespace
 
-Batcher::Batcher(const ProxyOptions& options, const CommandTable& commands,
-                 ConnectionTable& connections, TailHandler tail_handler)
+Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
+                 const CommandTable& commands, ConnectionTable& connections,
+                 TailHandler tail_handler)
     : request_timeout_(options.request_timeout),
       commands_(commands),
       connections_(connections),
-      tail_handler_(std::move(tail_handler)) {}
+      tail_handler_(std::move(tail_handler)),
+      stream_id_increment_(options.stream_id_increment),
+      last_stream_id_(first_stream_id) {}
 
 void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   request.state = Request::State::kQueued;
   request.arrival_time = now;
   unanswered_requests_.push_back(request);
-  request.connection->queued_requests.push_back(request);
-  update_readiness(*request.connection);
+  Connection& connection = *request.connection;
+  request.stream_sequence = connection.stream.next_sequence++;
+  connection.stream.note_arrival(connection.request_count > 1);
+  connection.queued_requests.push_back(request);
+  update_readiness(connection);
 }
 
 void Batcher::note_input_end(const Connection& connection) {
@@ -67,8 +86,8 @@ void Batcher::detach_connection(Connection& connection) {
 }
 
 void Batcher::update_readiness(Connection& connection) {
-  const bool is_ready = connection.submitted_count == 0 && !connection.queued_requests.empty() &&
-                        !connection.backoff_hook.is_linked();
+  const bool is_ready = (connection.submitted_count == 0 || connection.stream.accepts_dependents) &&
+                        !connection.queued_requests.empty() && !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
   if (is_ready) {
     // The limit serves the back first, where a backlog of old commands would starve new ones.
@@ -115,7 +134,9 @@ MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
 
 bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   builder_.clear();
-  known_position_ = submitter.get_known_position();
+  header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
+             .known_position = submitter.get_known_position(),
+             .wall_time_us = now.local.time_since_epoch() / 1us};
   RequestQueue requests;
   const size_t end_size = builder_.get_payload_size() +
                           std::min(admission_.get_free_bytes(submitter.get_pending_bytes()),
@@ -131,18 +152,12 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   if (requests.empty()) return false;
 
   const size_t payload_bytes = builder_.get_payload_size();
-  const bool has_space = submitter.has_space();
-  if (!has_space) CIDREL_PROBE("proxy.lookup_only_batch");
-  const uint64_t sequence =
-      submitter.submit(now, builder_.finish({
-                                .kind = has_space ? BatchKind::kNormal : BatchKind::kLookupOnly,
-                                .known_position = known_position_,
-                                .wall_time_us = now.local.time_since_epoch() / 1us,
-                            }));
+  if (header_.kind == BatchKind::kLookupOnly) CIDREL_PROBE("proxy.lookup_only_batch");
+  const uint64_t sequence = submitter.submit(now, builder_.finish(header_));
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
-  batches_.push_back({sequence, now_, known_position_, builder_.get_command_count(), payload_bytes,
-                      std::move(requests)});
+  batches_.push_back({sequence, now_, header_.known_position, builder_.get_command_count(),
+                      payload_bytes, std::move(requests)});
   return true;
 }
 
@@ -150,40 +165,78 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
   // A command that is submitted just before its timeout would cost a commit and still be lost to
   // its client. Under a standing queue that would be every command.
   const MonotonicTime oldest_arrival_time = now_ - request_timeout_ * 9 / 10;
+  RequestQueue& queue = connection.queued_requests;
+  while (!queue.empty() && queue.front().arrival_time < oldest_arrival_time) {
+    refuse_request(queue.front());
+  }
+  if (queue.empty()) return true;
+  if (!has_capacity_for(queue.front())) return false;
+
   const size_t end_size = builder_.get_payload_size() + byte_quota;
-  bool has_read = false;
+  const bool is_segment = begin_segment(connection);
+  bool accepts_dependents =
+      is_segment && header_.kind == BatchKind::kNormal && !connection.stream.needs_new_id();
   bool has_capacity = true;
   bool is_last_deferrable = false;
-  while (!connection.queued_requests.empty() && builder_.get_payload_size() < end_size) {
-    Request& request = connection.queued_requests.front();
-    if (request.arrival_time < oldest_arrival_time) {
-      refuse_request(request);
-      continue;
-    }
-    if (has_read && request.spec->is_write()) break;
-    has_capacity = builder_.has_capacity_for(*request.spec, request.bytes.size(), kMaxPayloadBytes,
-                                             kMaxResultBytes);
+  for (uint64_t sequence = queue.front().stream_sequence;
+       !queue.empty() && queue.front().stream_sequence == sequence &&
+       builder_.get_payload_size() < end_size;
+       ++sequence) {
+    Request& request = queue.front();
+    has_capacity = has_capacity_for(request);
     if (!has_capacity) break;
-    has_read |= !request.spec->is_write();
     request.state = Request::State::kSubmitted;
+    request.is_in_stream = is_segment;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
     builder_.add_command(*request.spec, request.bytes);
     is_last_deferrable = request.spec->has_request_id() && !request.is_new_id;
-    if (request.deferral_count == 0) {
-      queue_latency_.record(now_ - request.arrival_time);
-    } else {
+    if (request.was_requeued) {
       // Against a later window, the command's own earlier execution could have expired.
-      known_position_ = std::min(known_position_, request.first_known_position);
+      header_.known_position = std::min(header_.known_position, request.first_known_position);
+    } else {
+      queue_latency_.record(now_ - request.arrival_time);
     }
-    connection.queued_requests.pop_front();
+    queue.pop_front();
     requests.push_back(request);
     ++connection.submitted_count;
-    if (is_last_deferrable && (request.deferral_count > 0 || should_separate(request))) break;
+    if (is_last_deferrable && request.deferral_count > 0) {
+      // Its request ID collides again, so its dependents would be skipped.
+      accepts_dependents = false;
+      break;
+    }
+    if (is_last_deferrable && accepts_dependents && should_separate(request)) break;
   }
-  // A later command of the connection would overtake a deferred one.
+  // A later command of the segment would overtake a deferred one.
   if (is_last_deferrable) builder_.mark_deferrable();
+  if (is_segment) builder_.end_segment();
+  // Two updates, so that a connection that stays ready moves behind the others.
+  connection.stream.accepts_dependents = false;
+  update_readiness(connection);
+  connection.stream.accepts_dependents = accepts_dependents;
   update_readiness(connection);
   return has_capacity;
+}
+
+bool Batcher::has_capacity_for(const Request& request) const {
+  return builder_.has_capacity_for(*request.spec, request.bytes.size(), kMaxPayloadBytes,
+                                   kMaxResultBytes);
+}
+
+bool Batcher::begin_segment(Connection& connection) {
+  ConnectionStream& stream = connection.stream;
+  const Request& first = connection.queued_requests.front();
+  const bool is_dependent = connection.submitted_count > 0;
+  const bool is_alone = !is_dependent && &first == &connection.queued_requests.back();
+  if (is_alone && !first.is_in_stream && !stream.expects_overlap()) return false;
+  if (stream.needs_new_id() && !is_dependent && !first.is_in_stream) {
+    stream.id = last_stream_id_ += stream_id_increment_;
+    stream.generation = 0;
+  }
+  builder_.begin_segment({.stream_id = stream.id,
+                          .generation = stream.generation,
+                          .first_sequence = first.stream_sequence,
+                          .is_dependent = is_dependent});
+  return true;
 }
 
 // Commands that arrived together are a pipeline, and stay together.
@@ -237,19 +290,25 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
 }
 
 void Batcher::requeue_request(Request& request, Deferral deferral, Position known_position) {
-  ++deferral_count_;
   if (request.connection == nullptr) return connections_.finish_request(request);
   Connection& connection = *request.connection;
-  if (request.deferral_count == 0) request.first_known_position = known_position;
-  request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kSaturatedDeferralCount);
-  request.is_new_id = deferral == Deferral::kNewId;
+  if (!std::exchange(request.was_requeued, true)) request.first_known_position = known_position;
+  if (deferral == Deferral::kSkipped) {
+    ++connection.stream.generation;
+  } else {
+    ++deferral_count_;
+    request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kSaturatedDeferralCount);
+    request.is_new_id = deferral == Deferral::kNewId;
+  }
   if (deferral == Deferral::kReading) separation_end_time_ = now_ + kSeparationPeriod;
   request.state = Request::State::kQueued;
   request.batch_hook.unlink();
-  connection.queued_requests.push_front(request);
+  insert_in_order(connection, request);
   --connection.submitted_count;
+  connection.stream.accepts_dependents = false;
   if (deferral == Deferral::kReading && request.deferral_count > kImmediateDeferralCount) {
     CIDREL_PROBE("proxy.deferral_backoff");
+    connection.backoff_hook.unlink();
     connection.backoff_end_time =
         now_ + kFirstDeferralDelay * (1 << (request.deferral_count - kImmediateDeferralCount - 1));
     if (request.deferral_count == kSaturatedDeferralCount) {
@@ -302,10 +361,10 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
 
 void Batcher::refuse_request(Request& request) {
   unlink_request(request);
-  if (request.deferral_count > 0) {
+  if (request.was_requeued) {
     return connections_.fail_request(
         request, "TIMEOUT",
-        fmt::format("the request ID was not resolved within {} ms; {}",
+        fmt::format("the command was deferred for {} ms; {}",
                     convert_to_milliseconds(now_ - request.arrival_time), kUnknownOutcome));
   }
   connections_.fail_request(

@@ -21,19 +21,20 @@ inline constexpr std::string_view kOverloadAdvice =
 // Forms batches from the connections' queued requests, and answers each request from its batch's
 // results or with a timeout.
 //
-// Two rules keep a connection's commands in order. It has commands in at most one uncommitted
-// batch. And a batch never holds its read followed by its write, because a batch can be executed
-// twice, and the read's second execution would see the write.
+// A connection's commands take effect in order. Either it has a single command in flight, or its
+// commands are segments of a stream, which execution skips unless they are in order
+// (docs/pipelining.md).
 //
-// A connection's last command in a batch is deferrable: the leader may return it without effect
+// A connection's last command in a segment is deferrable: the leader may return it without effect
 // instead of stalling on a disk read, and it is then queued again (docs/deduplication.md).
 class Batcher : private CommitListener {
  public:
   // Receives a connection whose LOG.READ has learned the newest position, and must answer it.
   using TailHandler = std::function<void(Connection&, Position tail)>;
 
-  Batcher(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
-          TailHandler tail_handler);
+  // `first_stream_id` is random.
+  Batcher(const ProxyOptions& options, uint64_t first_stream_id, const CommandTable& commands,
+          ConnectionTable& connections, TailHandler tail_handler);
 
   CommitListener& get_commit_listener() { return *this; }
   CommandTracer& get_tracer() { return tracer_; }
@@ -79,7 +80,10 @@ class Batcher : private CommitListener {
   bool submit_batch(ClockReading now, Submitter& submitter);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests);
-  // Whether `request`, which was just taken, should be the last of its connection in the batch.
+  bool has_capacity_for(const Request& request) const;
+  // Begins a segment with the first queued request, and returns true, unless that needs none.
+  bool begin_segment(Connection& connection);
+  // Whether `request`, which was just taken, should be the last of its segment.
   bool should_separate(const Request& request) const;
   void expire_request(Request& request, Submitter& submitter);
   void note_timeout(const Request& request);
@@ -97,7 +101,7 @@ class Batcher : private CommitListener {
   TailHandler tail_handler_;
   MonotonicTime now_;
 
-  // Connections with queued requests and none submitted, in the order of their turns.
+  // Connections whose queued requests may be submitted, in the order of their turns.
   IntrusiveList<Connection, &Connection::ready_hook> ready_connections_;
   size_t ready_count_ = 0;
   IntrusiveList<Request, &Request::timeout_hook> unanswered_requests_;  // By arrival time.
@@ -110,7 +114,9 @@ class Batcher : private CommitListener {
       backoff_connections_;
   AdmissionWindow admission_;
   MonotonicTime separation_end_time_;
-  Position known_position_;  // Of the batch being built.
+  const uint64_t stream_id_increment_;
+  uint64_t last_stream_id_;
+  BatchHeader header_;  // Of the batch being built.
   BatchBuilder builder_;
   std::vector<ByteView> encoded_replies_;
   DecodedReply reply_;

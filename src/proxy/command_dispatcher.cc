@@ -133,8 +133,6 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
     return status;
   }
   request.spec = &spec;
-  request.is_write_after_read = spec.is_write() && !connection.queued_requests.empty() &&
-                                !connection.queued_requests.back().spec->is_write();
   connections_.add_request(connection, request,
                            std::max(request.bytes.size(), get_max_result_bytes(spec)));
   batcher_.enqueue_request(now, request);

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "base/types.h"
 #include "proxy/connection_id.h"
+#include "proxy/connection_stream.h"
 #include "proxy/resp_parser.h"
 #include "proxy/resp_writer.h"
 #include "state/command.h"
@@ -40,15 +41,17 @@ struct Request {
   const CommandSpec* spec = nullptr;
   State state = State::kQueued;
   RespFormat format;
-  bool is_write_after_read = false;  // It cannot share a batch with its predecessor.
-  // Not 0 once the leader has deferred it. An earlier copy of that batch may have executed it.
+  // It was deferred or skipped. An earlier copy of that batch may have executed it.
+  bool was_requeued = false;
+  bool is_in_stream = false;  // It has been submitted in a segment.
   uint8_t deferral_count = 0;
   bool is_new_id = false;  // The last deferral said so, and it is no longer deferrable.
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
+  uint64_t stream_sequence = 0;
   MonotonicTime arrival_time;
-  Position first_known_position;  // Once deferred: that of its first batch.
+  Position first_known_position;  // Once requeued: that of its first batch.
   Bytes bytes;
 
   ListHook connection_hook;
@@ -86,7 +89,7 @@ struct Connection {
   Position next_log_position;  // Follows the range of the last LOG.READ.
   uint32_t request_count = 0;
   uint32_t submitted_count = 0;
-  uint32_t write_after_read_count = 0;
+  ConnectionStream stream;
   size_t request_bytes = 0;
 
   ListHook ready_hook;

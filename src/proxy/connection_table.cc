@@ -9,8 +9,6 @@ namespace {
 
 // Beyond this, a connection's further commands wait.
 constexpr size_t kMaxConnectionRequestBytes = size_t{1} << 20;
-// Each write after a read costs a round trip, during which the later commands' timeouts run.
-constexpr uint32_t kMaxWritesAfterReads = 4;
 // Buffers that have not shrunk for this long may not keep memory low for the other connections.
 constexpr Duration kStallTimeout = 10s;
 constexpr Duration kStallCheckInterval = 1s;
@@ -99,7 +97,6 @@ bool ConnectionTable::accepts_command(const Connection& connection) const {
   // A connection without requests is never paused: nothing would resume it.
   return connection.request_count == 0 ||
          (connection.request_count < options_.max_pipelined_commands &&
-          connection.write_after_read_count < kMaxWritesAfterReads &&
           connection.request_bytes < kMaxConnectionRequestBytes &&
           request_bytes_ < options_.max_queued_bytes / 2);
 }
@@ -118,7 +115,6 @@ void ConnectionTable::add_request(Connection& connection, Request& request, size
   request_bytes_ += request.charged_bytes;
   connection.request_bytes += request.charged_bytes;
   ++connection.request_count;
-  connection.write_after_read_count += request.is_write_after_read ? 1 : 0;
   connection.requests.push_back(request);
 }
 
@@ -129,7 +125,8 @@ void ConnectionTable::release_request(Request& request) {
   request_bytes_ -= std::exchange(request.charged_bytes, 0);
   if (request.bytes.capacity() > kMaxReusedRequestBytes) free_buffer(request.bytes);
   request.bytes.clear();
-  request.is_write_after_read = false;
+  request.was_requeued = false;
+  request.is_in_stream = false;
   request.deferral_count = 0;
   request.is_new_id = false;
   free_requests_.push_back(&request);
@@ -170,7 +167,6 @@ void ConnectionTable::emit_replies(Connection& connection) {
     if (connection.log_read == &request) connection.log_read = nullptr;
     connection.request_bytes -= request.charged_bytes;
     --connection.request_count;
-    connection.write_after_read_count -= request.is_write_after_read ? 1 : 0;
     release_request(request);
     mark_changed(connection);
     mark_resumable(connection);

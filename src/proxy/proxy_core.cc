@@ -27,7 +27,7 @@ class ProxyCore::Implementation {
         commands(state_machine),
         catalog(commands),
         connections(options, std::bind_front(&Implementation::detach_connection, this)),
-        batcher(options, commands, connections,
+        batcher(options, identity.incarnation, commands, connections,
                 [this](Connection& connection, Position tail) {
                   log_reader.handle_tail(current_time, connection, tail);
                 }),

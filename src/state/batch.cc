@@ -17,7 +17,8 @@ size_t get_max_result_bytes(const CommandSpec& spec) {
 
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
-  return payload_.size() + kMaxLengthPrefixBytes + command_bytes + sizeof(kDeferrableMarker) <=
+  return payload_.size() + 1 + kStreamSegmentBytes + kMaxLengthPrefixBytes + command_bytes +
+                 sizeof(kDeferrableMarker) <=
              max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }
@@ -26,6 +27,17 @@ void BatchBuilder::add_command(const CommandSpec& spec, ByteView canonical) {
   ByteWriter(payload_).write(canonical);
   ++command_count_;
   result_bytes_ += get_max_result_bytes(spec);
+}
+
+void BatchBuilder::begin_segment(const StreamSegment& segment) {
+  ByteWriter(payload_).write(kStreamSegmentBytes, segment);
+  segment_end_offset_ = payload_.size();
+  segment_first_command_ = command_count_;
+}
+
+void BatchBuilder::end_segment() {
+  const auto count = static_cast<uint32_t>(command_count_ - segment_first_command_);
+  std::memcpy(&payload_[segment_end_offset_ - sizeof(count)], &count, sizeof(count));
 }
 
 ByteView BatchBuilder::finish(const BatchHeader& header) {

@@ -17,10 +17,14 @@
 //
 // A command with a request ID may be followed by kDeferrableMarker. If its ID then collides with an
 // earlier one (DedupIndex::find_collision), it has no effect, and its reply may be a Deferral.
+//
+// Commands may be preceded by a StreamSegment, which has a varint length like a command.
 
 namespace cidrel {
 
-inline constexpr uint8_t kBatchFormatVersion = 2;
+inline constexpr uint8_t kBatchFormatVersion = 3;
+// Version 2 only lacks StreamSegment.
+inline constexpr uint8_t kOldestBatchFormatVersion = 2;
 
 // Never the first byte of a command's length.
 inline constexpr char kDeferrableMarker = 0;
@@ -29,7 +33,26 @@ inline constexpr char kDeferrableMarker = 0;
 enum class Deferral : uint8_t {
   kReading = 0x80,  // The leader is reading the ID's record from disk.
   kNewId,           // The ID is new, so the command takes effect once it is not deferrable.
+  kSkipped,         // The command's StreamSegment was not executed.
 };
+
+// Never an opcode.
+inline constexpr char kSegmentMarker = 0;
+
+// Says that the next `command_count` commands are consecutive ones of a stream: the commands of one
+// pipelined connection, which take effect in sequence order (docs/pipelining.md).
+struct StreamSegment {
+  char marker = kSegmentMarker;
+  uint64_t stream_id = 0;
+  // The proxy raises it after a skip, so that a later copy of that segment is skipped too.
+  uint32_t generation = 0;
+  uint64_t first_sequence = 0;
+  // Earlier commands were uncommitted. The segment is skipped unless they are settled.
+  bool is_dependent = false;
+  uint32_t command_count = 0;
+  CIDREL_FIELDS(marker, stream_id, generation, first_sequence, is_dependent, command_count)
+};
+inline constexpr uint8_t kStreamSegmentBytes = 26;
 
 enum class BatchKind : uint8_t {
   kNormal,
@@ -53,10 +76,14 @@ class BatchBuilder {
  public:
   BatchBuilder() { clear(); }
 
-  // Tells whether the payload and its results would stay within the given bounds.
+  // Tells whether the payload and its results would stay within the given bounds, even if the
+  // command begins a segment.
   bool has_capacity_for(const CommandSpec& spec, size_t command_bytes, size_t max_payload_bytes,
                         size_t max_result_bytes) const;
   void add_command(const CommandSpec& spec, ByteView canonical);
+  // The commands that are added between these two calls form the segment.
+  void begin_segment(const StreamSegment& segment);
+  void end_segment();
   // For the last command, which has a request ID.
   void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
   size_t get_command_count() const { return command_count_; }
@@ -70,6 +97,8 @@ class BatchBuilder {
   Bytes payload_;
   size_t command_count_ = 0;
   size_t result_bytes_ = 0;
+  size_t segment_end_offset_ = 0;  // Follows the last StreamSegment.
+  size_t segment_first_command_ = 0;
 };
 
 enum class BatchOutcome : uint8_t {
@@ -87,8 +116,8 @@ std::optional<BatchOutcome> decode_batch_results(ByteView results, std::vector<B
 inline std::optional<Deferral> decode_deferral(ByteView reply) {
   if (reply.size() != 1) return std::nullopt;
   const auto deferral = static_cast<Deferral>(reply.front());
-  return deferral == Deferral::kReading || deferral == Deferral::kNewId ? std::optional(deferral)
-                                                                        : std::nullopt;
+  return deferral >= Deferral::kReading && deferral <= Deferral::kSkipped ? std::optional(deferral)
+                                                                          : std::nullopt;
 }
 
 // The bytes that a command of `spec` may add to the results of its batch.

@@ -32,6 +32,8 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
   table_.swap(table);
   executed_ = committed_ = summary;
   speculative_entries_.clear();
+  read_replies_ =
+      ReadReplyCache(summary.point.index == LogIndex{} ? Position{} : summary.position + 1);
   load_window();
   return table;
 }
@@ -125,27 +127,102 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
 }
 
 void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication) {
-  const size_t end_index = member_->first_command + member_->command_count;
-  for (size_t index = member_->first_command; index < end_index; ++index) {
-    if (index % BatchQueue::kGroupCommands == 0) {
-      queue_.prefetch_from(index / BatchQueue::kGroupCommands);
+  size_t index = member_->first_command;
+  const auto execute_until = [&](size_t end_index) {
+    for (; index < end_index; ++index) {
+      execute_command(batch, index, deduplication);
+      finish_reply();
     }
-    const PreparedCommand& command = batch.commands[index];
-    // Later batches were prepared since this one, and have displaced it from the first-level cache.
-    const auto& later = batch.commands[std::min(index + 2, batch.commands.size() - 1)];
-    prefetch_bytes({reinterpret_cast<const char*>(&later), 3 * kCacheLineBytes});
-    prefetch_bytes({later.canonical.data(), std::min(later.canonical.size(), 2 * kCacheLineBytes)});
-    transaction_.begin_command(batch, command, executed_.position + 1);
-    // Room for the reply's length, which usually takes one byte.
-    results_.extend(1);
-    reply_offset_ = results_.get_size();
-    if (command.parsed.spec->has_request_id()) {
-      execute_request(batch, command, deduplication);
-    } else {
-      execute_read(command.parsed);
+  };
+  for (const PreparedSegment& prepared :
+       std::span(batch.segments).subspan(member_->first_segment, member_->segment_count)) {
+    execute_until(prepared.first_command);
+    execute_segment(batch, prepared, deduplication);
+    index += prepared.segment.command_count;
+  }
+  execute_until(member_->first_command + member_->command_count);
+}
+
+void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment& prepared,
+                               Deduplication deduplication) {
+  const StreamSegment& segment = prepared.segment;
+  const Position known_position = member_->header.known_position;
+  StreamRecord record = streams_.get_record(segment.stream_id);
+  if (!record.admits_segment(segment, known_position)) {
+    CIDREL_PROBE("state.segment_skipped");
+    skipped_command_count_ += segment.command_count;
+    for (uint32_t offset = 0; offset < segment.command_count; ++offset) {
+      begin_reply();
+      results_.append_value(Deferral::kSkipped);
+      finish_reply();
     }
+    return;
+  }
+
+  // A later copy of a write that got NOSPACE may be answered with a later position.
+  const bool may_settle = member_->header.kind == BatchKind::kNormal;
+  for (uint32_t offset = 0; offset < segment.command_count; ++offset) {
+    const size_t index = prepared.first_command + offset;
+    const ReadReplyCache::Key read_key{segment.stream_id, segment.first_sequence + offset};
+    const bool is_settled = execute_command(batch, index, deduplication) && may_settle;
+    if (!batch.commands[index].parsed.spec->is_write()) {
+      const bool may_be_repeated =
+          read_key.sequence < record.next_sequence || !record.is_complete_for(known_position);
+      const bool is_restored = may_be_repeated && restore_first_reply(read_key);
+      if (is_settled && !is_restored) {
+        read_replies_.insert_reply(read_key, executed_.point.index + 1, executed_.position,
+                                   get_reply());
+      }
+    }
+    if (is_settled) record.next_sequence = std::max(record.next_sequence, read_key.sequence + 1);
     finish_reply();
   }
+  record.generation = segment.generation;
+  record.end_position = executed_.position + 1;
+  streams_.put_record(executed_.point.index + 1, record);
+}
+
+bool Executor::restore_first_reply(const ReadReplyCache::Key& key) {
+  const Position known_position = member_->header.known_position;
+  const std::optional<ByteView> reply = read_replies_.find_reply(key, known_position);
+  // Without a write since the known position, every execution has had the same reply.
+  if (!reply &&
+      (read_replies_.is_complete_for(known_position) || executed_.position == known_position)) {
+    return false;
+  }
+  results_.truncate(reply_offset_);
+  if (reply) {
+    CIDREL_PROBE("state.read_reply_restored");
+    results_.append(*reply);
+  } else {
+    CIDREL_PROBE("state.read_reply_lost");
+    ReplyWriter(results_).write_error(
+        "TIMEOUT the reply to this pipelined read was lost in a failover; send it again");
+  }
+  return true;
+}
+
+bool Executor::execute_command(const PreparedBatch& batch, size_t index,
+                               Deduplication deduplication) {
+  if (index % BatchQueue::kGroupCommands == 0) {
+    queue_.prefetch_from(index / BatchQueue::kGroupCommands);
+  }
+  const PreparedCommand& command = batch.commands[index];
+  // Later batches were prepared since this one, and have displaced it from the first-level cache.
+  const auto& later = batch.commands[std::min(index + 2, batch.commands.size() - 1)];
+  prefetch_bytes({reinterpret_cast<const char*>(&later), 3 * kCacheLineBytes});
+  prefetch_bytes({later.canonical.data(), std::min(later.canonical.size(), 2 * kCacheLineBytes)});
+  transaction_.begin_command(batch, command, executed_.position + 1);
+  begin_reply();
+  if (command.parsed.spec->has_request_id()) return execute_request(batch, command, deduplication);
+  execute_read(command.parsed);
+  return true;
+}
+
+void Executor::begin_reply() {
+  // Room for the reply's length, which usually takes one byte.
+  results_.extend(1);
+  reply_offset_ = results_.get_size();
 }
 
 void Executor::finish_reply() {
@@ -164,7 +241,7 @@ void Executor::check_reply_size(const CommandSpec& spec) const {
                 get_reply().size());
 }
 
-void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
+bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                                Deduplication deduplication) {
   const size_t request_index = command.begin.requests;
   if (constexpr size_t kDistance = 4; request_index + kDistance < batch.request_keys.size()) {
@@ -173,7 +250,9 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   // The lookup also notes the expired record that the write supersedes.
   if (const auto record = transaction_.find_request(batch.request_keys[request_index]);
       record && deduplication == Deduplication::kEnabled) {
-    return answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
+    answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
+    // Another replica may have the record on its disk only.
+    return batch.is_deferrable[request_index] == 0;
   }
   // Whether there is a collision depends on the log alone. Its kind only selects among replies.
   const Collision collision = batch.is_deferrable[request_index] == 0
@@ -194,6 +273,7 @@ void Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   } else {
     execute_write(batch, command);
   }
+  return collision == Collision::kNone;
 }
 
 void Executor::execute_read(const ParsedCommand& command) {
@@ -279,6 +359,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
                             reply.read_raw(reply.read_varint()));
     }
     committed_ = entry.summary;
+    streams_.commit(committed_.point.index);
     observer.handle_entry(committed_, effects.substr(entry.undo_size, entry.redo_size));
   }
 }
@@ -319,6 +400,8 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   rolled_back_write_count_ += executed_.position - summary.position;
   executed_ = summary;
   index_.roll_back(executed_.position);
+  streams_.roll_back(index);
+  read_replies_.roll_back(index);
   load_window();
   return old_entries;
 }
@@ -337,6 +420,9 @@ void Executor::report_metrics(MetricSink& sink) const {
                    retry_count_);
   sink.add_counter({"state_id_conflicts_total", "Writes refused with IDCONFLICT."},
                    conflict_count_);
+  sink.add_counter({"state_skipped_commands_total",
+                    "Pipelined commands that were ordered before their predecessors had settled."},
+                   skipped_command_count_);
   sink.add_counter({"state_void_batches_total", "Batches too old for the deduplication window."},
                    void_batch_count_);
   sink.add_counter({"state_malformed_batches_total", "Batches that this version cannot read."},

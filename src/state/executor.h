@@ -5,7 +5,9 @@
 
 #include "base/metrics.h"
 #include "state/batch_queue.h"
+#include "state/read_reply_cache.h"
 #include "state/state_summary.h"
+#include "state/stream_table.h"
 #include "state/transaction.h"
 
 namespace cidrel {
@@ -33,7 +35,7 @@ class Executor {
   Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index);
 
   // Replaces the state, without undoing anything, and returns the old table, whose destruction may
-  // take long. The caller resets the index.
+  // take long. The caller resets the index and the streams.
   std::unique_ptr<StateTable> reset(std::unique_ptr<StateTable> table, const StateSummary& summary);
 
   void prefetch(const SharedBytes& payload) { queue_.push_payload(payload); }
@@ -49,6 +51,7 @@ class Executor {
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
+  StreamTable& get_streams() { return streams_; }
   StateTable& get_table() { return *table_; }
   const StateTable& get_table() const { return *table_; }
   void report_metrics(MetricSink& sink) const;
@@ -73,8 +76,14 @@ class Executor {
   // These execute `*member_`, and append its results to `results_`.
   void execute_member(const PreparedBatch& batch, Deduplication deduplication);
   void execute_commands(const PreparedBatch& batch, Deduplication deduplication);
-  // These append the encoded reply of `command` to `results_`.
-  void execute_request(const PreparedBatch& batch, const PreparedCommand& command,
+  void execute_segment(const PreparedBatch& batch, const PreparedSegment& prepared,
+                       Deduplication deduplication);
+  // Replaces the reply of a read that may have been executed before. Returns whether it did.
+  bool restore_first_reply(const ReadReplyCache::Key& key);
+  // These append the encoded reply of a command to `results_`. The first two return whether the
+  // command is settled: no replica defers it. That depends on the log alone.
+  bool execute_command(const PreparedBatch& batch, size_t index, Deduplication deduplication);
+  bool execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                        Deduplication deduplication);
   void execute_read(const ParsedCommand& command);
   void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
@@ -83,6 +92,7 @@ class Executor {
   // Of the current command, so far.
   ByteView get_reply() const { return results_.get_view().substr(reply_offset_); }
   void check_reply_size(const CommandSpec& spec) const;
+  void begin_reply();
   void finish_reply();
   void load_window();
 
@@ -92,6 +102,8 @@ class Executor {
   BatchQueue queue_;
   Transaction transaction_;
   DedupWindow window_;  // A decoded copy of its record in the table.
+  StreamTable streams_;
+  ReadReplyCache read_replies_;
 
   StateSummary executed_;
   StateSummary committed_;
@@ -106,6 +118,7 @@ class Executor {
   uint64_t read_count_ = 0;
   uint64_t retry_count_ = 0;
   uint64_t conflict_count_ = 0;
+  uint64_t skipped_command_count_ = 0;
   uint64_t void_batch_count_ = 0;
   uint64_t malformed_batch_count_ = 0;
   uint64_t rolled_back_write_count_ = 0;

@@ -35,6 +35,7 @@ void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& bat
   batch.payload = payload;
   batch.commands = {};
   batch.members.clear();
+  batch.segments.clear();
   truncate_hints({}, batch);
   if (is_batch_group(*payload)) {
     prefetch_bytes(ByteView(*payload).substr(0, kPrefetchBytes));
@@ -94,6 +95,7 @@ void BatchPreparer::add_member(ByteView payload, PreparedBatch& batch) {
   const HintCounts previous_counts = count_hints(batch);
   PreparedMember& member = batch.members.emplace_back();
   member.first_command = batch.commands.size();
+  member.first_segment = batch.segments.size();
   member.is_well_formed = parse_member(payload, member, batch);
   if (!member.is_well_formed) {
     member.command_count = 0;
@@ -113,14 +115,15 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
   prefetch_payload(kPrefetchBytes);
 
   ByteReader reader(payload);
-  if (!reader.read(member.header) || member.header.version != kBatchFormatVersion ||
-      member.header.kind > BatchKind::kControl) {
+  if (!reader.read(member.header) || member.header.version < kOldestBatchFormatVersion ||
+      member.header.version > kBatchFormatVersion || member.header.kind > BatchKind::kControl) {
     return false;
   }
   if (member.header.kind == BatchKind::kControl) {
     return reader.read(member.retention) && reader.get_remainder().empty();
   }
   HintCollector collector(batch);
+  size_t segment_end = 0;  // Follows the last command of the last segment.
   size_t result_bytes = sizeof(BatchOutcome);
   HintCounts counts = count_hints(batch);
   for (; !reader.get_remainder().empty(); ++member.command_count) {
@@ -130,7 +133,15 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     const size_t index = member.first_command + member.command_count;
     if (index == batch.command_storage.size()) batch.command_storage.emplace_back();
     PreparedCommand& command = batch.command_storage[index];
-    const ByteView canonical = reader.read_raw(reader.read_varint());
+    ByteView canonical = reader.read_raw(reader.read_varint());
+    if (canonical.starts_with(kSegmentMarker)) {
+      const std::optional<StreamSegment> segment = decode_value<StreamSegment>(canonical);
+      if (!segment || segment->command_count == 0 || index < segment_end) return false;
+      segment_end = index + segment->command_count;
+      batch.segments.push_back({*segment, index});
+      ++member.segment_count;
+      canonical = reader.read_raw(reader.read_varint());
+    }
     if (!reader.is_ok() || !commands_.decode_command(canonical, command.parsed)) return false;
     const CommandSpec& spec = *command.parsed.spec;
     result_bytes += get_max_result_bytes(spec);
@@ -152,7 +163,7 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     }
     command.end = counts = count_hints(batch);
   }
-  return true;
+  return segment_end <= member.first_command + member.command_count;
 }
 
 }  // namespace cidrel

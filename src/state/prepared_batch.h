@@ -36,6 +36,13 @@ struct PreparedMember {
   DedupRetention retention;  // Of a control batch.
   size_t first_command = 0;
   size_t command_count = 0;
+  size_t first_segment = 0;
+  size_t segment_count = 0;
+};
+
+struct PreparedSegment {
+  StreamSegment segment;
+  size_t first_command = 0;
 };
 
 // The part of executing a batch or a batch group that does not depend on the state: validation and
@@ -44,6 +51,7 @@ struct PreparedBatch {
   SharedBytes payload;
   std::vector<PreparedMember> members;        // Exactly one, unless the payload is a group.
   std::span<const PreparedCommand> commands;  // Of all members.
+  std::vector<PreparedSegment> segments;
 
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;

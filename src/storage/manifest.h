@@ -8,6 +8,7 @@
 #include "dedup/dedup_index.h"
 #include "disk/block_file.h"
 #include "state/state_summary.h"
+#include "state/stream_table.h"
 
 namespace cidrel {
 
@@ -23,11 +24,11 @@ struct Manifest {
   View view;                                // In which the entry was known to be committed.
   std::vector<CheckpointFile> state_files;  // Oldest first.
   std::vector<CheckpointFile> dedup_files;
-  // The value of kDedupWindowKey, which is the only part of the state that the history lacks. Empty
-  // if the state has none, or if the manifest has version 1.
-  Bytes dedup_window;
+  // The last two are the parts of the state that the history lacks. Version 1 has neither.
+  Bytes dedup_window;  // The value of kDedupWindowKey, or empty.
+  std::vector<StreamRecord> streams;
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
-                dedup_window)
+                dedup_window, streams)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }

@@ -180,6 +180,7 @@ void ReplicatedStorage::install_state(const Manifest& manifest, std::unique_ptr<
   lifecycle_ = StorageLifecycle::kServing;
   rebuilder_.cancel();
   replace_table(std::move(table), manifest.summary);
+  executor_.get_streams() = StreamTable(manifest.streams);
   dedup_index_.reset(manifest.dedup_files);
   dedup_index_.expire_through(manifest.summary.dedup_floor, manifest.summary.dedup_window_commands);
   state_files_.reset(manifest.state_files);
@@ -267,7 +268,8 @@ void ReplicatedStorage::start_checkpoint() {
                                   .key_fingerprint = identity_.key_fingerprint,
                                   .summary = executor_.get_committed(),
                                   .view = commit_view_,
-                                  .dedup_window = committed_dedup_window_});
+                                  .dedup_window = committed_dedup_window_,
+                                  .streams = executor_.get_streams().list_committed_records()});
 }
 
 std::optional<Bytes> ReplicatedStorage::propose_control_payload() {

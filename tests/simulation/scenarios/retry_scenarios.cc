@@ -166,6 +166,8 @@ TEST_P(Scenario, SecondCopyOfABatchDoesNotAnswerWithAReusedId) {
 
 TEST_P(Scenario, S04_RefusedCommandsHaveNoEffectWhileLeadersCrash) {
   options_.proxy.request_timeout = 10ms;
+  // Only a command that waits in the proxy can be refused, and a pipelined one does not wait.
+  options_.replica.protocol.max_in_flight_bytes = 1;
   start_cluster();
   // No refused command is retried, so the history check fails if one is in the log.
   start_load({.client_count = 12, .max_pipeline_depth = 8, .abandon_probability = 1});

@@ -19,7 +19,7 @@ class BatchingTest : public ProxyFixture {
   }
 };
 
-TEST_F(BatchingTest, ConnectionsShareABatchThatEndsBeforeAWriteAfterARead) {
+TEST_F(BatchingTest, ConnectionsShareABatchInWhichOnlyAPipelineIsASegment) {
   start_proxy();
   const ConnectionId first = connect_client();
   const ConnectionId second = connect_client();
@@ -28,9 +28,11 @@ TEST_F(BatchingTest, ConnectionsShareABatchThatEndsBeforeAWriteAfterARead) {
   send_command(first, {"PING"});
   send_command(first, {"LOG.APPEND", "b", ""});
   send_command(second, {"LOG.APPEND", "c", ""});
-  EXPECT_EQ(receive_bytes(first), ":1\r\n:1\r\n+PONG\r\n:3\r\n");
-  EXPECT_EQ(receive_bytes(second), ":2\r\n");
-  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("a", "LOG.TAIL", "c"), ElementsAre("b")));
+  EXPECT_EQ(receive_bytes(first), ":1\r\n:1\r\n+PONG\r\n:2\r\n");
+  EXPECT_EQ(receive_bytes(second), ":3\r\n");
+  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("a", "LOG.TAIL", "b", "c")));
+  EXPECT_THAT(get_application().batches[0].segments,
+              ElementsAre(testing::Field(&StreamSegment::command_count, 3)));
   EXPECT_EQ(proxy_->get_status().fast_commits + proxy_->get_status().slow_commits, 4u);
 }
 
@@ -46,6 +48,38 @@ TEST_F(BatchingTest, LaterCommandsWaitForALostBatchOfTheirConnectionOnly) {
   send_command(second, {"LOG.APPEND", "c", ""});
   scheduler_.run_for(1s);
   EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("c"), ElementsAre("a"), ElementsAre("b")));
+}
+
+TEST_F(BatchingTest, PipelinedCommandDoesNotWaitForItsPredecessor) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  send_command(id, {"LOG.APPEND", "a", ""});
+  send_command(id, {"LOG.TAIL"});
+  scheduler_.run_for(60us);
+  send_command(id, {"LOG.APPEND", "b", ""});
+  EXPECT_EQ(receive_bytes(id, 60us), "");
+  EXPECT_EQ(collect_metric_table(*proxy_).at("proxy_in_flight_batches"), 2);
+  EXPECT_EQ(receive_bytes(id), ":1\r\n:1\r\n:2\r\n");
+  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("a", "LOG.TAIL"), ElementsAre("b")));
+}
+
+TEST_F(BatchingTest, CommandsThatOvertakeALostBatchAreSubmittedAgainInOrder) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  is_proxy_connected_ = false;
+  send_command(id, {"LOG.APPEND", "a", ""});
+  send_command(id, {"LOG.APPEND", "b", ""});
+  for (const char* request_id : {"c", "d"}) {
+    scheduler_.run_for(60us);
+    is_proxy_connected_ = true;
+    send_command(id, {"LOG.APPEND", request_id, ""});
+  }
+  EXPECT_EQ(receive_bytes(id, 1s), ":1\r\n:2\r\n:3\r\n:4\r\n");
+  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("skipped"), ElementsAre("skipped"),
+                                          ElementsAre("a", "b"), ElementsAre("c", "d")));
+  const ExecutedBatch& resubmission = get_application().batches.back();
+  EXPECT_GT(resubmission.segments.at(0).generation, 0u);
+  EXPECT_EQ(resubmission.header.known_position, Position{0});
 }
 
 TEST_F(BatchingTest, DeepPipelinesLeaveRoomForOthersAndRespectThePayloadLimit) {
@@ -124,7 +158,7 @@ TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
   EXPECT_EQ(get_application().batches.end()[-2].header.known_position, Position{0});
 }
 
-TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareABatch) {
+TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareASegment) {
   start_proxy();
   const ConnectionId id = connect_client();
   get_application().deferral = Deferral::kReading;
@@ -136,9 +170,10 @@ TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareABatch) {
   send_command(id, {"LOG.APPEND", "c", ""});
   get_application().deferral.reset();
   EXPECT_EQ(receive_bytes(id), ":1\r\n:2\r\n:3\r\n:4\r\n");
-  const auto batches = list_batches();
-  EXPECT_THAT(batches.end()[-2], ElementsAre("a"));
-  EXPECT_THAT(batches.back(), ElementsAre("b", "c"));
+  EXPECT_THAT(list_batches().back(), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(get_application().batches.back().segments,
+              ElementsAre(testing::Field(&StreamSegment::command_count, 1),
+                          testing::Field(&StreamSegment::command_count, 2)));
 }
 
 // Without its mark, the command would make every replica wait for the read.
@@ -201,6 +236,7 @@ TEST_F(BatchingTest, CommandThatIsAboutToTimeOutIsRefusedAndNeverSubmitted) {
   const ConnectionId id = connect_client();
   is_proxy_connected_ = false;
   send_command(id, {"LOG.TAIL"});
+  scheduler_.run_for(50us);
   send_command(id, {"LOG.APPEND", "a", ""});
   scheduler_.run_for(18100ms);
   is_proxy_connected_ = true;
@@ -271,7 +307,7 @@ TEST_F(BatchingTest, LongStalledConnectionDoesNotKeepMemoryLowForOthers) {
   EXPECT_EQ(proxy_->get_input_capacity(other), normal_capacity);
 }
 
-TEST_F(BatchingTest, PipelineOfAlternatingReadsAndWritesMayOutlastTheTimeout) {
+TEST_F(BatchingTest, PipelineOfAlternatingReadsAndWritesTakesOneBatch) {
   options_.request_timeout = 20ms;
   start_proxy();
   const ConnectionId id = connect_client();
@@ -282,6 +318,7 @@ TEST_F(BatchingTest, PipelineOfAlternatingReadsAndWritesMayOutlastTheTimeout) {
     expected_replies += fmt::format(":{0}\r\n:{0}\r\n", position);
   }
   EXPECT_TRUE(receive_bytes(id, 1s) == expected_replies);
+  EXPECT_EQ(list_batches().size(), 1u);
 }
 
 TEST_F(BatchingTest, AdmissionLimitServesANewCommandBeforeOlderPipelines) {

@@ -28,12 +28,23 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   ByteReader reader(*payload);
   reader.read(batch.header);
   ParsedCommand command;
+  StreamSegment segment;  // What remains of the current one.
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
+    if (canonical.starts_with(kSegmentMarker)) {
+      segment = decode_value<StreamSegment>(canonical).value();
+      batch.segments.push_back(segment);
+      continue;
+    }
+    const bool is_in_segment = segment.command_count > 0;
+    uint64_t& next_sequence = next_sequences_[segment.stream_id];
     EXPECT_TRUE(commands_.decode_command(canonical, command));
     AppendBuffer reply;
     const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
     if (is_deferrable) reader.read_raw(sizeof(kDeferrableMarker));
-    if (is_deferrable && deferral && command.request_id == "old") {
+    if (is_in_segment && segment.is_dependent && segment.first_sequence > next_sequence) {
+      batch.commands.emplace_back("skipped");
+      reply.append_value(Deferral::kSkipped);
+    } else if (is_deferrable && deferral && command.request_id == "old") {
       batch.commands.emplace_back("deferred");
       reply.append_value(*deferral);
     } else if (command.spec->is_write()) {
@@ -46,6 +57,10 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
       ReplyWriter(reply).write_position(position);
     }
     ByteWriter(encoded_results).write(reply.get_view());
+    if (!is_in_segment) continue;
+    --segment.command_count;
+    ++segment.first_sequence;
+    if (!decode_deferral(reply.get_view())) next_sequence = segment.first_sequence;
   }
   positions_.push_back(position);
   if (results != nullptr) results->append(encoded_results);

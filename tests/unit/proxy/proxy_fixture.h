@@ -22,6 +22,7 @@ struct ExecutedBatch {
   BatchHeader header;
   size_t payload_size = 0;
   std::vector<std::string> commands;  // The request ID of a write, or the name of a read.
+  std::vector<StreamSegment> segments;
 };
 
 // Gives every write the next position, and answers every read with the newest one.
@@ -60,6 +61,7 @@ class RecordingApplication : public Application {
   const CommandTable& commands_;
   Bytes history_;
   std::vector<Position> positions_{Position{}};  // After each entry.
+  std::map<uint64_t, uint64_t> next_sequences_;  // By stream ID.
   LogIndex commit_index_;
 };
 

@@ -46,6 +46,7 @@ inline SharedBytes build_payload(const CommandTable& commands, const Lines& line
 
 // An error is reduced to its code.
 inline std::string format_reply(const CommandTable& commands, ByteView encoded) {
+  if (decode_deferral(encoded) == Deferral::kSkipped) return "skipped";
   if (const auto deferral = decode_deferral(encoded))
     return deferral == Deferral::kReading ? "reading" : "new";
   DecodedReply reply;

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/types.h"
+
+namespace cidrel {
+
+// Keeps the replies of the newest reads in streams, as of their first execution. A read that is
+// executed again must repeat that reply, because later writes of its stream may have taken effect.
+//
+// It is not part of the replicated state: it affects replies only, and a restart empties it.
+class ReadReplyCache {
+ public:
+  static constexpr size_t kMaxBytes = size_t{8} << 20;
+
+  struct Key {
+    uint64_t stream_id = 0;
+    uint64_t sequence = 0;
+    bool operator==(const Key&) const = default;
+  };
+
+  // The cache has every reply that was computed at a tail of `complete_position` or later.
+  explicit ReadReplyCache(Position complete_position = {})
+      : complete_position_(complete_position) {}
+
+  // Neither `index` nor `tail` is below that of an entry.
+  void insert_reply(const Key& key, LogIndex index, Position tail, ByteView reply);
+  // Searches the replies that were computed at a tail of `known_position` or later.
+  std::optional<ByteView> find_reply(const Key& key, Position known_position) const;
+  bool is_complete_for(Position known_position) const {
+    return known_position >= complete_position_;
+  }
+  // Drops the replies of the log entries after `index`.
+  void roll_back(LogIndex index);
+
+ private:
+  static constexpr size_t kBucketCount = size_t{1} << 14;
+
+  // Entries are numbered from 1 in the order of insertion. Each bucket is a chain from its newest
+  // entry, so that an insertion reads no entry, and an eviction updates no chain.
+  struct Entry {
+    Key key;
+    LogIndex index;
+    Position tail;
+    uint64_t previous_number;
+    Bytes reply;
+  };
+
+  static size_t get_bucket(const Key& key);
+
+  std::deque<Entry> entries_;
+  std::vector<uint64_t> newest_numbers_ = std::vector<uint64_t>(kBucketCount);
+  uint64_t first_number_ = 1;
+  size_t byte_count_ = 0;
+  Position complete_position_;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,83 @@
+// Connections that send further commands while earlier ones are in flight.
+
+#include "check/resp.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class PipeliningScenario : public Scenario {
+ protected:
+  static constexpr Duration kRoundTrip = 2ms;
+
+  void start_cluster_and_connect() {
+    options_.network = {.delay = kRoundTrip / 2};
+    options_.replica.protocol.log_memory_bytes = 4 << 20;
+    start_cluster();
+    commit_credits(0, "account", 20);
+    connection_ = cluster_->open_connection(cluster_->get_proxy(0));
+  }
+
+  // Sends credits and balance reads in turn, one every 250 us.
+  void send_commands(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string id = fmt::format("pipelined-{}", attempts_.size());
+      attempts_.push_back(&cluster_->send_command(
+          cluster_->get_proxy(0), *connection_,
+          index % 2 == 0 ? check::encode_command({"LEDGER.CREDIT", id, "account", "1"})
+                         : check::encode_command({"LEDGER.BALANCE", "account"})));
+      world_.run_for(250us);
+    }
+  }
+
+  void expect_replies_in_order() {
+    wait_for_reply(*attempts_.back());
+    for (size_t index = 0; index < attempts_.size(); ++index) {
+      ASSERT_EQ(parse_reply(*attempts_[index]).balance, 21 + index / 2) << attempts_[index]->reply;
+    }
+  }
+
+  std::shared_ptr<Connection> connection_;
+  std::vector<const Attempt*> attempts_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, PipeliningScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(PipeliningScenario, CommandOnASharedConnectionTakesOneCommit) {
+  // With the tiny options, new request IDs collide often, and are deferred.
+  options_.replica.dedup = {.table_record_count = 4096};
+  start_cluster_and_connect();
+  const Attempt single = wait_for_reply(send_command(0, {"LOG.TAIL"}));
+  send_commands(400);
+  expect_replies_in_order();
+  const Duration limit = single.receive_time - single.send_time + kRoundTrip / 4;
+  EXPECT_GT(std::ranges::count_if(attempts_,
+                                  [&](const Attempt* attempt) {
+                                    return attempt->receive_time - attempt->send_time < limit;
+                                  }),
+            360);
+}
+
+TEST_P(PipeliningScenario, LostBatchesKeepTheOrderAndCauseNoError) {
+  start_cluster_and_connect();
+  get_network().add_rule({.types = kMessageTypes<Submit>, .probability = 0.2});
+  send_commands(400);
+  expect_replies_in_order();
+  EXPECT_GT(count_probe_hits("state.segment_skipped"), 0);
+}
+
+TEST_P(PipeliningScenario, ReadsWhoseRepliesAreLostInAFailoverSeeNoLaterWrite) {
+  start_cluster_and_connect();
+  send_commands(40);
+  get_network().add_rule({.types = kMessageTypes<Reply>, .predicate = [](const Message& message) {
+                            return std::get<Reply>(message).view == View{0};
+                          }});
+  send_commands(40);
+  get_replica(0).crash();
+  expect_replies_in_order();
+  EXPECT_GT(count_probe_hits("state.read_reply_restored"), 0);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation

@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "unit/state/ledger_executor.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kStreamId = 7;
+constexpr uint64_t kDisplacingStreamId = kStreamId + StreamTable::kSlotCount;
+
+class StreamTest : public testing::Test, protected LedgerExecutor {
+ protected:
+  SharedBytes build_segment(StreamSegment segment, const Lines& lines,
+                            BatchKind kind = BatchKind::kNormal, bool is_last_deferrable = false) {
+    if (segment.stream_id == 0) segment.stream_id = kStreamId;
+    BatchBuilder builder;
+    builder.begin_segment(segment);
+    for (const std::string& line : lines) {
+      builder.add_command(*commands.find_command(line.substr(0, line.find(' '))),
+                          *encode_line(commands, line));
+    }
+    if (is_last_deferrable) builder.mark_deferrable();
+    builder.end_segment();
+    return std::make_shared<const Bytes>(
+        builder.finish({.kind = kind, .known_position = get_tail()}));
+  }
+  SharedBytes build_dependent(uint64_t sequence, const std::string& line) {
+    return build_segment({.first_sequence = sequence, .is_dependent = true}, {line});
+  }
+
+  // Keeps only what a checkpoint holds.
+  void restart_from_checkpoint() {
+    executor.commit(get_executed_index(), *this);
+    executor.reset(std::make_unique<StateTable>(), executor.get_committed());
+    executor.get_streams() = StreamTable(executor.get_streams().list_committed_records());
+  }
+};
+
+TEST_F(StreamTest, DependentNeedsItsPredecessorEarlierInTheLog) {
+  const SharedBytes first = build_segment({}, {"LOG.APPEND a x", "LOG.APPEND b x"});
+  const SharedBytes second = build_dependent(2, "LOG.APPEND c x");
+  const SharedBytes third = build_dependent(3, "LOG.APPEND d x");
+  EXPECT_THAT(execute_payload(second), ElementsAre("skipped"));
+  execute_payload(first);
+  EXPECT_THAT(execute_payload(third), ElementsAre("skipped"));
+  EXPECT_THAT(executor.get_streams().list_committed_records(), testing::IsEmpty());
+  executor.roll_back({0});
+  EXPECT_THAT(execute_payload(second), ElementsAre("skipped"));
+
+  execute_payload(first);
+  restart_from_checkpoint();
+  EXPECT_THAT(execute_payload(second), ElementsAre("3 ok"));
+  EXPECT_THAT(execute_payload(first), ElementsAre("1 ok", "2 ok"));
+  EXPECT_THAT(execute_payload(third), ElementsAre("4 ok"));
+}
+
+TEST_F(StreamTest, NoSpaceAndADeferrableRetrySettleNothing) {
+  const SharedBytes dependent = build_dependent(1, "LOG.APPEND b x");
+  EXPECT_THAT(execute_payload(build_segment({}, {"LOG.APPEND a x"}, BatchKind::kLookupOnly)),
+              ElementsAre("NOSPACE"));
+  EXPECT_THAT(execute_payload(dependent), ElementsAre("skipped"));
+
+  execute_line("LOG.APPEND a x");
+  EXPECT_THAT(execute_payload(build_segment({}, {"LOG.APPEND a x"}, BatchKind::kNormal, true)),
+              ElementsAre("1 ok"));
+  EXPECT_THAT(execute_payload(dependent), ElementsAre("skipped"));
+}
+
+TEST_F(StreamTest, SkippedSegmentHasNoEffectAfterItsResubmissionGotNoSpace) {
+  const SharedBytes first = build_segment({}, {"LOG.APPEND a x"});
+  const SharedBytes second = build_dependent(1, "LOG.APPEND b x");
+  execute_payload(second);
+  execute_payload(first);
+  EXPECT_THAT(execute_payload(build_segment({.generation = 1, .first_sequence = 1},
+                                            {"LOG.APPEND b x"}, BatchKind::kLookupOnly)),
+              ElementsAre("NOSPACE"));
+  EXPECT_THAT(execute_payload(second), ElementsAre("skipped"));
+
+  execute_payload(build_segment({.stream_id = kDisplacingStreamId}, {"LOG.TAIL"}));
+  execute_payload(first);
+  EXPECT_THAT(execute_payload(second), ElementsAre("skipped"));
+}
+
+TEST_F(StreamTest, RepeatedReadNeverSeesALaterWriteOfItsStream) {
+  const SharedBytes batch = build_segment({}, {"LOG.TAIL", "REQUEST.GET a", "LOG.APPEND a x"});
+  const Lines expected{"0", "null", "1 ok"};
+  EXPECT_EQ(execute_payload(batch), expected);
+  EXPECT_EQ(execute_payload(batch), expected);
+  execute_payload(build_segment({.stream_id = kDisplacingStreamId}, {"LOG.TAIL"}));
+  EXPECT_EQ(execute_payload(batch), expected);
+
+  restart_from_checkpoint();
+  EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "TIMEOUT", "1 ok"));
+  EXPECT_THAT(
+      execute_payload(build_segment({.stream_id = kStreamId + 1}, {"LOG.APPEND b x", "LOG.TAIL"})),
+      ElementsAre("2 ok", "2"));
+}
+
+TEST_F(StreamTest, RollbackDiscardsTheReplyOfARead) {
+  const SharedBytes batch = build_segment({}, {"LOG.TAIL", "LOG.APPEND a x"});
+  execute_line("LOG.APPEND other x");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("1", "2 ok"));
+  executor.roll_back({0});
+  execute_payload(build_segment({.stream_id = kDisplacingStreamId}, {"LOG.TAIL"}));
+  EXPECT_THAT(execute_payload(batch), ElementsAre("0", "1 ok"));
+}
+
+TEST_F(StreamTest, RepeatedReadWhoseReplyWasEvictedGetsTimeout) {
+  const SharedBytes batch = build_segment({}, {"LOG.TAIL", "LOG.APPEND a x"});
+  execute_payload(batch);
+  const Hash128 state_hash = executor.get_executed().compute_state_hash();
+  for (uint64_t sequence = 2; sequence < ReadReplyCache::kMaxBytes / 64; sequence += 1000) {
+    execute_payload(build_segment({.first_sequence = sequence}, Lines(1000, "LOG.TAIL")));
+  }
+  EXPECT_EQ(executor.get_executed().compute_state_hash(), state_hash);
+  EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "1 ok"));
+}
+
+TEST_F(StreamTest, SegmentThatExceedsItsBatchIsMalformed) {
+  Bytes payload = *build_segment({}, {"LOG.APPEND a x", "LOG.TAIL"});
+  payload.resize(payload.size() - 2);
+  EXPECT_THAT(execute_payload(std::make_shared<const Bytes>(payload)), ElementsAre("malformed"));
+}
+
+TEST_F(StreamTest, BatchOfVersion2IsExecuted) {
+  EXPECT_THAT(
+      execute_payload(build_payload(commands, {"LOG.APPEND a x", "LOG.TAIL"}, {.version = 2})),
+      ElementsAre("1 ok", "1"));
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
