@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/task_context.h"
 #include "clock/software_clock.h"
 
 namespace cidrel {
@@ -26,6 +27,7 @@ class GatedRunner final : public TaskRunner {
   void submit(std::function<void()> work, std::function<void()> completion) override {
     inner_.submit(
         [this, work = std::move(work)] {
+          const TaskContext context(*this, TaskContext::find_current()->get_priority());
           wait_for_gate(start_end_);
           work();
         },

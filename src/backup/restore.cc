@@ -55,7 +55,7 @@ Result<std::optional<Manifest>> choose_checkpoint(FileSystem& file_system,
 
 Status copy_checkpoint(FileSystem& file_system, const std::string& from, const std::string& to,
                        const Manifest& manifest) {
-  const IoPacing pacing = make_load_pacing();
+  const IoPacing pacing{.chunk_bytes = kBulkChunkBytes};
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(to));
   for (const CheckpointFile& file : manifest.list_files()) {
     CIDREL_ASSIGN_OR_RETURN(const BlockFileReader reader,

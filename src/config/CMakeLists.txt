@@ -4,7 +4,6 @@ cidrel_add_library(config
   cidrel_net
   cidrel_protocol
   cidrel_history
-  cidrel_dedup
   cidrel_storage
   cidrel_wal
 )

@@ -46,7 +46,6 @@ void Config::visit_options(OptionVisitor& visitor) {
   network.visit_options(visitor);
   wal.visit_options(visitor);
   storage.visit_options(visitor);
-  dedup.visit_options(visitor);
   history.visit_options(visitor);
   proxy.visit_options(visitor);
 }

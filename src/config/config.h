@@ -10,7 +10,6 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "config/proxy_options.h"
-#include "dedup/options.h"
 #include "history/history_options.h"
 #include "net/network_options.h"
 #include "protocol/options.h"
@@ -65,7 +64,6 @@ struct Config {
   NetworkOptions network;
   WalOptions wal;
   StorageOptions storage;
-  DedupOptions dedup;
   HistoryOptions history;
   ProxyOptions proxy;
 

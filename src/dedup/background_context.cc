@@ -17,7 +17,11 @@ BackgroundContext::BackgroundContext(const DedupOptions& options, FileSystem& fi
       spare_files_(spare_files),
       // Its tasks are short, and a late spare table slows down the owner.
       memory_runner_(
-          runner_factory.create_runner("dedup-memory", TaskPriority::kLatencySensitive)) {}
+          runner_factory.create_runner("dedup-memory", TaskPriority::kLatencySensitive)) {
+  for (std::unique_ptr<TaskRunner>& runner : read_runners_) {
+    runner = runner_factory.create_runner("dedup-read", TaskPriority::kLookup);
+  }
+}
 
 std::string BackgroundContext::generate_file_name() {
   return fmt::format("dedup-{:016x}-r{}", unique_seed_, ++file_count_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "base/background_task.h"
 #include "dedup/options.h"
 #include "dedup/run.h"
+#include "disk/io_scheduler.h"
 #include "disk/spare_file_pool.h"
 
 namespace cidrel {
@@ -17,6 +19,7 @@ class BackgroundContext {
  public:
   // The pause before a failed task is repeated.
   static constexpr Duration kRetryDelay = std::chrono::milliseconds(20);
+  static constexpr size_t kReadRunnerCount = 8;
 
   BackgroundContext(const DedupOptions& options, FileSystem& file_system, std::string directory,
                     TaskRunnerFactory& runner_factory, uint64_t unique_seed,
@@ -56,6 +59,8 @@ class BackgroundContext {
     memory_runner_->submit([holder = std::make_shared<T>(std::move(object))] {}, {});
   }
   TaskRunner& get_memory_runner() { return *memory_runner_; }
+  // For work that execution waits for: lookups, and the filters of a load.
+  TaskRunner& get_read_runner(size_t index) { return *read_runners_[index]; }
 
   // The run's file becomes obsolete once no task reads it.
   void retire_run(std::shared_ptr<const Run> run);
@@ -91,6 +96,7 @@ class BackgroundContext {
   uint64_t read_failure_count_ = 0;
   Status fatal_status_;
   std::unique_ptr<TaskRunner> memory_runner_;
+  std::array<std::unique_ptr<TaskRunner>, kReadRunnerCount> read_runners_;
 };
 
 }  // namespace cidrel

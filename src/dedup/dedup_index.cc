@@ -37,7 +37,7 @@ class DedupIndex::Implementation {
                 spare_files),
         recent(context),
         runs(context, runner_factory, [this] { handle_filter_update(); }),
-        lookups(context, runner_factory),
+        lookups(context),
         merges(context, runs, runner_factory),
         sealer(context, runner_factory) {}
 
@@ -197,6 +197,19 @@ void DedupIndex::reset(const std::vector<DedupFile>& files) {
   self.sealed_position = self.written_position = self.expired_position = {};
   self.merges.set_size_limit(UINT64_MAX);
   self.is_loaded = false;
+  self.open_files();
+}
+
+void DedupIndex::open_runs_now() {
+  Implementation& self = *implementation_;
+  if (self.unopened_files.empty()) return;
+  self.context.cancel_tasks();
+  for (; !self.unopened_files.empty(); self.unopened_files.pop_back()) {
+    RunResult run = Run::open(self.context.get_file_system(), self.context.get_directory(),
+                              self.unopened_files.back());
+    if (!run) break;  // The background task reports the failure, and retries.
+    self.runs.add_run(*std::move(run));
+  }
   self.open_files();
 }
 

@@ -38,6 +38,9 @@ class DedupIndex {
   // the background, while prepare_lookups() returns false. Pending seal callbacks are dropped.
   // Files that the index has already, with the same name and digest, are not read again.
   void reset(const std::vector<DedupFile>& files);
+  // Blocks to open the files of the last reset(). Their filters are then built while the owner does
+  // other work, before it delivers any completion.
+  void open_runs_now();
   bool is_loaded() const;
 
   // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,

@@ -29,13 +29,6 @@ DiskLookups::SearchResult DiskLookups::search_runs(const DedupKey& key, uint32_t
   return result;
 }
 
-DiskLookups::DiskLookups(BackgroundContext& context, TaskRunnerFactory& runner_factory)
-    : context_(context) {
-  for (Reader& reader : readers_) {
-    reader.runner = runner_factory.create_runner("dedup-read", TaskPriority::kLatencySensitive);
-  }
-}
-
 bool DiskLookups::resolve(const DedupKey& key, RunList runs) {
   Lookup& lookup = lookups_[key];
   if (lookup.state == State::kQueued) start_search(key, lookup, std::move(runs), false);
@@ -95,25 +88,25 @@ void DiskLookups::start_search(const DedupKey& key, Lookup& lookup, RunList runs
                                bool is_dequeued) {
   lookup.state = State::kSearching;
   lookup.search_id = ++last_search_id_;
-  Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::task_count);
-  ++reader.task_count;
+  const size_t runner_index = std::ranges::min_element(task_counts_) - task_counts_.begin();
+  TaskRunner& runner = context_.get_read_runner(runner_index);
+  ++task_counts_[runner_index];
   ++pending_count_;
   dequeued_count_ += is_dequeued ? 1 : 0;
-  const auto handle_result = [this, &reader, key, search_id = lookup.search_id,
+  const auto handle_result = [this, runner_index, key, search_id = lookup.search_id,
                               is_dequeued](SearchResult result) {
-    --reader.task_count;
+    --task_counts_[runner_index];
     --pending_count_;
     dequeued_count_ -= is_dequeued ? 1 : 0;
     finish_search(key, search_id, std::move(result));
     start_queued_searches();
   };
   context_.submit(
-      *reader.runner,
-      [runner = reader.runner.get(), key,
-       collision_bits = context_.get_options().collision_prefix_bits,
+      runner,
+      [&runner, key, collision_bits = context_.get_options().collision_prefix_bits,
        runs = std::move(runs)]() mutable {
         SearchResult result = search_runs(key, collision_bits, runs);
-        if (result.failure) runner->pause_for(BackgroundContext::kRetryDelay);
+        if (result.failure) runner.pause_for(BackgroundContext::kRetryDelay);
         return result;
       },
       handle_result, handle_result);

@@ -26,7 +26,7 @@ class DiskLookups {
  public:
   using RunList = std::vector<std::shared_ptr<const Run>>;
 
-  DiskLookups(BackgroundContext& context, TaskRunnerFactory& runner_factory);
+  explicit DiskLookups(BackgroundContext& context) : context_(context) {}
 
   // Returns whether the outcome for `key` is known. Starts a search of `runs` if there is none.
   bool resolve(const DedupKey& key, RunList runs);
@@ -72,10 +72,9 @@ class DiskLookups {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  static constexpr size_t kRunnerCount = 8;
-  static constexpr size_t kMaxPendingCount = 64 * kRunnerCount;
+  static constexpr size_t kMaxPendingCount = 64 * BackgroundContext::kReadRunnerCount;
   // Of searches from the queue. It is small, because execution may wait behind them.
-  static constexpr size_t kMaxDequeuedCount = 4 * kRunnerCount;
+  static constexpr size_t kMaxDequeuedCount = 4 * BackgroundContext::kReadRunnerCount;
 
   enum class State : uint8_t { kQueued, kSearching, kFinished };
   struct Lookup {
@@ -89,10 +88,6 @@ class DiskLookups {
     DedupKey key;
     uint64_t search_id;
     RunList runs;
-  };
-  struct Reader {
-    std::unique_ptr<TaskRunner> runner;
-    size_t task_count = 0;
   };
   struct SearchResult {
     RunMatches matches;
@@ -119,7 +114,7 @@ class DiskLookups {
   uint64_t finished_count_ = 0;
   uint64_t hit_count_ = 0;
   uint64_t false_positive_count_ = 0;
-  std::array<Reader, kRunnerCount> readers_;
+  std::array<size_t, BackgroundContext::kReadRunnerCount> task_counts_{};
 };
 
 }  // namespace cidrel

@@ -8,8 +8,6 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kIoChunkBytes = 128 << 10;
-constexpr size_t kRunsPerRateDoubling = 2;
-constexpr size_t kMaxRateDoublings = 3;
 // The runs after a merge's inputs may be the inputs of this many further merges.
 constexpr size_t kMaxWaitingMerges = 3;
 
@@ -49,17 +47,11 @@ struct MergeScheduler::Job {
     return {};
   }
 
-  RunResult run_step(const BackgroundContext& context, const IoPacing& pacing) {
+  RunResult run_step(const BackgroundContext& context) {
     if (!merger) CIDREL_RETURN_IF_ERROR(open(context));
-    const uint64_t step_bytes = context.get_options().merge_step_bytes;
-    const uint64_t chunk_bytes = std::min(step_bytes, kIoChunkBytes);
-    for (uint64_t byte_count = 0; byte_count < step_bytes; byte_count += chunk_bytes) {
-      RunResult result = merger->merge_step(chunk_bytes);
-      damaged_input = merger->get_damaged_input();
-      if (!result || *result != nullptr) return result;
-      CIDREL_RETURN_IF_ERROR(pacing.pause_after(chunk_bytes));
-    }
-    return nullptr;
+    RunResult result = merger->merge_step(context.get_options().merge_step_bytes);
+    damaged_input = merger->get_damaged_input();
+    return result;
   }
 };
 
@@ -67,7 +59,8 @@ MergeScheduler::MergeScheduler(BackgroundContext& context, RunSet& runs,
                                TaskRunnerFactory& runner_factory)
     : context_(context),
       runs_(runs),
-      runner_(runner_factory.create_runner("dedup-merge", TaskPriority::kBackground)) {}
+      backlog_(context.get_file_system().get_io_scheduler(), TaskPriority::kMerge),
+      runner_(runner_factory.create_runner("dedup-merge", TaskPriority::kMerge)) {}
 
 void MergeScheduler::start_merges() {
   if (!context_.get_fatal_status()) return;
@@ -75,6 +68,7 @@ void MergeScheduler::start_merges() {
     if (tiers_[tier].has_failed || has_merge_under_way(tier)) continue;
     if (const auto inputs = choose_inputs(tier); !inputs.empty()) start_merge(tier, inputs);
   }
+  update_backlog();
 }
 
 bool MergeScheduler::has_merge_under_way(uint32_t tier) const {
@@ -144,28 +138,20 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
   submit_step(tier);
 }
 
-// A merge need only end before the next is due, and a faster one delays flushes more. So the rate
-// rises once a tier holds over half of the next merge's inputs. After kMaxRateDoublings there are
-// no pauses, since on a busy machine each one lasts far longer than requested.
-IoPacing MergeScheduler::choose_pacing() const {
-  const DedupOptions& options = context_.get_options();
-  const size_t usual_run_count = options.merge_fan_in + options.merge_fan_in / 2;
-  size_t run_count = usual_run_count;
+// The pauses end one merge before execution would stop.
+void MergeScheduler::update_backlog() {
+  size_t run_count = 0;
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
-    if (tiers_[tier].job != nullptr) {
-      run_count = std::max(run_count, runs_.get_members(tier).size());
-    }
+    if (has_merge_under_way(tier)) run_count = std::max(run_count, count_waiting_runs(tier));
   }
-  const size_t doubling_count = (run_count - usual_run_count) / kRunsPerRateDoubling;
-  if (doubling_count > kMaxRateDoublings) return {};
-  return {runner_.get(), options.merge_bytes_per_second << doubling_count};
+  backlog_.set_amount(run_count, (kMaxWaitingMerges - 1) * context_.get_options().merge_fan_in);
 }
 
 void MergeScheduler::submit_step(uint32_t tier) {
   context_.submit(
       *runner_,
-      [&context = std::as_const(context_), job = tiers_[tier].job, pacing = choose_pacing()] {
-        return job->run_step(context, pacing);
+      [&context = std::as_const(context_), job = tiers_[tier].job] {
+        return job->run_step(context);
       },
       [this, tier](const RunResult& result) { finish_step(tier, result); },
       [this](const RunResult& result) { context_.retire_unused_run(result); });

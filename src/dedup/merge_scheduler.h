@@ -51,7 +51,7 @@ class MergeScheduler {
   void submit_step(uint32_t tier);
   void finish_step(uint32_t tier, const RunResult& result);
   void destroy_job(TierState& state);
-  IoPacing choose_pacing() const;
+  void update_backlog();
 
   BackgroundContext& context_;
   RunSet& runs_;
@@ -59,6 +59,7 @@ class MergeScheduler {
   uint64_t size_limit_ = UINT64_MAX;
   uint64_t merged_bytes_ = 0;
   uint64_t step_count_ = 0;
+  IoBacklog backlog_;
   std::unique_ptr<TaskRunner> runner_;
 };
 

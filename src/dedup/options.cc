@@ -2,12 +2,6 @@
 
 namespace cidrel {
 
-void DedupOptions::visit_options(OptionVisitor& visitor) {
-  visitor.visit_integer({"dedup.merge_bytes_per_second",
-                         "Write rate of index merges. It rises by itself while merges lag."},
-                        merge_bytes_per_second, 1 << 20, uint64_t{1} << 40);
-}
-
 DedupOptions DedupOptions::make_tiny() {
   return {.table_record_count = 32,
           .cached_table_count = 1,

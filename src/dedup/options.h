@@ -2,15 +2,10 @@
 
 #include <cstdint>
 
-#include "base/option_visitor.h"
-
 namespace cidrel {
 
-// Local tuning. Replicas may differ in every value except `collision_prefix_bits`.
+// Sizes that only tests change. Replicas may differ in every value except `collision_prefix_bits`.
 struct DedupOptions {
-  uint64_t merge_bytes_per_second = uint64_t{16} << 20;
-
-  // The remaining values are not in the configuration file. Tests make them small.
   uint32_t table_record_count = 1 << 18;  // Capacity of one table of recent records.
   uint32_t cached_table_count = 4;  // Tables that stay in memory, for retries, after their seal.
   uint32_t max_unsearchable_seals = 8;  // See DedupIndex::has_capacity().
@@ -33,7 +28,6 @@ struct DedupOptions {
   // The last two tiers hold nearly all records, so their block indexes determine the memory.
   uint32_t get_block_bytes(uint32_t tier) const { return block_bytes * (tier >= 2 ? 2 : 1); }
 
-  void visit_options(OptionVisitor& visitor);
   // Sizes with which a few hundred records reach every tier, and false positives are frequent.
   static DedupOptions make_tiny();
 };

@@ -19,12 +19,20 @@ struct ShardResult {
 
 RunSet::RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
                std::function<void()> handle_filter_update)
-    : context_(context), handle_filter_update_(std::move(handle_filter_update)) {
+    : context_(context),
+      handle_filter_update_(std::move(handle_filter_update)),
+      backlog_(context.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint) {
   for (uint32_t tier = 0; tier < kTierCount; ++tier) {
     tiers_.push_back({TierFilter(context_.get_options(), tier)});
   }
-  for (FilterRunner& runner : filter_runners_) {
-    runner.runner = runner_factory.create_runner("dedup-filter", TaskPriority::kBackground);
+  for (size_t index = 0; index < filter_runners_.size(); ++index) {
+    if (index < BackgroundContext::kReadRunnerCount) {
+      filter_runners_[index].runner = &context_.get_read_runner(index);
+    } else {
+      own_runners_.push_back(runner_factory.create_runner(
+          "dedup-filter", own_runners_.empty() ? TaskPriority::kCheckpoint : TaskPriority::kMerge));
+      filter_runners_[index].runner = own_runners_.back().get();
+    }
   }
 }
 
@@ -154,23 +162,27 @@ bool RunSet::can_postpone_first_tier() const {
              });
 }
 
-size_t RunSet::choose_runner_count() const {
-  if (!is_loading_) return kFilterRunnerCount;
+std::span<RunSet::FilterRunner> RunSet::choose_runners() {
+  if (!is_loading_) return std::span(filter_runners_).last(kFilterRunnerCount);
   uint64_t record_count = 0;
   for (const Tier& tier : tiers_) {
     for (const Member& member : tier.members) record_count += member.get_summary().record_count;
   }
-  return std::min(
-      kFilterRunnerCount + record_count / context_.get_options().records_per_loading_thread,
-      kMaxFilterRunnerCount);
+  return std::span(filter_runners_)
+      .first(std::min(
+          kFilterRunnerCount + record_count / context_.get_options().records_per_loading_thread,
+          kMaxFilterRunnerCount));
 }
 
 void RunSet::start_filter_updates() {
   if (!context_.get_fatal_status()) return;
+  backlog_.set_amount(std::max<size_t>(count_unsearchable_seals(), 1) - 1,
+                      context_.get_options().max_unsearchable_seals - 1);
   const uint32_t first_tier = can_postpone_first_tier() ? 1 : 0;
-  for (FilterRunner& runner : std::span(filter_runners_).first(choose_runner_count())) {
+  const std::span<FilterRunner> runners = choose_runners();
+  for (FilterRunner& runner : runners) {
     // Recent tables are freed only after an update of the first tier, so one runner is kept for it.
-    const uint32_t tier_count = &runner == &filter_runners_.front() ? 1 : kTierCount;
+    const uint32_t tier_count = &runner == &runners.front() ? 1 : kTierCount;
     for (uint32_t tier = first_tier; tier < tier_count && !runner.is_busy; ++tier) {
       if (std::optional<TierFilter::Update> update = tiers_[tier].filter.begin_update()) {
         start_filter_update(runner, tier, *std::move(update));
@@ -186,7 +198,7 @@ void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter
   runner.is_busy = true;
   context_.submit(
       *runner.runner,
-      [task_runner = runner.runner.get(), range, runs = std::move(runs),
+      [task_runner = runner.runner, range, runs = std::move(runs),
        previous = std::move(update.previous)] {
         ShardResult result;
         if (runs.empty()) return result;

@@ -76,8 +76,10 @@ class RunSet {
 
  private:
   static constexpr size_t kFilterRunnerCount = 5;
-  // Nothing executes during a load, which is bound by the CPU.
-  static constexpr size_t kMaxFilterRunnerCount = 13;
+  // Nothing executes during a load, so it uses the idle read runners first. Their CPU priority is
+  // higher.
+  static constexpr size_t kMaxFilterRunnerCount =
+      BackgroundContext::kReadRunnerCount + kFilterRunnerCount;
 
   struct Tier {
     TierFilter filter;
@@ -85,13 +87,13 @@ class RunSet {
     uint64_t failed_version = 0;  // Of the last update that failed.
   };
   struct FilterRunner {
-    std::unique_ptr<TaskRunner> runner;
+    TaskRunner* runner = nullptr;
     bool is_busy = false;
   };
 
   const Member* find_member(RunId id) const;
   Member& insert_member(std::shared_ptr<const Run> run);
-  size_t choose_runner_count() const;
+  std::span<FilterRunner> choose_runners();
   bool can_postpone_first_tier() const;
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   void remove_replaced_runs(uint32_t tier);
@@ -99,10 +101,12 @@ class RunSet {
 
   BackgroundContext& context_;
   std::function<void()> handle_filter_update_;
+  IoBacklog backlog_;
   std::vector<Tier> tiers_;
   RunId last_run_id_ = 0;
   bool is_loading_ = false;
   std::array<FilterRunner, kMaxFilterRunnerCount> filter_runners_;
+  std::vector<std::unique_ptr<TaskRunner>> own_runners_;
 };
 
 }  // namespace cidrel

@@ -7,8 +7,6 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{24} << 20;
-
 // The records of some ranges, in the order of their keys' first 32 bits, and then of their ages.
 class SortedRecords {
  public:
@@ -72,12 +70,12 @@ class SortedRecords {
 };
 
 RunResult write_run(const BackgroundContext& context, const std::string& name,
-                    const std::vector<RecentRange>& ranges, const IoPacing& pacing) {
+                    const std::vector<RecentRange>& ranges) {
   if (ranges.empty()) return nullptr;
   SortedRecords sorted(ranges);
   CIDREL_ASSIGN_OR_RETURN(
       auto writer, RunWriter::create(context.get_file_system(), context.get_directory(), name,
-                                     context.get_options().block_bytes, pacing,
+                                     context.get_options().block_bytes, {},
                                      context.take_spare_path(sorted.get_byte_count())));
   for (std::vector<KeyedRecord> records; sorted.take_group(records);) {
     for (const KeyedRecord& record : records) CIDREL_RETURN_IF_ERROR(writer.append(record));
@@ -89,7 +87,7 @@ RunResult write_run(const BackgroundContext& context, const std::string& name,
 
 Sealer::Sealer(BackgroundContext& context, TaskRunnerFactory& runner_factory)
     : context_(context),
-      runner_(runner_factory.create_runner("dedup-seal", TaskPriority::kBackground)) {}
+      runner_(runner_factory.create_runner("dedup-seal", TaskPriority::kCheckpoint)) {}
 
 void Sealer::seal(std::vector<RecentRange> ranges, Callback callback) {
   queue_.push_back({std::move(ranges), std::move(callback)});
@@ -114,11 +112,8 @@ void Sealer::start_next_seal() {
   context_.submit(
       *runner_,
       [&context = std::as_const(context_), runner = runner_.get(),
-       name = context_.generate_file_name(), ranges = queue_.front().ranges,
-       backlog_count = queue_.size() - 1] {
-        // Checkpoints wait for seals, and execution waits once too many are pending.
-        RunResult run = write_run(context, name, ranges,
-                                  pace_by_backlog(*runner, kWriteBytesPerSecond, backlog_count));
+       name = context_.generate_file_name(), ranges = queue_.front().ranges] {
+        RunResult run = write_run(context, name, ranges);
         if (!run) runner->pause_for(5 * BackgroundContext::kRetryDelay);
         return run;
       },

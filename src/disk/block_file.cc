@@ -121,7 +121,8 @@ Result<BlockFileReader> BlockFileReader::open(std::shared_ptr<const File> file, 
   }
   BlockFileReader reader;
   const std::string kind(trailer.kind.begin(), std::ranges::find(trailer.kind, '\0'));
-  if (!format.kind.empty() && (kind != format.kind || trailer.version != format.version)) {
+  if (!format.kind.empty() && (kind != format.kind || trailer.version > format.version ||
+                               trailer.version < format.oldest_version)) {
     return Error{fmt::format("{} has format '{}' version {}, but this build reads '{}' version {}",
                              name, kind, trailer.version, format.kind, format.version),
                  EPROTO};
@@ -132,6 +133,7 @@ Result<BlockFileReader> BlockFileReader::open(std::shared_ptr<const File> file, 
   reader.file_ = std::move(file);
   reader.name_ = std::move(name);
   reader.digest_ = {size, checksum};
+  reader.version_ = trailer.version;
   reader.salt_ = salt;
   reader.metadata_offset_ = trailer.metadata_offset;
   reader.running_checksum_ = trailer.running_checksum;
@@ -184,12 +186,6 @@ Result<std::optional<ByteView>> BlockScanner::read_next() {
   return std::optional(block.substr(kBlockHeaderBytes));
 }
 
-BlockScanner::ChunkRead BlockScanner::defer_chunk_read() const {
-  return std::async(std::launch::deferred,
-                    [file = reader_.file_, offset = buffer_offset_ + buffer_.size(),
-                     size = pacing_.chunk_bytes] { return read_file_range(*file, offset, size); });
-}
-
 Result<ByteView> BlockScanner::load_bytes(size_t size) {
   if (size > reader_.get_data_end() - offset_) {
     return make_damage_error(reader_.name_, "block size", offset_);
@@ -197,20 +193,11 @@ Result<ByteView> BlockScanner::load_bytes(size_t size) {
   while (buffer_offset_ + buffer_.size() < offset_ + size) {
     buffer_.erase(0, offset_ - buffer_offset_);
     buffer_offset_ = offset_;
-    const auto read = next_chunk_ ? *std::exchange(next_chunk_, {}) : defer_chunk_read();
-    CIDREL_RETURN_IF_ERROR(read.get());
-    const Bytes& chunk = *read.get();
+    CIDREL_ASSIGN_OR_RETURN(
+        const Bytes chunk,
+        read_file_range(*reader_.file_, buffer_offset_ + buffer_.size(), pacing_.chunk_bytes));
     if (chunk.empty()) return make_damage_error(reader_.name_, "block", offset_);
     buffer_ += chunk;
-    if (read_ahead_runner_ != nullptr && buffer_offset_ + buffer_.size() < reader_.get_data_end()) {
-      next_chunk_ = std::make_shared<const ChunkRead>(defer_chunk_read());
-      // A task that runs late must not keep its chunk in memory until then.
-      read_ahead_runner_->submit(
-          [weak_read = std::weak_ptr(next_chunk_)] {
-            if (const auto pending_read = weak_read.lock()) pending_read->wait();
-          },
-          {});
-    }
     CIDREL_RETURN_IF_ERROR(pacing_.pause_after(chunk.size()));
   }
   return ByteView(buffer_).substr(offset_ - buffer_offset_, size);

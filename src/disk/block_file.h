@@ -1,6 +1,5 @@
 #pragma once
 
-#include <future>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -31,6 +30,7 @@ inline constexpr size_t kBlockHeaderBytes = 12;
 struct BlockFormat {
   std::string_view kind;  // At most 8 characters, such as "history".
   uint32_t version = 0;
+  uint32_t oldest_version = version;  // That a reader accepts.
 };
 
 struct BlockLocation {
@@ -83,8 +83,10 @@ class BlockFileReader {
                                       const BlockFormat& format);
 
   BlockFileDigest get_digest() const { return digest_; }
+  uint32_t get_version() const { return version_; }
   // The offset after the last data block.
   uint64_t get_data_end() const { return metadata_offset_; }
+  const std::string& get_name() const { return name_; }
   const File& get_file() const { return *file_; }
 
   Result<Bytes> read_metadata() const;
@@ -100,6 +102,7 @@ class BlockFileReader {
   std::shared_ptr<const File> file_;
   std::string name_;
   BlockFileDigest digest_;
+  uint32_t version_ = 0;
   uint64_t salt_ = 0;
   uint64_t metadata_offset_ = 0;
   uint64_t running_checksum_ = 0;
@@ -110,10 +113,6 @@ class BlockScanner {
  public:
   explicit BlockScanner(BlockFileReader reader, const IoPacing& pacing = {}, uint64_t offset = 0);
 
-  // Makes `runner`, which outlives the scanner, read one chunk ahead. The scanner submits no
-  // completions, and performs a read itself if `runner` has not started it.
-  void enable_read_ahead(TaskRunner& runner) { read_ahead_runner_ = &runner; }
-
   // Returns the next payload, valid until the next call, or nothing after the last data block.
   Result<std::optional<ByteView>> read_next();
   // The offset of the block that read_next() will return.
@@ -121,11 +120,8 @@ class BlockScanner {
 
  private:
   friend class BlockFileReader;
-  using ChunkRead = std::shared_future<Result<Bytes>>;
 
   Result<ByteView> load_bytes(size_t size);
-  // Returns a deferred read of the chunk after `buffer_`. The first thread that waits performs it.
-  ChunkRead defer_chunk_read() const;
 
   BlockFileReader reader_;
   IoPacing pacing_;
@@ -133,8 +129,6 @@ class BlockScanner {
   uint64_t buffer_offset_;
   uint64_t running_checksum_ = 0;
   Bytes buffer_;
-  TaskRunner* read_ahead_runner_ = nullptr;
-  std::shared_ptr<const ChunkRead> next_chunk_;
 };
 
 // Checks the content of a file of any kind against its digest while that content is being copied.

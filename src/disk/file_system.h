@@ -21,6 +21,8 @@
 
 namespace cidrel {
 
+class IoScheduler;
+
 inline constexpr size_t kSectorBytes = 512;
 // Direct I/O needs this alignment of the offset, the size and the buffer. See aligned_buffer.h.
 inline constexpr size_t kIoAlignment = 4096;
@@ -42,8 +44,6 @@ class File {
   virtual Result<uint64_t> get_size() const = 0;
   // Tells whether more than `name_count` names, such as an operator's hard link, may refer to it.
   virtual bool has_more_links_than(uint64_t /*name_count*/) const { return false; }
-  // Exempts the file from the effect of FileSystem::record_awaited_flush(). Not thread-safe.
-  virtual void exempt_from_suspension() {}
 };
 
 enum class OpenMode {
@@ -122,9 +122,8 @@ class FileSystem {
   // `wake_owner` is called, on any thread, after each completion has become available.
   virtual std::unique_ptr<DurableWriteQueue> create_write_queue(
       size_t depth, std::function<void()> wake_owner) = 0;
-  // Reports a durable write that a commit waited for. While such writes are unusually slow, bulk
-  // I/O may be suspended; see flush_priority.h. For one thread. It never blocks.
-  virtual void record_awaited_flush(MonotonicTime /*start_time*/, MonotonicTime /*end_time*/) {}
+  // Every read, write and resize of a File passes through it. This call never blocks.
+  virtual IoScheduler& get_io_scheduler() = 0;
 
   // With `create_size`, replaces the region `name` by a new one of that many zero bytes. Without,
   // maps the existing region, or fails with ENOENT. Names are shared by the whole machine.

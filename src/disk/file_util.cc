@@ -6,28 +6,19 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kMaxTruncationBytes = uint64_t{16} << 20;
-constexpr uint64_t kTruncationsPerSecond = 128;
-constexpr uint64_t kSurplusBytesPerSecond = uint64_t{128} << 20;  // Of a reused file.
+constexpr uint64_t kTruncationStepBytes = uint64_t{1} << 20;
 
 std::string get_temporary_path(const std::string& path) {
   return path + std::string(kTemporarySuffix);
 }
 
-uint64_t get_truncation_step_bytes(const IoPacing& pacing) {
-  if (pacing.runner == nullptr) return kMaxTruncationBytes;
-  return std::min(round_up(pacing.bytes_per_second / kTruncationsPerSecond + 1, kIoAlignment),
-                  kMaxTruncationBytes);
-}
-
 Status truncate_gradually(File& file, uint64_t final_size, const IoPacing& pacing) {
-  const uint64_t step_bytes = get_truncation_step_bytes(pacing);
   CIDREL_ASSIGN_OR_RETURN(uint64_t size, file.get_size());
   while (size > final_size) {
     // An unaligned size would make the file system read and rewrite the last block.
-    size = std::max(round_up(size, step_bytes) - step_bytes, final_size);
+    size = std::max(round_up(size, kTruncationStepBytes) - kTruncationStepBytes, final_size);
     CIDREL_RETURN_IF_ERROR(file.resize(size));
-    if (size > final_size) CIDREL_RETURN_IF_ERROR(pacing.pause_after(step_bytes));
+    if (size > final_size) CIDREL_RETURN_IF_ERROR(pacing.pause_after(kTruncationStepBytes));
   }
   return {};
 }
@@ -106,11 +97,10 @@ Status remove_file_gradually(FileSystem& file_system, const std::string& path,
   CIDREL_RETURN_IF_ERROR(file_system.remove_file(path));
   if (!file || (*file)->has_more_links_than(0)) return {};
   CIDREL_ASSIGN_OR_RETURN(const uint64_t size, (*file)->get_size());
-  const uint64_t step_bytes = get_truncation_step_bytes(pacing);
-  if (size <= step_bytes) return {};
+  if (size <= kTruncationStepBytes) return {};
   // Otherwise a power loss could bring back the name with truncated content.
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(get_parent_path(path)));
-  return truncate_gradually(**file, step_bytes, pacing);
+  return truncate_gradually(**file, kTruncationStepBytes, pacing);
 }
 
 Status remove_recursively(FileSystem& file_system, const std::string& path) {
@@ -183,8 +173,7 @@ Status SequentialFileWriter::write_buffer() {
 
 Status SequentialFileWriter::finish(const std::string& path) {
   if (buffered_bytes_ > 0) CIDREL_RETURN_IF_ERROR(write_buffer());
-  CIDREL_RETURN_IF_ERROR(
-      truncate_gradually(*file_, written_bytes_, {pacing_.runner, kSurplusBytesPerSecond}));
+  CIDREL_RETURN_IF_ERROR(truncate_gradually(*file_, written_bytes_, pacing_));
   CIDREL_RETURN_IF_ERROR(file_->sync());
   CIDREL_RETURN_IF_ERROR(
       file_system_.rename_file(get_temporary_path(path_), path.empty() ? path_ : path));

@@ -15,6 +15,9 @@ namespace cidrel {
 // A file with this suffix is incomplete. The owner of a directory removes such files at open.
 inline constexpr std::string_view kTemporarySuffix = ".tmp";
 
+// For I/O that the replica waits for, such as the load of its state.
+inline constexpr size_t kBulkChunkBytes = size_t{1} << 20;
+
 // Limits the rate of background I/O. The disk has one queue, so a flush of the write-ahead log
 // waits for every write before it: small chunks with pauses between them bound that wait.
 struct IoPacing {
@@ -73,7 +76,6 @@ class SequentialFileWriter {
                        const IoPacing& pacing);
   ~SequentialFileWriter();
 
-  void exempt_from_suspension() { file_->exempt_from_suspension(); }
   Status append(ByteView data);
   uint64_t get_size() const { return written_bytes_ + buffered_bytes_; }
   // A non-empty `path` overrides the path given to create(), within the same directory.

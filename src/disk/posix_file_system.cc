@@ -12,11 +12,13 @@
 #include <algorithm>
 #include <cstdio>
 #include <filesystem>
+#include <thread>
 
 #include "base/logging.h"
+#include "clock/software_clock.h"
 #include "disk/file_origin.h"
 #include "disk/file_util.h"
-#include "disk/flush_priority.h"
+#include "disk/io_scheduler.h"
 #include "disk/threaded_write_queue.h"
 #include "disk/uring_write_queue.h"
 #include "os/descriptor.h"
@@ -26,8 +28,6 @@ namespace {
 
 constexpr mode_t kFileMode = 0600;
 constexpr mode_t kDirectoryMode = 0700;
-// A smaller read is a lookup that a client waits for.
-constexpr size_t kMinBulkBytes = size_t{32} << 10;
 constexpr uint64_t kQuotaBlockBytes = 1024;
 
 class PosixFile final : public File {
@@ -45,36 +45,14 @@ class PosixFile final : public File {
 
   int get_descriptor() const { return descriptor_; }
   const std::string& get_path() const { return path_; }
-  void set_flush_priority(std::shared_ptr<const FlushPriority> priority) {
-    flush_priority_ = std::move(priority);
-  }
+  void set_scheduler(std::shared_ptr<IoScheduler> scheduler) { scheduler_ = std::move(scheduler); }
 
   Result<size_t> read_at(uint64_t offset, std::span<char> buffer) const override {
-    if (buffer.size() >= kMinBulkBytes) yield_to_flushes();
-    size_t total_bytes = 0;
-    while (total_bytes < buffer.size()) {
-      const ssize_t count = ::pread(descriptor_, &buffer[total_bytes], buffer.size() - total_bytes,
-                                    static_cast<off_t>(offset + total_bytes));
-      if (count < 0 && errno == EINTR) continue;
-      // After a short direct read, a read at the unaligned end of the file may be refused.
-      if (count == 0 || (count < 0 && errno == EINVAL && total_bytes % kIoAlignment != 0)) break;
-      if (count < 0) return make_system_error(errno, "cannot read {} at offset {}", path_, offset);
-      total_bytes += count;
-    }
-    return total_bytes;
+    return scheduler_->run_request(buffer.size(), [&] { return read_fully(offset, buffer); });
   }
 
   Status write_at(uint64_t offset, ByteView data) override {
-    if (data.size() >= kMinBulkBytes) yield_to_flushes();
-    while (!data.empty()) {
-      const ssize_t count =
-          ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
-      if (count < 0 && errno == EINTR) continue;
-      if (count < 0) return make_system_error(errno, "cannot write {} at offset {}", path_, offset);
-      offset += count;
-      data.remove_prefix(count);
-    }
-    return {};
+    return scheduler_->run_request(data.size(), [&] { return write_fully(offset, data); });
   }
 
   Status sync() override {
@@ -83,9 +61,10 @@ class PosixFile final : public File {
   }
 
   Status resize(uint64_t size) override {
-    yield_to_flushes();
-    if (::ftruncate(descriptor_, static_cast<off_t>(size)) == 0) return {};
-    return make_system_error(errno, "cannot resize {} to {} bytes", path_, size);
+    return scheduler_->run_request(0, [&]() -> Status {
+      if (::ftruncate(descriptor_, static_cast<off_t>(size)) == 0) return {};
+      return make_system_error(errno, "cannot resize {} to {} bytes", path_, size);
+    });
   }
 
   Result<uint64_t> get_size() const override {
@@ -102,16 +81,36 @@ class PosixFile final : public File {
     return ::fstat(descriptor_, &status) != 0 || status.st_nlink > name_count;
   }
 
-  void exempt_from_suspension() override { flush_priority_.reset(); }
-
  private:
-  void yield_to_flushes() const {
-    if (flush_priority_) flush_priority_->wait_while_suspended();
+  Result<size_t> read_fully(uint64_t offset, std::span<char> buffer) const {
+    size_t total_bytes = 0;
+    while (total_bytes < buffer.size()) {
+      const ssize_t count = ::pread(descriptor_, &buffer[total_bytes], buffer.size() - total_bytes,
+                                    static_cast<off_t>(offset + total_bytes));
+      if (count < 0 && errno == EINTR) continue;
+      // After a short direct read, a read at the unaligned end of the file may be refused.
+      if (count == 0 || (count < 0 && errno == EINVAL && total_bytes % kIoAlignment != 0)) break;
+      if (count < 0) return make_system_error(errno, "cannot read {} at offset {}", path_, offset);
+      total_bytes += count;
+    }
+    return total_bytes;
+  }
+
+  Status write_fully(uint64_t offset, ByteView data) {
+    while (!data.empty()) {
+      const ssize_t count =
+          ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
+      if (count < 0 && errno == EINTR) continue;
+      if (count < 0) return make_system_error(errno, "cannot write {} at offset {}", path_, offset);
+      offset += count;
+      data.remove_prefix(count);
+    }
+    return {};
   }
 
   int descriptor_;
   std::string path_;
-  std::shared_ptr<const FlushPriority> flush_priority_;
+  std::shared_ptr<IoScheduler> scheduler_;  // Null if the file is only locked, synced or mapped.
 };
 
 // Returns the alignment of direct I/O on `file`, or 0 if it is unknown, as before Linux 6.1. Only
@@ -157,7 +156,7 @@ class PosixFileSystem final : public FileSystem {
     const int flags = (mode == OpenMode::kRead ? O_RDONLY : O_RDWR) |
                       (mode == OpenMode::kCreate ? O_CREAT | O_TRUNC : 0);
     CIDREL_ASSIGN_OR_RETURN(auto file, PosixFile::open(path, flags));
-    file->set_flush_priority(flush_priority_);
+    file->set_scheduler(scheduler_);
     // A file system without direct I/O refuses the flag, and the file stays buffered.
     if (caching == Caching::kDirect && get_direct_alignment(*file) <= kIoAlignment) {
       ::fcntl(file->get_descriptor(), F_SETFL, O_DIRECT);
@@ -245,9 +244,7 @@ class PosixFileSystem final : public FileSystem {
     return create_threaded_write_queue(depth, write_durably, wake_owner);
   }
 
-  void record_awaited_flush(MonotonicTime start_time, MonotonicTime end_time) override {
-    flush_priority_->record_flush(start_time, end_time);
-  }
+  IoScheduler& get_io_scheduler() override { return *scheduler_; }
 
   Result<std::unique_ptr<SharedMemory>> map_shared_memory(
       const std::string& name, std::optional<size_t> create_size) override {
@@ -283,7 +280,8 @@ class PosixFileSystem final : public FileSystem {
 
  private:
   std::optional<DescriptorWatcher> watcher_;
-  const std::shared_ptr<FlushPriority> flush_priority_ = std::make_shared<FlushPriority>();
+  const std::shared_ptr<IoScheduler> scheduler_ = std::make_shared<IoScheduler>(
+      read_monotonic_time, [](Duration duration) { std::this_thread::sleep_for(duration); });
 };
 
 }  // namespace

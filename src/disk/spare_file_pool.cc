@@ -1,9 +1,15 @@
 #include "disk/spare_file_pool.h"
 
+#include <charconv>
+
 #include "base/coverage.h"
 
 namespace cidrel {
 namespace {
+
+std::string format_spare_name(uint64_t number) {
+  return fmt::format("spare-{}{}", number, kTemporarySuffix);
+}
 
 // Returns nothing if `path` cannot or must not be overwritten.
 std::optional<uint64_t> get_reusable_size(FileSystem& file_system, const std::string& path) {
@@ -32,8 +38,7 @@ bool SpareFilePool::exceeds_limits() const {
 }
 
 Status SpareFilePool::recycle_file(const std::string& path, const IoPacing& pacing) {
-  std::string spare_path =
-      join_path(directory_, fmt::format("spare-{}{}", ++name_count_, kTemporarySuffix));
+  std::string spare_path = join_path(directory_, format_spare_name(++name_count_));
   if (!file_system_.rename_file(path, spare_path)) {
     return remove_file_gradually(file_system_, path, pacing);
   }
@@ -47,6 +52,21 @@ Status SpareFilePool::recycle_file(const std::string& path, const IoPacing& paci
   files_.push_back({std::move(spare_path), *size});
   byte_count_ += *size;
   return {};
+}
+
+bool SpareFilePool::adopt_file(const std::string& name) {
+  uint64_t number = 0;
+  const std::string_view digits = std::string_view(name).substr(name.find('-') + 1);
+  std::from_chars(digits.begin(), digits.end(), number);
+  if (name != format_spare_name(number)) return false;
+  std::string path = join_path(directory_, name);
+  const std::optional<uint64_t> size = get_reusable_size(file_system_, path);
+  if (!size) return false;
+  const std::lock_guard lock(mutex_);
+  name_count_ = std::max(name_count_.load(), number);
+  files_.push_back({std::move(path), *size});
+  byte_count_ += *size;
+  return true;
 }
 
 Status SpareFilePool::remove_surplus(const IoPacing& pacing) {

@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/task_context.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -28,6 +29,7 @@ class ThreadTaskRunner final : public TaskRunner {
       : loop_(loop), thread_([this, thread_name = std::string(name), priority] {
           set_thread_name(thread_name);
           if (priority >= TaskPriority::kCheckpoint) lower_thread_priority();
+          const TaskContext context(*this, priority);
           run_tasks();
         }) {}
 
@@ -50,6 +52,7 @@ class ThreadTaskRunner final : public TaskRunner {
 
   bool pause_for(Duration duration) override {
     std::unique_lock lock(mutex_);
+    if (duration <= 0ns) return !is_stopping_;
     return !condition_.wait_for(lock, duration, [this] { return is_stopping_; });
   }
 

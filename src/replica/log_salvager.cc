@@ -85,7 +85,7 @@ LogSalvager::LogSalvager(LogFragments fragments, const ReplicaIdentity& identity
       peers_(peers),
       fragments_(std::make_shared<const LogFragments>(fragments)),
       merged_(std::move(fragments)),
-      runner_(runner_factory.create_runner("log-salvage", TaskPriority::kBackground)) {}
+      runner_(runner_factory.create_runner("log-salvage", TaskPriority::kCatchUp)) {}
 
 std::shared_ptr<const LogFragments> LogSalvager::get_fragments() const {
   const std::lock_guard lock(mutex_);

@@ -7,7 +7,7 @@ namespace cidrel {
 
 inline ReplicaNodeOptions extract_replica_options(const Config& config) {
   return {config.durability, config.protocol, config.wal,
-          config.storage,    config.dedup,    config.history};
+          config.storage,    DedupOptions(),  config.history};
 }
 
 inline DirectoryIdentity make_directory_identity(const Config& config, ReplicaIndex index) {

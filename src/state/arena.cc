@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/assert.h"
-#include "base/huge_page_allocator.h"
 #include "base/prefetch.h"
 
 namespace cidrel {
@@ -49,11 +48,6 @@ void MemoryChunk::touch_pages() {
   }
 }
 
-void MemoryChunk::populate_pages() {
-  madvise(data_, kBytes, MADV_HUGEPAGE);
-  cidrel::populate_pages(data_, kBytes, size_t{2} << 20);
-}
-
 Arena::Reference Arena::allocate(size_t size) {
   CIDREL_ASSERT(size > 0 && size <= kMaxBlockBytes, "block size {}", size);
   const size_t size_class = get_size_class(size);
@@ -89,6 +83,19 @@ void Arena::free(Reference block, size_t size) {
   live_bytes_ -= get_class_units(size_class) * kUnitBytes;
   std::memcpy(resolve(block), &free_lists_[size_class], sizeof(Reference));
   free_lists_[size_class] = block;
+}
+
+Arena::Reference Arena::adopt_blocks(const Arena& other) {
+  const uint64_t end_unit = chunks_.size() * kUnitsPerChunk;
+  CIDREL_ASSERT((end_unit + other.next_unit_) * kUnitBytes <= kCapacityBytes,
+                "the state table exceeds {} bytes", kCapacityBytes);
+  std::ranges::copy(other.chunks_, std::back_inserter(chunks_));
+  std::ranges::copy(other.chunk_addresses_, std::back_inserter(chunk_addresses_));
+  skipped_units_ += end_unit - next_unit_ + other.skipped_units_;
+  next_unit_ = end_unit + other.next_unit_;
+  is_chunk_touched_ = other.is_chunk_touched_;
+  live_bytes_ += other.live_bytes_;
+  return static_cast<Reference>(end_unit);
 }
 
 bool Arena::needs_spare_chunk() const {

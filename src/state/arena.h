@@ -18,10 +18,8 @@ class MemoryChunk {
   MemoryChunk& operator=(const MemoryChunk&) = delete;
 
   char* get_data() const { return data_; }
-  // Takes every page fault now, which lasts milliseconds. Another thread may use the chunk.
-  void populate_pages();
-  // The same for an unused chunk, while commands execute. populate_pages() would hold the address
-  // space's lock during each huge page's fault, and does nothing before Linux 5.14.
+  // Takes every page fault of an unused chunk now, which lasts milliseconds. MADV_POPULATE_WRITE
+  // would hold the address space's lock during each huge page's fault.
   void touch_pages();
 
  private:
@@ -43,6 +41,10 @@ class Arena {
   char* resolve(Reference block) const {
     return chunk_addresses_[block / kUnitsPerChunk] + (block % kUnitsPerChunk) * kUnitBytes;
   }
+
+  // Shares the blocks of `other`, which is only destroyed afterwards. Returns the amount to add to
+  // their references.
+  Reference adopt_blocks(const Arena& other);
 
   // The bytes in blocks that are not free, and the bytes that were ever allocated.
   uint64_t get_live_bytes() const { return live_bytes_; }

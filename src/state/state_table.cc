@@ -8,6 +8,35 @@ namespace cidrel {
 
 StateTable::StateTable() { directory_.push_back(create_segment(0)); }
 
+StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts) {
+  const uint32_t part_bits = std::countr_zero(parts.size());
+  for (size_t index = 0; index < parts.size(); ++index) {
+    StateTable& part = *parts[index];
+    const auto first_hash = static_cast<KeyHash>(uint64_t{index} << (32 - part_bits));
+    while (part.headers_[part.get_segment(first_hash).header_index].depth < part_bits) {
+      part.split_segment(first_hash);
+    }
+    depth_ = std::max(depth_, part.depth_);
+  }
+  arena_ = std::move(parts.front()->arena_);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const StateTable& part = *parts[index];
+    const Arena::Reference offset = index == 0 ? 0 : arena_.adopt_blocks(part.arena_);
+    while (directory_.size() >> (depth_ - part_bits) == index) {
+      const DirectoryEntry& segment =
+          part.get_segment(static_cast<KeyHash>(uint64_t{directory_.size()} << (32 - depth_)));
+      for (Bucket& bucket : std::span(segment.buckets, kBucketCount)) {
+        for (Arena::Reference& record : bucket.records) record += record == 0 ? 0 : offset;
+      }
+      const SegmentHeader& header = headers_.emplace_back(part.headers_[segment.header_index]);
+      directory_.insert(directory_.end(), size_t{1} << (depth_ - header.depth),
+                        {segment.buckets, headers_.size() - 1});
+    }
+    hash_ = hash_ + part.hash_;
+    record_count_ += part.record_count_;
+  }
+}
+
 void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* undo_log) {
   const bool is_erasure = mutation.get_record().is_tombstone();
   const ByteView encoding = mutation.get_record().get_encoding();

@@ -20,6 +20,9 @@ namespace cidrel {
 class StateTable {
  public:
   StateTable();
+  // Joins tables without copying their records. Their count is a power of two, and the leading bits
+  // of each hash in `parts[i]` equal `i`.
+  explicit StateTable(std::vector<std::unique_ptr<StateTable>> parts);
 
   // The value is valid until the next mutation.
   std::optional<ByteView> find(const TableKey& key) const {

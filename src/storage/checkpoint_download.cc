@@ -83,38 +83,36 @@ Status FileDownload::sync_or_discard() {
   return status;
 }
 
-Status FileDownload::finish_file(TaskRunner* runner) {
+Status FileDownload::finish_file() {
   FileSystem& file_system = environment_.store.get_file_system();
   CIDREL_RETURN_IF_ERROR(file_->resize(target_.digest.size));
   CIDREL_RETURN_IF_ERROR(sync_or_discard());
   const Result<BlockFileDigest> digest =
-      verifier_ ? target_.digest
-                : verify_block_file(file_system, get_partial_path(), make_unlimited_pacing(runner));
+      verifier_ ? target_.digest : verify_block_file(file_system, get_partial_path());
   if (digest && *digest == target_.digest) {
     return file_system.rename_file(get_partial_path(), target_.path);
   }
   if (!digest && digest.get_error().error_number == ECANCELED) return digest.get_error();
   CIDREL_PROBE("transfer.damaged_copy");
-  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path(), {runner}));
+  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path(), {}));
   return make_system_error(EBADMSG, "the copy from replica {} is invalid ({})", source_,
                            digest ? "another checksum" : digest.get_error().message);
 }
 
-Result<bool> FileDownload::download_step(TaskRunner* runner, std::optional<Bytes> chunk) {
+Result<bool> FileDownload::download_step(std::optional<Bytes> chunk) {
   if (file_ == nullptr) CIDREL_RETURN_IF_ERROR(open_partial_file());
   if (offset_ < target_.digest.size) {
     CIDREL_RETURN_IF_ERROR(copy_chunk(chunk ? *std::move(chunk) : fetch_chunk(offset_)));
   }
   if (offset_ < target_.digest.size) return false;
-  CIDREL_RETURN_IF_ERROR(finish_file(runner));
+  CIDREL_RETURN_IF_ERROR(finish_file());
   return true;
 }
 
-Status FileDownload::download_all(const IoPacing& pacing) {
+Status FileDownload::download_all() {
   while (true) {
-    CIDREL_ASSIGN_OR_RETURN(const bool is_complete, download_step(pacing.runner));
+    CIDREL_ASSIGN_OR_RETURN(const bool is_complete, download_step());
     if (is_complete) return {};
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(environment_.options.chunk_bytes));
   }
 }
 
@@ -208,7 +206,7 @@ Result<CheckpointPin> download_checkpoint(const DownloadEnvironment& environment
   CIDREL_ASSIGN_OR_RETURN(const DownloadPlan plan,
                           plan_download(environment, source, std::move(manifest), {}));
   for (const StagedFile& file : plan.missing_files) {
-    CIDREL_RETURN_IF_ERROR(FileDownload(environment, source, file).download_all({}));
+    CIDREL_RETURN_IF_ERROR(FileDownload(environment, source, file).download_all());
   }
   release_remote_checkpoint(environment, source);
   CIDREL_RETURN_IF_ERROR(install_download(environment, plan));

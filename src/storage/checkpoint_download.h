@@ -35,13 +35,13 @@ class FileDownload {
       : environment_(environment), source_(source), target_(std::move(target)) {}
 
   // Copies one chunk, or verifies the complete copy. Returns true once the file has its path and
-  // its content is durable. `runner`, which may be null, is the one that makes the call. After
+  // its content is durable. After
   // an unanswered call the offset stays, and the next step repeats the chunk. `chunk`, if
   // set, is the result of fetch_chunk(get_offset()).
-  Result<bool> download_step(TaskRunner* runner, std::optional<Bytes> chunk = std::nullopt);
+  Result<bool> download_step(std::optional<Bytes> chunk = std::nullopt);
   // Thread-safe.
   Result<Bytes> fetch_chunk(uint64_t offset) const;
-  Status download_all(const IoPacing& pacing);
+  Status download_all();
   uint64_t get_offset() const { return offset_; }
 
  private:
@@ -49,7 +49,7 @@ class FileDownload {
   Status open_partial_file();
   Status copy_chunk(Result<Bytes> response);
   Status sync_or_discard();
-  Status finish_file(TaskRunner* runner);
+  Status finish_file();
 
   const DownloadEnvironment& environment_;
   ReplicaIndex source_;

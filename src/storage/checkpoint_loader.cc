@@ -20,15 +20,11 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
   return {};
 }
 
-IoPacing make_load_pacing(TaskRunner* runner) {
-  return make_unlimited_pacing(runner, size_t{1} << 20);
-}
-
 Status verify_checkpoint_file(FileSystem& file_system, const std::string& directory,
-                              const CheckpointFile& file, const IoPacing& pacing) {
+                              const CheckpointFile& file) {
   CIDREL_ASSIGN_OR_RETURN(const BlockFileReader reader,
                           open_checkpoint_file(file_system, directory, file, {}));
-  return reader.verify(pacing);
+  return reader.verify();
 }
 
 std::vector<std::pair<CheckpointFile, Error>> find_damaged_files(FileSystem& file_system,
@@ -42,7 +38,8 @@ std::vector<std::pair<CheckpointFile, Error>> find_damaged_files(FileSystem& fil
     content_bytes += file.digest.size;
     const auto reader = open_checkpoint_file(file_system, directory, file, {});
     if (reader && content_bytes > max_content_bytes) continue;
-    const Status status = reader ? reader->verify(make_load_pacing()) : reader.get_error();
+    const Status status =
+        reader ? reader->verify({.chunk_bytes = kBulkChunkBytes}) : reader.get_error();
     if (!status) damaged_files.emplace_back(file, status.get_error());
   }
   return damaged_files;
@@ -61,8 +58,8 @@ Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::str
   const auto damaged_files =
       find_damaged_files(file_system, directory, manifest->dedup_files, max_dedup_content_bytes);
   if (!damaged_files.empty()) return damaged_files.front().second;
-  CIDREL_ASSIGN_OR_RETURN(auto table, load_state_table(file_system, directory, *manifest,
-                                                       make_load_pacing(), runner_factory));
+  CIDREL_ASSIGN_OR_RETURN(auto table,
+                          load_state_table(file_system, directory, *manifest, runner_factory));
   return LoadedCheckpoint{*std::move(manifest), std::move(table)};
 }
 

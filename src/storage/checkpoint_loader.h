@@ -25,7 +25,7 @@ struct StateIdentity {
 
 // Checks every byte of `file` against its digest.
 Status verify_checkpoint_file(FileSystem& file_system, const std::string& directory,
-                              const CheckpointFile& file, const IoPacing& pacing = {});
+                              const CheckpointFile& file);
 
 // Checks the trailer of each of `files`, and the content of the smallest ones, up to
 // `max_content_bytes` in all. Returns those that fail.
@@ -44,8 +44,5 @@ Result<LoadedCheckpoint> load_checkpoint(FileSystem& file_system, const std::str
                                          const std::optional<StateIdentity>& identity,
                                          uint64_t max_dedup_content_bytes,
                                          TaskRunnerFactory* runner_factory = nullptr);
-
-// Reads in large chunks, without pauses unless `runner` is being destroyed.
-IoPacing make_load_pacing(TaskRunner* runner = nullptr);
 
 }  // namespace cidrel

@@ -16,7 +16,7 @@ CheckpointRebuilder::CheckpointRebuilder(RunSalvageEnvironment environment, Hist
       history_(history),
       replay_(std::move(replay)),
       retry_delay_(retry_delay),
-      runner_(runner_factory.create_runner("rebuild", TaskPriority::kBackground)) {}
+      runner_(runner_factory.create_runner("rebuild", TaskPriority::kCatchUp)) {}
 
 void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::string> damaged_names,
                                             bool must_keep_manifest, Completion completion) {

@@ -11,9 +11,8 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kMinRemovalBytesPerSecond = uint64_t{48} << 20;
-// A backlog raises the rate, so that this time would clear it.
-constexpr uint64_t kRemovalSeconds = 20;
+// With this many bytes to remove, removals no longer pause.
+constexpr uint64_t kMaxRemovalBacklogBytes = uint64_t{64} << 30;
 
 }  // namespace
 
@@ -115,7 +114,7 @@ Status CheckpointStore::remove_all_except(const CheckpointPin& manifest) {
   for (const std::string& name : names) {
     if (!manifest && !name.ends_with(kTemporarySuffix)) {
       if (name != kManifestFileName) unlisted_names_.push_back(name);
-    } else if (!kept_names.contains(name)) {
+    } else if (!kept_names.contains(name) && !(manifest && spare_files_.adopt_file(name))) {
       CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_path(name)));
     }
   }
@@ -168,15 +167,15 @@ std::string CheckpointStore::take_removable_name() {
   return name == names.end() ? std::string() : retired_sizes_.extract(name.base()).key();
 }
 
-Status CheckpointStore::remove_retired_files(TaskRunner* runner) {
+Status CheckpointStore::remove_retired_files() {
+  IoBacklog backlog(file_system_.get_io_scheduler(), TaskPriority::kMerge);
   while (true) {
-    const IoPacing pacing{
-        runner, std::max(kMinRemovalBytesPerSecond, count_retired_bytes() / kRemovalSeconds)};
-    CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus(pacing));
+    backlog.set_amount(count_retired_bytes(), kMaxRemovalBacklogBytes);
+    CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus({}));
     const std::string name = take_removable_name();
     if (name.empty()) return {};
     CIDREL_PROBE("storage.retired_file_removed");
-    CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(get_path(name), pacing));
+    CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(get_path(name), {}));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/io_scheduler.h"
 #include "disk/spare_file_pool.h"
 #include "storage/manifest.h"
 
@@ -59,7 +60,7 @@ class CheckpointStore {
   bool has_retired_files() const;
   // Blocks. Makes spare files of the retired files that no pin protects, and removes those beyond
   // the limit, with pauses unless `runner` is null.
-  Status remove_retired_files(TaskRunner* runner);
+  Status remove_retired_files();
 
  private:
   Status write_manifests(const Manifest& manifest);

@@ -6,11 +6,6 @@
 #include "base/coverage.h"
 
 namespace cidrel {
-namespace {
-
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{12} << 20;
-
-}  // namespace
 
 Checkpointer::Checkpointer(const Dependencies& dependencies)
     : options_(dependencies.options),
@@ -18,7 +13,8 @@ Checkpointer::Checkpointer(const Dependencies& dependencies)
       state_files_(dependencies.state_files),
       dedup_index_(dependencies.dedup_index),
       history_(dependencies.history),
-      runner_(dependencies.runner_factory.create_runner("checkpoint", TaskPriority::kBackground)) {}
+      backlog_(store_.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint),
+      runner_(dependencies.runner_factory.create_runner("checkpoint", TaskPriority::kCheckpoint)) {}
 
 void Checkpointer::reset(const Manifest& manifest) {
   ++generation_;
@@ -54,6 +50,9 @@ void Checkpointer::start_checkpoint(Manifest manifest) {
 
 Result<MonotonicTime> Checkpointer::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
+  // The pauses end well before execution would stop.
+  backlog_.set_amount(std::max<size_t>(pending_.size(), 1) - 1,
+                      options_.max_pending_checkpoints / 2);
   if (pending_.empty() || is_writing_) return kNever;
   if (std::exchange(was_disk_full_, false)) retry_time_ = now + options_.maintenance_interval;
   if (now < retry_time_) return retry_time_;
@@ -76,9 +75,7 @@ void Checkpointer::write_state_part(const std::shared_ptr<PendingCheckpoint>& ch
       *runner_,
       [buffer = checkpoint->buffer,
        expected_bytes = std::min(last_file_bytes_, checkpoint->buffer->get_size()),
-       target = StateFileTarget{store_, options_.state_block_bytes,
-                                pace_by_backlog(*runner_, kWriteBytesPerSecond,
-                                                pending_.size() - 1)}]() -> Result<OptionalFile> {
+       target = StateFileTarget{store_, options_.state_block_bytes}]() -> Result<OptionalFile> {
         if (buffer->get_size() == 0) return OptionalFile();
         CIDREL_ASSIGN_OR_RETURN(CheckpointFile file,
                                 write_state_file(*buffer, target, expected_bytes));

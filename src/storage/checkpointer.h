@@ -82,6 +82,7 @@ class Checkpointer {
   uint64_t last_file_bytes_ = 0;
   uint64_t written_count_ = 0;
   uint64_t published_count_ = 0;
+  IoBacklog backlog_;
   std::unique_ptr<TaskRunner> runner_;
 };
 

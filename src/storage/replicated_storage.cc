@@ -11,7 +11,7 @@ namespace cidrel {
 namespace {
 
 // Larger indexes are checked by the scrubber, so that the start-up time stays bounded.
-constexpr uint64_t kDedupBytesCheckedAtOpen = uint64_t{128} << 20;
+constexpr uint64_t kDedupBytesCheckedAtOpen = uint64_t{32} << 20;
 
 constexpr int kRetryDelaysPerRebuild = 100;
 
@@ -49,8 +49,8 @@ Result<InspectedCheckpoint> inspect_checkpoint(const StorageEnvironment& environ
   FileSystem& file_system = environment.file_system;
   auto failures =
       find_damaged_files(file_system, directory, manifest.dedup_files, kDedupBytesCheckedAtOpen);
-  auto table = load_state_table(file_system, directory, manifest, make_load_pacing(),
-                                &environment.runner_factory.get());
+  auto table =
+      load_state_table(file_system, directory, manifest, &environment.runner_factory.get());
   if (table && failures.empty()) return InspectedCheckpoint{*std::move(table)};
   if (!table) {
     if (!indicates_damage(table.get_error())) return table.get_error();
@@ -121,6 +121,7 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
     storage->lifecycle_ = StorageLifecycle::kRepairing;
     storage->exchange_.get_scrubber().report_suspected_damage(file);
   }
+  storage->dedup_index_.open_runs_now();
   return storage;
 }
 
@@ -161,10 +162,10 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
           kRetryDelaysPerRebuild * options.transfer.retry_delay, environment.runner_factory),
       short_task_runner_(environment.runner_factory.get().create_runner("storage-short",
                                                                         TaskPriority::kBackground)),
-      long_task_runner_(environment.runner_factory.get().create_runner("storage-long",
-                                                                       TaskPriority::kBackground)),
-      removal_runner_(environment.runner_factory.get().create_runner("storage-remove",
-                                                                     TaskPriority::kBackground)),
+      long_task_runner_(
+          environment.runner_factory.get().create_runner("storage-long", TaskPriority::kCatchUp)),
+      removal_runner_(
+          environment.runner_factory.get().create_runner("storage-remove", TaskPriority::kMerge)),
       space_monitor_(options_, environment.file_system, environment.directory,
                      environment.probe_memory, *short_task_runner_) {}
 
@@ -219,6 +220,7 @@ bool ReplicatedStorage::can_execute() const {
 void ReplicatedStorage::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
 
 bool ReplicatedStorage::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
+  store_->get_file_system().get_io_scheduler().set_leading(results != nullptr);
   is_execution_blocked_ = !can_execute();
   if (is_execution_blocked_) {
     CIDREL_PROBE("storage.execution_blocked");
@@ -361,16 +363,16 @@ void ReplicatedStorage::start_table_load(const CheckpointPin& manifest,
       *long_task_runner_,
       [&store = *store_, &runner_factory = runner_factory_, manifest,
        old_table = std::make_shared<std::unique_ptr<StateTable>>(std::move(old_table)),
-       shared_file_count, pacing = make_load_pacing(long_task_runner_.get())] {
+       shared_file_count] {
         if (shared_file_count > 0) {
           CIDREL_PROBE("storage.table_updated_incrementally");
           auto table =
               update_state_table(std::move(*old_table), shared_file_count, store.get_file_system(),
-                                 store.get_directory(), *manifest, pacing);
+                                 store.get_directory(), *manifest);
           if (table) return table;
         }
         old_table->reset();
-        return load_state_table(store.get_file_system(), store.get_directory(), *manifest, pacing,
+        return load_state_table(store.get_file_system(), store.get_directory(), *manifest,
                                 &runner_factory);
       },
       [this, summary = manifest->summary,
@@ -511,10 +513,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
   if (is_removing_files_ || !store_->has_retired_files()) return;
   is_removing_files_ = true;
   submit_with_result(
-      *removal_runner_,
-      [&store = *store_, runner = removal_runner_.get()] {
-        return store.remove_retired_files(runner);
-      },
+      *removal_runner_, [&store = *store_] { return store.remove_retired_files(); },
       [this](const Status& status) {
         is_removing_files_ = false;
         // The next start removes the file.
@@ -548,6 +547,7 @@ void ReplicatedStorage::report_metrics(MetricSink& sink) const {
   checkpointer_.report_metrics(sink);
   exchange_.report_metrics(sink);
   space_monitor_.report_metrics(sink);
+  store_->get_file_system().get_io_scheduler().report_metrics(sink);
   sink.add_gauge({"checkpoint_spare_bytes", "Size of the obsolete files that are kept for reuse."},
                  static_cast<double>(store_->get_spare_files().get_byte_count()));
 }

@@ -15,7 +15,7 @@ constexpr int kRetryDelaysPerRepair = 100;
 // Stages the bitwise majority of the local copy and two peers' copies, which is the file unless two
 // of them are damaged in the same bit. The download verifies the result.
 Status combine_damaged_copies(const DownloadEnvironment& environment, const CheckpointFile& file,
-                              std::span<const ReplicaIndex> peers, const IoPacing& pacing) {
+                              std::span<const ReplicaIndex> peers) {
   CIDREL_ASSIGN_OR_RETURN(const auto local, environment.store.get_file_system().open_file(
                                                 environment.store.get_path(file.name),
                                                 OpenMode::kRead, Caching::kDirect));
@@ -33,8 +33,7 @@ Status combine_damaged_copies(const DownloadEnvironment& environment, const Chec
       chunk[index] = static_cast<char>((first[index] & second[index]) |
                                        (chunk[index] & (first[index] | second[index])));
     }
-    CIDREL_ASSIGN_OR_RETURN(is_complete, download.download_step(pacing.runner, std::move(chunk)));
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(first.size()));
+    CIDREL_ASSIGN_OR_RETURN(is_complete, download.download_step(std::move(chunk)));
   }
   return {};
 }
@@ -45,8 +44,8 @@ Scrubber::Scrubber(DownloadEnvironment environment, std::vector<ReplicaIndex> pe
                    TaskRunnerFactory& runner_factory)
     : environment_(std::move(environment)),
       peers_(std::move(peers)),
-      verification_runner_(runner_factory.create_runner("scrub", TaskPriority::kBackground)),
-      repair_runner_(runner_factory.create_runner("repair", TaskPriority::kBackground)) {
+      verification_runner_(runner_factory.create_runner("scrub", TaskPriority::kScrub)),
+      repair_runner_(runner_factory.create_runner("repair", TaskPriority::kCatchUp)) {
   repair_runner_->submit([this] { std::ignore = remove_staged_files(environment_); }, {});
 }
 
@@ -116,9 +115,9 @@ void Scrubber::start_due_work(MonotonicTime now) {
   }
 }
 
-Status Scrubber::verify_file(const CheckpointFile& file, const IoPacing& pacing) const {
+Status Scrubber::verify_file(const CheckpointFile& file) const {
   const CheckpointStore& store = environment_.store;
-  return verify_checkpoint_file(store.get_file_system(), store.get_directory(), file, pacing);
+  return verify_checkpoint_file(store.get_file_system(), store.get_directory(), file);
 }
 
 void Scrubber::start_verification(const FileRecord& record) {
@@ -127,10 +126,7 @@ void Scrubber::start_verification(const FileRecord& record) {
       *verification_runner_,
       // Without a pin the file may be removed meanwhile. The failure is then ignored, since the
       // published checkpoint no longer names the file.
-      [this, file = record.file] {
-        return verify_file(
-            file, {verification_runner_.get(), environment_.options.scrub_bytes_per_second});
-      },
+      [this, file = record.file] { return verify_file(file); },
       [this, file = record.file](const Status& status) {
         is_verifying_ = false;
         if (!status) return report_suspected_damage(file);
@@ -163,9 +159,8 @@ void Scrubber::start_manifest_verification() {
 
 Scrubber::RepairOutcome Scrubber::repair_file(const CheckpointFile& file,
                                               bool is_damage_confirmed) const {
-  const IoPacing pacing{repair_runner_.get(), environment_.options.bytes_per_second};
   if (!is_damage_confirmed) {
-    const Status status = verify_file(file, pacing);
+    const Status status = verify_file(file);
     if (status || status.get_error().error_number == ECANCELED) return RepairOutcome::kIntact;
     log_event(LogLevel::kError, "checkpoint_file_damaged", "{}", status.get_error().message);
   }
@@ -173,14 +168,14 @@ Scrubber::RepairOutcome Scrubber::repair_file(const CheckpointFile& file,
   const DownloadPlan plan{.renames = {{staged.path, environment_.store.get_path(file.name)}}};
   std::vector<ReplicaIndex> damaged_peers;
   const bool has_intact_copy = std::ranges::any_of(peers_, [&](ReplicaIndex peer) {
-    if (!pacing.pause_after(0)) return false;
-    const Status status = FileDownload(environment_, peer, staged).download_all(pacing);
+    if (!repair_runner_->pause_for({})) return false;
+    const Status status = FileDownload(environment_, peer, staged).download_all();
     if (!status && status.get_error().error_number == EBADMSG) damaged_peers.push_back(peer);
     return status.is_ok();
   });
   const bool is_repaired =
-      (has_intact_copy || (damaged_peers.size() >= 2 &&
-                           combine_damaged_copies(environment_, file, damaged_peers, pacing))) &&
+      (has_intact_copy ||
+       (damaged_peers.size() >= 2 && combine_damaged_copies(environment_, file, damaged_peers))) &&
       install_download(environment_, plan);
   std::ignore = remove_staged_files(environment_);
   if (!is_repaired) return RepairOutcome::kFailed;

@@ -53,7 +53,7 @@ class Scrubber {
   void start_manifest_verification();
   void start_repair(const FileRecord& record);
   // These run in the background.
-  Status verify_file(const CheckpointFile& file, const IoPacing& pacing) const;
+  Status verify_file(const CheckpointFile& file) const;
   RepairOutcome repair_file(const CheckpointFile& file, bool is_damage_confirmed) const;
 
   const DownloadEnvironment environment_;

@@ -1,75 +1,25 @@
 #include "storage/state_file.h"
 
 #include <algorithm>
+#include <bit>
+#include <future>
 
-#include "storage/chunk_supply.h"
+#include "storage/state_file_format.h"
 
 namespace cidrel {
 namespace {
 
-class StateFileWriter {
- public:
-  static Result<StateFileWriter> create(const StateFileTarget& target, uint64_t expected_bytes) {
-    std::string name = target.store.generate_file_name("state");
-    CIDREL_ASSIGN_OR_RETURN(
-        BlockFileWriter output,
-        BlockFileWriter::create(target.store.get_file_system(), target.store.get_path(name),
-                                kStateFileFormat, target.pacing,
-                                target.store.get_spare_files().take_path(expected_bytes)));
-    return StateFileWriter(std::move(output), std::move(name), target.block_bytes);
-  }
-
-  Status add(Mutation mutation) {
-    block_.append(mutation.get_encoding());
-    return block_.size() < block_bytes_ ? Status() : write_block();
-  }
-  Result<CheckpointFile> finish() {
-    if (!block_.empty()) CIDREL_RETURN_IF_ERROR(write_block());
-    CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest, output_.finish({}));
-    return CheckpointFile{name_, digest};
-  }
-
- private:
-  StateFileWriter(BlockFileWriter output, std::string name, uint64_t block_bytes)
-      : output_(std::move(output)), name_(std::move(name)), block_bytes_(block_bytes) {}
-
-  Status write_block() {
-    CIDREL_RETURN_IF_ERROR(output_.append_block(block_));
-    block_.clear();
-    return {};
-  }
-
-  BlockFileWriter output_;
-  std::string name_;
-  uint64_t block_bytes_;
-  Bytes block_;
-};
-
-struct StateFileCursor {
-  std::string name;
-  BlockScanner scanner;
-  ByteView unread;                  // Of the current block.
-  std::optional<Mutation> current;  // Nothing at the end of the file.
-
-  Status advance() {
-    while (unread.empty()) {
-      CIDREL_ASSIGN_OR_RETURN(const std::optional<ByteView> block, scanner.read_next());
-      current.reset();
-      if (!block) return {};
-      unread = *block;
-    }
-    current = Mutation::take_first(unread);
-    if (!current) return make_system_error(EBADMSG, "state file {} has a truncated record", name);
-    return {};
-  }
-};
+constexpr uint64_t kHashCount = uint64_t{1} << 32;
+constexpr size_t kMergeChunkBytes = size_t{128} << 10;
+constexpr uint64_t kMinBytesPerLoadPart = uint64_t{8} << 20;
+constexpr uint64_t kMaxLoadPartCount = 16;
 
 // A binary heap of the cursors that have a current mutation: by key, and then from the oldest file.
 class CursorHeap {
  public:
   void insert(StateFileCursor& cursor) {
-    if (!cursor.current) return;
-    entries_.push_back({cursor.current->get_hash(), &cursor});
+    if (!cursor.get_current()) return;
+    entries_.push_back({cursor.get_current()->get_hash(), &cursor});
     std::ranges::push_heap(entries_, is_after);
   }
 
@@ -80,7 +30,8 @@ class CursorHeap {
   bool is_first_overridden() const {
     const auto has_same_key = [this](size_t index) {
       return index < entries_.size() && entries_[index].hash == entries_[0].hash &&
-             entries_[index].cursor->current->get_key() == get_first().current->get_key();
+             entries_[index].cursor->get_current()->get_key() ==
+                 get_first().get_current()->get_key();
     };
     return has_same_key(1) || has_same_key(2);
   }
@@ -88,8 +39,8 @@ class CursorHeap {
   // Restores the order after the first cursor has advanced. Unlike pop_heap() and push_heap(), it
   // takes two comparisons while the largest file stays first.
   void update_first() {
-    if (get_first().current) {
-      entries_[0].hash = get_first().current->get_hash();
+    if (get_first().get_current()) {
+      entries_[0].hash = get_first().get_current()->get_hash();
     } else {
       entries_[0] = entries_.back();
       entries_.pop_back();
@@ -109,95 +60,172 @@ class CursorHeap {
 
   static bool is_after(const Entry& left, const Entry& right) {
     if (left.hash != right.hash) return left.hash > right.hash;
-    return std::pair(left.cursor->current->get_key(), left.cursor) >
-           std::pair(right.cursor->current->get_key(), right.cursor);
+    return std::pair(left.cursor->get_current()->get_key(), left.cursor) >
+           std::pair(right.cursor->get_current()->get_key(), right.cursor);
   }
 
   std::vector<Entry> entries_;
 };
 
-// Passes the newest mutation of each key to `visit`, which returns a Status, in key order.
-template <typename Visitor>
-Status visit_newest_mutations(FileSystem& file_system, const std::string& directory,
-                              std::span<const CheckpointFile> files, const IoPacing& pacing,
-                              TaskRunner* read_ahead_runner, const Visitor& visit) {
-  std::vector<StateFileCursor> cursors;
-  cursors.reserve(files.size());
-  CursorHeap heap;
-  for (const CheckpointFile& file : files) {
-    CIDREL_ASSIGN_OR_RETURN(BlockFileReader reader,
-                            open_checkpoint_file(file_system, directory, file, kStateFileFormat));
-    cursors.push_back({file.name, BlockScanner(std::move(reader), pacing)});
-    if (read_ahead_runner != nullptr) cursors.back().scanner.enable_read_ahead(*read_ahead_runner);
-    CIDREL_RETURN_IF_ERROR(cursors.back().advance());
-    heap.insert(cursors.back());
+// Open state files, oldest first. The const functions are thread-safe.
+class StateFileGroup {
+ public:
+  static Result<StateFileGroup> open(FileSystem& file_system, const std::string& directory,
+                                     std::span<const CheckpointFile> files,
+                                     size_t max_chunk_bytes) {
+    StateFileGroup group;
+    for (const CheckpointFile& file : files) {
+      CIDREL_ASSIGN_OR_RETURN(BlockFileReader reader,
+                              open_checkpoint_file(file_system, directory, file, kStateFileFormat));
+      // Each thread has a buffer for each file, so those of the many small files must be small.
+      const size_t chunk_bytes =
+          std::clamp<size_t>(std::bit_floor(file.digest.size / 128), 32 << 10, max_chunk_bytes);
+      group.inputs_.push_back({std::move(reader), chunk_bytes});
+    }
+    return group;
   }
-  for (; !heap.is_empty(); heap.update_first()) {
-    if (!heap.is_first_overridden()) CIDREL_RETURN_IF_ERROR(visit(*heap.get_first().current));
-    CIDREL_RETURN_IF_ERROR(heap.get_first().advance());
+
+  // Without the indexes, visit_newest() reads each file from its start.
+  Status read_indexes() {
+    for (Input& input : inputs_) {
+      CIDREL_ASSIGN_OR_RETURN(input.index, read_state_file_index(input.reader));
+    }
+    return {};
   }
-  return {};
+
+  // Passes the newest mutation of each key with a hash in [begin_hash, end_hash) to `visit`, which
+  // returns a Status, in key order.
+  template <typename Visitor>
+  Status visit_newest(KeyHash begin_hash, uint64_t end_hash, const Visitor& visit) const {
+    const std::shared_ptr<ZSTD_DCtx> decompressor(ZSTD_createDCtx(), ZSTD_freeDCtx);
+    std::vector<StateFileCursor> cursors;
+    cursors.reserve(inputs_.size());
+    CursorHeap heap;
+    for (const Input& input : inputs_) {
+      StateFileCursor& cursor =
+          cursors.emplace_back(input.reader, find_block_offset(input.index, begin_hash),
+                               input.chunk_bytes, *decompressor);
+      do {
+        CIDREL_RETURN_IF_ERROR(cursor.advance());
+      } while (cursor.get_current() && cursor.get_current()->get_hash() < begin_hash);
+      heap.insert(cursor);
+    }
+    for (; !heap.is_empty(); heap.update_first()) {
+      const Mutation mutation = *heap.get_first().get_current();
+      if (mutation.get_hash() >= end_hash) break;
+      if (!heap.is_first_overridden()) CIDREL_RETURN_IF_ERROR(visit(mutation));
+      CIDREL_RETURN_IF_ERROR(heap.get_first().advance());
+    }
+    return {};
+  }
+
+  // In hash order, the table is filled one segment at a time, within the cache.
+  Status apply_range(KeyHash begin_hash, uint64_t end_hash, StateTable& table) const {
+    return visit_newest(begin_hash, end_hash, [&table](Mutation mutation) {
+      table.apply(mutation, nullptr);
+      return Status();
+    });
+  }
+
+ private:
+  struct Input {
+    BlockFileReader reader;
+    size_t chunk_bytes = 0;
+    StateFileIndex index;
+  };
+
+  std::vector<Input> inputs_;
+};
+
+Result<std::unique_ptr<StateTable>> check_table_hash(std::unique_ptr<StateTable> table,
+                                                     const Manifest& manifest,
+                                                     const std::string& directory) {
+  if (table->get_hash() == manifest.summary.table_hash) return table;
+  return make_system_error(EBADMSG, "the state files in {} do not match the manifest's hash",
+                           directory);
+}
+
+// `add_mutations` receives a StateFileWriter, and returns a Status.
+template <typename Source>
+Result<CheckpointFile> create_state_file(const StateFileTarget& target, uint64_t expected_bytes,
+                                         const Source& add_mutations) {
+  const std::string name = target.store.generate_file_name("state");
+  CIDREL_ASSIGN_OR_RETURN(
+      BlockFileWriter output,
+      BlockFileWriter::create(target.store.get_file_system(), target.store.get_path(name),
+                              kStateFileFormat, {},
+                              target.store.get_spare_files().take_path(expected_bytes)));
+  StateFileWriter writer(std::move(output), target.block_bytes);
+  CIDREL_RETURN_IF_ERROR(add_mutations(writer));
+  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest, writer.finish());
+  return CheckpointFile{name, digest};
 }
 
 }  // namespace
 
 Result<CheckpointFile> write_state_file(const MutationBuffer& buffer, const StateFileTarget& target,
                                         uint64_t expected_bytes) {
-  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer, StateFileWriter::create(target, expected_bytes));
-  CIDREL_RETURN_IF_ERROR(
-      buffer.visit_newest([&writer](Mutation mutation) { return writer.add(mutation); }));
-  return writer.finish();
+  return create_state_file(target, expected_bytes, [&buffer](StateFileWriter& writer) {
+    return buffer.visit_newest(std::bind_front(&StateFileWriter::add_mutation, &writer));
+  });
 }
 
 Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs, bool is_base,
                                          const StateFileTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(
+      const StateFileGroup group,
+      StateFileGroup::open(target.store.get_file_system(), target.store.get_directory(), inputs,
+                           kMergeChunkBytes));
   // In a state of constant size, a merge drops about half of its input.
-  CIDREL_ASSIGN_OR_RETURN(StateFileWriter writer,
-                          StateFileWriter::create(target, sum_file_sizes(inputs) / 2));
-  IoPacing read_pacing = target.pacing;
-  read_pacing.bytes_per_second *= 4;
-  CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
-      target.store.get_file_system(), target.store.get_directory(), inputs, read_pacing, nullptr,
-      [&](Mutation mutation) {
-        return is_base && mutation.get_record().is_tombstone() ? Status() : writer.add(mutation);
-      }));
-  return writer.finish();
+  return create_state_file(target, sum_file_sizes(inputs) / 2, [&](StateFileWriter& writer) {
+    return group.visit_newest(0, kHashCount, [&](Mutation mutation) {
+      return is_base && mutation.get_record().is_tombstone() ? Status()
+                                                             : writer.add_mutation(mutation);
+    });
+  });
 }
 
 Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
-                                                     const IoPacing& pacing,
-                                                     TaskRunnerFactory* runner_factory) {
-  return update_state_table(std::make_unique<StateTable>(), 0, file_system, directory, manifest,
-                            pacing, runner_factory);
+                                                     TaskRunnerFactory* runner_factory,
+                                                     size_t min_part_count) {
+  CIDREL_ASSIGN_OR_RETURN(
+      StateFileGroup group,
+      StateFileGroup::open(file_system, directory, manifest.state_files, kBulkChunkBytes));
+  const uint64_t byte_count = runner_factory == nullptr ? 0 : sum_file_sizes(manifest.state_files);
+  const size_t part_count = std::bit_floor(std::max<uint64_t>(
+      std::min(byte_count / kMinBytesPerLoadPart, kMaxLoadPartCount), min_part_count));
+  // Also for one part, so that a load checks every byte of the files.
+  CIDREL_RETURN_IF_ERROR(group.read_indexes());
+
+  std::vector<std::unique_ptr<StateTable>> parts;
+  // The first thread that waits for a load performs it.
+  std::vector<std::shared_future<Status>> loads;
+  std::vector<std::unique_ptr<TaskRunner>> runners;
+  for (uint64_t hash = 0; hash < kHashCount; hash += kHashCount / part_count) {
+    StateTable& part = *parts.emplace_back(std::make_unique<StateTable>());
+    loads.emplace_back(std::async(std::launch::deferred, &StateFileGroup::apply_range, &group,
+                                  static_cast<KeyHash>(hash), hash + kHashCount / part_count,
+                                  std::ref(part)));
+    if (hash == 0 || runner_factory == nullptr) continue;
+    runners.push_back(runner_factory->create_runner("state-load", TaskPriority::kCatchUp));
+    runners.back()->submit([load = loads.back()] { load.wait(); }, {});
+  }
+  for (const std::shared_future<Status>& load : loads) CIDREL_RETURN_IF_ERROR(load.get());
+  return check_table_hash(std::make_unique<StateTable>(std::move(parts)), manifest, directory);
 }
 
-Result<std::unique_ptr<StateTable>> update_state_table(
-    std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
-    const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
-    TaskRunnerFactory* runner_factory) {
+Result<std::unique_ptr<StateTable>> update_state_table(std::unique_ptr<StateTable> table,
+                                                       size_t applied_file_count,
+                                                       FileSystem& file_system,
+                                                       const std::string& directory,
+                                                       const Manifest& manifest) {
   const auto files = std::span(manifest.state_files).subspan(applied_file_count);
-  std::optional<ChunkSupply> supply;
-  std::unique_ptr<TaskRunner> read_ahead_runner;
-  if (runner_factory != nullptr && sum_file_sizes(files) > MemoryChunk::kBytes) {
-    supply.emplace(*runner_factory);
-    read_ahead_runner = runner_factory->create_runner("load-read", TaskPriority::kLatencySensitive);
-  }
-  // In hash order, the table is filled one segment at a time, within the cache.
-  CIDREL_RETURN_IF_ERROR(visit_newest_mutations(
-      file_system, directory, files, pacing, read_ahead_runner.get(), [&](Mutation mutation) {
-        if (supply && table->get_arena().needs_spare_chunk()) {
-          table->get_arena().set_spare_chunk(supply->take_chunk());
-        }
-        table->apply(mutation, nullptr);
-        return Status();
-      }));
-  if (table->get_hash() != manifest.summary.table_hash) {
-    return make_system_error(EBADMSG, "the state files in {} do not match the manifest's hash",
-                             directory);
-  }
-  return table;
+  CIDREL_ASSIGN_OR_RETURN(const StateFileGroup group,
+                          StateFileGroup::open(file_system, directory, files, kBulkChunkBytes));
+  CIDREL_RETURN_IF_ERROR(group.apply_range(0, kHashCount, *table));
+  return check_table_hash(std::move(table), manifest, directory);
 }
 
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

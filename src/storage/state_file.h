@@ -8,19 +8,16 @@
 #include "storage/checkpoint_store.h"
 #include "storage/mutation_buffer.h"
 
-// A state file is a block file of mutations (see state/record.h), strictly sorted by TableKey. The
-// state is the result of applying a checkpoint's state files from the oldest to the newest.
+// The state is the result of applying a checkpoint's state files (see state_file_format.h) from the
+// oldest to the newest.
 //
 // The functions block. They hold one read buffer per input, whatever the size of the files.
 
 namespace cidrel {
 
-inline constexpr BlockFormat kStateFileFormat{"state", 1};
-
 struct StateFileTarget {
   CheckpointStore& store;
   uint64_t block_bytes = 0;
-  IoPacing pacing;
 };
 
 // `expected_bytes` estimates the file's size, to choose a spare file to overwrite.
@@ -33,18 +30,20 @@ Result<CheckpointFile> merge_state_files(std::span<const CheckpointFile> inputs,
                                          const StateFileTarget& target);
 
 // Fails with EBADMSG unless the result has the manifest's table hash. With `runner_factory` a large
-// table loads faster. Its runners get no completions, so any thread may pass it.
+// table loads in parallel, in at least `min_part_count` ranges of hashes. Its runners get no
+// completions, so any thread may pass it.
 Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
                                                      const std::string& directory,
                                                      const Manifest& manifest,
-                                                     const IoPacing& pacing,
-                                                     TaskRunnerFactory* runner_factory = nullptr);
+                                                     TaskRunnerFactory* runner_factory = nullptr,
+                                                     size_t min_part_count = 1);
 // The same from `table`, which is the state at any index from the end of the manifest's first
 // `applied_file_count` state files to the manifest's own. Reads only the other files.
-Result<std::unique_ptr<StateTable>> update_state_table(
-    std::unique_ptr<StateTable> table, size_t applied_file_count, FileSystem& file_system,
-    const std::string& directory, const Manifest& manifest, const IoPacing& pacing,
-    TaskRunnerFactory* runner_factory = nullptr);
+Result<std::unique_ptr<StateTable>> update_state_table(std::unique_ptr<StateTable> table,
+                                                       size_t applied_file_count,
+                                                       FileSystem& file_system,
+                                                       const std::string& directory,
+                                                       const Manifest& manifest);
 
 // Opens a file of a checkpoint, and fails with EBADMSG unless its trailer has the expected digest.
 Result<BlockFileReader> open_checkpoint_file(FileSystem& file_system, const std::string& directory,

@@ -30,7 +30,8 @@ StateFileSet::StateFileSet(const StorageOptions& options, CheckpointStore& store
     : options_(options),
       store_(store),
       handle_error_(std::move(handle_error)),
-      runner_(runner_factory.create_runner("state-merge", TaskPriority::kBackground)) {}
+      backlog_(store.get_file_system().get_io_scheduler(), TaskPriority::kMerge),
+      runner_(runner_factory.create_runner("state-merge", TaskPriority::kMerge)) {}
 
 void StateFileSet::reset(std::vector<CheckpointFile> files) {
   store_.retire_files(files_);
@@ -41,11 +42,8 @@ void StateFileSet::reset(std::vector<CheckpointFile> files) {
 
 void StateFileSet::add_file(CheckpointFile file) {
   files_.push_back(std::move(file));
-  update_rate_factor();
-}
-
-void StateFileSet::update_rate_factor() {
-  rate_factor_ = 1 + files_.size() / options_.merge_fan_in;
+  if (is_merging_)
+    backlog_.set_amount(++waiting_file_count_, options_.merge_fan_in * options_.merge_fan_in);
 }
 
 void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
@@ -54,20 +52,15 @@ void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
   const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
   if (inputs.empty() || sum_file_sizes(inputs) > usable_disk_bytes) return;
   is_merging_ = true;
-  update_rate_factor();
   submit_with_result(
       *runner_,
       [pin = store_.pin_manifest({.state_files = {inputs.begin(), inputs.end()}}),
-       is_base = plan.begin == 0,
-       target = StateFileTarget{store_,
-                                options_.state_block_bytes,
-                                {.runner = runner_.get(),
-                                 .bytes_per_second = options_.merge_bytes_per_second,
-                                 .rate_factor = &rate_factor_}}] {
+       is_base = plan.begin == 0, target = StateFileTarget{store_, options_.state_block_bytes}] {
         return merge_state_files(pin->state_files, is_base, target);
       },
       [this, plan, generation = generation_](const Result<CheckpointFile>& output) {
         is_merging_ = false;
+        backlog_.set_amount(waiting_file_count_ = 0, 1);
         if (generation == generation_) {
           finish_merge(plan, output);
         } else if (output) {

@@ -43,7 +43,6 @@ class StateFileSet {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  void update_rate_factor();
   void finish_merge(MergePlan plan, const Result<CheckpointFile>& output);
 
   const StorageOptions& options_;
@@ -54,8 +53,8 @@ class StateFileSet {
   bool is_merging_ = false;
   bool has_damaged_file_ = false;
   uint64_t merged_bytes_ = 0;
-  // The running merge reads it, so a long one speeds up as files accumulate behind it.
-  std::atomic<uint64_t> rate_factor_ = 1;
+  uint64_t waiting_file_count_ = 0;  // Added since the start of the running merge.
+  IoBacklog backlog_;
   std::unique_ptr<TaskRunner> runner_;
 };
 

@@ -18,7 +18,7 @@ StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
       rate_limiter_(environment_.options.bytes_per_second) {
   for (Worker& worker : workers_) {
     // The replica is of no use until the transfer ends, and the rate limit bounds the CPU time.
-    worker.runner = runner_factory.create_runner("transfer", TaskPriority::kLatencySensitive);
+    worker.runner = runner_factory.create_runner("transfer", TaskPriority::kCatchUp);
   }
 }
 
@@ -200,9 +200,7 @@ void StateTransfer::start_file_step(Worker& worker) {
   }
   submit(
       worker,
-      [download = worker.download, chunk, runner = worker.runner.get()] {
-        return download->download_step(runner, std::move(*chunk));
-      },
+      [download = worker.download, chunk] { return download->download_step(std::move(*chunk)); },
       [this, &worker, chunk_bytes](bool is_complete) {
         const uint64_t offset = worker.download->get_offset();
         received_bytes_ += std::min(chunk_bytes, offset - worker.offset);

@@ -7,9 +7,6 @@ void StorageOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_integer({"storage.checkpoint_interval_bytes",
                          "Log bytes between checkpoints, and between comparisons of state hashes."},
                         checkpoint_interval_bytes, 1 << 16, 1 << 29);
-  visitor.visit_integer({"storage.merge_bytes_per_second",
-                         "Write rate of state file merges. It rises by itself while merges lag."},
-                        merge_bytes_per_second, 1 << 20, uint64_t{1} << 40);
   visitor.visit_integer({"storage.disk_reserve_bytes",
                          "Free disk space below which writes get NOSPACE. 0 is a tenth of the file "
                          "system, up to 4 GiB."},

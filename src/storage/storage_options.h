@@ -10,7 +10,6 @@ namespace cidrel {
 
 struct StorageOptions {
   uint64_t checkpoint_interval_bytes = uint64_t{64} << 20;
-  uint64_t merge_bytes_per_second = uint64_t{16} << 20;
   uint64_t disk_reserve_bytes = 0;  // 0: see SpaceMonitor.
   uint64_t memory_limit_bytes = 0;  // 0: only the machine and the control group set a limit.
   // What this replica proposes while it leads. The default age is 10 s at 2 million commands/s.

@@ -8,8 +8,6 @@ void TransferOptions::visit_options(OptionVisitor& visitor) {
                          "Rate limit of a replica that downloads a peer's checkpoint. It must "
                          "exceed the rate at which checkpoint files are written."},
                         bytes_per_second, 1 << 18, kMaxRate);
-  visitor.visit_integer({"scrub.bytes_per_second", "Read rate of the checkpoint scrubber."},
-                        scrub_bytes_per_second, 1 << 16, kMaxRate);
   visitor.visit_duration(
       {"scrub.interval_ms", "Least time between two verifications of one checkpoint file."},
       scrub_interval, 1ms, 8760h);

@@ -9,7 +9,6 @@ namespace cidrel {
 // Settings of state transfer and of the scrubber.
 struct TransferOptions {
   uint64_t bytes_per_second = uint64_t{256} << 20;
-  uint64_t scrub_bytes_per_second = uint64_t{8} << 20;
   Duration scrub_interval = 5min;
 
   // Only tests change the rest.

@@ -128,8 +128,6 @@ Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes
   CIDREL_ASSIGN_OR_RETURN(
       auto writer,
       SequentialFileWriter::create(file_system_, get_segment_path(manifest.end_segment++), pacing));
-  // Flushes stop if the log runs out of segments.
-  writer->exempt_from_suspension();
   while (writer->get_size() < get_segment_bytes()) {
     CIDREL_RETURN_IF_ERROR(writer->append(get_empty_block()));
   }

@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/hash.h"
 #include "base/logging.h"
+#include "disk/io_scheduler.h"
 #include "wal/memory_tail.h"
 #include "wal/segment_supply.h"
 #include "wal/wal_encoder.h"
@@ -212,7 +213,7 @@ class OpenWal final : public SegmentedWal {
     flush.is_complete = true;
     const Duration flush_time = now - flush.start_time;
     flush_histogram_.record(flush_time);
-    if (is_flush_awaited()) environment_.file_system.record_awaited_flush(flush.start_time, now);
+    environment_.file_system.get_io_scheduler().record_log_write(now, get_unflushed_bytes());
     // The cap keeps one stall from delaying the flushes after it.
     typical_flush_time_ +=
         (std::min(flush_time, 2 * typical_flush_time_) - typical_flush_time_) / 8;

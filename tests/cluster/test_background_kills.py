@@ -73,9 +73,7 @@ def test_kill_in_the_middle_loses_nothing(start_cluster, prefix, min_bytes):
     # A single replica has no peer that could repair what the kill leaves behind.
     cluster = start_cluster(
         "--replicas", 1, "--proxies", 1, "--set=proxy.request_timeout_ms=120000",
-        f"--set=storage.checkpoint_interval_bytes={CHECKPOINT_BYTES}",
-        "--set=storage.merge_bytes_per_second=1048576",
-        "--set=dedup.merge_bytes_per_second=1048576")
+        f"--set=storage.checkpoint_interval_bytes={CHECKPOINT_BYTES}")
     with RespClient(cluster.get_client_port()) as client:
         replies = []
         kill_count = 0

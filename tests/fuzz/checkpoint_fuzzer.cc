@@ -2,6 +2,7 @@
 // arbitrary block.
 
 #include "storage/state_file.h"
+#include "storage/state_file_format.h"
 #include "support/simulated_file_system.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -15,12 +16,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   simulation::SimulatedFileSystem file_system(scheduler);
   CIDREL_ASSERT(file_system.create_directories("/checkpoint").is_ok());
   CheckpointStore store(file_system, "/checkpoint", 1);
-  auto writer =
-      *BlockFileWriter::create(file_system, store.get_path("input"), kStateFileFormat, {});
+  const BlockFormat format{kStateFileFormat.kind, static_cast<uint32_t>(1 + size % 2)};
+  auto writer = *BlockFileWriter::create(file_system, store.get_path("input"), format, {});
   CIDREL_ASSERT(writer.append_block(input).is_ok());
-  const CheckpointFile file{"input", *writer.finish({})};
+  const CheckpointFile file{"input", *writer.finish(input)};
   const Manifest manifest{.state_files = {file, file}};
-  const auto table = load_state_table(file_system, "/checkpoint", manifest, {});
+  const auto table = load_state_table(file_system, "/checkpoint", manifest, nullptr, 1 + size % 3);
   CIDREL_ASSERT(table || indicates_damage(table.get_error()));
   const auto merged = merge_state_files(manifest.state_files, true, {store, 64});
   CIDREL_ASSERT(merged || indicates_damage(merged.get_error()));

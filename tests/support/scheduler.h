@@ -38,6 +38,7 @@ class Scheduler {
   // A blocking call returns at once and records its duration here. The simulated TaskRunner
   // delays the completion of its task by the sum.
   void add_blocking_time(Duration duration) { blocking_time_ += duration; }
+  Duration get_blocking_time() const { return blocking_time_; }
   Duration take_blocking_time() { return std::exchange(blocking_time_, Duration{}); }
 
  private:

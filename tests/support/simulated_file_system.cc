@@ -48,16 +48,17 @@ class SimulatedFileSystem::OpenFile : public File {
     CIDREL_RETURN_IF_ERROR(disk_.check_running(path_));
     CIDREL_RETURN_IF_ERROR(check_alignment(offset, view_bytes(buffer)));
     const uint64_t size = std::max<uint64_t>(inode_->get_content().size(), offset);
-    disk_.block_for(kTransferLatency +
-                    static_cast<int64_t>(std::min(size - offset, buffer.size())) *
-                        disk_.read_time_per_byte_);
+    CIDREL_RETURN_IF_ERROR(occupy_disk(
+        buffer.size(),
+        kTransferLatency + static_cast<int64_t>(std::min(size - offset, buffer.size())) *
+                               disk_.read_time_per_byte_));
     const Bytes& content = inode_->get_content();
     return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
   }
 
   Status write_at(uint64_t offset, ByteView data) override {
     CIDREL_RETURN_IF_ERROR(begin_write(offset, data));
-    disk_.block_for(kTransferLatency);
+    CIDREL_RETURN_IF_ERROR(occupy_disk(data.size(), kTransferLatency));
     if (disk_.take_failure(disk_.write_failure_countdown_)) {
       const uint64_t sector_count =
           disk_.scheduler_.get_random().draw_below(data.size() / kSectorBytes + 1);
@@ -90,8 +91,6 @@ class SimulatedFileSystem::OpenFile : public File {
     return inode_->get_content().size();
   }
 
-  void exempt_from_suspension() override { ++disk_.exempt_file_count_; }
-
   Status write_durably(uint64_t offset, ByteView data) {
     CIDREL_RETURN_IF_ERROR(begin_write(offset, data));
     if (disk_.take_failure(disk_.sync_failure_countdown_)) {
@@ -104,6 +103,13 @@ class SimulatedFileSystem::OpenFile : public File {
   SimulatedInode& get_inode() { return *inode_; }
 
  private:
+  Status occupy_disk(size_t byte_count, Duration latency) const {
+    return disk_.io_scheduler_.run_request(byte_count, [&] {
+      disk_.block_for(latency);
+      return Status();
+    });
+  }
+
   Status check_alignment(uint64_t offset, ByteView data) const {
     const auto address = reinterpret_cast<uintptr_t>(data.data());
     if (caching_ == Caching::kDirect && (offset | data.size() | address) % kIoAlignment != 0) {

@@ -9,6 +9,7 @@
 
 #include "disk/aligned_buffer.h"
 #include "disk/file_system.h"
+#include "disk/io_scheduler.h"
 #include "support/scheduler.h"
 #include "support/simulated_inode.h"
 
@@ -45,13 +46,7 @@ class SimulatedFileSystem : public FileSystem {
   Result<std::unique_ptr<SharedMemory>> map_shared_memory(
       const std::string& name, std::optional<size_t> create_size) override;
   Status remove_shared_memory(const std::string& name) override;
-  void record_awaited_flush(MonotonicTime start_time, MonotonicTime end_time) override {
-    awaited_flush_time_ += end_time - start_time;
-  }
-
-  // This disk suspends no I/O. It only records the calls that would control that.
-  Duration get_awaited_flush_time() const { return awaited_flush_time_; }
-  uint64_t get_exempt_file_count() const { return exempt_file_count_; }
+  IoScheduler& get_io_scheduler() override { return io_scheduler_; }
 
   // A sync or a durable write takes `minimum` plus an exponential delay with mean `jitter`.
   void set_latency(Duration minimum, Duration jitter);
@@ -126,6 +121,9 @@ class SimulatedFileSystem : public FileSystem {
   void persist_directory(const std::string& path);
 
   Scheduler& scheduler_;
+  IoScheduler io_scheduler_{
+      [this] { return scheduler_.get_time() + scheduler_.get_blocking_time(); },
+      [this](Duration duration) { scheduler_.add_blocking_time(duration); }};
   InodeMap files_;
   InodeMap durable_files_;
   uint64_t inode_count_ = 0;
@@ -137,8 +135,6 @@ class SimulatedFileSystem : public FileSystem {
   Duration minimum_latency_ = 80us;
   Duration latency_jitter_ = 40us;
   Duration read_time_per_byte_{};
-  Duration awaited_flush_time_{};
-  uint64_t exempt_file_count_ = 0;
   MonotonicTime stall_end_{};
   uint64_t capacity_ = uint64_t{1} << 40;
   uint64_t sync_failure_countdown_ = 0;

@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/task_context.h"
+
 namespace cidrel::simulation {
 
 class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
  public:
-  Runner(SimulatedTaskRunnerFactory& factory, std::string_view name)
-      : factory_(factory), resume_time_(factory.resume_times_[std::string(name)]) {}
+  Runner(SimulatedTaskRunnerFactory& factory, std::string_view name, TaskPriority priority)
+      : factory_(factory),
+        priority_(priority),
+        resume_time_(factory.resume_times_[std::string(name)]) {}
   ~Runner() override { factory_.pending_count_ -= tasks_.size(); }
 
   void submit(std::function<void()> work, std::function<void()> completion) override {
@@ -43,6 +47,7 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   }
 
   void run_work() {
+    const TaskContext context(*this, priority_);
     factory_.scheduler_.take_blocking_time();
     std::exchange(tasks_.front().work, nullptr)();
     schedule_step(factory_.scheduler_.take_blocking_time() + draw_delay(), &Runner::run_completion);
@@ -60,14 +65,15 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   }
 
   SimulatedTaskRunnerFactory& factory_;
+  const TaskPriority priority_;
   const MonotonicTime& resume_time_;
   std::deque<Task> tasks_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 std::unique_ptr<TaskRunner> SimulatedTaskRunnerFactory::create_runner(std::string_view name,
-                                                                      TaskPriority) {
-  return std::make_unique<Runner>(*this, name);
+                                                                      TaskPriority priority) {
+  return std::make_unique<Runner>(*this, name, priority);
 }
 
 }  // namespace cidrel::simulation

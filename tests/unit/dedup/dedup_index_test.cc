@@ -240,6 +240,7 @@ TEST(DedupIndexTest, LoadBuildsManyShardsInParallel) {
   IndexModel model(1);
   fill_index(model, 200);
   model.restart_after_power_loss();
+  model.runners.suspend_runners("dedup-read", model.scheduler.get_time() + 10s);
   model.runners.suspend_runners("dedup-filter", model.scheduler.get_time() + 10s);
   model.scheduler.run_for(5s);
   EXPECT_GE(model.runners.get_pending_count(), 12);

@@ -6,7 +6,6 @@
 #include "base/hash.h"
 #include "disk/memory_file.h"
 #include "support/simulated_file_system.h"
-#include "support/simulated_task_runner.h"
 
 namespace cidrel {
 namespace {
@@ -82,24 +81,6 @@ TEST_F(BlockFileTest, LastFortyBytesIdentifyAnotherLayoutVersion) {
     ASSERT_FALSE(status);
     EXPECT_EQ(status.get_error().error_number, EPROTO);
   }
-}
-
-TEST_F(BlockFileTest, ReadsAheadWithoutDependingOnTheRunner) {
-  std::vector<Bytes> payloads;
-  for (const char content : {'a', 'b', 'c', 'd'}) {
-    payloads.emplace_back(kSmallChunks.chunk_bytes - kBlockHeaderBytes, content);
-  }
-  ASSERT_TRUE(write_file(payloads));
-  simulation::SimulatedTaskRunnerFactory runners(scheduler_);
-  const auto runner = runners.create_runner("read-ahead", TaskPriority::kBackground);
-  BlockScanner scanner(*BlockFileReader::open(disk_, "/file", kFormat), kSmallChunks);
-  scanner.enable_read_ahead(*runner);
-  EXPECT_EQ(*scanner.read_next(), payloads[0]);
-  EXPECT_EQ(*scanner.read_next(), payloads[1]);
-  scheduler_.run_for(1s);
-  disk_.crash_process();
-  EXPECT_EQ(*scanner.read_next(), payloads[2]);
-  EXPECT_EQ(scanner.read_next().get_error().error_number, EIO);
 }
 
 TEST_F(BlockFileTest, DetectsEveryBitFlipAndTruncation) {

@@ -46,6 +46,17 @@ TEST_F(SpareFilePoolTest, RemovesTheOldestFilesBeyondTheCapacity) {
   EXPECT_THAT(disk_.list_files(), IsEmpty());
 }
 
+TEST_F(SpareFilePoolTest, AdoptsOnlySpareFilesAndNeverReusesTheirNames) {
+  for (const std::string name : {"spare-1.tmp", "spare-1", "state-1.tmp", "manifest"}) {
+    ASSERT_TRUE(replace_file_atomically(disk_, "/files/new", Bytes(100, 'x')));
+    ASSERT_TRUE(disk_.rename_file("/files/new", "/files/" + name));
+    EXPECT_EQ(pool_.adopt_file(name), name == "spare-1.tmp");
+  }
+  recycle_new_file(200);
+  EXPECT_EQ(disk_.get_content(pool_.take_path(200)).size(), 200);
+  EXPECT_EQ(disk_.get_content(pool_.take_path(200)).size(), 100);
+}
+
 TEST_F(SpareFilePoolTest, BoundsTheFileCount) {
   for (size_t count = 0; count <= SpareFilePool::kMaxFileCount; ++count) recycle_new_file(1);
   ASSERT_TRUE(pool_.remove_surplus({}));

@@ -31,7 +31,8 @@ TEST_F(ReplicatedStorageTest, RestartsFromTheCheckpointAndKeepsOnlyItsFiles) {
   file_system.lose_power();
   ASSERT_TRUE(open_storage());
   EXPECT_TRUE(matches_reference());
-  EXPECT_EQ(list_checkpoint_files().size(), manifest.list_files().size() + 1);
+  EXPECT_EQ(list_checkpoint_files().size() - list_checkpoint_files("spare-").size(),
+            manifest.list_files().size() + 1);
   extend_log(300);
   EXPECT_TRUE(replay_log());
 }
@@ -198,7 +199,7 @@ TEST_F(ReplicatedStorageTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) 
 TEST_F(ReplicatedStorageTest, StateIsNotLoadedUntilTheFiltersAreBuilt) {
   commit_checkpointed_log(200);
   ASSERT_TRUE(open_storage());
-  runner_factory.suspend_runners("dedup-filter", scheduler.get_time() + 2s);
+  runner_factory.suspend_runners("dedup-read", scheduler.get_time() + 2s);
   run_for(1s);
   EXPECT_FALSE(storage->is_state_loaded());
   run_for(2s);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/metric_table.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {
@@ -19,10 +20,13 @@ class ScrubberTest : public testing::Test, public ExchangeCluster {
     ASSERT_TRUE(has_equal_files ? transfer_state() : local.replay_log());
     // A further checkpoint drops the files that merges have replaced since the last one.
     local.write_checkpoint();
-    if (!has_equal_files) {
+    for (bool has_replaced_files = !has_equal_files; has_replaced_files;) {
       extend_log(1);
       ASSERT_TRUE(local.replay_log());
       local.write_checkpoint();
+      has_replaced_files =
+          local.storage->get_checkpoint_store().pin_published()->state_files.size() >
+          static_cast<size_t>(collect_metric_table(*local.storage).at("state_files"));
     }
     manifest_ = *local.storage->get_checkpoint_store().pin_published();
   }

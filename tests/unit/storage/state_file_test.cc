@@ -39,13 +39,61 @@ TEST(StateFileTest, MergesOfAnyRangeKeepTheStateDespiteHashCollisions) {
       files.insert(files.erase(begin, end), *merged);
     }
     manifest.summary.table_hash = table.get_hash();
-    const auto loaded = load_state_table(file_system, "/checkpoint", manifest, {});
+    const auto loaded =
+        load_state_table(file_system, "/checkpoint", manifest, nullptr, 1 + round % 2);
     ASSERT_TRUE(loaded) << loaded.get_error().message;
     ASSERT_EQ((*loaded)->get_record_count(), table.get_record_count());
   }
   ++manifest.summary.table_hash.low;
-  EXPECT_EQ(load_state_table(file_system, "/checkpoint", manifest, {}).get_error().error_number,
+  EXPECT_EQ(load_state_table(file_system, "/checkpoint", manifest).get_error().error_number,
             EBADMSG);
+}
+
+TEST(StateFileTest, LoadInPartsJoinsFilesOfBothVersionsIntoAUsableTable) {
+  constexpr uint64_t kKeyCount = 30'000;
+  simulation::Scheduler scheduler;
+  simulation::SimulatedFileSystem file_system(scheduler);
+  CheckpointStore store(file_system, "/", 1);
+  StateTable expected;
+  // Sets every `step`th key. Equal hashes span blocks and start parts, and the parts' sizes differ.
+  const auto mutate_keys = [&](uint64_t step, std::optional<ByteView> value) {
+    MutationBuffer buffer;
+    for (uint64_t number = 0; number < kKeyCount; number += step) {
+      const Bytes key = std::to_string(number);
+      const auto hash =
+          static_cast<KeyHash>(compute_checksum(key)) & (number % 4 == 0 ? 0xff000000 : 0x3fffffff);
+      AppendBuffer encoded;
+      expected.apply(Mutation::append(encoded, {hash, KeySpace::kApplication, key}, value),
+                     nullptr);
+      buffer.append(encoded.get_view());
+    }
+    return buffer;
+  };
+  auto old_writer = *BlockFileWriter::create(file_system, "/old", {"state", 1}, {});
+  ASSERT_TRUE(mutate_keys(2, "old").visit_newest([&](Mutation mutation) -> Status {
+    CIDREL_RETURN_IF_ERROR(old_writer.append_block(mutation.get_encoding()));
+    return {};
+  }));
+  Manifest manifest{.state_files = {{"old", *old_writer.finish({})},
+                                    *write_state_file(mutate_keys(3, "new"), {store, 200}),
+                                    *write_state_file(mutate_keys(5, std::nullopt), {store, 200})}};
+  manifest.summary.table_hash = expected.get_hash();
+
+  std::vector<std::unique_ptr<StateTable>> tables;
+  for (const size_t part_count : {1, 2, 16}) {
+    tables.push_back(*load_state_table(file_system, "/", manifest, nullptr, part_count));
+    EXPECT_EQ(tables.back()->get_record_count(), expected.get_record_count());
+  }
+  // A record that a lookup misses would be inserted a second time.
+  const MutationBuffer later_mutations = mutate_keys(1, "a value of another size class");
+  for (const auto& table : tables) {
+    ASSERT_TRUE(later_mutations.visit_newest([&](Mutation mutation) {
+      table->apply(mutation, nullptr);
+      return Status();
+    }));
+    EXPECT_EQ(table->get_record_count(), kKeyCount);
+    EXPECT_EQ(table->get_hash(), expected.get_hash());
+  }
 }
 
 TEST(MergePlanTest, BoundsTheFileCountAndTheWriteAmplification) {
@@ -83,10 +131,10 @@ TEST(CheckpointStoreTest, RemovesARetiredFileOnlyWhenNoPinNamesIt) {
   const CheckpointFile file = *write_state_file({}, {store, 100});
   CheckpointPin pin = store.pin_manifest({.state_files = {file}});
   store.retire_files({file});
-  ASSERT_TRUE(store.remove_retired_files({}));
+  ASSERT_TRUE(store.remove_retired_files());
   EXPECT_EQ(file_system.list_files().size(), 1);
   pin.reset();
-  ASSERT_TRUE(store.remove_retired_files({}));
+  ASSERT_TRUE(store.remove_retired_files());
   EXPECT_TRUE(file_system.list_files().empty());
 }
 

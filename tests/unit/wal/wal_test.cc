@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/task_context.h"
 #include "unit/wal/wal_harness.h"
 #include "wal/wal_manifest.h"
 
@@ -217,16 +218,18 @@ TEST_F(WalTest, MemoryModeSurvivesPowerLossAfterCleanShutdownOnly) {
   EXPECT_THAT(reopen_and_list_gaps(Durability::kMemory), ElementsAre(1));
 }
 
-TEST_F(WalTest, ReportsOnlyAwaitedFlushesToTheFileSystem) {
-  write_log(3, Durability::kMemory);
-  EXPECT_EQ(disk.get_awaited_flush_time(), 0ns);
+TEST_F(WalTest, FlushesMakeAMergeYield) {
+  const auto runner = runners.create_runner("merge", TaskPriority::kMerge);
+  const auto time_merge = [&] {
+    const TaskContext context(*runner, TaskPriority::kMerge);
+    const auto file = *disk.open_file("/merged", OpenMode::kCreate, Caching::kBuffered);
+    scheduler.take_blocking_time();
+    for (int count = 0; count < 100; ++count) EXPECT_TRUE(file->write_at(0, "block"));
+    return scheduler.take_blocking_time();
+  };
+  const Duration idle_time = time_merge();
   write_log(3, Durability::kDisk);
-  EXPECT_GT(disk.get_awaited_flush_time(), 0ns);
-}
-
-TEST_F(WalTest, NewSegmentsAreExemptFromTheSuspensionOfBulkIo) {
-  ASSERT_TRUE(open_log());
-  EXPECT_EQ(disk.get_exempt_file_count(), 2);
+  EXPECT_GT(time_merge(), 10 * idle_time);
 }
 
 TEST_F(WalTest, MemoryTailDoesNotMatchOldCopyOfDirectory) {
