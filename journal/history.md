@@ -66,7 +66,7 @@ deterministic would have tied them to checkpoints everywhere, and electing an up
 needed the protocol. Instead an object's name is its range, last position first, so that one listing
 finds a position and overlaps are harmless. Replicas wait in proportion to their index before they
 upload. Each compares the archive with its own entries before it trims. That costs five downloads,
-and also catches an archive that holds a log given up in an accepted loss.
+and also catches an archive that holds a log given up in an accepted loss. [archive.md](archive.md) continues from here.
 
 A restart drops the segments after the checkpoint rather than skipping the repeated appends, for the
 same reason: an accepted loss can give those positions other entries.

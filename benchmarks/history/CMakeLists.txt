@@ -1,2 +1,2 @@
 add_executable(history_benchmark history_benchmark.cc)
-target_link_libraries(history_benchmark PRIVATE cidrel_history cidrel_net)
+target_link_libraries(history_benchmark PRIVATE cidrel_history cidrel_test_support cidrel_net)

@@ -1,5 +1,6 @@
 // Measures the history with entries shaped like payment commands: zstd by level, the cost of an
-// append, the highest sustained write rate, and the read rate from segments.
+// append, the highest sustained write rate, and the read rate from segments. With an archive, also
+// the rates of uploading and of reading it.
 
 #include <zstd.h>
 
@@ -11,6 +12,7 @@
 #include "history/history.h"
 #include "history/history_tools.h"
 #include "net/thread_task_runner.h"
+#include "support/metric_table.h"
 
 namespace cidrel {
 namespace {
@@ -67,9 +69,9 @@ void measure_levels(const std::vector<std::pair<Bytes, Bytes>>& samples, size_t 
   }
 }
 
-void run_benchmark(const std::string& directory, uint64_t entry_count, bool has_random_memos) {
+void run_benchmark(const std::string& directory, uint64_t entry_count, bool has_random_memos,
+                   const HistoryOptions& options) {
   const auto samples = create_samples(has_random_memos);
-  const HistoryOptions options;
   measure_levels(samples, options.block_bytes);
 
   const auto file_system = create_posix_file_system();
@@ -99,6 +101,24 @@ void run_benchmark(const std::string& directory, uint64_t entry_count, bool has_
              entry_count / get_seconds_since(start) / 1e6,
              static_cast<double>(append_time.count()) / entry_count);
 
+  if (options.archive.is_enabled()) {
+    loop->run([&] {
+      const MonotonicTime now(Clock::now().time_since_epoch());
+      if (collect_metric_table(*history).at("history_unarchived_entries") == 0) loop->stop();
+      return std::min(*history->poll(now), now + 10ms);
+    });
+    fmt::print("archive: {:.2f} million entries/s, {:.0f} MB/s\n",
+               entry_count / get_seconds_since(start) / 1e6,
+               collect_metric_table(*history).at("history_uploaded_bytes_total") /
+                   get_seconds_since(start) / 1e6);
+    start = Clock::now();
+    const uint64_t read_count = entry_count / 8 + 1;
+    *visit_history(*open_history_archive(*file_system, options.archive, "benchmark"),
+                   {{1}, {read_count}}, [](Position, const HistoryEntry&) { return Status{}; });
+    fmt::print("archive read: {:.2f} million entries/s\n",
+               read_count / get_seconds_since(start) / 1e6);
+  }
+
   start = Clock::now();
   *verify_history([&](const HistoryReadRequest& request) { return history->read(request); });
   fmt::print("read: {:.2f} million entries/s\n", entry_count / get_seconds_since(start) / 1e6);
@@ -117,7 +137,10 @@ int main(int argument_count, char** arguments) {
   app.add_option("--dir", directory)->required();
   app.add_option("--entries", entry_count)->check(CLI::PositiveNumber);
   app.add_flag("--random-memos", has_random_memos);
+  cidrel::HistoryOptions options;
+  app.add_option("--archive-s3-url", options.archive.s3_url);
+  app.add_option("--archive-s3-credentials-file", options.archive.s3_credentials_file);
   CLI11_PARSE(app, argument_count, arguments);
   cidrel::run_benchmark(cidrel::join_path(directory, "history-benchmark"), entry_count,
-                        has_random_memos);
+                        has_random_memos, options);
 }

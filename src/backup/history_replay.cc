@@ -14,8 +14,17 @@ Status replay_history(FileSystem& file_system, const HistorySource& history, Pos
       storage.open({file_system, target.state_machine, target.directory, target.identity.cluster_id,
                     target.request_id_key, target.unique_seed, target.options.storage,
                     target.options.dedup, history_options}));
-  CIDREL_RETURN_IF_ERROR(storage.replay_through(history, last_position));
-  return storage.publish_checkpoint();
+  // A repetition resumes from the checkpoint, which must not hold a write with a wrong reply.
+  bool has_source_failed = false;
+  Status status = storage.replay_through(
+      [&](const HistoryReadRequest& request) {
+        Result<HistoryPage> page = history(request);
+        has_source_failed = !page;
+        return page;
+      },
+      last_position);
+  if (status || has_source_failed) CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
+  return status;
 }
 
 }  // namespace cidrel

@@ -79,10 +79,9 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& history, P
   Status status;
   if (const ArchiveOptions& archive = target.options.history.archive; archive.is_enabled()) {
     const Position end = std::clamp(first_local_position, range.first, range.last + 1);
-    status =
-        copy_history_to_archive(history, {std::exchange(range.first, end), end - 1}, file_system,
-                                archive, target.identity.cluster_id,
-                                fmt::format("restore-{}", target.unique_seed), target.directory);
+    status = copy_history_to_archive(history, {std::exchange(range.first, end), end - 1},
+                                     file_system, archive, target.identity.cluster_id,
+                                     fmt::format("restore-{}", target.unique_seed));
   }
   if (status)
     status = copy_history(history, range, file_system,
@@ -90,6 +89,32 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& history, P
   if (status) return {};
   return make_error("cannot copy the log before the checkpoint, which --log-from can leave out: {}",
                     status.get_error().message);
+}
+
+// A backup from before an accepted loss may hold writes that the archive's log has given up.
+Status check_sources_agree(const HistorySource& stored, const HistorySource& archive,
+                           Position position) {
+  if (position == Position()) return {};
+  const Result<HistoryPage> stored_page = stored({position, 1});
+  if (!stored_page || stored_page->entry_count == 0) return {};
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage archived_page, archive({position, 1}));
+  if (archived_page.entry_count == 0 || archived_page.entries == stored_page->entries) return {};
+  return make_error(
+      "the archive and --from hold different writes at position {}: they belong to different logs",
+      position);
+}
+
+// Creates the directory, or accepts one in which a restore with the same `description` has begun.
+Status prepare_target(FileSystem& file_system, const std::string& directory, ByteView description) {
+  const std::string marker_path = join_path(directory, kIncompleteMarkerName);
+  if (const Result<Bytes> marker = read_whole_file(file_system, marker_path)) {
+    if (*marker == description) return {};
+    return make_error("{} holds a part of another restore; repeat that one, or empty the directory",
+                      directory);
+  }
+  CIDREL_RETURN_IF_ERROR(file_system.remove_file(marker_path + std::string(kTemporarySuffix)));
+  CIDREL_RETURN_IF_ERROR(create_empty_directory(file_system, directory));
+  return replace_file_atomically(file_system, marker_path, description);
 }
 
 // The restored state becomes entry 1 of the new log. At index 0, a replica with an empty disk would
@@ -123,6 +148,11 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
   Position oldest_position = range.first;
   if (source.archive) {
     CIDREL_ASSIGN_OR_RETURN(const PositionRange archived, get_history_range(source.archive));
+    if (source.stored) {
+      CIDREL_RETURN_IF_ERROR(check_sources_agree(
+          stored_history, source.archive,
+          std::min({range.last, archived.last, source.position.value_or(Position())})));
+    }
     range.last = std::max(range.last, archived.last);
     if (archived.get_count() > 0) oldest_position = std::min(oldest_position, archived.first);
   }
@@ -141,17 +171,25 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
         position, range.first);
   }
 
+  Bytes last_entry;  // It tells two logs of one cluster apart.
+  if (position > base_position) {
+    CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read_next_entries(history, {position, position}));
+    last_entry = std::move(page.entries);
+  }
   const std::string marker_path = join_path(target.directory, kIncompleteMarkerName);
   const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
-  CIDREL_RETURN_IF_ERROR(create_empty_directory(file_system, target.directory));
-  CIDREL_RETURN_IF_ERROR(replace_file_atomically(file_system, marker_path, ""));
-  if (base) {
-    CIDREL_RETURN_IF_ERROR(copy_checkpoint(file_system, source.stored->get_checkpoint_directory(),
-                                           checkpoint_directory, *base));
+  CIDREL_RETURN_IF_ERROR(prepare_target(
+      file_system, target.directory,
+      encode_values(target.identity, source.cluster_id, position, source.history_from,
+                    base ? base->summary : StateSummary(), last_entry)));
+  // The manifest is written last, and the replay resumes from the newest one.
+  if (base && !read_manifest(file_system, checkpoint_directory)) {
     const Position first =
         std::min(std::max(oldest_position, source.history_from), base_position + 1);
     CIDREL_RETURN_IF_ERROR(
         copy_old_entries(file_system, history, {first, base_position}, range.first, target));
+    CIDREL_RETURN_IF_ERROR(copy_checkpoint(file_system, source.stored->get_checkpoint_directory(),
+                                           checkpoint_directory, *base));
   }
   CIDREL_RETURN_IF_ERROR(replay_history(file_system, history, position, target));
   CIDREL_ASSIGN_OR_RETURN(const StateSummary summary,

@@ -33,6 +33,7 @@ struct RestoreTarget {
 // IDs and history. It starts from the source's checkpoint if that is not after the position, and
 // otherwise from the empty state. It executes the remaining writes again, and fails unless each
 // gets its recorded reply. Blocks. A replica refuses a directory whose restore did not finish.
+// The same call resumes it.
 Result<StateSummary> restore_data_directory(FileSystem& file_system, const RestoreSource& source,
                                             const RestoreTarget& target);
 

@@ -73,6 +73,18 @@ Result<BlockFileWriter> BlockFileWriter::create(FileSystem& file_system, const s
   return BlockFileWriter(std::move(output), format);
 }
 
+BlockFileWriter BlockFileWriter::create_in_memory(Bytes& content, const BlockFormat& format) {
+  BlockFileWriter writer(nullptr, format);
+  writer.content_ = &content;
+  return writer;
+}
+
+Status BlockFileWriter::append_bytes(ByteView bytes) {
+  if (output_) return output_->append(bytes);
+  content_->append(bytes);
+  return {};
+}
+
 Result<BlockLocation> BlockFileWriter::append_block(ByteView payload) {
   CIDREL_ASSERT(payload.size() <= std::numeric_limits<uint32_t>::max() - kBlockHeaderBytes);
   const uint64_t offset = get_size();
@@ -80,8 +92,8 @@ Result<BlockLocation> BlockFileWriter::append_block(ByteView payload) {
                            static_cast<uint32_t>(payload.size())};
   if (offset == 0) salt_ = header.checksum;
   running_checksum_ = extend_running_checksum(running_checksum_, header.checksum);
-  CIDREL_RETURN_IF_ERROR(output_->append(encode_values(header)));
-  CIDREL_RETURN_IF_ERROR(output_->append(payload));
+  CIDREL_RETURN_IF_ERROR(append_bytes(encode_values(header)));
+  CIDREL_RETURN_IF_ERROR(append_bytes(payload));
   return BlockLocation{offset, static_cast<uint32_t>(get_size() - offset)};
 }
 
@@ -90,8 +102,8 @@ Result<BlockFileDigest> BlockFileWriter::finish(ByteView metadata, const std::st
   Trailer trailer{{}, location.offset, running_checksum_, version_};
   std::ranges::copy(kind_, trailer.kind.begin());
   const uint64_t checksum = compute_checksum(encode_values(trailer));
-  CIDREL_RETURN_IF_ERROR(output_->append(encode_values(salt_, trailer, checksum)));
-  CIDREL_RETURN_IF_ERROR(output_->finish(path));
+  CIDREL_RETURN_IF_ERROR(append_bytes(encode_values(salt_, trailer, checksum)));
+  if (output_) CIDREL_RETURN_IF_ERROR(output_->finish(path));
   return BlockFileDigest{get_size(), checksum};
 }
 

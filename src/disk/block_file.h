@@ -53,18 +53,22 @@ class BlockFileWriter {
   static Result<BlockFileWriter> create(FileSystem& file_system, const std::string& path,
                                         const BlockFormat& format, const IoPacing& pacing,
                                         const std::string& reused_path = {});
+  // Appends to `content`, which is empty and outlives the writer, instead of to a file.
+  static BlockFileWriter create_in_memory(Bytes& content, const BlockFormat& format);
 
   // `payload` is smaller than 4 GiB.
   Result<BlockLocation> append_block(ByteView payload);
-  uint64_t get_size() const { return output_->get_size(); }
+  uint64_t get_size() const { return output_ ? output_->get_size() : content_->size(); }
   // Writes `metadata` and the trailer, and durably publishes the file. A non-empty `path` overrides
   // the path given to create(), within the same directory.
   Result<BlockFileDigest> finish(ByteView metadata, const std::string& path = {});
 
  private:
   BlockFileWriter(std::unique_ptr<SequentialFileWriter> output, const BlockFormat& format);
+  Status append_bytes(ByteView bytes);
 
   std::unique_ptr<SequentialFileWriter> output_;
+  Bytes* content_ = nullptr;  // In place of `output_`.
   std::string kind_;
   uint32_t version_;
   uint64_t salt_ = 0;

@@ -116,6 +116,10 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
   // Makes the creations, renames and removals of entries of `path` durable.
   virtual Status sync_directory(const std::string& path) = 0;
+  // Opens `path` to the group and to others, as far as they may write to `model_directory`. It does
+  // nothing if the caller does not own `path`, or if the file system has no permissions.
+  virtual void share_with_writers(const std::string& /*path*/,
+                                  const std::string& /*model_directory*/) {}
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
   virtual Result<FileOrigin> get_file_origin(const std::string& path) = 0;
 

@@ -210,6 +210,20 @@ class PosixFileSystem final : public FileSystem {
     return directory->sync();
   }
 
+  void share_with_writers(const std::string& path, const std::string& model_directory) override {
+    struct stat model{};
+    if (::stat(model_directory.c_str(), &model) != 0) return;
+    const bool is_public = (model.st_mode & S_IWOTH) != 0;
+    if (!is_public && (model.st_mode & S_IWGRP) == 0) return;
+    // Those writers may have replaced `path` by a symbolic link.
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    struct stat status{};
+    if (::fstat(file.get(), &status) != 0) return;
+    if (::fchown(file.get(), static_cast<uid_t>(-1), model.st_gid) != 0 && !is_public) return;
+    const mode_t mode = is_public ? 0777 : 0770;
+    ::fchmod(file.get(), S_ISDIR(status.st_mode) ? mode : mode & 0644);
+  }
+
   Result<DiskSpace> get_space(const std::string& path) override {
     struct statvfs status{};
     if (::statvfs(path.c_str(), &status) != 0) {

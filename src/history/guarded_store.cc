@@ -13,22 +13,24 @@ GuardedStore::GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_
       client_(client),
       peers_(std::move(peers)) {}
 
-Status GuardedStore::put_object(const std::string& key, ByteView content, const IoPacing& pacing) {
+Status GuardedStore::put_object(const std::string& key, ByteView content, TaskRunner* runner) {
   CIDREL_RETURN_IF_ERROR(check_prefix(key.substr(0, key.find('/'))));
-  return store_->put_object(key, content, pacing);
+  return store_->put_object(key, content, runner);
 }
 
-Result<Bytes> GuardedStore::get_object(const std::string& key, const IoPacing& pacing) {
-  Result<Bytes> content = store_->get_object(key, pacing);
+Result<ObjectPart> GuardedStore::get_object(const std::string& key, ByteRange range,
+                                            TaskRunner* runner) {
+  Result<ObjectPart> content = store_->get_object(key, range, runner);
   if (content && !has_marker()) write_marker();
   return content;
 }
 
 Result<std::vector<std::string>> GuardedStore::list_keys(const std::string& prefix,
                                                          const std::string& start_after,
-                                                         size_t max_count) {
-  auto keys = store_->list_keys(prefix, start_after, max_count);
-  if (keys && keys->empty()) CIDREL_RETURN_IF_ERROR(check_prefix(prefix));
+                                                         size_t max_count, TaskRunner* runner) {
+  auto keys = store_->list_keys(prefix, start_after, max_count, runner);
+  if (keys && keys->empty())
+    CIDREL_RETURN_IF_ERROR(check_prefix(prefix.substr(0, prefix.find('/'))));
   return keys;
 }
 

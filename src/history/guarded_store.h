@@ -19,11 +19,12 @@ class GuardedStore final : public ObjectStore {
                PeerRpcClient& client, std::vector<ReplicaIndex> peers);
 
   std::string get_location() const override { return store_->get_location(); }
-  Status put_object(const std::string& key, ByteView content, const IoPacing& pacing) override;
-  Result<Bytes> get_object(const std::string& key, const IoPacing& pacing) override;
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override;
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override;
   Result<std::vector<std::string>> list_keys(const std::string& prefix,
-                                             const std::string& start_after,
-                                             size_t max_count) override;
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override;
   Status check_prefix(const std::string& prefix) override;
 
   void register_methods(RpcRegistry& registry);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "history/archive_reader.h"
+#include "history/archiver.h"
 #include "history/background_job.h"
 #include "history/guarded_store.h"
 #include "history/history_repair.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr uint64_t kMaxUnwrittenSegments = 3;
 // Paused execution resumes after each step, so this bounds the commit gap under overload.
 constexpr uint64_t kMaxWriteStepBytes = uint64_t{2} << 20;
+constexpr Duration kStoreRetryTimeout = 2s;
 constexpr uint64_t kMinSegmentsPerRetention = 4;
 constexpr uint64_t kScrubBytesPerSecond = uint64_t{16} << 20;
 // The writer must outpace the highest commit rate, so its pauses only separate the chunks.
@@ -57,19 +60,23 @@ class OpenHistory final : public History {
         orphan_removal_position_(checkpoint_position + 1),
         repair_(catalog_, get_source(), environment.peers, list_peers(environment), options_),
         staging_(catalog_, repair_, environment.staging_directory, options_),
-        retention_(catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
-                   create_archive(environment), options_, environment.replica_index),
         write_job_(environment.runner_factory, "history-write", "history_write_failed", {},
                    options_.retry_interval),
         // Staged entries are unreadable until this job has promoted them.
         repair_job_(environment.runner_factory, "history-repair", "history_repair_failed",
                     options_.retry_interval, options_.retry_interval,
                     TaskPriority::kLatencySensitive),
-        retention_job_(environment.runner_factory, "history-retain", "history_archive_failed",
+        retention_job_(environment.runner_factory, "history-retain", "history_trim_failed",
                        options_.retry_interval, options_.retry_interval),
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
                    options_.scrub_interval, options_.retry_interval),
-        download_(staging_, repair_, environment.runner_factory, options_) {}
+        download_(staging_, repair_, environment.runner_factory, options_) {
+    if (!archive_) return;
+    archive_reader_.emplace(*archive_, &environment.runner_factory);
+    archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
+                      environment.get_log_identity, options_, environment.replica_index,
+                      environment.runner_factory);
+  }
 
   Status load_catalog() {
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
@@ -144,9 +151,14 @@ class OpenHistory final : public History {
         return run_repair_step(position, runner);
       });
     }
-    if ((archive_ || options_.retention_bytes > 0) && is_due(retention_job_)) {
-      retention_job_.start_step([this, position = find_overdue_position(now)](TaskRunner& runner) {
-        return retention_.run_step(position, runner);
+    if (archiver_) {
+      wake_time =
+          std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
+      archive_reader_->expire_outcomes(now);
+    }
+    if (options_.retention_bytes > 0 && is_due(retention_job_)) {
+      retention_job_.start_step([this](TaskRunner& runner) {
+        return trim_oldest_segment(catalog_, options_, archive_ != nullptr, runner);
       });
     }
     if (is_due(scrub_job_)) {
@@ -199,27 +211,15 @@ class OpenHistory final : public History {
                   ? PositionRange{summary.archived_position + 1, get_last_position()}.get_count()
                   : 0);
     add_gauge({"history_archive_failing", "1 if the last attempt to archive or trim failed."},
-              retention_job_.is_failing() ? 1 : 0);
+              retention_job_.is_failing() || (archiver_ && archiver_->is_failing()) ? 1 : 0);
     sink.add_counter({"history_uploaded_bytes_total", "Bytes uploaded to the archive."},
-                     retention_.get_uploaded_bytes());
+                     archive_ ? archive_->get_uploaded_bytes() : 0);
   }
 
  private:
   std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) const {
     if (!archive_store_) return nullptr;
     return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id);
-  }
-
-  // Returns the last position once archiving has had work and made no progress for
-  // `archive_delay`, and otherwise 0.
-  Position find_overdue_position(MonotonicTime now) {
-    const Position archived_position = catalog_.get_summary().archived_position;
-    if (std::exchange(seen_archived_position_, archived_position) != archived_position ||
-        archived_position >= get_last_position()) {
-      archive_progress_time_ = now;
-    }
-    return now - archive_progress_time_ >= options_.archive_delay ? get_last_position()
-                                                                  : Position();
   }
 
   Result<HistoryPage> read_for_archive(HistoryReadRequest request) {
@@ -247,12 +247,15 @@ class OpenHistory final : public History {
     if (is_staged && !is_trimmed) return make_error("position {} is being installed", request.from);
     if (archive_ && request.is_archive_allowed && request.from <= summary.archived_position) {
       CIDREL_PROBE("history.archive_read");
-      HistoryReadRequest verified = request;
-      verified.max_count =
-          std::min<uint64_t>(request.max_count, summary.archived_position - request.from + 1);
-      Result<HistoryPage> archived = archive_->read(verified);
-      // Without an error number, callers do not take an outage for the absence of the entry.
-      if (!archived) return Error{archived.get_error().message};
+      Result<HistoryPage> archived = archive_reader_->read(request, summary.archived_position);
+      if (!archived) {
+        // Without an error number, callers do not take an outage for the absence of the entry.
+        const auto& [message, number] = archived.get_error();
+        const bool is_final =
+            is_trimmed && (number == kUnavailableObjectError || number == EBADMSG);
+        return Error{message, is_final ? kUnavailableObjectError : 0};
+      }
+      if (archived->is_loading) archived->oldest_position = summary.first_position;
       if (!archived->is_trimmed) return archived;
       archived->oldest_position = std::min(archived->oldest_position, summary.first_position);
       return is_trimmed ? archived : page;
@@ -346,13 +349,14 @@ class OpenHistory final : public History {
   // The running steps may still publish entries of the old log, so they must end first.
   void poll_discard() {
     if (write_job_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
-        !download_.is_idle()) {
+        !download_.is_idle() || (archiver_ && !archiver_->cancel_round())) {
       return;
     }
     write_job_.start_step(
         [this](TaskRunner& runner) -> Result<bool> {
           writer_.reset();
           CIDREL_RETURN_IF_ERROR(catalog_.clear({&runner}));
+          if (archive_reader_) archive_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear(runner));
           return true;
         },
@@ -374,6 +378,7 @@ class OpenHistory final : public History {
   RecentEntries recent_;
   const std::shared_ptr<GuardedStore> archive_store_;
   const std::unique_ptr<HistoryArchive> archive_;
+  std::optional<ArchiveReader> archive_reader_;
   std::atomic<bool> is_discarding_ = false;
 
   // Used by the owner and the completions only.
@@ -381,8 +386,6 @@ class OpenHistory final : public History {
   uint64_t written_bytes_ = 0;      // Of those chunks, without the running step's.
   uint64_t written_segment_count_ = 0;
   std::vector<std::function<void()>> discard_callbacks_;
-  std::optional<Position> seen_archived_position_;
-  MonotonicTime archive_progress_time_;
   Status status_;
 
   // Used by the background steps.
@@ -392,7 +395,6 @@ class OpenHistory final : public History {
   std::optional<Position> orphan_removal_position_;
   HistoryRepair repair_;
   HistoryStaging staging_;
-  HistoryRetention retention_;
   Position scrub_position_{1};
 
   // Last, so that the steps end before anything that they use is destroyed.
@@ -401,6 +403,7 @@ class OpenHistory final : public History {
   BackgroundJob retention_job_;
   BackgroundJob scrub_job_;
   StagingDownload download_;
+  std::optional<Archiver> archiver_;
 };
 
 }  // namespace
@@ -413,7 +416,8 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
     CIDREL_ASSIGN_OR_RETURN(
         completed.archive_store,
         create_object_store(environment.file_system, options.archive,
-                            fmt::format("replica-{}", environment.replica_index)));
+                            fmt::format("replica-{}", environment.replica_index),
+                            kStoreRetryTimeout));
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);

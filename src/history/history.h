@@ -26,6 +26,7 @@ struct HistoryEnvironment {
   std::shared_ptr<ObjectStore> archive_store;
   // For stage_through(), which creates it. On the same file system.
   std::string staging_directory = directory + ".staging";
+  LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,

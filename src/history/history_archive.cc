@@ -1,6 +1,7 @@
 #include "history/history_archive.h"
 
 #include <algorithm>
+#include <sstream>
 
 #include "disk/memory_file.h"
 
@@ -9,116 +10,173 @@ namespace {
 
 constexpr uint64_t kPositionsPerDirectory = 1'000'000'000;
 constexpr size_t kListCount = 100;
-constexpr size_t kCachedSegmentCount = 2;
+constexpr size_t kMaxForkCount = 100'000;
+constexpr Position kMaxPosition{INT64_MAX};
 
-}  // namespace
-
-std::string HistoryArchive::get_key(PositionRange range) const {
-  return fmt::format("{}/{:011}/{}", cluster_id_, range.last.value / kPositionsPerDirectory,
+std::string format_key(std::string_view directory, PositionRange range) {
+  return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
                      format_segment_name(range));
 }
 
-Status HistoryArchive::upload_segment(PositionRange range, ByteView content,
-                                      const IoPacing& pacing) {
-  CIDREL_RETURN_IF_ERROR(store_->put_object(get_key(range), content, pacing));
-  uploaded_bytes_ += content.size();
+// Compresses entries from the start of `range` into `content`, and returns their range.
+Result<PositionRange> encode_segment(const HistorySource& source, PositionRange range,
+                                     uint64_t block_bytes, uint64_t max_raw_bytes, Bytes& content) {
+  content.reserve(max_raw_bytes * 9 / 8);
+  SegmentWriter writer = SegmentWriter::create_in_memory(content, range.first);
+  while (range.get_count() > 0 && writer.get_raw_bytes() < max_raw_bytes) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, read_next_entries(source, range));
+    for (const CopiedBlock& block : split_into_blocks(page.entries, block_bytes)) {
+      CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
+    }
+    range.first = range.first + page.entry_count;
+  }
+  CIDREL_RETURN_IF_ERROR(writer.finish());
+  return writer.get_range();
+}
+
+// Returns the number of entries at the start of two pages that are equal.
+uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second) {
+  if (first.entries == second.entries) return first.entry_count;
+  const auto difference = std::ranges::mismatch(first.entries, second.entries).in1;
+  ByteReader reader(ByteView(first.entries.begin(), difference));
+  uint32_t count = 0;
+  for (HistoryEntry entry; reader.read(entry);) ++count;
+  return count;
+}
+
+}  // namespace
+
+std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
+  return fmt::format("{}/forks/{:07}-{:016x}-{:020}.fork", cluster_id_, fork.log.epoch, fork.log.id,
+                     fork.first_position.value);
+}
+
+Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
+  const std::string directory = join_path(cluster_id_, "forks");
+  CIDREL_ASSIGN_OR_RETURN(const auto keys,
+                          store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
+  ArchiveForks forks;
+  for (const std::string& key : keys) {
+    ArchiveFork fork;
+    char separator = 0;
+    std::istringstream(key.substr(key.rfind('/') + 1)) >> fork.log.epoch >> separator >> std::hex >>
+        fork.log.id >> separator >> std::dec >> fork.first_position.value;
+    if (get_fork_key(fork) != key) continue;
+    // Replicas may add the same fork at once. Each has compared all before its own position.
+    if (!forks.empty() && forks.back().log == fork.log) forks.pop_back();
+    forks.push_back(fork);
+  }
+  return forks;
+}
+
+Status HistoryArchive::add_fork(const ArchiveFork& fork, TaskRunner* runner) {
+  return store_->put_object(get_fork_key(fork), "\n", runner);
+}
+
+HistoryArchive::Branch HistoryArchive::find_branch(const ArchiveForks& forks,
+                                                   Position position) const {
+  Branch branch{cluster_id_, {{1}, kMaxPosition}};
+  for (const ArchiveFork& fork : forks) {
+    if (fork.first_position <= position) {
+      branch = {fmt::format("{}/log-{:016x}", cluster_id_, fork.log.id),
+                {fork.first_position, kMaxPosition}};
+    } else {
+      branch.range.last = std::min(branch.range.last, fork.first_position - 1);
+    }
+  }
+  return branch;
+}
+
+Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveForks& forks,
+                                                                Position position,
+                                                                TaskRunner* runner) const {
+  std::vector<ArchiveObject> objects;
+  while (objects.empty() && position <= kMaxPosition) {
+    const Branch branch = find_branch(forks, position);
+    CIDREL_ASSIGN_OR_RETURN(
+        const auto keys,
+        store_->list_keys(branch.directory, format_key(branch.directory, {{0}, position}),
+                          kListCount, runner));
+    for (const std::string& key : keys) {
+      const auto range = parse_segment_name(key.substr(key.rfind('/') + 1));
+      if (!range || format_key(branch.directory, *range) != key || range->last < position ||
+          range->first > branch.range.last) {
+        continue;
+      }
+      objects.push_back(
+          {key,
+           *range,
+           {std::max(range->first, branch.range.first), std::min(range->last, branch.range.last)}});
+    }
+    position = branch.range.last + 1;
+  }
+  return objects;
+}
+
+// An exponential search, since a day at peak adds more than half a million objects.
+Result<Position> HistoryArchive::find_last_position() const {
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
+  Position last_position;
+  for (Position absent_position = kMaxPosition + 1; last_position + 1 < absent_position;) {
+    const Position probe =
+        last_position + std::min(last_position.value + 1, (absent_position - last_position) / 2);
+    CIDREL_ASSIGN_OR_RETURN(auto objects, list_objects(forks, probe, nullptr));
+    if (objects.empty()) {
+      absent_position = probe;
+      CIDREL_ASSIGN_OR_RETURN(objects, list_objects(forks, last_position + 1, nullptr));
+    }
+    if (objects.empty()) break;
+    last_position = objects.back().range.last;
+  }
+  return last_position;
+}
+
+Status HistoryArchive::upload_range(const ArchiveForks& forks, const HistorySource& source,
+                                    PositionRange range, uint64_t block_bytes,
+                                    uint64_t max_raw_bytes, TaskRunner* runner) {
+  while (range.get_count() > 0) {
+    const Branch branch = find_branch(forks, range.first);
+    Bytes content;
+    CIDREL_ASSIGN_OR_RETURN(
+        const PositionRange object_range,
+        encode_segment(source, {range.first, std::min(range.last, branch.range.last)}, block_bytes,
+                       max_raw_bytes, content));
+    const std::string key = format_key(branch.directory, object_range);
+    CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
+    uploaded_bytes_ += content.size();
+    Bytes().swap(content);
+    CIDREL_ASSIGN_OR_RETURN(const Position equal_position,
+                            compare_object({key, object_range, object_range}, source, runner));
+    if (equal_position != object_range.last) {
+      return make_error("the upload of position {} to {} cannot be read back intact",
+                        equal_position + 1, get_location());
+    }
+    range.first = object_range.last + 1;
+  }
   return {};
 }
 
-Result<PositionRange> HistoryArchive::upload_entries(const HistorySource& source,
-                                                     PositionRange range, FileSystem& file_system,
-                                                     const std::string& work_directory,
-                                                     SegmentCopyOptions options) {
-  options.name_suffix = kTemporarySuffix;
-  CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
-                          copy_to_segment(source, range, file_system, work_directory, options));
-  const std::string path =
-      join_path(work_directory, format_segment_name(segment.range).append(kTemporarySuffix));
-  const Result<Bytes> content = read_whole_file(file_system, path, options.write_pacing);
-  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, path, options.write_pacing));
-  CIDREL_RETURN_IF_ERROR(content);
-  CIDREL_RETURN_IF_ERROR(upload_segment(segment.range, *content, options.write_pacing));
-  return segment.range;
-}
-
-Status HistoryArchive::compare_entries(const SegmentReader& archived, const HistorySource& source,
-                                       PositionRange range, const IoPacing& pacing) const {
+Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
+                                                const HistorySource& source,
+                                                TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store_->get_object(object.key, {}, runner));
+  const auto reader =
+      SegmentReader::open(std::make_shared<MemoryFile>(std::move(part.content)),
+                          join_path(store_->get_location(), object.key), object.stored_range);
+  if (const Status status = reader ? reader->verify({}) : reader.get_error(); !status) {
+    const Error& error = status.get_error();
+    return Error{error.message, error.error_number == EBADMSG ? kUnavailableObjectError : 0};
+  }
+  PositionRange range = object.range;
   while (range.get_count() > 0) {
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(source, range));
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage remote,
-                            archived.read({range.first, local.entry_count}));
-    if (local.entries != remote.entries) {
-      return make_error(
-          "the archive {} holds different entries than this replica between positions {} and {}",
-          get_location(), range.first, range.first + (local.entry_count - 1));
-    }
-    range.first = range.first + local.entry_count;
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(local.entries.size() / 4));
+                            reader->read({range.first, local.entry_count, kMaxHistoryPageBytes}));
+    const uint32_t equal_count = count_equal_entries(local, remote);
+    range.first = range.first + equal_count;
+    if (equal_count < local.entry_count) break;
   }
-  return {};
-}
-
-Result<std::vector<PositionRange>> HistoryArchive::list_ranges(Position position) {
-  CIDREL_ASSIGN_OR_RETURN(const auto keys,
-                          store_->list_keys(cluster_id_, get_key({{0}, position}), kListCount));
-  std::vector<PositionRange> ranges;
-  for (const std::string& key : keys) {
-    const auto range = parse_segment_name(key.substr(key.rfind('/') + 1));
-    if (range && get_key(*range) == key && range->last >= position) ranges.push_back(*range);
-  }
-  return ranges;
-}
-
-Result<std::shared_ptr<const SegmentReader>> HistoryArchive::download_segment(
-    PositionRange range, const IoPacing& pacing) {
-  const std::string key = get_key(range);
-  CIDREL_ASSIGN_OR_RETURN(Bytes content, store_->get_object(key, pacing));
-  CIDREL_ASSIGN_OR_RETURN(auto reader,
-                          SegmentReader::open(std::make_shared<MemoryFile>(std::move(content)),
-                                              join_path(store_->get_location(), key), range));
-  CIDREL_RETURN_IF_ERROR(reader.verify({}));
-  auto segment = std::make_shared<const SegmentReader>(std::move(reader));
-  const std::scoped_lock lock(mutex_);
-  cached_segments_.push_front(segment);
-  if (cached_segments_.size() > kCachedSegmentCount) cached_segments_.pop_back();
-  return segment;
-}
-
-Result<std::shared_ptr<const SegmentReader>> HistoryArchive::find_segment(Position position,
-                                                                          const IoPacing& pacing) {
-  {
-    const std::scoped_lock lock(mutex_);
-    for (const auto& segment : cached_segments_) {
-      if (segment->get_range().contains(position)) return segment;
-    }
-  }
-  CIDREL_ASSIGN_OR_RETURN(const auto ranges, list_ranges(position));
-  Result<std::shared_ptr<const SegmentReader>> segment = nullptr;
-  for (const PositionRange range : ranges) {
-    if (!range.contains(position)) continue;
-    segment = download_segment(range, pacing);
-    if (segment || segment.get_error().error_number != EBADMSG) break;
-  }
-  return segment;
-}
-
-Result<HistoryPage> HistoryArchive::read(const HistoryReadRequest& request) {
-  CIDREL_ASSIGN_OR_RETURN(const auto segment, find_segment(request.from, {}));
-  if (segment) return segment->read(request);
-  CIDREL_ASSIGN_OR_RETURN(const auto ranges, list_ranges(Position{1}));
-  const auto oldest = std::ranges::min_element(ranges, {}, &PositionRange::first);
-  if (oldest == ranges.end() || oldest->first <= request.from) {
-    return make_error("position {} is missing from the archive {}", request.from, get_location());
-  }
-  return HistoryPage{.is_trimmed = true, .oldest_position = oldest->first};
-}
-
-Result<Position> HistoryArchive::find_last_position() {
-  for (Position last_position;;) {
-    CIDREL_ASSIGN_OR_RETURN(const auto ranges, list_ranges(last_position + 1));
-    if (ranges.empty()) return last_position;
-    last_position = ranges.back().last;
-  }
+  return range.first - 1;
 }
 
 }  // namespace cidrel

@@ -18,12 +18,16 @@ struct ArchiveOptions {
   bool is_enabled() const { return !directory.empty() || !s3_url.empty(); }
 };
 
+inline constexpr uint64_t kArchiveConnectionCount = 8;  // For uploads. Each holds one object.
+inline constexpr uint64_t kArchiveCacheBytes = uint64_t{32} << 20;
+
 struct HistoryOptions {
   uint64_t retention_bytes = 0;  // 0 keeps everything.
   uint64_t segment_bytes = uint64_t{64} << 20;
   uint64_t backfill_bytes_per_second = uint64_t{400} << 20;
   Duration scrub_interval = 1h;
   ArchiveOptions archive;
+  uint64_t archive_object_bytes = uint64_t{8} << 20;  // Uncompressed. A memory limit lowers it.
 
   // Only tests change the rest.
   uint64_t block_bytes = uint64_t{128} << 10;

@@ -12,7 +12,7 @@
 namespace cidrel {
 
 inline constexpr std::string_view kHistoryReadMethod = "history.read";
-inline constexpr uint8_t kHistoryReadVersion = 1;
+inline constexpr uint8_t kHistoryReadVersion = 2;
 inline constexpr uint32_t kMaxHistoryPageBytes = uint32_t{4} << 20;
 
 // Empty if `last` is before `first`.
@@ -24,6 +24,15 @@ struct PositionRange {
   bool contains(Position position) const { return first <= position && position <= last; }
   bool operator==(const PositionRange&) const = default;
 };
+
+// The log that a history belongs to.
+struct LogIdentity {
+  uint64_t epoch = 0;  // The number of accepted losses.
+  uint64_t id = 0;
+  bool operator==(const LogIdentity&) const = default;
+};
+// Thread-safe. Returns nothing while the stored entries are not known to belong to a log.
+using LogIdentitySource = std::function<std::optional<LogIdentity>()>;
 
 // One committed write. Its position follows from its index in a page.
 struct HistoryEntry {
@@ -39,22 +48,28 @@ struct HistoryReadRequest {
   // Capped at kMaxHistoryPageBytes. The first entry is returned whatever its size.
   uint32_t max_bytes = uint32_t{1} << 20;
   bool is_archive_allowed = true;  // If false, entries that are only archived count as trimmed.
-  CIDREL_FIELDS(from, max_count, max_bytes, is_archive_allowed)
+  bool can_wait = true;            // For the archive. If false, the page may have `is_loading`.
+  CIDREL_FIELDS(from, max_count, max_bytes, is_archive_allowed, can_wait)
 };
 
 // Consecutive entries from the requested position. With a `max_count` above 0, a page is empty only
-// if it is trimmed or if that position is after `last_position`.
+// if it is trimmed or loading, or if that position is after `last_position`.
 struct HistoryPage {
   Position last_position;  // The newest committed position that the source knows.
   bool is_trimmed = false;
-  Position oldest_position;  // If `is_trimmed`: the oldest position that can still be read.
+  bool is_loading = false;  // From the archive. Ask the same source again soon.
+  // If trimmed: the oldest position that can still be read. If loading: the oldest on the disk.
+  Position oldest_position;
   uint32_t entry_count = 0;
   Bytes entries;  // Decode with ByteReader::read(HistoryEntry&), `entry_count` times.
-  CIDREL_FIELDS(last_position, is_trimmed, oldest_position, entry_count, entries)
+  CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries)
 };
 
 // An Error means that this source is unreachable, lacks the range or has a damaged copy of it.
 using HistorySource = std::function<Result<HistoryPage>(const HistoryReadRequest&)>;
+
+// The error_number for an archived object that has expired, is frozen or is damaged.
+inline constexpr int kUnavailableObjectError = ENODATA;
 
 // Tells whether a source that failed with `error` is known to have no intact copy of the position.
 inline bool indicates_absent_entry(const Error& error) {

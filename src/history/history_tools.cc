@@ -1,12 +1,18 @@
 #include "history/history_tools.h"
 
 #include <algorithm>
+#include <thread>
 
-#include "history/history_archive.h"
+#include "history/archive_reader.h"
 #include "history/segment_catalog.h"
 
 namespace cidrel {
 namespace {
+
+constexpr Duration kStoreRetryTimeout = 60s;
+// Uploads run in parallel, so a gap near the end of a running cluster's archive closes by itself.
+constexpr Duration kGapRetryDelay = 500ms;
+constexpr int kGapRetryCount = 6;
 
 // Wraps a source that knows nothing about the end of the history.
 HistorySource bound_source(HistorySource source, Position last_position) {
@@ -34,12 +40,24 @@ Result<HistorySource> open_history_directory(FileSystem& file_system,
 
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
                                            const std::string& cluster_id) {
-  CIDREL_ASSIGN_OR_RETURN(const auto store, create_object_store(file_system, options, ""));
+  CIDREL_ASSIGN_OR_RETURN(const auto store,
+                          create_object_store(file_system, options, "", kStoreRetryTimeout));
   if (!store) return make_error("neither log.archive_dir nor log.archive_s3_url is set");
   const auto archive = std::make_shared<HistoryArchive>(store, cluster_id);
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position());
-  return bound_source([archive](const auto& request) { return archive->read(request); },
-                      last_position);
+  return bound_source(
+      [archive, reader = std::make_shared<ArchiveReader>(*archive),
+       last_position](const HistoryReadRequest& request) {
+        for (int retry_count = 0;; ++retry_count) {
+          Result<HistoryPage> page = reader->read(request, last_position);
+          if (page || page.get_error().error_number != kUnavailableObjectError ||
+              retry_count == kGapRetryCount) {
+            return page;
+          }
+          std::this_thread::sleep_for(kGapRetryDelay);
+        }
+      },
+      last_position);
 }
 
 HistorySource create_cluster_history_source(PeerRpcClient& client,
@@ -93,7 +111,9 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
   CIDREL_RETURN_IF_ERROR(catalog.load(/*is_strict=*/true));
   if (const CatalogSummary summary = catalog.get_summary(); summary.segment_count == 0) {
     CIDREL_RETURN_IF_ERROR(catalog.trim_before(range.first, {}));
-  } else if (summary.last_position + 1 != range.first) {
+  } else if (summary.last_position + 1 >= range.first && summary.last_position <= range.last) {
+    range.first = summary.last_position + 1;
+  } else {
     return make_error("{} ends at position {}, so it cannot continue at position {}", directory,
                       summary.last_position, range.first);
   }
@@ -109,25 +129,31 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
 
 Status copy_history_to_archive(const HistorySource& source, PositionRange range,
                                FileSystem& file_system, const ArchiveOptions& options,
-                               const std::string& cluster_id, const std::string& writer_name,
-                               const std::string& work_directory) {
-  CIDREL_ASSIGN_OR_RETURN(const auto store, create_object_store(file_system, options, writer_name));
+                               const std::string& cluster_id, const std::string& writer_name) {
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto store, create_object_store(file_system, options, writer_name, kStoreRetryTimeout));
   HistoryArchive archive(store, cluster_id);
   const HistoryOptions defaults;
-  for (PositionRange uploaded; range.get_count() > 0;) {
-    CIDREL_ASSIGN_OR_RETURN(const auto segment, archive.find_segment(range.first, {}));
-    if (segment) {
-      const Position last = std::min(segment->get_range().last, range.last);
-      CIDREL_RETURN_IF_ERROR(archive.compare_entries(*segment, source, {range.first, last}, {}));
-      range.first = last + 1;
-    } else if (uploaded.contains(range.first)) {
-      return make_error("the upload of position {} to {} cannot be read back", range.first,
-                        archive.get_location());
-    } else {
+  while (range.get_count() > 0) {
+    CIDREL_ASSIGN_OR_RETURN(const auto objects, archive.list_objects({}, range.first, nullptr));
+    const auto next = std::ranges::min_element(
+        objects, {}, [](const ArchiveObject& object) { return object.range.first; });
+    PositionRange part = range;
+    if (next != objects.end() && next->range.contains(range.first)) {
+      part.last = std::min(range.last, next->range.last);
       CIDREL_ASSIGN_OR_RETURN(
-          uploaded, archive.upload_entries(source, range, file_system, work_directory,
-                                           {defaults.block_bytes, defaults.segment_bytes}));
+          const Position equal_position,
+          archive.compare_object({next->key, next->stored_range, part}, source, nullptr));
+      if (equal_position != part.last) {
+        return make_error("the archive {} holds different entries from position {} on",
+                          archive.get_location(), equal_position + 1);
+      }
+    } else {
+      if (next != objects.end()) part.last = std::min(range.last, next->range.first - 1);
+      CIDREL_RETURN_IF_ERROR(archive.upload_range({}, source, part, defaults.block_bytes,
+                                                  defaults.archive_object_bytes, nullptr));
     }
+    range.first = part.last + 1;
   }
   return {};
 }

@@ -28,17 +28,15 @@ Result<PositionRange> get_history_range(const HistorySource& source);
 // Reads and checks every entry, and returns their range.
 Result<PositionRange> verify_history(const HistorySource& source);
 
-// Durably copies `range` into the history directory `directory`, which is either new or ends just
+// Durably copies `range` into the history directory `directory`, which is new, or ends in or just
 // before `range`. In a new directory, earlier positions count as trimmed.
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
                     const std::string& directory);
 
 // Adds `range` to the archive of the cluster `cluster_id`, and compares all of it with `source`,
-// also what an earlier call has uploaded. Temporary files go to `work_directory`. For
-// `writer_name`, see create_directory_store().
+// also what an earlier call has uploaded. For `writer_name`, see create_directory_store().
 Status copy_history_to_archive(const HistorySource& source, PositionRange range,
                                FileSystem& file_system, const ArchiveOptions& options,
-                               const std::string& cluster_id, const std::string& writer_name,
-                               const std::string& work_directory);
+                               const std::string& cluster_id, const std::string& writer_name);
 
 }  // namespace cidrel

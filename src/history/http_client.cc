@@ -5,6 +5,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <mutex>
 
 #include "base/time.h"
 
@@ -14,47 +15,57 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::system::error_code;
+using Request = http::request<http::span_body<const char>>;
 
 constexpr Duration kProgressTimeout = 10s;
 constexpr Duration kCancellationInterval = 50ms;
+// A firewall may drop an idle connection without a reset.
+constexpr Duration kMaxIdleDuration = 15s;
 constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 30;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
 
 // Asio has timeouts only for asynchronous operations, so each one is started and then awaited.
-class HttpExchange {
+class HttpConnection {
  public:
-  explicit HttpExchange(const std::function<bool()>& should_continue)
-      : should_continue_(should_continue) {}
+  HttpConnection(const HttpEndpoint& endpoint, asio::ssl::context& tls_context)
+      : endpoint_(endpoint) {
+    if (endpoint.uses_tls) tls_stream_.emplace(socket_, tls_context);
+  }
+
+  bool is_reusable() const {
+    return socket_.is_open() &&
+           std::chrono::steady_clock::now() < next_check_time_ + kMaxIdleDuration;
+  }
 
   // Throws boost::system::system_error.
-  HttpResponse run(const HttpEndpoint& endpoint,
-                   http::request<http::span_body<const char>> request) {
-    const auto addresses = asio::ip::tcp::resolver(context_).resolve(endpoint.host, endpoint.port);
-    await_operation([&](auto handler) { asio::async_connect(socket_, addresses, handler); });
-    socket_.set_option(asio::ip::tcp::no_delay(true));
-    if (!endpoint.uses_tls) return exchange_messages(socket_, request);
-
-    asio::ssl::context tls_context(asio::ssl::context::tls_client);
-    if (endpoint.ca_file.empty()) {
-      tls_context.set_default_verify_paths();
-    } else {
-      tls_context.load_verify_file(endpoint.ca_file);
-    }
-    asio::ssl::stream<asio::ip::tcp::socket&> stream(socket_, tls_context);
-    stream.set_verify_mode(asio::ssl::verify_peer);
-    stream.set_verify_callback(asio::ssl::host_name_verification(endpoint.host));
-    // RFC 6066 does not permit an IP address as the server name.
-    error_code address_error;
-    asio::ip::make_address(endpoint.host, address_error);
-    if (address_error) SSL_set_tlsext_host_name(stream.native_handle(), endpoint.host.c_str());
-    await_operation([&](auto handler) { stream.async_handshake(stream.client, handler); });
-    return exchange_messages(stream, request);
+  HttpResponse send_request(Request& request, std::function<bool()> should_continue) {
+    should_continue_ = std::move(should_continue);
+    if (!socket_.is_open()) open_socket();
+    return tls_stream_ ? exchange_messages(*tls_stream_, request)
+                       : exchange_messages(socket_, request);
   }
 
  private:
-  template <typename Stream, typename Body>
-  HttpResponse exchange_messages(Stream& stream, http::request<Body>& request) {
-    http::request_serializer<Body> serializer(request);
+  void open_socket() {
+    const std::string& host = endpoint_.host;
+    const auto addresses = asio::ip::tcp::resolver(context_).resolve(host, endpoint_.port);
+    await_operation([&](auto handler) { asio::async_connect(socket_, addresses, handler); });
+    socket_.set_option(asio::ip::tcp::no_delay(true));
+    if (!tls_stream_) return;
+
+    auto& stream = *tls_stream_;
+    stream.set_verify_mode(asio::ssl::verify_peer);
+    stream.set_verify_callback(asio::ssl::host_name_verification(host));
+    // RFC 6066 does not permit an IP address as the server name.
+    error_code address_error;
+    asio::ip::make_address(host, address_error);
+    if (address_error) SSL_set_tlsext_host_name(stream.native_handle(), host.c_str());
+    await_operation([&](auto handler) { stream.async_handshake(stream.client, handler); });
+  }
+
+  template <typename Stream>
+  HttpResponse exchange_messages(Stream& stream, Request& request) {
+    http::request_serializer<Request::body_type> serializer(request);
     // A server that refuses an upload may answer and close before it has read the body.
     std::exception_ptr write_failure;
     try {
@@ -76,7 +87,10 @@ class HttpExchange {
     } catch (const boost::system::system_error&) {
       std::rethrow_exception(write_failure ? write_failure : std::current_exception());
     }
-    return {parser.get().result_int(), std::move(parser.get().body())};
+    if (write_failure || !parser.keep_alive()) socket_.close();
+    auto& response = parser.get();
+    return {response.result_int(), std::string(response[http::field::content_range]),
+            std::move(response.body())};
   }
 
   template <typename Start>
@@ -104,31 +118,85 @@ class HttpExchange {
     return !should_continue_();
   }
 
-  const std::function<bool()>& should_continue_;
+  const HttpEndpoint& endpoint_;
+  std::function<bool()> should_continue_;
   std::chrono::steady_clock::time_point next_check_time_;
   asio::io_context context_;
   asio::ip::tcp::socket socket_{context_};
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
+};
+
+class PooledHttpClient final : public HttpClient {
+ public:
+  explicit PooledHttpClient(HttpEndpoint endpoint) : endpoint_(std::move(endpoint)) {}
+
+  Status load_certificates() {
+    if (!endpoint_.uses_tls) return {};
+    const auto load_file = [&](const std::string& path) {
+      const bool is_loaded =
+          SSL_CTX_load_verify_file(tls_context_.native_handle(), path.c_str()) == 1;
+      ERR_clear_error();
+      return is_loaded;
+    };
+    if (!endpoint_.ca_file.empty()) {
+      if (load_file(endpoint_.ca_file)) return {};
+      return make_error("cannot load PEM certificates from {}", endpoint_.ca_file);
+    }
+    SSL_CTX_set_default_verify_paths(tls_context_.native_handle());
+    if (secure_getenv("SSL_CERT_FILE") == nullptr && secure_getenv("SSL_CERT_DIR") == nullptr) {
+      std::ignore = std::ranges::any_of(endpoint_.system_ca_files, load_file);
+    }
+    return {};
+  }
+
+  Result<HttpResponse> send_request(const HttpRequest& request,
+                                    const std::function<bool()>& should_continue) override {
+    Request message;
+    message.method_string(request.method);
+    message.target(request.target);
+    for (const auto& [name, value] : request.headers) message.set(name, value);
+    message.body() = {request.body.data(), request.body.size()};
+    message.prepare_payload();
+    try {
+      std::unique_ptr<HttpConnection> connection = take_connection();
+      HttpResponse response = connection->send_request(message, should_continue);
+      const std::scoped_lock lock(mutex_);
+      idle_connections_.push_back(std::move(connection));
+      return response;
+    } catch (const boost::system::system_error& error) {
+      // A server that has closed this connection has probably closed the others too.
+      const std::scoped_lock lock(mutex_);
+      idle_connections_.clear();
+      const bool is_final =
+          error.code() == asio::error::operation_aborted ||
+          (error.code().category() == asio::error::get_ssl_category() &&
+           ERR_GET_REASON(error.code().value()) == SSL_R_CERTIFICATE_VERIFY_FAILED);
+      return Error{error.code().message(), is_final ? 0 : EAGAIN};
+    }
+  }
+
+ private:
+  std::unique_ptr<HttpConnection> take_connection() {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(idle_connections_, [](const auto& idle) { return !idle->is_reusable(); });
+    if (idle_connections_.empty()) return std::make_unique<HttpConnection>(endpoint_, tls_context_);
+    std::unique_ptr<HttpConnection> connection = std::move(idle_connections_.back());
+    idle_connections_.pop_back();
+    return connection;
+  }
+
+  const HttpEndpoint endpoint_;
+  asio::ssl::context tls_context_{asio::ssl::context::tls_client};
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<HttpConnection>> idle_connections_;
 };
 
 }  // namespace
 
-Result<HttpResponse> send_http_request(const HttpEndpoint& endpoint, const std::string& method,
-                                       const std::string& target,
-                                       const std::map<std::string, std::string>& headers,
-                                       ByteView body,
-                                       const std::function<bool()>& should_continue) {
-  http::request<http::span_body<const char>> request;
-  request.method_string(method);
-  request.target(target);
-  for (const auto& [name, value] : headers) request.set(name, value);
-  request.body() = {body.data(), body.size()};
-  request.keep_alive(false);
-  request.prepare_payload();
-  try {
-    return HttpExchange(should_continue).run(endpoint, std::move(request));
-  } catch (const boost::system::system_error& error) {
-    return Error{error.code().message()};
-  }
+Result<std::unique_ptr<HttpClient>> create_http_client(HttpEndpoint endpoint) {
+  auto client = std::make_unique<PooledHttpClient>(std::move(endpoint));
+  CIDREL_RETURN_IF_ERROR(client->load_certificates());
+  return client;
 }
 
 }  // namespace cidrel

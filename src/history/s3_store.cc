@@ -4,8 +4,10 @@
 
 #include <boost/property_tree/ptree.hpp>
 #include <boost/property_tree/xml_parser.hpp>
+#include <charconv>
 #include <regex>
 #include <sstream>
+#include <thread>
 
 #include "history/http_client.h"
 #include "history/s3_signature.h"
@@ -14,6 +16,10 @@ namespace cidrel {
 namespace {
 
 using XmlTree = boost::property_tree::ptree;
+
+constexpr size_t kMaxKeysPerRequest = 1000;
+constexpr Duration kFirstRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 5s;
 
 struct S3Address {
   HttpEndpoint endpoint;
@@ -54,10 +60,23 @@ XmlTree parse_xml(const Bytes& text) {
   return tree;
 }
 
+// Returns EAGAIN for a failure that may pass.
+int classify_failure(unsigned status, std::string_view code) {
+  if (code == "NoSuchKey" || code == "InvalidObjectState") return kUnavailableObjectError;
+  const bool is_transient = (status >= 500 && status != 501) || status == 408 || status == 429 ||
+                            code == "RequestTimeout";
+  return is_transient ? EAGAIN : 0;
+}
+
 class S3Store final : public ObjectStore {
  public:
-  S3Store(FileSystem& file_system, ArchiveOptions options, S3Address address)
-      : file_system_(file_system), options_(std::move(options)), address_(std::move(address)) {}
+  S3Store(FileSystem& file_system, ArchiveOptions options, S3Address address,
+          std::unique_ptr<HttpClient> client, Duration retry_timeout)
+      : file_system_(file_system),
+        options_(std::move(options)),
+        address_(std::move(address)),
+        client_(std::move(client)),
+        retry_timeout_(retry_timeout) {}
 
   Result<S3Credentials> read_credentials() const {
     const std::string& path = options_.s3_credentials_file;
@@ -70,19 +89,41 @@ class S3Store final : public ObjectStore {
 
   std::string get_location() const override { return options_.s3_url; }
 
-  Status put_object(const std::string& key, ByteView content, const IoPacing& pacing) override {
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
     CIDREL_RETURN_IF_ERROR(
-        send_request({.method = "PUT", .path = get_path(key), .body = content}, pacing));
+        send_request({.method = "PUT", .path = get_path(key), .body = content}, runner));
     return {};
   }
 
-  Result<Bytes> get_object(const std::string& key, const IoPacing& pacing) override {
-    return send_request({"GET", get_path(key)}, pacing);
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    S3Request request{"GET", get_path(key)};
+    if (range.size != ByteRange().size) {
+      request.headers["range"] =
+          range.offset ? fmt::format("bytes={}-{}", *range.offset, *range.offset + range.size - 1)
+                       : fmt::format("bytes=-{}", range.size);
+    }
+    CIDREL_ASSIGN_OR_RETURN(HttpResponse response, send_request(request, runner));
+    ObjectPart part{.content = std::move(response.body)};
+    if (response.status == 200) {
+      // A server may ignore the range.
+      part.object_bytes = part.content.size();
+      part.content.erase(0, range.get_offset(part.object_bytes));
+      if (part.content.size() > range.size) part.content.resize(range.size);
+      if (part.content.size() < part.object_bytes) part.content.shrink_to_fit();
+      return part;
+    }
+    const std::string size_text =
+        response.content_range.substr(response.content_range.rfind('/') + 1);
+    std::from_chars(size_text.data(), size_text.data() + size_text.size(), part.object_bytes);
+    if (part.object_bytes == 0)
+      return make_error("{} sent a malformed Content-Range", options_.s3_url);
+    return part;
   }
 
   Result<std::vector<std::string>> list_keys(const std::string& prefix,
-                                             const std::string& start_after,
-                                             size_t max_count) override {
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
     S3Request request{"GET",
                       "/" + address_.bucket,
                       {{"list-type", "2"},
@@ -91,9 +132,10 @@ class S3Store final : public ObjectStore {
     std::vector<std::string> keys;
     // A server may return fewer keys than it has, even none, together with a continuation token.
     while (keys.size() < max_count) {
-      request.query["max-keys"] = std::to_string(max_count - keys.size());
-      CIDREL_ASSIGN_OR_RETURN(const Bytes body, send_request(request, {}));
-      const XmlTree tree = parse_xml(body);
+      request.query["max-keys"] =
+          std::to_string(std::min(max_count - keys.size(), kMaxKeysPerRequest));
+      CIDREL_ASSIGN_OR_RETURN(const HttpResponse response, send_request(request, runner));
+      const XmlTree tree = parse_xml(response.body);
       const auto listing = tree.get_child_optional("ListBucketResult");
       if (!listing) return make_error("{} sent a malformed listing", options_.s3_url);
       for (const auto& [name, element] : *listing) {
@@ -116,34 +158,55 @@ class S3Store final : public ObjectStore {
     return fmt::format("/{}/{}{}", address_.bucket, address_.key_prefix, key);
   }
 
-  Result<Bytes> send_request(S3Request request, const IoPacing& pacing) const {
+  Result<HttpResponse> send_request(const S3Request& request, TaskRunner* runner) const {
+    const auto deadline = std::chrono::steady_clock::now() + retry_timeout_;
+    for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+      Result<HttpResponse> response = attempt_request(request, runner);
+      if (response || response.get_error().error_number != EAGAIN ||
+          std::chrono::steady_clock::now() + delay > deadline ||
+          (runner != nullptr && !runner->pause_for(delay))) {
+        return response;
+      }
+      if (runner == nullptr) std::this_thread::sleep_for(delay);
+    }
+  }
+
+  Result<HttpResponse> attempt_request(S3Request request, TaskRunner* runner) const {
     CIDREL_ASSIGN_OR_RETURN(const S3Credentials credentials, read_credentials());
     request.headers["host"] = address_.authority;
     sign_s3_request(request, credentials, options_.s3_region,
                     fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr))));
     Result<HttpResponse> response =
-        send_http_request(address_.endpoint, request.method, request.get_target(), request.headers,
-                          request.body, [&pacing] { return pacing.pause_after(0).is_ok(); });
-    if (response && response->status == 200) return std::move(response->body);
+        client_->send_request({request.method, request.get_target(), request.headers, request.body},
+                              [runner] { return runner == nullptr || runner->pause_for({}); });
+    if (response && (response->status == 200 || response->status == 206)) return response;
     // Only the code is reported: the rest of an error document may quote the credentials.
-    return make_error("S3 request {} {}{} failed: {}", request.method, address_.authority,
-                      request.path,
-                      response ? fmt::format("HTTP status {} {:.64}", response->status,
-                                             parse_xml(response->body).get("Error.Code", ""))
-                               : response.get_error().message);
+    const std::string code = response ? parse_xml(response->body).get("Error.Code", "") : "";
+    const Error cause = response
+                            ? Error{fmt::format("HTTP status {} {:.64}", response->status, code),
+                                    classify_failure(response->status, code)}
+                            : response.get_error();
+    return Error{fmt::format("S3 request {} {}{} failed: {}", request.method, address_.authority,
+                             request.path, cause.message),
+                 cause.error_number};
   }
 
   FileSystem& file_system_;
   const ArchiveOptions options_;
   const S3Address address_;
+  const std::unique_ptr<HttpClient> client_;
+  const Duration retry_timeout_;
 };
 
 }  // namespace
 
 Result<std::shared_ptr<ObjectStore>> create_s3_store(FileSystem& file_system,
-                                                     const ArchiveOptions& options) {
+                                                     const ArchiveOptions& options,
+                                                     Duration retry_timeout) {
   CIDREL_ASSIGN_OR_RETURN(S3Address address, parse_s3_url(options));
-  auto store = std::make_shared<S3Store>(file_system, options, std::move(address));
+  CIDREL_ASSIGN_OR_RETURN(auto client, create_http_client(address.endpoint));
+  auto store = std::make_shared<S3Store>(file_system, options, std::move(address),
+                                         std::move(client), retry_timeout);
   CIDREL_RETURN_IF_ERROR(store->read_credentials());
   return store;
 }

@@ -86,6 +86,10 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::
   return SegmentWriter(std::move(output), directory, first_position);
 }
 
+SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_position) {
+  return {BlockFileWriter::create_in_memory(content, kSegmentFormat), "", first_position};
+}
+
 Status SegmentWriter::append_block(ByteView entries, uint64_t entry_count, bool is_urgent) {
   compressed_.resize(ZSTD_compressBound(entries.size()));
   set_compression_parameters(compressor_.get(), is_urgent);

@@ -50,6 +50,7 @@ class SegmentWriter {
                                       Position first_position, const IoPacing& pacing,
                                       const std::string& reused_path = {},
                                       std::string_view name_suffix = {});
+  static SegmentWriter create_in_memory(Bytes& content, Position first_position);
 
   PositionRange get_range() const { return range_; }
   uint64_t get_raw_bytes() const { return raw_bytes_; }
@@ -81,6 +82,7 @@ class SegmentReader {
                                     PositionRange range);
 
   PositionRange get_range() const { return range_; }
+  const std::vector<SegmentBlock>& get_blocks() const { return blocks_; }
   // Returns entries from `request.from`, which is in the range, up to the end of the segment. A
   // damaged block ends the page; it is an Error if it holds the first entry.
   Result<HistoryPage> read(const HistoryReadRequest& request) const;

@@ -8,6 +8,7 @@ namespace cidrel {
 
 LogId Replica::get_stored_log_id() const {
   const bool is_verified = context_.state != ReplicaState::kDiverged &&
+                           !context_.execution.is_discarding() &&
                            get_epoch(context_.commit_view) == get_epoch(context_.get_view());
   return is_verified ? context_.get_log_id() : LogId{};
 }

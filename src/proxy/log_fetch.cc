@@ -25,12 +25,24 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
       read_history_from_replica(client, replica,
                                 {.from = range_.from + entry_count_,
                                  .max_count = range_.count - entry_count_,
-                                 .max_bytes = static_cast<uint32_t>(remaining_bytes_)});
+                                 .max_bytes = static_cast<uint32_t>(remaining_bytes_),
+                                 .can_wait = false});
   if (!page) {
     CIDREL_PROBE("proxy.log_source_failed");
+    has_failed_ = true;
     if (indicates_absent_entry(page.get_error())) denying_sources_.insert(replica);
     failure_ = fmt::format("replica {}: {}", replica, page.get_error().message);
+    if (page.get_error().error_number == kUnavailableObjectError) {
+      if (entry_count_ > 0) return complete_reply();
+      denying_sources_.insert(replica);
+      archive_failure_ = page.get_error().message;
+    }
     return Outcome::kFailed;
+  }
+  if (page->is_loading) {
+    first_local_position_ = page->oldest_position;
+    if (!has_failed_) failure_ = fmt::format("replica {} waits for the archive", replica);
+    return Outcome::kLoading;
   }
   if (page->is_trimmed) {
     if (entry_count_ > 0) return complete_reply();
@@ -54,12 +66,9 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
   return Outcome::kLagging;
 }
 
-std::optional<Position> LogFetch::find_oldest_position(
-    std::span<const ReplicaIndex> sources) const {
+bool LogFetch::is_denied_by(std::span<const ReplicaIndex> sources) const {
   const auto has_denied = [this](ReplicaIndex source) { return denying_sources_.contains(source); };
-  if (entry_count_ > 0 || sources.empty() || !std::ranges::all_of(sources, has_denied))
-    return std::nullopt;
-  return oldest_position_;
+  return entry_count_ == 0 && !sources.empty() && std::ranges::all_of(sources, has_denied);
 }
 
 bool LogFetch::render_entries(ByteView entries, uint32_t entry_count,

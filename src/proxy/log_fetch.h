@@ -27,6 +27,7 @@ class LogFetch {
   enum class Outcome {
     kComplete,  // take_reply() is ready.
     kLagging,   // The replica has not yet committed the last required entry.
+    kLoading,   // The replica is downloading the entries from the archive.
     kTrimmed,
     kFailed,
   };
@@ -39,10 +40,16 @@ class LogFetch {
 
   Bytes take_reply() { return std::move(reply_); }
   uint32_t get_entry_count() const { return entry_count_; }
-  // Returns the oldest readable position if the range is trimmed. Replicas trim independently, and
-  // one that cannot reach the archive cannot tell, so each of `sources` must have denied the range.
-  std::optional<Position> find_oldest_position(std::span<const ReplicaIndex> sources) const;
-  // The cause of the last kLagging or kFailed.
+  // Whether the range cannot be read. Replicas trim independently, and one that cannot reach the
+  // archive cannot tell, so each of `sources` must have denied it.
+  bool is_denied_by(std::span<const ReplicaIndex> sources) const;
+  // The oldest readable position among the replicas that answered kTrimmed.
+  std::optional<Position> get_oldest_position() const { return oldest_position_; }
+  // Why the archive cannot supply the range, or empty.
+  const std::string& get_archive_failure() const { return archive_failure_; }
+  // After kLoading: the oldest position on that replica's disk.
+  Position get_first_local_position() const { return first_local_position_; }
+  // The cause of the last kLagging, kLoading or kFailed.
   const std::string& get_failure() const { return failure_; }
 
  private:
@@ -55,6 +62,9 @@ class LogFetch {
   Bytes reply_;
   uint32_t entry_count_ = 0;
   std::optional<Position> oldest_position_;
+  Position first_local_position_;
+  std::string archive_failure_;
+  bool has_failed_ = false;
   std::set<ReplicaIndex> denying_sources_;
   std::string failure_ = "no replica is available";
 };

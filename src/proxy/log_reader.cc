@@ -26,6 +26,10 @@ constexpr size_t kMaxPrefetchCount = 12;
 constexpr Duration kFirstRetryDelay = 200us;
 constexpr size_t kMaxRetryDoublings = 8;
 constexpr size_t kAttemptsPerLaggingSource = 6;
+// A download from the archive is polled often at first, and left to another replica after 1.6 s.
+constexpr size_t kPromptLoadingAttempts = 20;
+constexpr size_t kPromptLoadingDoublings = 5;
+constexpr size_t kAttemptsPerLoadingSource = 50;
 constexpr size_t kMaxActiveFetchCount = 4;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
@@ -257,7 +261,14 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
         group->range, group->tail,
         std::clamp<uint64_t>(page_bytes, kMinPageBytes, kMaxHistoryPageBytes));
   }
-  const std::vector<ReplicaIndex> sources = submitter.list_read_sources();
+  std::vector<ReplicaIndex> sources = submitter.list_read_sources();
+  // The nearest replica changes often, and each would download the same blocks.
+  if (group->range.from < first_local_position_) {
+    std::ranges::sort(sources, {}, [&](ReplicaIndex replica) {
+      return std::pair(!submitter.is_reachable(replica),
+                       (replica + kMaxReplicas - archive_source_) % kMaxReplicas);
+    });
+  }
   group->quorum_sources = submitter.has_quorum() ? sources : std::vector<ReplicaIndex>();
   if (sources.empty()) {
     group->outcome = LogFetch::Outcome::kFailed;
@@ -270,7 +281,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
   }
   worker.is_busy = true;
   worker.group = group;
-  worker.source = source;
+  worker.source = group->source = source;
   worker.start_time = now;
   ++active_fetch_count_;
   worker.runner->submit(
@@ -286,6 +297,15 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
 
 void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group) {
   LogFetch& fetch = *group->fetch;
+  const bool is_loading = group->outcome == LogFetch::Outcome::kLoading;
+  const bool is_known_archived = group->range.from < first_local_position_;
+  if (is_loading)
+    first_local_position_ = std::max(first_local_position_, fetch.get_first_local_position());
+  if (is_known_archived ? group->outcome == LogFetch::Outcome::kComplete && group->source_offset > 0
+                        : group->range.from < first_local_position_) {
+    archive_source_ = group->source;
+    group->source_offset = 0;
+  }
   if (group->is_prefetch && group->outcome == LogFetch::Outcome::kComplete) {
     group->reply = fetch.take_reply();
     return;
@@ -293,22 +313,30 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group) {
   if (group->is_prefetch) return drop_prefetch(group);
   if (group->readers.empty()) return;
   const size_t attempt_count = ++group->attempt_count;
-  if (group->outcome != LogFetch::Outcome::kLagging ||
-      attempt_count % kAttemptsPerLaggingSource == 0) {
+  if (is_loading ? attempt_count % kAttemptsPerLoadingSource == 0
+                 : group->outcome != LogFetch::Outcome::kLagging ||
+                       attempt_count % kAttemptsPerLaggingSource == 0) {
     ++group->source_offset;
   }
+  const bool is_denied = fetch.is_denied_by(group->quorum_sources);
   if (group->outcome == LogFetch::Outcome::kComplete) {
     group->reply = fetch.take_reply();
-  } else if (const auto oldest_position = fetch.find_oldest_position(group->quorum_sources)) {
+  } else if (is_denied && fetch.get_oldest_position()) {
     group->reply = encode_error(
         "TRIMMED", fmt::format("the oldest stored position is {}, which is after the requested one",
-                               *oldest_position));
+                               *fetch.get_oldest_position()));
+  } else if (is_denied && !fetch.get_archive_failure().empty()) {
+    group->reply = encode_error("ERR", fmt::format("no replica can read position {}: {}",
+                                                   group->range.from, fetch.get_archive_failure()));
   } else if (now >= group->timeout_time) {
     group->reply = encode_error(
         "TIMEOUT", fmt::format("no replica served position {} within {} ms ({})", group->range.from,
                                options_.request_timeout / 1ms, fetch.get_failure()));
   } else {
-    const size_t doublings = std::min(attempt_count - 1, kMaxRetryDoublings);
+    const size_t doublings =
+        std::min(attempt_count - 1, is_loading && attempt_count < kPromptLoadingAttempts
+                                        ? kPromptLoadingDoublings
+                                        : kMaxRetryDoublings);
     scheduled_groups_.emplace(now + kFirstRetryDelay * (1 << doublings), group);
     return;
   }

@@ -59,6 +59,7 @@ class LogReader {
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
     size_t source_offset = 0;
+    ReplicaIndex source = 0;                   // Of the last attempt.
     std::vector<ReplicaIndex> quorum_sources;  // At the last attempt. Empty without a quorum.
     Bytes reply;
   };
@@ -100,6 +101,9 @@ class LogReader {
   std::multimap<MonotonicTime, GroupPointer> scheduled_groups_;  // By their next attempt.
   std::vector<GroupPointer> fetched_groups_;
   std::deque<GroupPointer> answered_groups_;
+  // Reads before this position come from the archive, and go to `archive_source_` first.
+  Position first_local_position_;
+  ReplicaIndex archive_source_ = 0;
   uint64_t entry_count_ = 0;
   size_t active_fetch_count_ = 0;   // The workers that have a `group`.
   std::array<Worker, 16> workers_;  // An abandoned fetch keeps its thread until its call times out.

@@ -43,6 +43,8 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
   const uint64_t checkpoint_bytes = options.storage.checkpoint_memory_bytes =
       std::clamp(4 * options.storage.checkpoint_interval_bytes, 8 * kMebibyte, 1024 * kMebibyte);
   uint64_t table_record_count = options.dedup.table_record_count;
+  const uint64_t archive_count = options.history.archive.is_enabled() ? 1 : 0;
+  budget.buffer_bytes += archive_count * kArchiveCacheBytes;
   const std::initializer_list<Buffer> buffers = {
       {options.protocol.log_memory_bytes, defaults.protocol.log_memory_bytes, 8 * kMebibyte, 1},
       // A follower uses this share for the batches that it receives while it is behind.
@@ -56,6 +58,8 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
       // The cached tables, the current one and the spare one.
       {table_record_count, defaults.dedup.table_record_count, 1 << 15,
        (options.dedup.cached_table_count + 2) * kBytesPerRecentRecord},
+      {options.history.archive_object_bytes, defaults.history.archive_object_bytes, kMebibyte,
+       archive_count * (kArchiveConnectionCount + 2)},
       {budget.huge_block_cache_bytes, kDefaultHugeBlockCacheBytes, 0, 1}};
 
   uint64_t default_bytes = 0;

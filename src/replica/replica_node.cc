@@ -31,6 +31,10 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
   StorageEnvironment scoped_storage = storage;
   scoped_storage.peers = node->peers_.emplace(storage.peers.get());
+  scoped_storage.get_log_identity = [&node = *node] {
+    const std::scoped_lock lock(node.log_identity_mutex_);
+    return node.log_identity_;
+  };
   CIDREL_ASSIGN_OR_RETURN(node->storage_, ReplicatedStorage::open(scoped_storage, options.storage,
                                                                   options.dedup, options.history));
   node->storage_server_ = std::make_unique<StorageServer>(*node->storage_, environment.wake_owner);
@@ -104,11 +108,20 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   const MonotonicTime protocol_time = replica_->poll(now);
   // With Durability::kMemory, a record is durable as soon as it is appended.
   origin_.set_high_water_mark(wal_->get_durable_sequence());
-  stored_log_id_.store(replica_->get_stored_log_id(), std::memory_order_release);
-  peers_->set_log_id(replica_->get_log_id());
+  publish_log_id();
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
   if (wal_->get_retained_bytes() > max_retained_wal_bytes_) execution_->request_checkpoint();
   return std::min(protocol_time, wal_time);
+}
+
+void ReplicaNode::publish_log_id() {
+  peers_->set_log_id(replica_->get_log_id());
+  const LogId id = replica_->get_stored_log_id();
+  if (id == stored_log_id_.load()) return;
+  stored_log_id_ = id;
+  const std::scoped_lock lock(log_identity_mutex_);
+  log_identity_.reset();
+  if (id != LogId{}) log_identity_ = {get_epoch(replica_->get_status().view), id.value};
 }
 
 void ReplicaNode::receive_storage_events() {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "base/message_sender.h"
 #include "protocol/log_rpc.h"
@@ -81,10 +82,13 @@ class ReplicaNode {
  private:
   ReplicaNode() = default;
   Result<MonotonicTime> run_iteration(ClockReading now);
+  void publish_log_id();
 
   uint64_t max_retained_wal_bytes_ = 0;
   Status fatal_status_;
   std::atomic<LogId> stored_log_id_;
+  std::mutex log_identity_mutex_;
+  std::optional<LogIdentity> log_identity_;  // Of `stored_log_id_`.
   std::optional<LogRpcClient> peers_;
   std::unique_ptr<ReplicatedStorage> storage_;
   std::unique_ptr<StorageServer> storage_server_;

@@ -112,7 +112,8 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
            .replica_count = environment.replica_count,
            .archive_store = environment.archive_store,
            .staging_directory = join_path(join_path(environment.directory, kStagingDirectoryName),
-                                          kHistoryDirectoryName)},
+                                          kHistoryDirectoryName),
+           .get_log_identity = environment.get_log_identity},
           history_options, manifest.summary.position));
   std::unique_ptr<ReplicatedStorage> storage(new ReplicatedStorage(
       environment, options, dedup_options, history_options, std::move(store), std::move(history)));

@@ -33,6 +33,7 @@ struct StorageEnvironment {
   MemoryProbe probe_memory;  // In production, measure_process_memory_space. Empty: unlimited.
   std::shared_ptr<ObjectStore> archive_store;  // See HistoryEnvironment.
   bool keeps_manifest_copy = true;
+  LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
 };
 
 enum class StorageLifecycle {

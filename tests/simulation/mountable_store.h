@@ -13,16 +13,17 @@ class MountableStore final : public ObjectStore {
         mount_point_(create_directory_store(disk, "/" + host_name, host_name)) {}
 
   std::string get_location() const override { return shared_->get_location(); }
-  Status put_object(const std::string& key, ByteView content, const IoPacing& pacing) override {
-    return get_store().put_object(key, content, pacing);
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
+    return get_store().put_object(key, content, runner);
   }
-  Result<Bytes> get_object(const std::string& key, const IoPacing& pacing) override {
-    return get_store().get_object(key, pacing);
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    return get_store().get_object(key, range, runner);
   }
   Result<std::vector<std::string>> list_keys(const std::string& prefix,
-                                             const std::string& start_after,
-                                             size_t max_count) override {
-    return get_store().list_keys(prefix, start_after, max_count);
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
+    return get_store().list_keys(prefix, start_after, max_count, runner);
   }
   Status check_prefix(const std::string& prefix) override {
     return get_store().check_prefix(prefix);

@@ -31,8 +31,9 @@ class BackupTest : public testing::Test, public StorageHarness {
   Result<StateSummary> restore_source(const RestoreSource& source, std::string cluster_id = "new",
                                       ByteView key = kRequestIdKey) {
     const DirectoryIdentity identity{std::move(cluster_id), 0, 3};
-    return restore_data_directory(file_system, source,
-                                  {"/restored", identity, ledger, Bytes(key), options, 7});
+    return restore_data_directory(
+        file_system, source,
+        {"/restored", identity, ledger, Bytes(key), options, scheduler.get_random().draw_bits()});
   }
   Result<VerificationReport> verify_directory(const std::string& path) {
     CIDREL_ASSIGN_OR_RETURN(const StoredState state, identify_stored_state(file_system, path));
@@ -143,7 +144,11 @@ TEST_F(BackupTest, InterruptedRestoreNeverFoundsAReplicaWithPartOfTheState) {
     if (restore_source(source)) break;
     file_system.lose_power();
     file_system.restart();
-    if (!claim_data_directory(file_system, "/restored", {"new", 0, 3})) continue;
+    if (!claim_data_directory(file_system, "/restored", {"new", 0, 3})) {
+      const Result<StateSummary> resumed = restore_source(source);
+      ASSERT_TRUE(resumed) << resumed.get_error().message;
+      ASSERT_EQ(verify_directory("/restored")->history, (PositionRange{{1}, reference.get_tail()}));
+    }
     // The directory is then either empty or whole.
     const Result<Manifest> manifest = read_manifest(file_system, "/restored/checkpoint");
     if (manifest) {

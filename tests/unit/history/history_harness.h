@@ -45,6 +45,7 @@ class HistoryHarness {
     simulation::SimulatedTaskRunnerFactory runners;
     std::unique_ptr<History> history;
     Position checkpoint_position;
+    LogIdentity log;
     Status status;
   };
 
@@ -71,7 +72,8 @@ class HistoryHarness {
     CIDREL_ASSIGN_OR_RETURN(
         replica.history,
         History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
-                       static_cast<uint32_t>(replicas.size()), archive_store},
+                       static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
+                       [&replica] { return replica.log; }},
                       options, replica.checkpoint_position));
     replica.history->register_methods(servers.get_server(index));
     return {};

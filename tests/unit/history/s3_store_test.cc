@@ -82,7 +82,7 @@ TEST_F(S3StoreTest, ShutdownInterruptsRequestToSilentServer) {
                                               {boost::asio::ip::address_v4::loopback(), 0});
   const auto store =
       *create_store(fmt::format("http://127.0.0.1:{}/bucket", server.local_endpoint().port()));
-  EXPECT_THAT(store->get_object("key", {&runner}).get_error().message,
+  EXPECT_THAT(store->get_object("key", {}, &runner).get_error().message,
               HasSubstr("/bucket/key failed: Operation canceled"));
 }
 

@@ -1,0 +1,53 @@
+# The archive at peak
+
+## The problem
+
+One thread uploaded a whole segment, downloaded it again and compared it, on a new connection each time. A store that gives
+a connection 88 MB/s then allows at most 44 MB/s. Readers shared a cache of two whole segments, and waited for the store
+on the RPC threads that also serve the tail. Against a mock store on loopback, release 0.1.0 showed:
+
+| Case | 0.1.0 | Now |
+|---|---|---|
+| Bytes that three readers download, for each that they read (4 MB segments) | 5.6 | 1.09 |
+| A tail read while 40 readers wait for a silent store | Over 9 s | Answered |
+| `verify` when every second request gets 503 | Fails | Passes |
+| A frozen object | `TIMEOUT`, which clients retry | `ERR` |
+| Archiving after `accept-loss` | Stops until objects are moved by hand | Continues |
+
+## Uploads
+
+An object of 8 MiB that compresses to 5.6 MB costs two requests of 30 ms and two transfers of 64 ms. So 8 connections
+allow 240 MB/s before any CPU time. Two runs on a busy machine gave 105 and 106 MB/s, or 830,000 entries/s, against the
+600,000 that were the goal. A third gave 250,000, because the shared disk took no more than that.
+
+| Option | Verdict |
+|---|---|
+| Multipart uploads of large objects | No gaps between objects, but a crash leaves billed parts, and a directory gains nothing. Not built |
+| Trusting the upload's checksum | Halves the traffic, but the comparison also finds another log's entries. Not built |
+| Each replica uploads a share | Needs agreed boundaries, and a dead replica leaves a gap in every round. Not built |
+| **Small objects on 8 threads, in rounds** | Chosen |
+
+A round either compares or uploads, so nothing is uploaded behind an object that has not been compared. Objects are built in
+memory from the entries, so they depend neither on free disk space nor on the local format. The cost is that a crash can
+leave a gap before the newest objects. I considered hiding gaps near the end from `verify`, but that would hide lost objects
+too. It waits 3 s instead.
+
+## Reads
+
+A larger cache of whole objects would still cost 8 MiB for a read of one page. So a replica fetches the index, and then the
+blocks. It reads ahead by half of what was read in sequence, which bounds the waste. The proxy keeps archive reads on one
+replica, since the nearest one changes with every measurement.
+
+More threads would only move the number of readers at which the tail stalls. Now a replica answers "loading" at once, and
+the proxy asks again. `restore` and `verify` use one connection, and read 220,000 entries/s.
+
+## Accepted losses
+
+Deleting the abandoned objects would need a further permission, fails under Object Lock, and destroys their last copy. A
+directory for each log would make every reader need the lineage. A fork object needs neither: its name says from which
+position a new directory counts. It is written at the first upload, when everything before has been compared. Written at
+once, by a replica with an empty disk, it could hide entries that the others have already trimmed.
+
+## What only a real server showed
+
+SeaweedFS answers 400 to a `max-keys` of 100,000, which the mock accepted. I first blamed `start-after`, wrongly.

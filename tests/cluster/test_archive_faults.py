@@ -1,0 +1,220 @@
+"""The archive in a store that is slow, fails, falls silent, or loses objects."""
+
+import concurrent.futures
+import itertools
+import re
+import threading
+
+import pytest
+import redis
+from harness import run_cidrel, wait_until
+from mock_s3 import MockS3, make_error
+from test_archive import (PAYLOAD_BYTES, RETENTION_OPTIONS, append_entries, check_log,
+                          create_payload)
+from test_backup import copy_key, create_restore_target
+from test_log_identity import accept_loss, read_request_ids, replace_disks, wait_for_position
+from test_log_identity import append_entries as append_named_entries
+
+
+@pytest.fixture
+def store():
+    with MockS3() as server:
+        yield server
+
+
+@pytest.fixture
+def start_archiving_cluster(store, start_cluster, tmp_path):
+    credentials_path = tmp_path / "credentials"
+    credentials_path.write_text("aws_access_key_id = test\naws_secret_access_key = test\n")
+    return lambda *arguments: start_cluster(
+        *(arguments or RETENTION_OPTIONS), "--set", f"log.archive_s3_url={store.url}",
+        "--set", f"log.archive_s3_credentials_file={credentials_path}")
+
+
+def wait_for_trim(cluster, position):
+    wait_until(lambda: all(cluster.get_metric(name, "history_first_position") > position
+                           for name in cluster.list_node_names("replicas")), timeout=120)
+
+
+def parse_range(key):
+    last, first = re.search(r"(\d+)-(\d+)\.segment", key).groups()
+    return range(int(first), int(last) + 1)
+
+
+def find_keys(store, position):
+    return [key for key in list(store.objects) if position in parse_range(key)]
+
+
+def test_transient_errors_are_retried_and_a_restore_resumes(start_archiving_cluster, start_cluster,
+                                                            store):
+    counters = {}
+
+    def fail_every_second_request(method, key):
+        count = next(counters.setdefault((method, key), itertools.count()))
+        return make_error(503, "SlowDown") if count % 2 == 0 else None
+
+    store.intercept_request = fail_every_second_request
+    source = start_archiving_cluster()
+    append_entries(source, 1, 1500)
+    wait_for_trim(source, 1000)
+    source.stop()
+    assert "positions 1 to" in run_cidrel("verify", "--archive-of", source.config_path).stdout
+
+    target = create_restore_target(start_cluster)
+
+    def restore_replica(name, position=1000):
+        return target.run_with_config("restore", "--name", name, "--position", position,
+                                      "--archive-of", source.config_path, check=False)
+
+    expected_output = restore_replica("replica-0").stdout
+    assert "through position 1000" in expected_output
+    denied_keys = find_keys(store, 900)
+    store.intercept_request = lambda _, key: key in denied_keys and make_error(403, "ExpiredToken")
+    assert "ExpiredToken" in restore_replica("replica-1").stderr
+    store.clear_faults()
+    assert "another restore" in restore_replica("replica-1", 999).stderr
+    store.downloads.clear()
+    assert restore_replica("replica-1").stdout == expected_output.replace("replica-0", "replica-1")
+    assert not {key for key, _ in store.downloads} & set(find_keys(store, 300))
+
+    restore_replica("replica-2").check_returncode()
+    target.start()
+    target.stop_node("replica-2")
+    check_log(target, 1, 1000)
+
+
+def test_three_readers_download_at_most_twice_what_they_read(start_archiving_cluster, store):
+    cluster = start_archiving_cluster("--replicas", 3, "--proxies", 1,
+                                      "--set", "log.retention_bytes=16000000")
+    for first in range(1, 26000, 2000):
+        append_entries(cluster, first, first + 1999)
+    wait_for_trim(cluster, 14000)
+    store.latency_s = 0.03
+    store.downloads.clear()
+
+    def read_entries(first, page_size):
+        client = cluster.connect_client()
+        position = first
+        while position < first + 1500:
+            for entry in client.execute_command("LOG.READ", position, page_size):
+                assert entry[1][2] == create_payload(position)
+                position += 1
+        return position - first
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        entry_count = sum(pool.map(read_entries, (1000, 5000, 10000), (50, 300, 1000)))
+    downloaded_bytes = sum(size for key, size in store.downloads if parse_range(key)[0] <= 14000)
+    print(f"downloaded {downloaded_bytes / (entry_count * PAYLOAD_BYTES):.2f} times the payloads")
+    assert downloaded_bytes <= 2 * entry_count * PAYLOAD_BYTES
+
+
+def test_silent_store_delays_only_readers_of_archived_positions(start_archiving_cluster, store):
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "proxy.request_timeout_ms=50000")
+    append_entries(cluster, 1, 1500)
+    wait_for_trim(cluster, 1000)
+    is_answering = threading.Event()
+    held_keys = []
+
+    def hold_request(_, key):
+        held_keys.append(key)
+        is_answering.wait()
+
+    store.intercept_request = hold_request
+    positions = range(1, 1000, 25)
+    connections = [redis.Connection("127.0.0.1", cluster.get_client_port(), socket_timeout=60)
+                   for _ in positions]
+    try:
+        for connection, position in zip(connections, positions):
+            connection.send_command("LOG.READ", position, 1)
+        wait_until(lambda: len(held_keys) >= 4)
+        # A read that waited behind the store would take at least the 10 s of one request's timeout.
+        client = cluster.connect_client(socket_timeout=9)
+        for position in range(1480, 1501):
+            assert client.execute_command("LOG.READ", position, 1)[0][0] == position
+    finally:
+        is_answering.set()
+    for connection, position in zip(connections, positions):
+        assert connection.read_response()[0][1][2] == create_payload(position)
+
+
+def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, store):
+    cluster = start_archiving_cluster()
+    append_entries(cluster, 1, 1500)
+    wait_for_trim(cluster, 1000)
+    client = cluster.connect_client()
+    frozen_keys = find_keys(store, 300)
+    store.intercept_request = \
+        lambda _, key: key in frozen_keys and make_error(403, "InvalidObjectState")
+    for key in find_keys(store, 1) + find_keys(store, 600):
+        del store.objects[key]
+    # redis-py removes the code ERR.
+    for position, message in ((1, "^TRIMMED"), (300, "^no replica can read.*InvalidObjectState"),
+                              (600, "^no replica can read.*missing from the archive")):
+        with pytest.raises(redis.ResponseError, match=message):
+            client.execute_command("LOG.READ", position, 1)
+    assert client.execute_command("LOG.READ", 900, 1)[0][0] == 900
+
+    store.intercept_request = lambda method, _: method == "PUT" and make_error(403, "AccessDenied")
+    store.objects.clear()
+    with pytest.raises(redis.ResponseError, match="^TRIMMED"):
+        client.execute_command("LOG.READ", 450, 1)
+
+
+def test_kill_in_the_middle_of_parallel_uploads_loses_nothing(start_archiving_cluster, store):
+    is_killed = threading.Event()
+
+    def hold_one_upload(method, key):
+        if method == "PUT" and 200 in parse_range(key):
+            is_killed.wait()
+            return make_error(400, "IncompleteBody")
+        return None
+
+    store.intercept_request = lambda *_: make_error(403, "AccessDenied")
+    cluster = start_archiving_cluster()
+    names = cluster.list_node_names("replicas")
+    append_entries(cluster, 1, 1500)
+    store.intercept_request = hold_one_upload
+    try:
+        wait_until(lambda: any(parse_range(key)[0] > 200 for key in list(store.objects)))
+        assert all(cluster.get_metric(name, "history_first_position") <= 200 for name in names)
+        cluster.kill_nodes(*names)
+    finally:
+        is_killed.set()
+    assert not find_keys(store, 200)
+    store.clear_faults()
+    cluster.start()
+    append_entries(cluster, 1501, 1600)
+    wait_for_trim(cluster, 1000)
+    check_log(cluster, 1, 1600)
+    assert "positions 1 to" in run_cidrel("verify", "--archive-of", cluster.config_path).stdout
+
+
+def test_accepted_loss_replaces_the_archived_entries(start_archiving_cluster, start_cluster, store):
+    cluster = start_archiving_cluster("--replicas", 3, "--proxies", 1,
+                                      "--set", "log.segment_bytes=65536")
+    request_ids = append_named_entries(cluster, "kept", 100)
+    wait_for_position(cluster, 100, "replica-2")
+    cluster.stop_node("replica-2")
+    append_named_entries(cluster, "lost", 3000)
+    backup = cluster.directory / "backup"
+    cluster.run_with_config("backup", "--to", backup)
+    wait_until(lambda: find_keys(store, 2500))
+    replace_disks(cluster, "replica-0", "replica-1")
+    cluster.start_node("replica-2")
+    cluster.get_node_status("replica-2")
+    accept_loss(cluster)
+    request_ids += append_named_entries(cluster, "new", 1400)
+    wait_for_position(cluster, 1500, "replica-0")
+    wait_until(lambda: cluster.get_metric("replica-0", "history_unarchived_entries") <= 500)
+
+    output = run_cidrel("verify", "--archive-of", cluster.config_path).stdout
+    assert 1000 <= int(re.search(r"positions 1 to (\d+)", output)[1]) <= 1500
+    target = create_restore_target(start_cluster)
+    copy_key(backup / "request-id.key", target)
+    arguments = ("restore", "--archive-of", cluster.config_path, "--position", 1000,
+                 *(f"--name=replica-{index}" for index in range(3)))
+    assert "different logs" in target.run_with_config(*arguments, "--from", backup,
+                                                      check=False).stderr
+    target.run_with_config(*arguments)
+    target.start()
+    assert read_request_ids(target) == request_ids[:1000]

@@ -1,0 +1,172 @@
+// The archive against stores with a cost, a past, other users, or a certificate.
+
+#include <gmock/gmock.h>
+#include <openssl/pem.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <future>
+
+#include "disk/posix_file_system.h"
+#include "history/http_client.h"
+#include "support/metric_table.h"
+#include "support/temporary_directory.h"
+#include "support/tls_certificate.h"
+#include "unit/history/history_harness.h"
+
+namespace cidrel {
+namespace {
+
+// Sizes are 1,024 times smaller than in production, as are the harness's objects.
+constexpr uint64_t kScale = 1024;
+
+class SlowStore final : public ObjectStore {
+ public:
+  explicit SlowStore(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
+
+  std::string get_location() const override { return store_->get_location(); }
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
+    delay_request(runner, content.size());
+    return store_->put_object(key, content, runner);
+  }
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    Result<ObjectPart> part = store_->get_object(key, range, runner);
+    delay_request(runner, part ? part->content.size() : 0);
+    return part;
+  }
+  Result<std::vector<std::string>> list_keys(const std::string& prefix,
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
+    delay_request(runner, 0);
+    return store_->list_keys(prefix, start_after, max_count, runner);
+  }
+
+ private:
+  static void delay_request(TaskRunner* runner, uint64_t byte_count) {
+    if (runner == nullptr) return;
+    runner->pause_for(30ms + std::chrono::microseconds(byte_count * kScale / 88));
+  }
+
+  std::shared_ptr<ObjectStore> store_;
+};
+
+class ArchiveStoreTest : public testing::Test, protected HistoryHarness {
+ protected:
+  double get_metric(ReplicaIndex index, const std::string& name) {
+    return collect_metric_table(*replicas[index].history).at(name);
+  }
+  bool wait_for_archive(ReplicaIndex index) {
+    return wait_until([&] { return get_metric(index, "history_unarchived_entries") == 0; });
+  }
+};
+
+TEST_F(ArchiveStoreTest, UploadsAndComparesTwiceThePeakRate) {
+  constexpr double kPeakBytesPerSecond = 300'000 * 230;
+  for (const ReplicaIndex index : {0, 1})
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 2000));
+  enable_archive();
+  archive_store = std::make_shared<SlowStore>(archive_store);
+  for (const ReplicaIndex index : {0, 1}) {
+    const MonotonicTime start = scheduler.get_time();
+    ASSERT_TRUE(open_replica(index) && wait_for_archive(index));
+    EXPECT_GT(get_metric(0, "history_uploaded_bytes_total") * kScale /
+                  convert_to_seconds(scheduler.get_time() - start),
+              2 * kPeakBytesPerSecond);
+  }
+  EXPECT_EQ(get_metric(1, "history_uploaded_bytes_total"), 0);
+}
+
+TEST_F(ArchiveStoreTest, ForkHidesTheEntriesThatAnAcceptedLossGaveUp) {
+  options.retention_bytes = 40 << 10;
+  enable_archive();
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000) && wait_for_archive(0));
+  replicas[1].log = {.epoch = 1, .id = 7};
+  ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 333) && commit_checkpoint(1, 2000, 1));
+  ASSERT_TRUE(wait_for_archive(1) &&
+              wait_until([&] { return get_first_local_position(1) > 1000; }));
+
+  // Neither the earlier log nor an unrelated one of the same epoch can add to the archive.
+  const simulation::DiskImage image = archive_disk.copy_image();
+  replicas[2].log = {.epoch = 1, .id = 8};
+  ASSERT_TRUE(commit_checkpoint(0, 4000) && open_replica(2) && commit_checkpoint(2, 500, 2));
+  run_for(200ms);
+  EXPECT_EQ(archive_disk.copy_image().files, image.files);
+  for (const ReplicaIndex index : {0, 2})
+    EXPECT_EQ(get_metric(index, "history_archive_failing"), 1);
+
+  const HistorySource archive = *open_history_archive(archive_disk, {"/archive"}, "cluster");
+  EXPECT_EQ(*verify_history(archive), (PositionRange{{1}, {2000}}));
+  for (const HistorySource& source : {archive, get_source(1)}) {
+    EXPECT_TRUE(check_entries(source, {{1}, {333}}));
+    EXPECT_TRUE(check_entries(source, {{334}, {2000}}, 1));
+  }
+}
+
+TEST(DirectoryStoreTest, IsSharedWithExactlyThoseWhoMayWriteToIt) {
+  const auto file_system = create_posix_file_system();
+  for (const auto& [directory_mode, expected_mode] :
+       std::map<mode_t, mode_t>{{0755, 0600}, {0775, 0640}, {01777, 0644}}) {
+    const TemporaryDirectory directory;
+    ASSERT_EQ(chmod(directory.get_path().c_str(), directory_mode), 0);
+    const auto store = create_directory_store(*file_system, directory.get_path(), "writer");
+    // These calls have an effect only for root.
+    const bool is_shared = expected_mode != 0600;
+    if (is_shared) setfsuid(60001);
+    EXPECT_TRUE(store->put_object("cluster/0/a.segment", "a", nullptr));
+    if (is_shared) setfsuid(60002);
+    EXPECT_TRUE(store->put_object("cluster/0/b.segment", "b", nullptr));
+    EXPECT_TRUE(store->get_object("cluster/0/a.segment", {}, nullptr));
+    setfsuid(geteuid());
+    struct stat status{};
+    ASSERT_EQ(stat(join_path(directory.get_path(), "cluster/0/a.segment").c_str(), &status), 0);
+    EXPECT_EQ(status.st_mode & 0777, expected_mode);
+  }
+}
+
+TEST(HttpClientTest, TrustsTheFirstSystemBundleThatExists) {
+  const std::shared_ptr<SSL_CTX> tls_context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  install_self_signed_certificate(tls_context.get());
+  X509* certificate = SSL_CTX_get0_certificate(tls_context.get());
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>("localhost"), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(certificate));
+  X509_gmtime_adj(X509_getm_notAfter(certificate), 3600);
+  X509_sign(certificate, SSL_CTX_get0_privatekey(tls_context.get()), nullptr);
+  const TemporaryDirectory directory;
+  const std::string bundle_path = join_path(directory.get_path(), "bundle.pem");
+  PEM_write_bio_X509(std::shared_ptr<BIO>(BIO_new_file(bundle_path.c_str(), "w"), BIO_free).get(),
+                     certificate);
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs.
+  unsetenv("SSL_CERT_FILE");
+  unsetenv("SSL_CERT_DIR");
+  // NOLINTEND(concurrency-mt-unsafe)
+
+  boost::asio::io_context context;
+  boost::asio::ip::tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
+  const auto send_request = [&](std::vector<std::string> system_ca_files) {
+    const auto server = std::async(std::launch::async, [&] {
+      auto socket = acceptor.accept();
+      const std::shared_ptr<SSL> session(SSL_new(tls_context.get()), SSL_free);
+      SSL_set_fd(session.get(), socket.native_handle());
+      std::array<char, 1024> request{};
+      if (SSL_accept(session.get()) != 1 ||
+          SSL_read(session.get(), request.data(), request.size()) <= 0)
+        return;
+      constexpr ByteView kResponse = "HTTP/1.1 204 No Content\r\n\r\n";
+      SSL_write(session.get(), kResponse.data(), kResponse.size());
+    });
+    const auto client =
+        *create_http_client({true, "localhost", std::to_string(acceptor.local_endpoint().port()),
+                             "", std::move(system_ca_files)});
+    return client->send_request({"GET", "/"}, [] { return true; });
+  };
+  EXPECT_EQ(send_request({bundle_path + ".absent", bundle_path})->status, 204);
+  const Error error = send_request({bundle_path + ".absent"}).get_error();
+  EXPECT_THAT(error.message, testing::HasSubstr("certificate verify failed"));
+  EXPECT_NE(error.error_number, EAGAIN);
+}
+
+}  // namespace
+}  // namespace cidrel
