@@ -23,19 +23,6 @@ constexpr Duration kResendPausePerByte = 40ns;
 constexpr Duration kVoteTimeout = 40ms;
 // 250 KB/s. If commits wait for a follower that catches up, more would take its bandwidth.
 constexpr Duration kVoteTimeoutPerByte = 4us;
-// Beyond this many batches in flight, the cluster is stalled or far away, and the spacing grows so
-// that the backlog consists of few large batches.
-constexpr size_t kUnpacedBatchCount = 32;
-constexpr Duration kSpacingPerPendingBatch = 4us;
-constexpr Duration kMaxBacklogSpacing = 1ms;
-// Random loss must not starve a proxy. This is 14 ms of the busiest proxy's peak load.
-constexpr uint64_t kMinWindowBytes = 128 << 10;
-constexpr uint64_t kMinBatchesPerWindow = 4;
-// The window grows by this fraction of the answered bytes.
-constexpr uint64_t kWindowGrowthDivisor = 8;
-// Wake-ups and polling threads cause this much queueing delay at any load.
-constexpr Duration kNormalQueueingDelay = 100us;
-constexpr Duration kMaxSpacing = 5ms;
 // After an overdue commit, batches go to the replicas outside a designated quorum for this long.
 constexpr Duration kOverduePeriod = 10ms;
 
@@ -50,7 +37,6 @@ Submitter::Submitter(uint32_t replica_count, uint64_t incarnation, const Protoco
       listener_(listener),
       monitor_(quorums_, options.leader_timeout),
       now_(now),
-      window_bytes_(options.max_in_flight_bytes),
       last_submit_time_(now.monotonic - kBusyPeriod),
       last_probe_time_(now.monotonic - kIdleProbeInterval) {}
 
@@ -58,28 +44,9 @@ bool Submitter::has_leader() const {
   return leader_receive_time_ > now_.monotonic - kLeaderTimeout;
 }
 
-// Fewer and larger batches relieve whatever is saturated on the path to the leader. A command waits
-// half the spacing, so a spacing as long as the queueing delay costs at most half of what it can
-// save.
-Duration Submitter::get_spacing() const {
-  return std::clamp(monitor_.get_queueing_delay(get_leader()) - kNormalQueueingDelay, 0ns,
-                    kMaxSpacing);
-}
-
-MonotonicTime Submitter::get_next_submit_time() const {
-  if (!has_leader() || pending_bytes_ >= options_.max_in_flight_bytes ||
-      unanswered_bytes_ >= window_bytes_) {
-    return kNever;
-  }
-  const auto excess_count =
-      static_cast<int64_t>(std::max(pending_.size(), kUnpacedBatchCount) - kUnpacedBatchCount);
-  return last_submit_time_ + get_spacing() +
-         std::min(excess_count * kSpacingPerPendingBatch, kMaxBacklogSpacing);
-}
-
-uint64_t Submitter::get_target_batch_bytes() const {
-  return window_bytes_ < options_.max_in_flight_bytes ? window_bytes_ / kMinBatchesPerWindow
-                                                      : kMaxPayloadBytes;
+SubmitLoad Submitter::get_load() const {
+  return {has_leader(), pending_bytes_, pending_.size(), monitor_.get_queueing_delay(get_leader()),
+          last_submit_time_};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload) {
@@ -90,7 +57,6 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload) {
   batch.payload = payload;
   batch.submit_time = now.monotonic;
   batch.follows_slow_commit = was_last_commit_slow_;
-  unanswered_bytes_ += payload.size();
   pending_bytes_ += payload.size();
   stamp_and_send(last_sequence_, batch);
   return last_sequence_;
@@ -102,7 +68,6 @@ void Submitter::abandon(uint64_t sequence) {
 
 Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
   pending_bytes_ -= batch->second.payload.size();
-  if (!batch->second.tracker.has_result()) unanswered_bytes_ -= batch->second.payload.size();
   return pending_.erase(batch);
 }
 
@@ -207,7 +172,6 @@ void Submitter::enter_view(View view) {
   commit_point_ = {};
   relay_.reset();
   responder_ = get_leader();
-  unanswered_bytes_ = pending_bytes_;
   for (auto& [sequence, batch] : pending_) {
     CIDREL_PROBE("protocol.batch_resent_in_new_view");
     batch.tracker = {};
@@ -235,9 +199,6 @@ void Submitter::record_evidence(const Reply& reply) {
     if (found == pending_.end()) continue;
     PendingBatch& batch = found->second;
     if (!batch.tracker.has_result()) {
-      unanswered_bytes_ -= batch.payload.size();
-      window_bytes_ = std::min(window_bytes_ + batch.payload.size() / kWindowGrowthDivisor,
-                               options_.max_in_flight_bytes);
       result_histogram_.record(now_.monotonic - batch.submit_time);
       batch.timer.reset(now_.monotonic + commit_latency_.get_high_quantile() + 200us);
       next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
@@ -300,13 +261,6 @@ void Submitter::note_answered(MonotonicTime send_time,
   if (std::exchange(awaits_answer_, false)) next_resend_time_ = now_.monotonic;
 }
 
-// The losses of one round trip halve the window once.
-void Submitter::shrink_window(const PendingBatch& lost_batch) {
-  if (lost_batch.send_time < last_shrink_time_) return;
-  last_shrink_time_ = now_.monotonic;
-  window_bytes_ = std::max(std::min(window_bytes_, unanswered_bytes_) / 2, kMinWindowBytes);
-}
-
 // A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
 // would slow that replica further. It sends a probe, whose answer tells the two apart.
 void Submitter::resend_overdue_batches() {
@@ -332,7 +286,7 @@ void Submitter::resend_overdue_batches() {
             hold_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
     const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
     if (is_lost && (!has_result || lacks_votes)) {
-      if (!has_result) shrink_window(batch);
+      if (!has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       if (batch.responder.value_or(get_leader()) != get_leader()) {
         CIDREL_PROBE("protocol.responder_bypassed");
@@ -430,8 +384,6 @@ void Submitter::report_metrics(MetricSink& sink) const {
                  responder_);
   sink.add_gauge({"proxy_uses_relay", "1 while the leader is reached through a follower."},
                  relay_ ? 1 : 0);
-  sink.add_gauge({"proxy_batch_spacing_seconds", "Least time between two batches."},
-                 convert_to_seconds(get_spacing()));
   sink.add_gauge({"proxy_in_flight_batches", "Batches submitted and not yet committed."},
                  static_cast<double>(pending_.size()));
   sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},

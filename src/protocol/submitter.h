@@ -19,6 +19,19 @@ class CommitListener {
   virtual ~CommitListener() = default;
   // Called at most once for each batch. It must not call Submitter::submit or Submitter::abandon.
   virtual void handle_commit(uint64_t sequence, ByteView results, CommitPath path) = 0;
+  // A batch that was sent at `send_time`, or its result, is lost. The submitter sends it again.
+  virtual void handle_loss(MonotonicTime /*send_time*/, uint64_t /*pending_bytes*/) {}
+};
+
+// What flow control needs to know.
+struct SubmitLoad {
+  // A leader has answered recently. Otherwise the known position is too old for a new batch.
+  bool has_leader = false;
+  // Of the batches that have neither committed nor been abandoned.
+  uint64_t pending_bytes = 0;
+  uint64_t pending_count = 0;
+  Duration queueing_delay{};  // On the path to the leader.
+  MonotonicTime last_submit_time;
 };
 
 // The proxy's half of the protocol: a deterministic state machine with no system call, thread or
@@ -30,14 +43,7 @@ class Submitter {
   Submitter(uint32_t replica_count, uint64_t incarnation, const ProtocolOptions& options,
             MessageSender& sender, CommitListener& listener, ClockReading now);
 
-  // The earliest time for the next batch. It is kNever while too much is in flight, and while no
-  // leader has answered recently, because the known position would be stale.
-  MonotonicTime get_next_submit_time() const;
-  // The size at which a batch should end. Losses lower it: a batch arrives only once each of its
-  // datagrams has, and several small ones recover at the same time.
-  uint64_t get_target_batch_bytes() const;
-  // The payloads of the batches that have neither committed nor been abandoned.
-  uint64_t get_pending_bytes() const { return pending_bytes_; }
+  SubmitLoad get_load() const;
   // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.
   uint64_t submit(ClockReading now, ByteView payload);
   // Stops resending the batch and waiting for it. It may still commit.
@@ -83,7 +89,6 @@ class Submitter {
 
   ReplicaIndex get_leader() const { return quorums_.get_leader(view_); }
   bool has_leader() const;
-  Duration get_spacing() const;
   // Chooses the batch's path for this view, and sends it.
   void stamp_and_send(uint64_t sequence, PendingBatch& batch);
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
@@ -96,7 +101,6 @@ class Submitter {
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
   void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_held_sequence);
-  void shrink_window(const PendingBatch& lost_batch);
   void resend_overdue_batches();
   void send_probes();
   void send_probe(ReplicaMask destinations, bool needs_sync);
@@ -126,10 +130,6 @@ class Submitter {
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
   uint64_t pending_bytes_ = 0;
-  // Congestion control: the bytes without a result from the leader, and the bound on them.
-  uint64_t unanswered_bytes_ = 0;
-  uint64_t window_bytes_;
-  MonotonicTime last_shrink_time_;
   MonotonicTime last_submit_time_;
   MonotonicTime last_probe_time_;
   MonotonicTime next_resend_time_ = kNever;

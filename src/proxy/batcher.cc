@@ -47,11 +47,12 @@ void insert_in_order(Connection& connection, Request& request) {
 }  // namespace
 
 Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
-                 const CommandTable& commands, ConnectionTable& connections,
+                 const CommandTable& commands, ConnectionTable& connections, FlowController& flow,
                  TailHandler tail_handler)
     : request_timeout_(options.request_timeout),
       commands_(commands),
       connections_(connections),
+      flow_(flow),
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
       last_stream_id_(first_stream_id) {}
@@ -74,8 +75,7 @@ void Batcher::note_input_end(const Connection& connection) {
 }
 
 void Batcher::note_timeout(const Request& request) {
-  admission_.note_timeout(now_, request.arrival_time,
-                          find_batch(request.batch_sequence)->submit_time);
+  flow_.note_timeout(now_, request.arrival_time, find_batch(request.batch_sequence)->submit_time);
 }
 
 void Batcher::detach_connection(Connection& connection) {
@@ -90,8 +90,8 @@ void Batcher::update_readiness(Connection& connection) {
                         !connection.queued_requests.empty() && !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
   if (is_ready) {
-    // The limit serves the back first, where a backlog of old commands would starve new ones.
-    const bool is_older = admission_.is_limited() && ready_count_ > 0 &&
+    // The back is then served first, where a backlog of old commands would starve new ones.
+    const bool is_older = flow_.prefers_newest_commands() && ready_count_ > 0 &&
                           connection.queued_requests.front().arrival_time <
                               ready_connections_.back().queued_requests.front().arrival_time;
     ready_connections_.insert(is_older ? ready_connections_.begin() : ready_connections_.end(),
@@ -114,21 +114,17 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
     connection.backoff_hook.unlink();
     update_readiness(connection);
   }
-  admission_.update(now_, ready_count_ > 0, submitter.get_pending_bytes());
-  return get_next_submit_time(submitter) <= now_ && submit_batch(now, submitter);
-}
-
-MonotonicTime Batcher::get_next_submit_time(const Submitter& submitter) const {
-  return ready_count_ > 0 && admission_.get_free_bytes(submitter.get_pending_bytes()) > 0
-             ? submitter.get_next_submit_time()
-             : kNever;
+  const SubmitLoad load = submitter.get_load();
+  flow_.update_window(now_, ready_count_ > 0, load);
+  return ready_count_ > 0 && flow_.get_next_submit_time(load) <= now_ &&
+         submit_batch(now, submitter);
 }
 
 MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
   if (unanswered_requests_.empty()) return kNever;
   return std::min(
       {unanswered_requests_.front().arrival_time + request_timeout_,
-       get_next_submit_time(submitter),
+       ready_count_ > 0 ? flow_.get_next_submit_time(submitter.get_load()) : kNever,
        backoff_connections_.empty() ? kNever : backoff_connections_.begin()->backoff_end_time});
 }
 
@@ -138,15 +134,12 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
   RequestQueue requests;
-  const size_t end_size = builder_.get_payload_size() +
-                          std::min(admission_.get_free_bytes(submitter.get_pending_bytes()),
-                                   submitter.get_target_batch_bytes());
+  const size_t end_size = builder_.get_payload_size() + flow_.get_target_batch_bytes();
   const size_t byte_quota =
       std::max(kMinByteQuota, std::min(end_size, kMaxPayloadBytes) / ready_count_);
   while (ready_count_ > 0 && builder_.get_payload_size() < end_size) {
-    // The clients that have waited longest would time out before their replies.
     Connection& connection =
-        admission_.is_limited() ? ready_connections_.back() : ready_connections_.front();
+        flow_.prefers_newest_commands() ? ready_connections_.back() : ready_connections_.front();
     if (!take_requests(connection, byte_quota, requests)) break;
   }
   if (requests.empty()) return false;
@@ -252,7 +245,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   if (batch == nullptr || batch->requests.empty()) return;
   commit_counts_[static_cast<size_t>(path)] += batch->command_count;
   commit_latency_.record(now_ - batch->submit_time, batch->command_count);
-  admission_.note_commit(batch->payload_bytes, now_ - batch->submit_time);
+  flow_.note_commit(batch->payload_bytes, now_ - batch->submit_time);
 
   const std::optional<BatchOutcome> outcome = decode_batch_results(results, encoded_replies_);
   const bool is_executed =
@@ -329,7 +322,7 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply) {
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
   }
   Connection* connection = request.connection;
-  if (connection != nullptr && !connection->has_input_ended) admission_.note_reply();
+  if (connection != nullptr && !connection->has_input_ended) flow_.note_reply();
   if (connection != nullptr && connection->log_read == &request &&
       reply_.shape == ReplyShape::kPosition) {
     request.state = Request::State::kReadingLog;
@@ -401,9 +394,6 @@ void Batcher::report_metrics(MetricSink& sink) const {
   sink.add_counter({"proxy_deferrals_total",
                     "Commands submitted again because their request ID needed a disk read."},
                    deferral_count_);
-  sink.add_gauge({"proxy_admission_limited",
-                  "1 while timeouts have made the proxy limit the commands in flight."},
-                 admission_.is_limited() ? 1 : 0);
   sink.add_histogram({"proxy_queue_seconds", "From parsing a command to submitting its batch."},
                      queue_latency_);
   sink.add_histogram({"proxy_commit_seconds", "From submitting a command to its commit."},

@@ -5,9 +5,9 @@
 
 #include "base/histogram.h"
 #include "protocol/submitter.h"
-#include "proxy/admission_window.h"
 #include "proxy/command_tracer.h"
 #include "proxy/connection_table.h"
+#include "proxy/flow_controller.h"
 #include "state/batch.h"
 #include "state/command_table.h"
 
@@ -34,7 +34,7 @@ class Batcher : private CommitListener {
 
   // `first_stream_id` is random.
   Batcher(const ProxyOptions& options, uint64_t first_stream_id, const CommandTable& commands,
-          ConnectionTable& connections, TailHandler tail_handler);
+          ConnectionTable& connections, FlowController& flow, TailHandler tail_handler);
 
   CommitListener& get_commit_listener() { return *this; }
   CommandTracer& get_tracer() { return tracer_; }
@@ -73,10 +73,12 @@ class Batcher : private CommitListener {
   };
 
   void handle_commit(uint64_t sequence, ByteView results, CommitPath path) override;
+  void handle_loss(MonotonicTime send_time, uint64_t pending_bytes) override {
+    flow_.note_loss(now_, send_time, pending_bytes);
+  }
   void answer_request(Request& request, ByteView encoded_reply);
   void requeue_request(Request& request, Deferral deferral, Position known_position);
 
-  MonotonicTime get_next_submit_time(const Submitter& submitter) const;
   bool submit_batch(ClockReading now, Submitter& submitter);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests);
@@ -98,6 +100,7 @@ class Batcher : private CommitListener {
   const Duration request_timeout_;
   const CommandTable& commands_;
   ConnectionTable& connections_;
+  FlowController& flow_;
   TailHandler tail_handler_;
   MonotonicTime now_;
 
@@ -112,7 +115,6 @@ class Batcher : private CommitListener {
                                     &Connection::backoff_hook>,
       boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
       backoff_connections_;
-  AdmissionWindow admission_;
   MonotonicTime separation_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;

@@ -27,7 +27,8 @@ class ProxyCore::Implementation {
         commands(state_machine),
         catalog(commands),
         connections(options, std::bind_front(&Implementation::detach_connection, this)),
-        batcher(options, identity.incarnation, commands, connections,
+        flow(protocol_options.max_in_flight_bytes),
+        batcher(options, identity.incarnation, commands, connections, flow,
                 [this](Connection& connection, Position tail) {
                   log_reader.handle_tail(current_time, connection, tail);
                 }),
@@ -111,6 +112,7 @@ class ProxyCore::Implementation {
   const CommandTable commands;
   const CommandCatalog catalog;
   ConnectionTable connections;
+  FlowController flow;
   Batcher batcher;
   Submitter submitter;
   LogRpcClient log_rpc_client;
@@ -225,7 +227,7 @@ void ProxyCore::handle_message(ClockReading now, PeerId source, ByteView message
 MonotonicTime ProxyCore::poll(ClockReading now) { return implementation_->poll(now); }
 
 MonotonicTime ProxyCore::get_next_submit_time() const {
-  return implementation_->submitter.get_next_submit_time();
+  return implementation_->flow.get_next_submit_time(implementation_->submitter.get_load());
 }
 
 void ProxyCore::start_draining(ClockReading now) {
@@ -247,6 +249,7 @@ ProxyStatus ProxyCore::get_status() const { return implementation_->get_status()
 void ProxyCore::report_metrics(MetricSink& sink) const {
   implementation_->connections.report_metrics(sink);
   implementation_->batcher.report_metrics(sink);
+  implementation_->flow.report_metrics(sink, implementation_->submitter.get_load());
   implementation_->log_reader.report_metrics(sink);
   implementation_->submitter.report_metrics(sink);
 }

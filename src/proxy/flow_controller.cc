@@ -1,0 +1,102 @@
+#include "proxy/flow_controller.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+
+namespace cidrel {
+namespace {
+
+// Random loss must not starve a proxy. This is 14 ms of the busiest proxy's peak load.
+constexpr uint64_t kMinWindowBytesAfterLoss = 128 << 10;
+constexpr uint64_t kWindowBytesAfterTimeouts = 4 << 10;
+// A client that closes sooner has half-closed after its last command, or expects no reply.
+constexpr Duration kMinClientTimeout = 10ms;
+constexpr double kMaxTimeoutShare = 0.25;
+// The window grows by this fraction of the committed bytes.
+constexpr uint64_t kGrowthDivisor = 8;
+// It doubles in each round trip while commits take less than this fraction of the clients' timeout.
+constexpr int kFastGrowthLatencyDivisor = 4;
+constexpr Duration kReductionExpiry = 1s;
+// A batch arrives only once each of its datagrams has, and several small ones recover at once.
+constexpr uint64_t kBatchesPerReducedWindow = 4;
+
+// Wake-ups and polling threads cause this much queueing delay at any load.
+constexpr Duration kNormalQueueingDelay = 100us;
+constexpr Duration kMaxQueueingSpacing = 5ms;
+// Beyond this many batches in flight, the cluster is stalled or far away. A stall yields no sample
+// of the queueing delay, and its backlog should consist of few large batches too.
+constexpr int64_t kUnspacedBatchCount = 32;
+constexpr Duration kSpacingPerPendingBatch = 4us;
+constexpr Duration kMaxBacklogSpacing = 1ms;
+
+// A command waits half the spacing, so a spacing as long as the queueing delay costs at most half
+// of what it can save.
+Duration compute_spacing(const SubmitLoad& load) {
+  const int64_t excess_count = static_cast<int64_t>(load.pending_count) - kUnspacedBatchCount;
+  return std::clamp(load.queueing_delay - kNormalQueueingDelay, 0ns, kMaxQueueingSpacing) +
+         std::clamp(excess_count * kSpacingPerPendingBatch, 0ns, kMaxBacklogSpacing);
+}
+
+}  // namespace
+
+void FlowController::note_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes) {
+  // The losses of one round trip halve the window once.
+  if (send_time < last_loss_reduction_time_) return;
+  CIDREL_PROBE("proxy.window_halved");
+  window_bytes_ = std::min(window_bytes_, std::max(std::min(window_bytes_, pending_bytes) / 2,
+                                                   kMinWindowBytesAfterLoss));
+  last_loss_reduction_time_ = now;
+  // Steady loss must not prolong the preference for new commands.
+  if (!client_timeout_) last_limiting_time_ = now;
+}
+
+void FlowController::note_timeout(MonotonicTime now, MonotonicTime arrival_time,
+                                  MonotonicTime submit_time) {
+  if (now - arrival_time < kMinClientTimeout) return;
+  timeout_share_ += (1 - timeout_share_) * kOutcomeWeight;
+  // The commands from before the last reduction say nothing about the current window.
+  if (timeout_share_ <= kMaxTimeoutShare || submit_time <= last_timeout_reduction_time_) return;
+  CIDREL_PROBE("proxy.admission_limited");
+  window_bytes_ = std::min(window_bytes_, kWindowBytesAfterTimeouts);
+  client_timeout_ = now - arrival_time;
+  last_timeout_reduction_time_ = last_limiting_time_ = now;
+}
+
+void FlowController::note_commit(uint64_t payload_bytes, Duration latency) {
+  const bool is_fast = client_timeout_ && latency < *client_timeout_ / kFastGrowthLatencyDivisor;
+  window_bytes_ =
+      std::min(window_bytes_ + payload_bytes / (is_fast ? 1 : kGrowthDivisor), max_window_bytes_);
+}
+
+void FlowController::update_window(MonotonicTime now, bool has_queued_commands,
+                                   const SubmitLoad& load) {
+  if (window_bytes_ == max_window_bytes_ && !client_timeout_) return;
+  if (has_queued_commands && load.pending_bytes >= window_bytes_) last_limiting_time_ = now;
+  if (now - last_limiting_time_ <= kReductionExpiry) return;
+  CIDREL_PROBE("proxy.window_restored");
+  window_bytes_ = max_window_bytes_;
+  client_timeout_.reset();
+}
+
+MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load) const {
+  if (!load.has_leader || load.pending_bytes >= window_bytes_) return kNever;
+  return load.last_submit_time + compute_spacing(load);
+}
+
+uint64_t FlowController::get_target_batch_bytes() const {
+  return window_bytes_ < max_window_bytes_ ? window_bytes_ / kBatchesPerReducedWindow
+                                           : kMaxPayloadBytes;
+}
+
+void FlowController::report_metrics(MetricSink& sink, const SubmitLoad& load) const {
+  sink.add_gauge({"proxy_window_bytes", "Bound on the batches in flight."},
+                 static_cast<double>(window_bytes_));
+  sink.add_gauge({"proxy_admission_limited",
+                  "1 while timeouts have made the proxy limit the commands in flight."},
+                 prefers_newest_commands() ? 1 : 0);
+  sink.add_gauge({"proxy_batch_spacing_seconds", "Least time between two batches."},
+                 convert_to_seconds(compute_spacing(load)));
+}
+
+}  // namespace cidrel

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/metrics.h"
+#include "protocol/submitter.h"
+
+namespace cidrel {
+
+// Decides when a proxy submits a batch, and how large it is (journal/flow-control.md). It has two
+// controls, and neither delays anything unless a resource is saturated:
+//
+// - The window bounds the bytes in flight. A loss halves it. Many timeouts reduce it to a minimum,
+//   because a submitted command cannot be recalled: once the replicas' queues are longer than the
+//   clients' timeouts, they work only for clients that have left, whose retries keep them long.
+// - The spacing is the least time between two batches. Fewer and larger batches relieve whatever
+//   limits the packet rate.
+class FlowController {
+ public:
+  explicit FlowController(uint64_t max_window_bytes)
+      : max_window_bytes_(max_window_bytes), window_bytes_(max_window_bytes) {}
+
+  // A batch that was sent at `send_time` is lost.
+  void note_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes);
+  // A command that was submitted at `submit_time` has lost its client or reached the request
+  // timeout.
+  void note_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
+  // A command has been answered while its client was waiting.
+  void note_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
+  void note_commit(uint64_t payload_bytes, Duration latency);
+  // Restores a window that has delayed no command for a second. Call it before each decision.
+  void update_window(MonotonicTime now, bool has_queued_commands, const SubmitLoad& load);
+
+  // It is kNever until a message changes `load`.
+  MonotonicTime get_next_submit_time(const SubmitLoad& load) const;
+  // The size at which a batch ends. Its last connection's commands may exceed it.
+  uint64_t get_target_batch_bytes() const;
+  // The clients that have waited longest would time out before their replies.
+  bool prefers_newest_commands() const { return client_timeout_.has_value(); }
+  void report_metrics(MetricSink& sink, const SubmitLoad& load) const;
+
+ private:
+  static constexpr double kOutcomeWeight = 1.0 / 16;
+
+  const uint64_t max_window_bytes_;
+  uint64_t window_bytes_;
+  MonotonicTime last_limiting_time_;  // The window was reduced, or delayed a command.
+  MonotonicTime last_loss_reduction_time_;
+  MonotonicTime last_timeout_reduction_time_;
+  double timeout_share_ = 0;  // A moving average over the outcomes of submitted commands.
+  std::optional<Duration>
+      client_timeout_;  // Set from a reduction by timeouts until the window is restored.
+};
+
+}  // namespace cidrel
