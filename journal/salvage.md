@@ -32,6 +32,10 @@ Two things were missing from the disk:
 Equal logs give equal files, and the largest file is the likeliest to be hit on several replicas. A bitwise
 majority of three copies repairs that without knowing the format.
 
+A running replica has a better source for a state file: its table. We first left that out, as a delay only. A
+scenario then flipped a bit that loading never reads, on a last disk, and no peer could ever copy the checkpoint. Now
+execution pauses while a background task writes the table. A fetcher also tells the source about an invalid copy.
+
 ## The write-ahead log
 
 The prefix ends at the newest sync marker whose hash the keys give. Taking the entries before the first hole
@@ -52,8 +56,6 @@ copy the rest, and become ready.
 
 ## Not covered
 
-- A running replica whose state file no peer can replace keeps serving from memory, but cannot merge, and does
-  not write the file again from its table.
 - An open hold that reused an expired ID stores whether the old record was above the floor when its batch began. The
   history has no batch boundaries, so a reuse within one batch of the floor fails the hash check, and the replica waits
   for a peer. The simulator found this in 4 of 250 seeds, while the replay still ignored every reuse. It damages all

@@ -123,6 +123,22 @@ StateTable::DirectoryEntry StateTable::create_segment(uint16_t depth) {
   return {buckets->data(), headers_.size() - 1};
 }
 
+void StateTable::visit_segments(const std::function<bool(ByteView)>& visit) const {
+  AppendBuffer mutations;
+  const Bucket* previous = nullptr;
+  for (const DirectoryEntry& segment : directory_) {
+    if (std::exchange(previous, segment.buckets) == segment.buckets) continue;
+    mutations.clear();
+    for (const Bucket& bucket : std::span(segment.buckets, kBucketCount)) {
+      for (size_t index = 0; index < bucket.count_records(); ++index) {
+        mutations.append_value(bucket.hashes[index]);
+        mutations.append(Record(arena_.resolve(bucket.records[index])).get_encoding());
+      }
+    }
+    if (!visit(mutations.get_view())) return;
+  }
+}
+
 void StateTable::split_segment(KeyHash hash) {
   const DirectoryEntry lower = get_segment(hash);
   const auto depth = static_cast<uint16_t>(headers_[lower.header_index].depth + 1);

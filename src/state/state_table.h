@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -57,6 +58,10 @@ class StateTable {
     prefetch_line(record);
     prefetch_line(record + byte_count - 1);
   }
+
+  // Passes the records of each segment to `visit`, as a concatenation of mutations, while it
+  // returns true.
+  void visit_segments(const std::function<bool(ByteView)>& visit) const;
 
   // The sum of the records' hashes, which does not depend on the order of mutations.
   Hash128 get_hash() const { return hash_; }

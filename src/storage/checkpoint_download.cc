@@ -94,6 +94,8 @@ Status FileDownload::finish_file() {
   }
   if (!digest && digest.get_error().error_number == ECANCELED) return digest.get_error();
   CIDREL_PROBE("transfer.damaged_copy");
+  std::ignore =
+      call_checkpoint_source(environment_.peers, source_, ReportDamageRequest{target_.digest});
   CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path(), {}));
   return make_system_error(EBADMSG, "the copy from replica {} is invalid ({})", source_,
                            digest ? "another checksum" : digest.get_error().message);

@@ -48,7 +48,8 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     const bool is_first_round =
         !transfer_.is_active() || transfer_.get_progress().finished_round_count == 0;
     is_replacing_ = true;
-    is_pausing_ |= state.is_repairing;
+    is_repairing_ = state.is_repairing;
+    is_pausing_ |= is_repairing_;
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX}, peers_,
                        is_pausing_ || is_first_round, scrubber_.list_damaged_names()});
   } else {
@@ -59,6 +60,8 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
 
 void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& state) {
   source_.expire_leases(now);
+  for (const CheckpointFile& file : source_.take_reported_files())
+    scrubber_.report_suspected_damage(file);
   scrubber_.start_due_work(now);
   if (is_replacing_ && transfer_.get_progress().finished_round_count > 0 &&
       now >= next_pause_time_) {
@@ -82,8 +85,11 @@ void CheckpointExchange::run_maintenance(MonotonicTime now, const LocalState& st
 }
 
 bool CheckpointExchange::has_exhausted_peers() const {
-  return scrubber_.has_unrepairable_file() &&
-         (!has_peers() || (transfer_.is_active() && !transfer_.get_progress().last_error.empty()));
+  const TransferProgress& progress = transfer_.get_progress();
+  // During a pause, the source is expected to lack a recent checkpoint for a while.
+  const bool has_failed = transfer_.is_active() && !progress.last_error.empty() &&
+                          (progress.finished_round_count == 0 || !is_pausing_ || is_repairing_);
+  return scrubber_.has_unrepairable_file() && (!has_peers() || has_failed);
 }
 
 std::optional<FetchedCheckpoint> CheckpointExchange::take_fetched() {

@@ -66,6 +66,7 @@ class CheckpointExchange {
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
   bool is_replacing_ = false;
+  bool is_repairing_ = false;  // See LocalState.
   bool is_pausing_ = false;
   MonotonicTime pause_end_time_;
   MonotonicTime next_pause_time_;

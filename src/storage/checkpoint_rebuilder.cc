@@ -9,6 +9,29 @@
 
 namespace cidrel {
 
+Result<std::vector<CheckpointFile>> write_whole_table(const StateTable& table,
+                                                      const StateFileTarget& target,
+                                                      uint64_t file_bytes) {
+  std::vector<CheckpointFile> files;
+  MutationBuffer buffer;
+  const auto write_buffer = [&]() -> Status {
+    CIDREL_ASSIGN_OR_RETURN(CheckpointFile file, write_state_file(buffer, target));
+    files.push_back(std::move(file));
+    buffer.clear();
+    return {};
+  };
+  Status status;
+  table.visit_segments([&](ByteView mutations) {
+    buffer.append(mutations);
+    if (buffer.get_size() >= file_bytes) status = write_buffer();
+    return status.is_ok();
+  });
+  if (status && buffer.get_size() > 0) status = write_buffer();
+  if (status) return files;
+  target.store.retire_files(files);
+  return status.get_error();
+}
+
 CheckpointRebuilder::CheckpointRebuilder(RunSalvageEnvironment environment, History& history,
                                          ReplayFunction replay, Duration retry_delay,
                                          TaskRunnerFactory& runner_factory)

@@ -3,9 +3,16 @@
 #include <atomic>
 
 #include "storage/run_salvage.h"
+#include "storage/state_file.h"
 #include "storage/state_transfer.h"
 
 namespace cidrel {
+
+// Writes all of `table`, which does not change meanwhile, to new state files of about `file_bytes`.
+// Blocks.
+Result<std::vector<CheckpointFile>> write_whole_table(const StateTable& table,
+                                                      const StateFileTarget& target,
+                                                      uint64_t file_bytes);
 
 // Why a damaged checkpoint could not be rebuilt.
 struct RebuildFailure {

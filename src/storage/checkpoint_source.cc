@@ -49,6 +49,7 @@ void CheckpointSource::register_method(RpcRegistry& registry) {
 void CheckpointSource::register_methods(RpcRegistry& registry) {
   register_method<PinCheckpointRequest>(registry);
   register_method<ReadCheckpointFileRequest>(registry);
+  register_method<ReportDamageRequest>(registry);
   register_method<ReleaseCheckpointRequest>(registry);
 }
 
@@ -102,6 +103,22 @@ Result<Bytes> CheckpointSource::handle_request(const ReleaseCheckpointRequest& r
   const std::lock_guard lock(mutex_);
   leases_.erase(request.lease_id);
   return Bytes();
+}
+
+Result<Bytes> CheckpointSource::handle_request(const ReportDamageRequest& request) {
+  const CheckpointPin published = store_.pin_published();
+  if (!published) return Bytes();
+  const std::lock_guard lock(mutex_);
+  for (const CheckpointFile& file : published->list_files()) {
+    if (file.digest == request.digest && std::ranges::count(reported_files_, file) == 0)
+      reported_files_.push_back(file);
+  }
+  return Bytes();
+}
+
+std::vector<CheckpointFile> CheckpointSource::take_reported_files() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(reported_files_, {});
 }
 
 void CheckpointSource::expire_leases(MonotonicTime now) {

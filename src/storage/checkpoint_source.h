@@ -22,6 +22,8 @@ class CheckpointSource {
   void expire_leases(MonotonicTime now);
   // Returns, once, whether a caller has asked for a newer checkpoint.
   bool take_checkpoint_request() { return is_checkpoint_requested_.exchange(false); }
+  // Returns, once, the published files of which a caller has received an invalid copy.
+  std::vector<CheckpointFile> take_reported_files();
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -34,6 +36,7 @@ class CheckpointSource {
   void register_method(RpcRegistry& registry);
   Result<Bytes> handle_request(const PinCheckpointRequest& request);
   Result<Bytes> handle_request(const ReadCheckpointFileRequest& request);
+  Result<Bytes> handle_request(const ReportDamageRequest& request);
   Result<Bytes> handle_request(const ReleaseCheckpointRequest& request);
   CheckpointPin renew_lease(uint64_t lease_id);
 
@@ -41,6 +44,7 @@ class CheckpointSource {
   CheckpointStore& store_;
   std::mutex mutex_;  // Never held during I/O.
   std::map<uint64_t, Lease> leases_;
+  std::vector<CheckpointFile> reported_files_;
   std::atomic<bool> is_checkpoint_requested_ = false;
   std::atomic<uint64_t> sent_bytes_ = 0;
 };

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kNoScrub = 24h * 365 * 100;
 constexpr uint64_t kEntriesPerPoll = 1024;
 constexpr uint64_t kStepsPerDiskCheck = 200;
-constexpr uint64_t kMaxStepsWithoutProgress = 100'000;
+constexpr uint64_t kMaxStepsWithoutProgress = 1000;
 
 Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySource& history,
                           const Manifest& manifest) {
@@ -135,7 +135,9 @@ Status OfflineStorage::run_background_work() {
 }
 
 Status OfflineStorage::run_until(const std::function<bool()>& condition) {
-  for (uint64_t step = 1; !condition(); ++step) {
+  for (uint64_t step = 1, progress = 0; !condition(); ++step) {
+    if (std::exchange(progress, storage_->get_wait_progress()) != storage_->get_wait_progress())
+      step = 1;
     // Background work retries after a full disk or a failed read for as long as it takes.
     if (step % kStepsPerDiskCheck == 0) {
       const CheckpointStore& store = storage_->get_checkpoint_store();

@@ -214,7 +214,8 @@ bool ReplicatedStorage::can_execute() const {
       transferred_ && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == executor_.get_executed().point.index;
   return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
-         fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
+         lifecycle_ != StorageLifecycle::kRewriting && fatal_status_.is_ok() &&
+         history_->has_capacity() && dedup_index_.has_capacity() &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
 
@@ -430,17 +431,56 @@ void ReplicatedStorage::report_damaged_dedup_files() {
 }
 
 void ReplicatedStorage::advance_repair(MonotonicTime now) {
+  if (lifecycle_ == StorageLifecycle::kRewriting) return rewrite_state_files();
   std::set<std::string> damaged_names = exchange_.get_scrubber().list_damaged_names();
-  if (damaged_names.empty()) {
+  const auto is_damaged = [&](const CheckpointFile& file) {
+    return damaged_names.contains(file.name);
+  };
+  if (lifecycle_ == StorageLifecycle::kServing &&
+      std::ranges::any_of(state_files_.get_files(), is_damaged)) {
+    // The table in memory may be the last copy.
+    if (transferred_ || !exchange_.has_exhausted_peers() || now < next_rewrite_time_) return;
+    next_rewrite_time_ = now + kRetryDelaysPerRebuild * options_.transfer.retry_delay;
+    lifecycle_ = StorageLifecycle::kRewriting;
+  } else if (damaged_names.empty()) {
     rebuilder_.cancel();
     // A published replacement has no damaged file either, but is loaded only by its adoption.
     if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
       start_table_load(store_->pin_published());
-  } else if (!transferred_ && exchange_.has_exhausted_peers()) {
+  } else if (!transferred_ && exchange_.has_exhausted_peers() && now >= next_rewrite_time_) {
     rebuilder_.start_due_attempt(now, std::move(damaged_names),
                                  lifecycle_ != StorageLifecycle::kRepairing,
                                  std::bind_front(&ReplicatedStorage::handle_rebuild, this));
   }
+}
+
+void ReplicatedStorage::rewrite_state_files() {
+  if (is_writing_table_ || checkpointer_.get_pending_count() > 0 ||
+      executor_.get_executed().point.index > executor_.get_committed().point.index) {
+    return;
+  }
+  is_writing_table_ = true;
+  // A replaced table is changed or freed only by a later task of the same runner.
+  submit_with_result(
+      *long_task_runner_,
+      [&table = executor_.get_table(), file_bytes = options_.checkpoint_interval_bytes,
+       target = StateFileTarget{*store_, options_.state_block_bytes}] {
+        return write_whole_table(table, target, file_bytes);
+      },
+      [this, generation = generation_](const Result<std::vector<CheckpointFile>>& files) {
+        is_writing_table_ = false;
+        if (generation != generation_) return files ? store_->retire_files(*files) : void();
+        lifecycle_ = StorageLifecycle::kServing;
+        if (!files) {
+          return log_event(LogLevel::kError, "checkpoint_rebuild_failed", "{}",
+                           files.get_error().message);
+        }
+        log_event(LogLevel::kWarning, "checkpoint_rebuilt",
+                  "wrote the state files again from memory");
+        state_files_.reset(*files);
+        exchange_.get_scrubber().drop_unpublished_files();
+        start_checkpoint();
+      });
 }
 
 void ReplicatedStorage::handle_rebuild(const std::optional<FetchedCheckpoint>& replacement) {

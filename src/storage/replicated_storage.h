@@ -40,6 +40,7 @@ enum class StorageLifecycle {
   kRepairing,  // Files of the checkpoint are damaged, so the state cannot be loaded.
   kLoading,    // The state table is being read in the background.
   kServing,
+  kRewriting,   // A state file is damaged, so execution pauses while the table is written again.
   kDiscarding,  // Entries are executed, but no checkpoint is published until the old history is
                 // gone.
 };
@@ -116,6 +117,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   void handle_merge_error(const Error& error);
   void report_damaged_dedup_files();
   void advance_repair(MonotonicTime now);
+  void rewrite_state_files();
   void handle_rebuild(const std::optional<FetchedCheckpoint>& replacement);
   void run_maintenance(MonotonicTime now);
   void supply_spare_chunk();
@@ -148,7 +150,9 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   bool is_checkpoint_requested_ = false;
   bool is_removing_files_ = false;
   bool is_preparing_chunk_ = false;
+  bool is_writing_table_ = false;
   MonotonicTime next_maintenance_time_;
+  MonotonicTime next_rewrite_time_;
   Status fatal_status_;
 
   // The runners are destroyed first, because their tasks use the members above.

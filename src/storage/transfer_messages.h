@@ -35,6 +35,13 @@ struct ReadCheckpointFileRequest {
   CIDREL_FIELDS(lease_id, digest, offset, size)
 };
 
+// The caller's copy of the file with `digest` was invalid, so the source verifies its own.
+struct ReportDamageRequest {
+  static constexpr std::string_view kMethod = "checkpoint.report";
+  BlockFileDigest digest;
+  CIDREL_FIELDS(digest)
+};
+
 struct ReleaseCheckpointRequest {
   static constexpr std::string_view kMethod = "checkpoint.release";
   uint64_t lease_id = 0;

@@ -128,6 +128,15 @@ TEST_P(SalvageScenario, LastDiskHasADamagedStateFileAndManifest) {
   expect_credits(400);
 }
 
+TEST_P(SalvageScenario, LastDiskHasDamageThatOnlyTheScrubberFinds) {
+  commit_and_stop(400);
+  // The metadata block, which precedes the trailer, is not needed to load a state file.
+  const std::string path = list_checkpoint_files(1).front();
+  get_replica(1).flip_bit(path, 8 * (get_replica(1).get_disk().get_content(path).size() - 53));
+  resume_from_last_disk(1);
+  expect_credits(400);
+}
+
 TEST_P(SalvageScenario, S25LastDiskHasADamagedLogRecord) {
   options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
   commit_and_stop(100);

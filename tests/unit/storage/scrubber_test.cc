@@ -123,7 +123,7 @@ TEST_F(ScrubberTest, ReplacesStateWhenMergedRunIsDamagedBeforeItsCheckpoint) {
   expect_replacement_under_load(true);
 }
 
-TEST_F(ScrubberTest, KeepsServingWhilePeersAreUnreachable) {
+TEST_F(ScrubberTest, RewritesTheStateFromMemoryWhilePeersAreUnreachable) {
   prepare_checkpoint(false);
   disconnect_peer(1);
   disconnect_peer(2);
@@ -131,11 +131,25 @@ TEST_F(ScrubberTest, KeepsServingWhilePeersAreUnreachable) {
   run_for(500ms);
   extend_log(50);
   EXPECT_TRUE(local.replay_log());
-  EXPECT_FALSE(is_checkpoint_intact());
+  EXPECT_TRUE(is_checkpoint_intact());
   connect_peer(2);
   run_for(1s);
   EXPECT_TRUE(is_checkpoint_intact());
   expect_correct_state();
+}
+
+TEST_F(ScrubberTest, VerifiesAFileThatAPeerReportsAsInvalid) {
+  local.options.storage.transfer.scrub_interval = 1h;
+  prepare_checkpoint(false);
+  const CheckpointFile& file = manifest_.dedup_files.front();
+  damage_file(file.name);
+  CheckpointStore store(local.file_system, "/copy", 1);
+  const DownloadEnvironment environment{local.options.storage.transfer, store, local.peers,
+                                        "/copy"};
+  ASSERT_FALSE(
+      FileDownload(environment, 0, make_staged_file(environment, file.digest)).download_all());
+  run_for(1s);
+  EXPECT_TRUE(is_checkpoint_intact());
 }
 
 TEST_F(ScrubberTest, RebuildsDamagedRunsWithoutPeers) {
