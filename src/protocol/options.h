@@ -22,6 +22,9 @@ struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
   Duration fixed_hold = 0us;
   uint64_t forwarding_datagram_rate = 20000;
+  // kDesignated needs 6 packets a batch instead of 10, and keeps the fast path with a zone down. It
+  // is off because each change of its members is a view change, and forwarding is faster under
+  // load. Use it with Ordering::kDeadline. See journal/commit-path.md.
   FastQuorum fast_quorum = FastQuorum::kSuper;
   Duration leader_timeout = 25ms;
   Duration slow_leader_timeout = 2s;
