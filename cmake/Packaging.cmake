@@ -24,12 +24,15 @@ endfunction()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 cidrel_collect_libraries(cidrel_cli)
+cidrel_collect_libraries(cidrel_ledger)
+set_target_properties(cidrel_ledger PROPERTIES EXPORT_NAME ledger)
 set_target_properties(cidrel_cli PROPERTIES EXPORT_NAME cidrel)
 set_property(TARGET cidrel_cli APPEND PROPERTY INTERFACE_COMPILE_FEATURES cxx_std_20)
 install(TARGETS ${installed_libraries} EXPORT cidrelTargets
         ARCHIVE DESTINATION lib/cidrel INCLUDES DESTINATION include/cidrel)
 install(DIRECTORY src/base DESTINATION include/cidrel FILES_MATCHING PATTERN *.h)
 install(FILES src/cli/cli.h DESTINATION include/cidrel/cli)
+install(FILES src/ledger/ledger.h DESTINATION include/cidrel/ledger)
 install(FILES src/state/command.h src/state/reply.h src/state/state_machine.h
         DESTINATION include/cidrel/state)
 install(EXPORT cidrelTargets NAMESPACE cidrel:: DESTINATION lib/cmake/cidrel)

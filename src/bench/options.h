@@ -21,6 +21,7 @@ struct WorkloadOptions {
   double retry_share = 0.005;
   double oldest_retry_share = 0;  // Retries of the preloaded credits.
   double append_share = 0;
+  bool charges_fees = false;     // Each capture is a transaction that also charges a fee.
   uint64_t command_bytes = 200;  // The sum of the arguments' sizes, or the payload of LOG.APPEND.
   uint64_t preload_count = 0;    // Credits sent before the measurement, to the accounts in turn.
 };

@@ -141,6 +141,7 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
          options.connection_count = 32;
          options.pipeline_depth = 1'000;
        }},
+      {"settlement", [](BenchOptions& options) { options.workload.charges_fees = true; }},
       {"hot-account", [](BenchOptions& options) { options.workload.account_count = 1; }},
       {"hot-proxy", [](BenchOptions& options) { options.hot_proxy_share = 0.7; }},
       {"idle-connections", [](BenchOptions& options) { options.idle_connection_count = 80'000; }},

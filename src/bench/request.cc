@@ -62,6 +62,23 @@ void RequestEncoder::append_request(Bytes& output, const Request& request) {
   } else if (is_write(request.kind) && request.padded_size > unpadded_size) {
     command.data = generate_padding(request.id, request.padded_size - unpadded_size);
   }
+  const AccountText fee_account = request.kind == CommandKind::kTransaction
+                                      ? format_account(request.run_tag, request.destination + 1)
+                                      : AccountText{};
+  if (request.kind == CommandKind::kTransaction) {
+    constexpr int64_t kFeeDivisor = 50;
+    command.operations = {
+        {.kind = CommandKind::kAdjustHold, .source = command.source, .amount = command.amount},
+        {.kind = CommandKind::kCapture,
+         .source = command.source,
+         .destination = command.destination,
+         .amount = command.amount,
+         .keeps_hold = true},
+        {.kind = CommandKind::kTransfer,
+         .source = command.destination,
+         .destination = get_view(fee_account),
+         .amount = 1 + command.amount / kFeeDivisor}};
+  }
   append_canonical_command(output, command);
 }
 

@@ -98,6 +98,10 @@ Request Workload::draw_ledger_write() {
       // Half of the captures are partial.
       request.amount = std::min(request.amount, hold.amount);
       if (request.kind == CommandKind::kCapture) request.destination = choose_merchant();
+      if (request.kind == CommandKind::kCapture && options_.charges_fees) {
+        request.kind = CommandKind::kTransaction;
+        request.destination = options_.account_count;
+      }
       return request;
     }
     request.kind = CommandKind::kHold;

@@ -1,10 +1,10 @@
 #include "check/command.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <charconv>
+#include <utility>
 
 #include "base/hash.h"
 #include "check/resp.h"
@@ -12,7 +12,10 @@
 namespace cidrel::check {
 namespace {
 
-constexpr size_t kMaxArguments = 8;
+constexpr size_t kMaxOperations = 64;
+constexpr size_t kMaxWords = 4 + 6 * kMaxOperations;
+using Words = boost::container::small_vector<ByteView, 10>;
+using IntegerTexts = boost::container::small_vector<std::array<char, 20>, 2>;
 constexpr size_t kMaxIdBytes = 255;
 constexpr size_t kMaxAccountBytes = 128;
 constexpr size_t kMaxDataBytes = 65536;
@@ -21,6 +24,7 @@ constexpr size_t kMaxDataBytes = 65536;
 //   i key, an ID          k key, an account      s source account    h source hold
 //   d destination         a amount               p payload           f `from`      c `count`
 //   T optional TO clause  M optional MEMO clause * any further arguments
+//   K optional KEEP       O operations
 struct Syntax {
   std::string_view name;
   std::string_view fields;
@@ -31,8 +35,10 @@ constexpr std::array<Syntax, kCommandKindCount> kSyntaxes = {{
     {"LEDGER.DEBIT", "isaM"},
     {"LEDGER.TRANSFER", "isdaM"},
     {"LEDGER.HOLD", "isaM"},
-    {"LEDGER.CAPTURE", "ihaTM"},
+    {"LEDGER.CAPTURE", "ihaTKM"},
     {"LEDGER.RELEASE", "ihM"},
+    {"LEDGER.ADJUSTHOLD", "ihaM"},
+    {"LEDGER.TRANSACTION", "iOM"},
     {"REQUEST.CANCEL", "i"},
     {"LEDGER.BALANCE", "k"},
     {"LEDGER.GETHOLD", "i"},
@@ -84,18 +90,94 @@ bool parse_field(char field, ByteView text, Command& command) {
   }
 }
 
-bool parse_fields(std::string_view fields, std::span<const ByteView> arguments, Command& command) {
-  for (const char field : fields) {
-    if (field == '*') return true;
-    if (field == 'T' || field == 'M') {
-      const std::string_view keyword = field == 'T' ? "TO" : "MEMO";
-      if (arguments.empty() || !matches_keyword(arguments.front(), keyword)) continue;
-      arguments = arguments.subspan(1);
-    }
-    if (arguments.empty() || !parse_field(field, arguments.front(), command)) return false;
-    arguments = arguments.subspan(1);
+// The syntax of a command inside a transaction.
+Syntax get_operation_syntax(CommandKind kind) {
+  const auto [name, fields] = kSyntaxes.at(static_cast<size_t>(kind));
+  return {name.substr(name.find('.') + 1), fields.substr(1, fields.size() - 2)};
+}
+
+bool take_keyword(std::span<const ByteView>& words, std::string_view keyword) {
+  if (words.empty() || !matches_keyword(words.front(), keyword)) return false;
+  words = words.subspan(1);
+  return true;
+}
+
+bool take_field(char field, std::span<const ByteView>& words, Command& command) {
+  return !words.empty() &&
+         parse_field(field, std::exchange(words, words.subspan(1)).front(), command);
+}
+
+bool take_fields(std::string_view fields, std::span<const ByteView>& words, Command& command);
+
+bool take_operations(std::span<const ByteView>& words, Command& command) {
+  using enum CommandKind;
+  constexpr std::array kKinds = {kCredit, kDebit, kTransfer, kCapture, kRelease, kAdjustHold};
+  while (true) {
+    const auto kind = std::ranges::find_if(kKinds, [&](CommandKind candidate) {
+      return take_keyword(words, get_operation_syntax(candidate).name);
+    });
+    if (kind == kKinds.end()) break;
+    Command& operation = command.operations.emplace_back(Command{.kind = *kind});
+    if (!take_fields(get_operation_syntax(*kind).fields, words, operation)) return false;
   }
-  return arguments.empty();
+  return !command.operations.empty() && command.operations.size() <= kMaxOperations;
+}
+
+// `fields` are clauses, which may come in any order.
+bool take_clauses(std::string_view fields, std::span<const ByteView>& words, Command& command) {
+  const auto take_clause = [&](char field, std::string_view keyword) {
+    return fields.find(field) != std::string_view::npos && take_keyword(words, keyword);
+  };
+  while (true) {
+    if (command.destination.empty() && take_clause('T', "TO")) {
+      if (!take_field('T', words, command)) return false;
+    } else if (!command.data && take_clause('M', "MEMO")) {
+      if (!take_field('M', words, command)) return false;
+    } else if (!command.keeps_hold && take_clause('K', "KEEP")) {
+      command.keeps_hold = true;
+    } else {
+      return true;
+    }
+  }
+}
+
+bool take_fields(std::string_view fields, std::span<const ByteView>& words, Command& command) {
+  for (const char field : fields) {
+    if (field == 'T' || field == 'M') return take_clauses(fields, words, command);
+    if (field == '*') {
+      words = {};
+    } else if (!(field == 'O' ? take_operations(words, command)
+                              : take_field(field, words, command))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// `texts` has the capacity for all integers, whose words point into it.
+void add_canonical_words(const Syntax& syntax, const Command& command, Words& words,
+                         IntegerTexts& texts) {
+  const auto add = [&](auto... values) { (words.emplace_back(values), ...); };
+  const auto add_integer = [&](int64_t value) {
+    auto& text = texts.emplace_back();
+    words.emplace_back(text.begin(), std::to_chars(text.begin(), text.end(), value).ptr);
+  };
+  add(syntax.name);
+  for (const char field : syntax.fields) {
+    if (field == 'i' || field == 'k') add(command.key);
+    if (field == 's' || field == 'h') add(command.source);
+    if (field == 'd') add(command.destination);
+    if (field == 'a' || field == 'f') add_integer(command.amount);
+    if (field == 'c') add_integer(command.count);
+    if (field == 'p') add(command.data.value_or(ByteView{}));
+    if (field == 'T' && !command.destination.empty()) add("TO", command.destination);
+    if (field == 'K' && command.keeps_hold) add("KEEP");
+    if (field == 'M' && command.data) add("MEMO", *command.data);
+    if (field != 'O') continue;
+    for (const Command& operation : command.operations) {
+      add_canonical_words(get_operation_syntax(operation.kind), operation, words, texts);
+    }
+  }
 }
 
 }  // namespace
@@ -112,40 +194,36 @@ Command parse_command(ByteView encoding) {
   const auto syntax = std::ranges::find_if(
       kSyntaxes, [&](const Syntax& candidate) { return matches_keyword(name, candidate.name); });
   Command command{.kind = static_cast<CommandKind>(syntax - kSyntaxes.begin())};
-  if (syntax == kSyntaxes.end() || count == 0 || count > kMaxArguments) return command;
-  std::array<ByteView, kMaxArguments> arguments;
-  for (size_t index = 0; index + 1 < count; ++index) arguments[index] = reader.read_bulk_string();
-  command.is_valid =
-      reader.is_ok() && parse_fields(syntax->fields, {arguments.data(), count - 1}, command);
+  if (syntax == kSyntaxes.end() || count == 0 || count > kMaxWords) return command;
+  Words arguments(count - 1);
+  for (ByteView& argument : arguments) argument = reader.read_bulk_string();
+  std::span<const ByteView> words(arguments.data(), arguments.size());
+  command.is_valid = reader.is_ok() && take_fields(syntax->fields, words, command) && words.empty();
   return command;
 }
 
 uint64_t compute_fingerprint(const Command& command) {
-  const std::array<uint64_t, 5> parts = {
-      static_cast<uint64_t>(command.kind), static_cast<uint64_t>(command.amount),
-      compute_checksum(command.source), compute_checksum(command.destination),
-      command.data ? compute_checksum(*command.data) : 0};
-  return compute_checksum({reinterpret_cast<const char*>(parts.data()), sizeof(parts)});
+  const std::array<uint64_t, 6> parts = {
+      static_cast<uint64_t>(command.kind),   static_cast<uint64_t>(command.keeps_hold),
+      static_cast<uint64_t>(command.amount), compute_checksum(command.source),
+      compute_checksum(command.destination), command.data ? compute_checksum(*command.data) : 0};
+  uint64_t fingerprint =
+      compute_checksum({reinterpret_cast<const char*>(parts.data()), sizeof(parts)});
+  for (const Command& operation : command.operations) {
+    const uint64_t part = compute_fingerprint(operation);
+    fingerprint =
+        compute_checksum({reinterpret_cast<const char*>(&part), sizeof(part)}, fingerprint);
+  }
+  return fingerprint;
 }
 
 void append_canonical_command(Bytes& output, const Command& command) {
   const Syntax& syntax = kSyntaxes.at(static_cast<size_t>(command.kind));
-  const fmt::format_int amount(command.amount);
-  const fmt::format_int entry_count(command.count);
-  std::array<ByteView, kMaxArguments> arguments = {syntax.name};
-  size_t count = 1;
-  const auto add = [&](auto... values) { ((arguments[count++] = values), ...); };
-  for (const char field : syntax.fields) {
-    if (field == 'i' || field == 'k') add(command.key);
-    if (field == 's' || field == 'h') add(command.source);
-    if (field == 'd') add(command.destination);
-    if (field == 'a' || field == 'f') add(ByteView(amount.data(), amount.size()));
-    if (field == 'c') add(ByteView(entry_count.data(), entry_count.size()));
-    if (field == 'p') add(command.data.value_or(ByteView{}));
-    if (field == 'T' && !command.destination.empty()) add("TO", command.destination);
-    if (field == 'M' && command.data) add("MEMO", *command.data);
-  }
-  append_command(output, {arguments.data(), count});
+  Words words;
+  IntegerTexts texts;
+  texts.reserve(command.operations.size());
+  add_canonical_words(syntax, command, words, texts);
+  append_command(output, {words.data(), words.size()});
 }
 
 }  // namespace cidrel::check

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -16,6 +17,8 @@ enum class CommandKind : uint8_t {
   kHold,
   kCapture,
   kRelease,
+  kAdjustHold,
+  kTransaction,
   kCancel,
   // Reads.
   kBalance,
@@ -41,6 +44,8 @@ struct Command {
   int64_t amount = 0;            // For LOG.READ, `from`.
   int64_t count = 0;             // LOG.READ only.
   std::optional<ByteView> data;  // The payload or memo.
+  bool keeps_hold = false;
+  std::vector<Command> operations;  // Of a transaction. They have no key and no memo.
 };
 
 Command parse_command(ByteView encoding);

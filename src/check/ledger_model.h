@@ -31,11 +31,18 @@ class LedgerModel {
     int64_t amount = 0;
   };
 
+  struct Outcome {
+    std::string_view status;
+    Account account;
+  };
+
+  Outcome apply_operation(const Command& command);
+  ByteView apply_transaction(Position position, const Command& command);
   Account get_account(Hash128 key) const;
   // Returns the status, and changes nothing unless it is "ok". `source` is a copy that the caller
-  // stores afterwards.
+  // stores afterwards. `hold_amount` is 0 without a hold, and becomes 0 if the hold closes.
   std::string_view execute(const Command& command, ByteView source_name, Account& source,
-                           int64_t hold_amount);
+                           int64_t& hold_amount);
   void start_reply(size_t element_count, Position position, std::string_view status);
   ByteView encode_account_reply(Position position, std::string_view status, Account account);
 

@@ -10,17 +10,20 @@
 namespace cidrel {
 namespace {
 
+void write_declaration(const CommandSpec& command, ByteWriter& writer) {
+  writer.write(command.opcode, command.name, command.kind, command.max_reply_bytes);
+  for (const ArgumentSpec& argument : command.arguments) {
+    writer.write(argument.type, argument.minimum, argument.maximum, argument.keyword);
+  }
+  for (const CommandSpec& operation : command.operations) write_declaration(operation, writer);
+}
+
 // Covers what decides how a logged command and its reply are decoded.
 uint64_t compute_command_fingerprint(const StateMachine& state_machine) {
   const CommandTable table(state_machine);
   Bytes declarations;
   ByteWriter writer(declarations);
-  for (const CommandSpec& command : table.get_commands()) {
-    writer.write(command.opcode, command.name, command.kind, command.max_reply_bytes);
-    for (const ArgumentSpec& argument : command.arguments) {
-      writer.write(argument.type, argument.minimum, argument.maximum, argument.keyword);
-    }
-  }
+  for (const CommandSpec& command : table.get_commands()) write_declaration(command, writer);
   for (const std::string_view status : table.get_status_names()) writer.write(status);
   return compute_checksum(declarations);
 }

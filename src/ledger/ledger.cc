@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <cstring>
 
+#include "ledger/staged_state.h"
+
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxAccountNameBytes = 128;
+constexpr size_t kMaxAccountNameBytes = Ledger::kMaxAccountNameBytes;
+constexpr uint64_t kMaxOperations = 64;
 
 enum LedgerOpcode : Opcode {
   kCredit = kFirstApplicationOpcode,
@@ -17,6 +20,8 @@ enum LedgerOpcode : Opcode {
   kRelease,
   kBalance,
   kGetHold,
+  kAdjustHold,
+  kTransaction,
 };
 
 enum LedgerStatus : StatusCode {
@@ -116,9 +121,23 @@ Outcome open_hold(StateWriter& state, ByteView name, uint64_t amount) {
   return {kStatusOk, account};
 }
 
+Outcome adjust_hold(StateWriter& state, ByteView hold_id, uint64_t amount) {
+  const auto value = state.find_pinned(hold_id);
+  if (!value) return {kHoldNotFound, {}};
+  const Hold hold(*value);
+  Account account = load_account(state, hold.get_account_name());
+  if (amount > hold.get_amount() && !account.can_spend(amount - hold.get_amount())) {
+    return {kInsufficientFunds, account};
+  }
+  account.held = account.held - hold.get_amount() + amount;
+  store_account(state, hold.get_account_name(), account);
+  state.update_pinned(hold_id, Hold(amount, hold.get_account_name()).get_value());
+  return {kStatusOk, account};
+}
+
 // A release is a capture of 0.
-Outcome close_hold(StateWriter& state, ByteView hold_id, uint64_t amount,
-                   const Argument& destination) {
+Outcome capture_hold(StateWriter& state, ByteView hold_id, uint64_t amount,
+                     const Argument& destination, bool keeps_remainder) {
   const auto value = state.find_pinned(hold_id);
   if (!value) return {kHoldNotFound, {}};
   const Hold hold(*value);
@@ -132,9 +151,14 @@ Outcome close_hold(StateWriter& state, ByteView hold_id, uint64_t amount,
     }
     account.balance -= amount;
   }
-  account.held -= hold.get_amount();
+  const uint64_t remainder = keeps_remainder ? hold.get_amount() - amount : 0;
+  account.held -= hold.get_amount() - remainder;
   store_account(state, hold.get_account_name(), account);
-  state.unpin(hold_id);
+  if (remainder == 0) {
+    state.unpin(hold_id);
+  } else {
+    state.update_pinned(hold_id, Hold(remainder, hold.get_account_name()).get_value());
+  }
   return {kStatusOk, account};
 }
 
@@ -150,10 +174,27 @@ Outcome dispatch_write(const ParsedCommand& command, StateWriter& state) {
     case kHold:
       return open_hold(state, arguments[0].bytes, arguments[1].integer);
     case kCapture:
-      return close_hold(state, arguments[0].bytes, arguments[1].integer, arguments[2]);
+      return capture_hold(state, arguments[0].bytes, arguments[1].integer, arguments[2],
+                          arguments[3].is_present);
+    case kAdjustHold:
+      return adjust_hold(state, arguments[0].bytes, arguments[1].integer);
     default:
-      return close_hold(state, arguments[0].bytes, 0, {});
+      return capture_hold(state, arguments[0].bytes, 0, {}, false);
   }
+}
+
+void apply_transaction(const ParsedCommand& command, StateWriter& state, ReplyWriter& reply) {
+  StagedState staged_state(state);
+  StatusCode status = kStatusOk;
+  int64_t operation_number = 0;
+  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+    ++operation_number;
+    status = dispatch_write(*operation, staged_state).status;
+    if (status != kStatusOk) break;
+  }
+  if (status == kStatusOk) staged_state.apply_mutations();
+  reply.add_status(status);
+  reply.add_integer(status == kStatusOk ? 0 : operation_number);
 }
 
 constexpr ArgumentSpec declare_account(std::string_view name, std::string_view keyword = {}) {
@@ -168,12 +209,23 @@ CommandSpec declare_write(Opcode opcode, std::string_view name, std::string_view
 
 }  // namespace
 
+uint64_t Ledger::get_available_balance(StateReader& state, ByteView account) {
+  const auto [balance, held] = load_account(state, account);
+  return balance - held;
+}
+
+void Ledger::apply_transfer(StateWriter& state, ByteView from, ByteView to, uint64_t amount,
+                            ReplyWriter& reply) {
+  CIDREL_ASSERT(from != to, "a state machine transferred {} from an account to itself", amount);
+  write_outcome(debit_account(state, from, {.bytes = to, .is_present = true}, amount), reply);
+}
+
 std::vector<CommandSpec> Ledger::list_commands() const {
   constexpr ArgumentSpec kAccount = declare_account("account");
   constexpr ArgumentSpec kAmount{"amount", ArgumentType::kInteger, 1, kMaxInteger};
   constexpr ArgumentSpec kHoldId{"hold_id", ArgumentType::kBytes, 1, kMaxRequestIdBytes};
   constexpr size_t kFourElementBytes = 4 * kMaxEncodedIntegerBytes;
-  return {
+  std::vector<CommandSpec> commands = {
       declare_write(kCredit, "LEDGER.CREDIT", "Adds an amount of minor units to a balance.",
                     {kAccount, kAmount}),
       declare_write(kDebit, "LEDGER.DEBIT", "Subtracts an amount from the available balance.",
@@ -182,8 +234,14 @@ std::vector<CommandSpec> Ledger::list_commands() const {
                     {declare_account("from"), declare_account("to"), kAmount}),
       declare_write(kHold, "LEDGER.HOLD", "Reserves an amount. The request ID names the hold.",
                     {kAccount, kAmount}),
-      declare_write(kCapture, "LEDGER.CAPTURE", "Closes a hold and debits all or part of it.",
-                    {kHoldId, kAmount, declare_account("account", "TO")}),
+      declare_write(kCapture, "LEDGER.CAPTURE",
+                    "Debits all or part of a hold, and closes it unless KEEP is given.",
+                    {kHoldId,
+                     kAmount,
+                     declare_account("account", "TO"),
+                     {.name = "keep", .type = ArgumentType::kFlag, .keyword = "KEEP"}}),
+      declare_write(kAdjustHold, "LEDGER.ADJUSTHOLD", "Sets the amount of an open hold.",
+                    {kHoldId, kAmount}),
       declare_write(kRelease, "LEDGER.RELEASE", "Closes a hold without a debit.", {kHoldId}),
       {.opcode = kBalance,
        .name = "LEDGER.BALANCE",
@@ -196,6 +254,19 @@ std::vector<CommandSpec> Ledger::list_commands() const {
        .arguments = {kHoldId},
        .max_reply_bytes = kFourElementBytes + kMaxAccountNameBytes},
   };
+  CommandSpec transaction =
+      declare_write(kTransaction, "LEDGER.TRANSACTION", "Applies several operations, all or none.",
+                    {{"operation", ArgumentType::kOperations, 1, kMaxOperations}});
+  for (const CommandSpec& command : commands) {
+    // A hold is named by its request ID, which an operation lacks.
+    if (!command.is_write() || command.opcode == kHold) continue;
+    transaction.operations.push_back(
+        {.opcode = command.opcode,
+         .name = command.name.substr(command.name.find('.') + 1),
+         .arguments = {command.arguments.begin(), command.arguments.end() - 1}});
+  }
+  commands.push_back(std::move(transaction));
+  return commands;
 }
 
 std::vector<std::string_view> Ledger::list_statuses() const {
@@ -207,13 +278,25 @@ Status Ledger::validate_command(const ParsedCommand& command) const {
       command.arguments[0].bytes == command.arguments[1].bytes) {
     return make_error("from and to must be different accounts");
   }
+  if (command.spec->opcode != kTransaction) return {};
+  int operation_number = 0;
+  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+    ++operation_number;
+    if (const Status status = Ledger::validate_command(*operation); !status) {
+      return make_error("operation {}: {}", operation_number, status.get_error().message);
+    }
+  }
   return {};
 }
 
 void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const {
   const Opcode opcode = command.spec->opcode;
   const auto& arguments = command.arguments;
-  if (opcode == kCapture || opcode == kRelease) {
+  if (opcode == kTransaction) {
+    for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+      Ledger::prefetch_keys(*operation, prefetcher);
+    }
+  } else if (opcode == kCapture || opcode == kRelease || opcode == kAdjustHold) {
     prefetcher.prefetch_pinned_and_key(arguments[0].bytes, Hold::kAccountNameOffset);
   } else if (opcode == kGetHold) {
     prefetcher.prefetch_pinned(arguments[0].bytes);
@@ -227,6 +310,7 @@ void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetch
 
 void Ledger::apply_write(const ParsedCommand& command, StateWriter& state,
                          ReplyWriter& reply) const {
+  if (command.spec->opcode == kTransaction) return apply_transaction(command, state, reply);
   write_outcome(dispatch_write(command, state), reply);
 }
 

@@ -9,8 +9,20 @@ namespace cidrel {
 //
 // Invariant of every account: 0 <= held <= balance <= 2^63-1, and held is the sum of its open
 // holds.
-class Ledger final : public StateMachine {
+//
+// An application may derive from it to add commands. It passes the ledger's own commands on to
+// these functions, and gives its keys more than kMaxAccountNameBytes, so that none is an account.
+class Ledger : public StateMachine {
  public:
+  static constexpr size_t kMaxAccountNameBytes = 128;
+  // No release of the ledger uses opcodes from this one on.
+  static constexpr Opcode kFirstExtensionOpcode = 128;
+
+  static uint64_t get_available_balance(StateReader& state, ByteView account);
+  // Has the effect and the reply of LEDGER.TRANSFER. The accounts differ.
+  static void apply_transfer(StateWriter& state, ByteView from, ByteView to, uint64_t amount,
+                             ReplyWriter& reply);
+
   std::string_view get_name() const override { return "ledger/1"; }
   std::vector<CommandSpec> list_commands() const override;
   std::vector<std::string_view> list_statuses() const override;

@@ -57,10 +57,17 @@ CommandDescription describe_command(const CommandSpec& spec) {
   if (spec.has_request_id()) description.arguments.push_back({"id"});
   description.max_word_count = description.arguments.size();
   for (const ArgumentSpec& argument : spec.arguments) {
+    const bool is_flag = argument.type == ArgumentType::kFlag;
     description.arguments.push_back({argument.name,
-                                     argument.type == ArgumentType::kInteger ? "integer" : "string",
+                                     is_flag                                   ? "pure-token"
+                                     : argument.type == ArgumentType::kInteger ? "integer"
+                                                                               : "string",
                                      argument.is_optional(), argument.keyword});
-    description.max_word_count += argument.is_optional() ? 2 : 1;
+    if (argument.type == ArgumentType::kOperations) {
+      description.max_word_count += argument.maximum * (1 + 2 * kMaxArguments);
+    } else {
+      description.max_word_count += argument.is_optional() && !is_flag ? 2 : 1;
+    }
   }
   return description;
 }

@@ -74,7 +74,7 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
   if (connection.is_in_transaction &&
       !ends_transaction(catalog_.find_local_command(arguments_[0]))) {
     return make_error(
-        "{} is refused after MULTI: transactions are not supported; send commands without MULTI "
+        "{} is refused after MULTI: MULTI is not supported; send commands without it "
         "(redis-py: pipeline(transaction=False))",
         quote_client_text(arguments_[0]));
   }

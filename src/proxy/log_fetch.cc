@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "history/history_read.h"
 #include "proxy/reply_renderer.h"
+#include "state/command_words.h"
 
 namespace cidrel {
 namespace {

@@ -32,6 +32,10 @@ enum class CommandKind : uint8_t { kRead, kWrite };
 enum class ArgumentType : uint8_t {
   kBytes,    // `minimum` and `maximum` bound the length.
   kInteger,  // Decimal digits. `minimum` and `maximum` bound the value.
+  kFlag,     // A keyword without a value.
+  // From `minimum` to `maximum` of CommandSpec::operations, each its name and its arguments. It
+  // must be the last required argument.
+  kOperations,
 };
 
 struct ArgumentSpec {
@@ -57,6 +61,8 @@ struct CommandSpec {
   // A bound on the encoded reply: see kMaxEncodedIntegerBytes in reply.h. For a write it is at
   // most kMaxWriteReplyBytes.
   size_t max_reply_bytes = kMaxWriteReplyBytes;
+  // For an argument of ArgumentType::kOperations. Only their opcodes, names and arguments are set.
+  std::vector<CommandSpec> operations = {};
 
   bool is_write() const { return kind == CommandKind::kWrite; }
   bool has_request_id() const { return is_write() || opcode == kRequestGetOpcode; }
@@ -64,7 +70,7 @@ struct CommandSpec {
 
 struct Argument {
   ByteView bytes;        // For ArgumentType::kBytes.
-  uint64_t integer = 0;  // For ArgumentType::kInteger.
+  uint64_t integer = 0;  // For ArgumentType::kInteger, and the count for kOperations.
   bool is_present = false;
 };
 
@@ -73,6 +79,25 @@ struct ParsedCommand {
   const CommandSpec* spec = nullptr;
   ByteView request_id;
   std::array<Argument, kMaxArguments> arguments;  // In the order of `spec->arguments`.
+
+  // The argument of ArgumentType::kOperations, which the command must have.
+  const Argument& get_operations() const;
+};
+
+// Decodes the operations of a command, in order.
+class OperationReader {
+ public:
+  explicit OperationReader(const ParsedCommand& command)
+      : specs_(command.spec->operations), remainder_(command.get_operations().bytes) {}
+
+  // Returns null at the end, or before a malformed one. The result is valid until the next call.
+  const ParsedCommand* read_operation();
+  bool is_at_end() const { return remainder_.empty(); }
+
+ private:
+  const std::vector<CommandSpec>& specs_;
+  ByteView remainder_;
+  ParsedCommand operation_;
 };
 
 }  // namespace cidrel

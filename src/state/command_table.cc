@@ -1,7 +1,7 @@
 #include "state/command_table.h"
 
 #include <algorithm>
-#include <charconv>
+#include <utility>
 
 #include "base/assert.h"
 #include "base/codec.h"
@@ -37,8 +37,17 @@ std::string format_usage(const CommandSpec& spec) {
   std::string usage(spec.name);
   if (spec.has_request_id()) usage += fmt::format(" {}", kRequestId.name);
   for (const ArgumentSpec& argument : spec.arguments) {
-    usage += argument.is_optional() ? fmt::format(" [{} {}]", argument.keyword, argument.name)
-                                    : fmt::format(" {}", argument.name);
+    if (argument.type == ArgumentType::kFlag) {
+      usage += fmt::format(" [{}]", argument.keyword);
+    } else if (argument.is_optional()) {
+      usage += fmt::format(" [{} {}]", argument.keyword, argument.name);
+    } else if (argument.type == ArgumentType::kOperations) {
+      std::vector<std::string> usages;
+      std::ranges::transform(spec.operations, std::back_inserter(usages), format_usage);
+      usage += fmt::format(" <{}>...", fmt::join(usages, " | "));
+    } else {
+      usage += fmt::format(" {}", argument.name);
+    }
   }
   return usage;
 }
@@ -60,42 +69,170 @@ Status parse_argument(const ArgumentSpec& spec, ByteView word, Argument& argumen
   return {};
 }
 
-Status parse_command(const CommandSpec& spec, std::span<const ByteView> words,
-                     ParsedCommand& command) {
-  const auto required_count = static_cast<size_t>(
-      std::ranges::find_if(spec.arguments, &ArgumentSpec::is_optional) - spec.arguments.begin());
-  const size_t minimum_words = required_count + (spec.has_request_id() ? 1 : 0);
-  const size_t maximum_words = minimum_words + 2 * (spec.arguments.size() - required_count);
-  if (words.size() < minimum_words || words.size() > maximum_words ||
-      (words.size() - minimum_words) % 2 != 0) {
+size_t count_required_arguments(const CommandSpec& spec) {
+  return std::ranges::find_if(spec.arguments, &ArgumentSpec::is_optional) - spec.arguments.begin();
+}
+
+void append_canonical_form(const ParsedCommand& command, Bytes& output) {
+  const CommandSpec& spec = *command.spec;
+  ByteWriter writer(output);
+  writer.write(spec.opcode);
+  if (spec.has_request_id()) writer.write(command.request_id);
+  uint8_t flags = 0;
+  static_assert(kMaxArguments <= 8);
+  for (size_t index = 0; index < spec.arguments.size(); ++index) {
+    const Argument& argument = command.arguments[index];
+    if (spec.arguments[index].type == ArgumentType::kFlag) {
+      if (argument.is_present) flags |= 1U << index;
+      continue;
+    }
+    if (spec.arguments[index].is_optional()) writer.write(argument.is_present);
+    if (!argument.is_present) continue;
+    if (spec.arguments[index].type == ArgumentType::kInteger) {
+      writer.write_varint(argument.integer);
+    } else {
+      writer.write(argument.bytes);
+    }
+  }
+  if (flags != 0) writer.write(flags);
+}
+
+// Consumes the words that follow a command's name.
+class WordParser {
+ public:
+  explicit WordParser(std::span<const ByteView> words) : words_(words), word_count_(words.size()) {}
+
+  // Stops before the first word that is no argument of `spec`. `operations` receives the bytes of
+  // the command's operations.
+  Status parse_command(const CommandSpec& spec, ParsedCommand& command, Bytes& operations) {
+    command.spec = &spec;
+    if (spec.has_request_id()) {
+      Argument request_id;
+      CIDREL_RETURN_IF_ERROR(parse_value(spec, kRequestId, request_id));
+      command.request_id = request_id.bytes;
+    }
+    const size_t required_count = count_required_arguments(spec);
+    for (size_t index = 0; index < required_count; ++index) {
+      if (spec.arguments[index].type == ArgumentType::kOperations) {
+        CIDREL_RETURN_IF_ERROR(parse_operations(spec, spec.arguments[index], operations));
+        command.arguments[index] = {.bytes = operations, .is_present = true};
+      } else {
+        CIDREL_RETURN_IF_ERROR(parse_value(spec, spec.arguments[index], command.arguments[index]));
+      }
+    }
+    while (!words_.empty()) {
+      size_t index = required_count;
+      while (index < spec.arguments.size() &&
+             !matches_keyword(words_.front(), spec.arguments[index].keyword)) {
+        ++index;
+      }
+      if (index == spec.arguments.size() || command.arguments[index].is_present) break;
+      take_word();
+      command.arguments[index].is_present = true;
+      if (spec.arguments[index].type == ArgumentType::kFlag) continue;
+      CIDREL_RETURN_IF_ERROR(parse_value(spec, spec.arguments[index], command.arguments[index]));
+    }
+    return {};
+  }
+
+  Status check_end(const CommandSpec& spec) const {
+    if (words_.empty()) return {};
+    if (count_required_arguments(spec) == spec.arguments.size() && spec.operations.empty()) {
+      return make_count_error(spec);
+    }
+    return make_error("unknown or repeated option {}: expected {}",
+                      quote_client_text(words_.front()), format_usage(spec));
+  }
+
+ private:
+  ByteView take_word() { return std::exchange(words_, words_.subspan(1)).front(); }
+
+  Error make_count_error(const CommandSpec& spec) const {
     return make_error("wrong number of arguments for '{}': got {}, expected {}", spec.name,
-                      words.size(), format_usage(spec));
+                      word_count_, format_usage(spec));
   }
+
+  Status parse_value(const CommandSpec& command, const ArgumentSpec& spec, Argument& argument) {
+    if (words_.empty()) return make_count_error(command);
+    return parse_argument(spec, take_word(), argument);
+  }
+
+  Status parse_operations(const CommandSpec& command, const ArgumentSpec& spec, Bytes& output) {
+    uint64_t count = 0;
+    Bytes canonical;
+    while (!words_.empty()) {
+      const auto operation_spec = std::ranges::find_if(command.operations, [&](const auto& other) {
+        return matches_keyword(words_.front(), other.name);
+      });
+      if (operation_spec == command.operations.end() || ++count > spec.maximum) break;
+      WordParser parser(words_.subspan(1));
+      ParsedCommand operation;
+      if (const Status status = parser.parse_command(*operation_spec, operation, canonical);
+          !status) {
+        return make_error("operation {}: {}", count, status.get_error().message);
+      }
+      words_ = parser.words_;
+      canonical.clear();
+      append_canonical_form(operation, canonical);
+      ByteWriter(output).write(ByteView(canonical));
+    }
+    if (is_within_bounds(spec, count)) return {};
+    return make_error("expected {} to {} operations, as in {}", spec.minimum, spec.maximum,
+                      format_usage(command));
+  }
+
+  std::span<const ByteView> words_;
+  size_t word_count_;
+};
+
+bool decode_flags(ByteView remainder, ParsedCommand& command) {
+  auto flags = static_cast<uint8_t>(remainder.front());
+  if (remainder.size() > 1 || flags == 0) return false;
+  for (size_t index = 0; index < command.spec->arguments.size(); ++index) {
+    if (command.spec->arguments[index].type != ArgumentType::kFlag) continue;
+    command.arguments[index].is_present = (flags >> index & 1) != 0;
+    flags &= ~(1U << index);
+  }
+  return flags == 0;
+}
+
+// `encoded` is the canonical form without its opcode.
+bool decode_arguments(const CommandSpec& spec, ByteView encoded, ParsedCommand& command) {
+  ByteReader reader(encoded);
   command.spec = &spec;
-  auto word = words.begin();
+  command.request_id = {};
   if (spec.has_request_id()) {
-    Argument request_id;
-    CIDREL_RETURN_IF_ERROR(parse_argument(kRequestId, *word++, request_id));
-    command.request_id = request_id.bytes;
+    reader.read(command.request_id);
+    if (!is_within_bounds(kRequestId, command.request_id.size())) return false;
   }
-  for (size_t index = 0; index < required_count; ++index) {
-    CIDREL_RETURN_IF_ERROR(
-        parse_argument(spec.arguments[index], *word++, command.arguments[index]));
-  }
-  for (; word != words.end(); word += 2) {
-    size_t index = required_count;
-    while (index < spec.arguments.size() &&
-           !matches_keyword(*word, spec.arguments[index].keyword)) {
-      ++index;
+  Argument* next_argument = command.arguments.data();
+  for (const ArgumentSpec& argument_spec : spec.arguments) {
+    Argument& argument = *next_argument++;
+    argument = {.is_present = argument_spec.type != ArgumentType::kFlag};
+    if (argument.is_present && argument_spec.is_optional()) reader.read(argument.is_present);
+    if (!argument.is_present) continue;
+    const uint64_t length_or_value = reader.read_varint();
+    if (!is_within_bounds(argument_spec, length_or_value) &&
+        argument_spec.type != ArgumentType::kOperations) {
+      return false;
     }
-    if (index == spec.arguments.size() || command.arguments[index].is_present) {
-      return make_error("unknown or repeated option {}: expected {}", quote_client_text(*word),
-                        format_usage(spec));
+    if (argument_spec.type == ArgumentType::kInteger) {
+      argument.integer = length_or_value;
+    } else {
+      argument.bytes = reader.read_raw(length_or_value);
     }
-    CIDREL_RETURN_IF_ERROR(
-        parse_argument(spec.arguments[index], word[1], command.arguments[index]));
   }
-  return {};
+  return reader.is_ok() &&
+         (reader.get_remainder().empty() || decode_flags(reader.get_remainder(), command));
+}
+
+// Stores the count in the argument. Returns false unless it and each operation are valid.
+bool count_operations(ParsedCommand& command) {
+  const size_t index = count_required_arguments(*command.spec) - 1;
+  OperationReader reader(command);
+  while (reader.read_operation() != nullptr) ++command.arguments[index].integer;
+  return reader.is_at_end() &&
+         is_within_bounds(command.spec->arguments[index], command.arguments[index].integer);
 }
 
 }  // namespace
@@ -134,71 +271,40 @@ const CommandSpec* CommandTable::find_command(std::string_view name) const {
 Status CommandTable::encode_command(const CommandSpec& spec, std::span<const ByteView> words,
                                     Bytes& output) const {
   ParsedCommand command;
-  CIDREL_RETURN_IF_ERROR(parse_command(spec, words, command));
+  Bytes operations;
+  WordParser parser(words);
+  CIDREL_RETURN_IF_ERROR(parser.parse_command(spec, command, operations));
+  CIDREL_RETURN_IF_ERROR(parser.check_end(spec));
   if (spec.opcode >= kFirstApplicationOpcode) {
     CIDREL_RETURN_IF_ERROR(state_machine_.validate_command(command));
   }
-  ByteWriter writer(output);
-  writer.write(spec.opcode);
-  if (spec.has_request_id()) writer.write(command.request_id);
-  for (size_t index = 0; index < spec.arguments.size(); ++index) {
-    const Argument& argument = command.arguments[index];
-    if (spec.arguments[index].is_optional()) writer.write(argument.is_present);
-    if (!argument.is_present) continue;
-    if (spec.arguments[index].type == ArgumentType::kBytes) {
-      writer.write(argument.bytes);
-    } else {
-      writer.write_varint(argument.integer);
-    }
-  }
+  append_canonical_form(command, output);
   return {};
 }
 
 bool CommandTable::decode_command(ByteView canonical, ParsedCommand& command) const {
-  ByteReader reader(canonical);
-  Opcode opcode = 0;
-  reader.read(opcode);
-  const CommandSpec* spec = commands_by_opcode_[opcode];
-  if (spec == nullptr) return false;
-  command.spec = spec;
-  command.request_id = {};
-  if (spec->has_request_id()) {
-    reader.read(command.request_id);
-    if (!is_within_bounds(kRequestId, command.request_id.size())) return false;
-  }
-  Argument* next_argument = command.arguments.data();
-  for (const ArgumentSpec& argument_spec : spec->arguments) {
-    Argument& argument = *next_argument++;
-    argument = {.is_present = true};
-    if (argument_spec.is_optional()) reader.read(argument.is_present);
-    if (!argument.is_present) continue;
-    const uint64_t length_or_value = reader.read_varint();
-    if (!is_within_bounds(argument_spec, length_or_value)) return false;
-    if (argument_spec.type == ArgumentType::kBytes) {
-      argument.bytes = reader.read_raw(length_or_value);
-    } else {
-      argument.integer = length_or_value;
-    }
-  }
-  return reader.is_ok() && reader.get_remainder().empty() &&
-         (opcode < kFirstApplicationOpcode || state_machine_.validate_command(command));
+  if (canonical.empty()) return false;
+  const CommandSpec* spec = commands_by_opcode_[static_cast<Opcode>(canonical[0])];
+  return spec != nullptr && decode_arguments(*spec, canonical.substr(1), command) &&
+         (spec->operations.empty() || count_operations(command)) &&
+         (spec->opcode < kFirstApplicationOpcode || state_machine_.validate_command(command));
 }
 
-CommandWords::CommandWords(const ParsedCommand& command) {
-  words_[word_count_++] = command.spec->name;
-  if (command.spec->has_request_id()) words_[word_count_++] = command.request_id;
-  for (size_t index = 0; index < command.spec->arguments.size(); ++index) {
-    const ArgumentSpec& spec = command.spec->arguments[index];
-    const Argument& argument = command.arguments[index];
-    if (!argument.is_present) continue;
-    if (spec.is_optional()) words_[word_count_++] = spec.keyword;
-    auto& digits = digits_[index];
-    words_[word_count_++] =
-        spec.type == ArgumentType::kBytes
-            ? argument.bytes
-            : ByteView(digits.begin(),
-                       std::to_chars(digits.begin(), digits.end(), argument.integer).ptr);
+const Argument& ParsedCommand::get_operations() const {
+  return arguments[count_required_arguments(*spec) - 1];
+}
+
+const ParsedCommand* OperationReader::read_operation() {
+  ByteReader reader(remainder_);
+  ByteView canonical;
+  if (!reader.read(canonical) || canonical.empty()) return nullptr;
+  const auto spec =
+      std::ranges::find(specs_, static_cast<Opcode>(canonical[0]), &CommandSpec::opcode);
+  if (spec == specs_.end() || !decode_arguments(*spec, canonical.substr(1), operation_)) {
+    return nullptr;
   }
+  remainder_ = reader.get_remainder();
+  return &operation_;
 }
 
 }  // namespace cidrel

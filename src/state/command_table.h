@@ -16,7 +16,9 @@ namespace cidrel {
 //
 // The canonical form of a command is its opcode, its request ID if it has one, and its arguments in
 // declaration order: bytes with a varint length, an integer as a varint, and a presence byte before
-// an optional argument. Two commands are equal exactly if their canonical forms are.
+// an optional argument. Operations are bytes, which hold the canonical form of each with a varint
+// length. If any flag is set, a last byte has one bit for each argument, so adding a flag to a
+// command changes no earlier form. Two commands are equal exactly if their canonical forms are.
 class CommandTable {
  public:
   // `state_machine` must outlive the table. Aborts if its declarations are inconsistent.
@@ -45,22 +47,6 @@ class CommandTable {
   std::vector<CommandSpec> commands_;
   std::array<const CommandSpec*, 256> commands_by_opcode_{};
   std::vector<std::string_view> status_names_;
-};
-
-// The words of a command as LOG.READ shows them: the name, the request ID, then the arguments.
-// Not copyable, because the words of integers point into the object.
-class CommandWords {
- public:
-  explicit CommandWords(const ParsedCommand& command);
-  CommandWords(const CommandWords&) = delete;
-  CommandWords& operator=(const CommandWords&) = delete;
-
-  std::span<const ByteView> get_words() const { return {words_.data(), word_count_}; }
-
- private:
-  std::array<ByteView, 2 + 2 * kMaxArguments> words_;
-  size_t word_count_ = 0;
-  std::array<std::array<char, 20>, kMaxArguments> digits_;
 };
 
 }  // namespace cidrel

@@ -35,6 +35,8 @@ class StateWriter : public StateReader {
   virtual void erase(ByteView key) = 0;
   // Pins `value` to the current write. It becomes visible when the write ends.
   virtual void pin(ByteView value) = 0;
+  // Replaces a pinned value. Like unpin(), it does nothing if there is none.
+  virtual void update_pinned(ByteView request_id, ByteView value) = 0;
   virtual void unpin(ByteView request_id) = 0;
 };
 

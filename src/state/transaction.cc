@@ -86,6 +86,15 @@ void Transaction::pin(ByteView value) {
   pinned_value_.append(value);
 }
 
+void Transaction::update_pinned(ByteView request_id, ByteView value) {
+  CIDREL_ASSERT(value.size() <= kMaxValueBytes, "a state machine pinned {} bytes", value.size());
+  const DedupKey key = hash_request_id(request_id);
+  const auto pinned = table_->find(make_pinned_key(key));
+  if (!pinned) return;
+  apply_mutation(make_pinned_key(key),
+                 encode_pinned_record(decode_pinned_record(*pinned).request, value, scratch_));
+}
+
 void Transaction::unpin(ByteView request_id) {
   const DedupKey key = hash_request_id(request_id);
   const auto pinned = table_->find(make_pinned_key(key));

@@ -57,6 +57,7 @@ class Transaction final : public StateWriter {
   void put(ByteView key, ByteView value) override;
   void erase(ByteView key) override;
   void pin(ByteView value) override;
+  void update_pinned(ByteView request_id, ByteView value) override;
   void unpin(ByteView request_id) override;
 
  private:

@@ -87,16 +87,30 @@ def test_git_clone_builds_and_runs_payments(user_directory):
     run_payments_without_root(user_directory / "prefix/bin/cidrel", user_directory)
 
 
-def test_key_value_example_runs_against_the_installed_library(create_cluster, tmp_path):
+def build_example(example_name, tmp_path):
     prefix, source, build = (tmp_path / name for name in ("prefix", "source", "build"))
     run_command("cmake", "--install", BINARY.parent, "--prefix", prefix)
-    shutil.copytree(REPOSITORY / "examples/key_value", source)
+    shutil.copytree(REPOSITORY / "examples" / example_name, source)
     run_command("cmake", "-S", source, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
     run_command("cmake", "--build", build)
     shutil.rmtree(prefix)
+    return build / example_name
 
+
+def test_application_extends_the_installed_ledger(create_cluster, tmp_path):
     cluster = create_cluster()
-    cluster.command = (build / "key_value",)
+    cluster.command = (build_example("sweep", tmp_path),)
+    cluster.start("--replicas", 1, "--proxies", 1)
+    send_command = cluster.connect_client().execute_command
+    assert send_command("LEDGER.CREDIT", "r1", "shop", 100) == [1, b"ok", 100, 0]
+    assert send_command("LEDGER.HOLD", "r2", "shop", 30) == [2, b"ok", 100, 30]
+    assert send_command("PAYOUT.SWEEP", "r3", "shop", "bank") == [3, b"ok", 30, 30]
+    assert send_command("LEDGER.BALANCE", "bank") == [3, b"ok", 70, 0]
+
+
+def test_key_value_example_runs_against_the_installed_library(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.command = (build_example("key_value", tmp_path),)
     cluster.start("--replicas", 3, "--proxies", 2)
     send_first, send_second = (cluster.connect_client(index).execute_command for index in (0, 1))
     assert send_first("KV.CAS", "request-1", "color", "red", "blue") == [1, b"not_found"]

@@ -22,7 +22,7 @@ def test_redis_cli(shared_cluster, flags):
 
 def test_redis_cli_builds_its_help_from_command_docs(shared_cluster):
     output = run_redis_cli(shared_cluster, "help", "LEDGER.CAPTURE")
-    assert "id hold_id amount [TO account] [MEMO " in output
+    assert "id hold_id amount [TO account] [KEEP] [MEMO " in output
 
 
 def test_redis_cli_pipe_mode(shared_cluster):

@@ -1,5 +1,7 @@
 #include "simulation/command_generator.h"
 
+#include <algorithm>
+
 #include "check/resp.h"
 
 namespace cidrel::simulation {
@@ -49,6 +51,9 @@ Bytes CommandGenerator::draw_read() {
 }
 
 Bytes CommandGenerator::draw_write(const std::string& id) {
+  if (mix_.settlement_probability > 0 && random_.draw_chance(mix_.settlement_probability)) {
+    return draw_settlement(id);
+  }
   const std::string account = draw_account();
   const std::string amount = std::to_string(random_.draw_between(1, 100));
   switch (random_.draw_below(10)) {
@@ -74,6 +79,40 @@ Bytes CommandGenerator::draw_write(const std::string& id) {
       return encode_command({"LEDGER.CAPTURE", id, draw_hold_id(), amount, "TO", account});
     default:
       return encode_command({"LEDGER.RELEASE", id, draw_hold_id()});
+  }
+}
+
+Bytes CommandGenerator::draw_settlement(const std::string& id) {
+  std::vector<std::string> words = {"LEDGER.TRANSACTION", id};
+  const uint64_t operation_count = random_.draw_log_uniform(1, 6);
+  for (uint64_t count = 0; count < operation_count; ++count) {
+    std::ranges::move(draw_operation(), std::back_inserter(words));
+  }
+  if (operation_count == 1 && random_.draw_chance(0.8)) {
+    words[0] = "LEDGER." + words[2];
+    words.erase(words.begin() + 2);
+  }
+  Bytes command;
+  check::append_command(command, std::vector<ByteView>(words.begin(), words.end()));
+  return command;
+}
+
+std::vector<std::string> CommandGenerator::draw_operation() {
+  const std::string account = draw_account();
+  const std::string amount = std::to_string(random_.draw_between(1, 40));
+  switch (random_.draw_below(7)) {
+    case 0:
+      return {"CREDIT", account, amount};
+    case 1:
+      return {"DEBIT", account, amount};
+    case 2:
+      return {"TRANSFER", account, prefix_ + "fees", amount};
+    case 3:
+      return {"ADJUSTHOLD", draw_hold_id(), amount};
+    case 4:
+      return {"RELEASE", draw_hold_id()};
+    default:
+      return {"CAPTURE", draw_hold_id(), amount, "TO", account, "KEEP"};
   }
 }
 

@@ -15,6 +15,7 @@ struct CommandMix {
   double log_read_probability = 0.05;  // Among the reads.
   double repeat_probability = 0.1;     // Of an earlier write, which may still be in flight.
   double conflict_probability = 0.02;  // Of a different write with an earlier ID.
+  double settlement_probability = 0;   // Of a transaction, or of one operation by itself.
 };
 
 // Draws RESP commands of every kind. Few accounts make each result depend on the order.
@@ -28,6 +29,9 @@ class CommandGenerator {
 
  private:
   Bytes draw_read();
+  Bytes draw_settlement(const std::string& id);
+  // The name without its prefix, and the arguments, of a write that may be in a transaction.
+  std::vector<std::string> draw_operation();
   Bytes draw_write(const std::string& id);
   // Favors the newest of `count` items.
   size_t draw_recent_index(size_t count);

@@ -85,7 +85,8 @@ WorkloadOptions draw_workload_options(Random& random) {
                   .max_payload_bytes = random.draw_choice<uint64_t>({16, 200, 200, 3000, 65536}),
                   .read_probability = random.draw_choice({0.05, 0.25, 0.5}),
                   .log_read_probability = random.draw_choice({0.0, 0.02, 0.1}),
-                  .repeat_probability = random.draw_choice({0.02, 0.1, 0.3})}};
+                  .repeat_probability = random.draw_choice({0.02, 0.1, 0.3}),
+                  .settlement_probability = 0.25}};
 }
 
 void configure_machines(Cluster& cluster, Random& random) {

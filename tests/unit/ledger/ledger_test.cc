@@ -114,5 +114,69 @@ TEST_F(LedgerTest, RefusesArgumentsBeyondTheLimits) {
   EXPECT_THAT(get_error({"LEDGER.TRANSFER", "r", "a", "a", "1"}), HasSubstr("different accounts"));
 }
 
+TEST_F(LedgerTest, HoldIsAdjustedAndCapturedInParts) {
+  run_script({
+      {"LEDGER.CREDIT r1 a 100", "1 ok 100 0"},
+      {"LEDGER.HOLD h a 40", "2 ok 100 40"},
+      {"LEDGER.ADJUSTHOLD r2 h 101", "3 insufficient_funds 100 40"},
+      {"LEDGER.ADJUSTHOLD r3 h 100", "4 ok 100 100"},
+      {"LEDGER.ADJUSTHOLD r4 h 70", "5 ok 100 70"},
+      {"LEDGER.CAPTURE r5 h 30 keep TO b", "6 ok 70 40"},
+      {"LEDGER.CAPTURE r5 h 30 TO b KEEP", "6 ok 70 40"},
+      {"LEDGER.CAPTURE r5 h 30 TO b", "IDCONFLICT"},
+      {"LEDGER.GETHOLD h", "6 ok a 40"},
+      {"LEDGER.HOLD h a 40", "2 ok 100 40"},
+      {"LEDGER.CAPTURE r6 h 41 KEEP", "7 exceeds_hold 70 40"},
+      {"LEDGER.CAPTURE r7 h 40 KEEP", "8 ok 30 0"},
+      {"LEDGER.ADJUSTHOLD r8 h 1", "9 hold_not_found 0 0"},
+  });
+}
+
+TEST_F(LedgerTest, TransactionAppliesAllOperationsOrNone) {
+  run_script({
+      {"LEDGER.TRANSACTION r1 CREDIT a 100 CREDIT full MAX", "1 ok 0"},
+      {"LEDGER.HOLD h a 60", "2 ok 100 60"},
+      {"LEDGER.TRANSACTION r2 CAPTURE h 50 TO shop TRANSFER shop full 1", "3 overflow 2"},
+      {"LEDGER.TRANSACTION r3 RELEASE h DEBIT a 100 RELEASE h", "4 hold_not_found 3"},
+      {"LEDGER.BALANCE shop", "4 ok 0 0"},
+      {"LEDGER.BALANCE a", "4 ok 100 60"},
+      {"LEDGER.TRANSACTION r4 adjusthold h 080 CAPTURE h 50 KEEP TO MEMO TRANSFER MEMO KEEP 2 MEMO "
+       "m",
+       "5 ok 0"},
+      {"LEDGER.TRANSACTION r4 ADJUSTHOLD h 80", "IDCONFLICT"},
+      {"LEDGER.GETHOLD h", "5 ok a 30"},
+      {"LEDGER.BALANCE MEMO", "5 ok 48 0"},
+  });
+  commit_and_seal();
+  EXPECT_EQ(history.back(),
+            "5: LEDGER.TRANSACTION r4 ADJUSTHOLD h 80 CAPTURE h 50 TO MEMO KEEP TRANSFER MEMO KEEP "
+            "2 MEMO m -> 5 ok 0");
+}
+
+TEST_F(LedgerTest, TransactionErrorsNameTheOperation) {
+  const auto get_line_error = [&](const std::string& operations) {
+    return encode_line(commands, "LEDGER.TRANSACTION r " + operations).get_error().message;
+  };
+  EXPECT_THAT(get_line_error(""), HasSubstr("1 to 64 operations"));
+  EXPECT_THAT(get_line_error("HOLD a 1"), HasSubstr("<CREDIT account amount | DEBIT"));
+  EXPECT_THAT(get_line_error("CREDIT a 1 HOLD a 1"), HasSubstr("'HOLD'"));
+  EXPECT_THAT(get_line_error("CREDIT a 1 DEBIT a 0"), HasSubstr("operation 2: amount"));
+  EXPECT_THAT(get_line_error("CREDIT a 1 DEBIT a"), HasSubstr("operation 2: wrong number"));
+  EXPECT_THAT(get_line_error("CREDIT a 1 TRANSFER a a 1"), HasSubstr("operation 2: from and to"));
+  std::string operations;
+  for (int count = 0; count < 64; ++count) operations += fmt::format(" CREDIT a {}", count + 1);
+  EXPECT_THAT(get_line_error(operations + " DEBIT a 1"), HasSubstr("1 to 64 operations"));
+  run_script(
+      {{"LEDGER.TRANSACTION r" + operations, "1 ok 0"}, {"LEDGER.BALANCE a", "1 ok 2080 0"}});
+  commit_and_seal();
+  EXPECT_EQ(history.back(), "1: LEDGER.TRANSACTION r" + operations + " -> 1 ok 0");
+}
+
+// A retry across an upgrade is compared by this form.
+TEST_F(LedgerTest, CaptureWithoutKeepHasTheCanonicalFormOfTheFirstRelease) {
+  EXPECT_EQ(*encode_line(commands, "LEDGER.CAPTURE r h 5 TO s"),
+            (Bytes{20, 1, 'r', 1, 'h', 5, 1, 1, 's', 0}));
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support

@@ -8,6 +8,7 @@
 
 #include "state/batch.h"
 #include "state/command_table.h"
+#include "state/command_words.h"
 
 // Commands and replies as space-separated words, for tests.
 

@@ -1,0 +1,46 @@
+// The ledger with one more command, which pays out whatever an account has available.
+
+#include "cli/cli.h"
+#include "ledger/ledger.h"
+
+namespace {
+
+using namespace cidrel;
+
+constexpr Opcode kSweep = Ledger::kFirstExtensionOpcode;
+
+class PayoutLedger final : public Ledger {
+ public:
+  std::string_view get_name() const override { return "payout-ledger/1"; }
+
+  std::vector<CommandSpec> list_commands() const override {
+    std::vector<CommandSpec> commands = Ledger::list_commands();
+    commands.push_back({kSweep,
+                        "PAYOUT.SWEEP",
+                        CommandKind::kWrite,
+                        "Transfers the available balance.",
+                        {{"from", ArgumentType::kBytes, 1, kMaxAccountNameBytes},
+                         {"to", ArgumentType::kBytes, 1, kMaxAccountNameBytes}}});
+    return commands;
+  }
+
+  Status validate_command(const ParsedCommand& command) const override {
+    if (command.spec->opcode == kSweep &&
+        command.arguments[0].bytes == command.arguments[1].bytes) {
+      return make_error("from and to must be different accounts");
+    }
+    return Ledger::validate_command(command);
+  }
+
+  void apply_write(const ParsedCommand& command, StateWriter& state,
+                   ReplyWriter& reply) const override {
+    if (command.spec->opcode != kSweep) return Ledger::apply_write(command, state, reply);
+    const ByteView from = command.arguments[0].bytes;
+    apply_transfer(state, from, command.arguments[1].bytes, get_available_balance(state, from),
+                   reply);
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) { return run_cli(argc, argv, PayoutLedger()); }
