@@ -225,5 +225,5 @@ def test_hello_changes_the_protocol_of_later_replies_only(other_client):
     assert client.reader.readline() == b"_\r\n"
     docs = client.call_command("COMMAND", "DOCS")[b"ledger.capture"]
     assert [argument.get(b"token") for argument in docs[b"arguments"]] == \
-        [None, None, None, b"TO", b"MEMO"]
+        [None, None, None, b"TO", b"KEEP", b"MEMO"]
     assert client.call_command("HELLO", 2)[4:6] == [b"proto", 2]
