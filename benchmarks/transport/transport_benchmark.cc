@@ -87,9 +87,8 @@ void run_benchmark(const std::vector<std::string>& arguments) {
   const SocketAddress server_address = server.transport->get_local_address();
   const std::jthread server_thread([&] {
     server.loop->run([&] {
-      server.transport->deliver_delayed_messages();
-      server.transport->flush_messages();
-      return server.transport->get_next_delivery_time();
+      server.transport->deliver_messages();
+      return server.transport->finish_iteration(read_monotonic_time());
     });
   });
 

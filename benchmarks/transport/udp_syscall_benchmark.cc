@@ -50,12 +50,13 @@ void measure_segmentation(size_t datagrams_per_send) {
   const auto receiver = open_socket();
   const SocketAddress address = SocketAddress::get_bound_address(receiver->get_descriptor());
   const Bytes datagrams(datagrams_per_send * kDatagramBytes, 'x');
+  UdpReader reader;
   const double total_us = measure_median_us(2000, [&] {
     for (size_t count = 0; count < kDatagramCount; count += datagrams_per_send) {
       sender->send_datagrams({&address, 1}, datagrams, kDatagramBytes);
     }
     for (size_t count = 0; count < kDatagramCount;) {
-      receiver->receive_datagrams([&](const auto&, auto, auto) { ++count; });
+      reader.receive_datagrams(*receiver, [&](const auto&, auto, auto) { ++count; });
     }
   });
   fmt::print("send and receive, {} datagrams a call: {:.2f} us a datagram\n", datagrams_per_send,

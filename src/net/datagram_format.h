@@ -23,9 +23,12 @@ using NodeId = uint32_t;
 inline constexpr uint32_t kProxyBit = uint32_t{1} << 31;
 NodeId compute_proxy_node_id(std::string_view name);
 
-// Drawn at random each time a process starts.
+// Drawn at random for each sending thread, each time a process starts.
 using SessionId = std::array<uint32_t, 4>;
 SessionId generate_session_id();
+struct SessionIdHash {
+  size_t operator()(const SessionId& id) const { return uint64_t{id[0]} << 32 | id[1]; }
+};
 // Returns the `destination` of datagrams for the proxy with this session.
 inline uint32_t get_proxy_destination(const SessionId& session) { return session[0] | kProxyBit; }
 

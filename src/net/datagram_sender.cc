@@ -1,120 +1,100 @@
 #include "net/datagram_sender.h"
 
-#include "clock/software_clock.h"
-#include "net/poll_policy.h"
-#include "os/threads.h"
+#include <algorithm>
 
 namespace cidrel {
 namespace {
 
-// An idle thread has to wake in order to release its core.
-constexpr Duration kMaxSleep = 1s;
-// Several times a wake-up.
-constexpr Duration kClaimTimeout = 150us;
-// Much longer than the largest send, because a takeover during a send reorders datagrams.
-constexpr Duration kSendTimeout = 2ms;
+// An outbox beyond this size is sent without waiting for the flush.
+constexpr size_t kMaxOutboxBytes = size_t{256} << 10;
 
 }  // namespace
 
-void DatagramSender::send_frames(const SendEnvelope& envelope, ByteView frames) {
-  const MonotonicTime start_time = read_monotonic_time();
-  if (!cipher_ || cipher_->get_key() != envelope.session_key) cipher_.emplace(envelope.session_key);
-  const size_t capacity = datagram_size_ - kDatagramOverheadBytes;
-  DatagramHeader header = envelope.header;
+DatagramSender::DatagramSender(UdpSocket& socket, NodeId node_id, const SessionId& session,
+                               const SharedKeyRing& key_ring, const FramePacker& packer)
+    : socket_(socket),
+      key_ring_(key_ring),
+      packer_(packer),
+      datagram_size_(packer.get_capacity() + kDatagramOverheadBytes),
+      max_send_frame_bytes_(
+          packer.get_capacity() *
+          std::min(UdpSocket::kMaxSegmentCount, UdpSocket::kMaxSendBytes / datagram_size_)),
+      header_{.sender = node_id, .session = session},
+      buffer_(UdpSocket::kMaxSendBytes) {}
+
+void DatagramSender::queue_message(std::span<const PeerRoute> routes, ByteView message) {
+  bool is_full = false;
+  // Each copy is packed from the same state, so that equal outboxes stay equal.
+  const FramePacker initial_packer = packer_;
+  for (const PeerRoute& route : routes) {
+    Bytes& frames = find_outbox_frames(route);
+    packer_ = initial_packer;
+    packer_.append_message(message, frames);
+    is_full |= frames.size() > kMaxOutboxBytes;
+  }
+  if (is_full) flush_messages();
+}
+
+Bytes& DatagramSender::find_outbox_frames(const PeerRoute& route) {
+  for (Outbox& outbox : std::span(outboxes_.data(), outbox_count_)) {
+    if (outbox.route.peer == route.peer) return outbox.frames;
+  }
+  if (outbox_count_ == outboxes_.size()) outboxes_.emplace_back();
+  Outbox& outbox = outboxes_[outbox_count_++];
+  outbox.route = route;
+  return outbox.frames;
+}
+
+void DatagramSender::flush_messages() {
+  for (size_t index = 0; index < outbox_count_; ++index) {
+    Outbox& outbox = outboxes_[index];
+    if (outbox.frames.empty()) continue;
+    addresses_.assign(1, outbox.route.address);
+    header_.destination = outbox.route.destination;
+    for (size_t next = index + 1; header_.destination < kProxyBit && next < outbox_count_; ++next) {
+      Outbox& other = outboxes_[next];
+      if (other.route.destination >= kProxyBit || other.frames != outbox.frames) continue;
+      addresses_.push_back(other.route.address);
+      header_.destination |= other.route.destination;
+      other.frames.clear();
+    }
+    for (size_t offset = 0; offset < outbox.frames.size(); offset += max_send_frame_bytes_) {
+      send_frames(addresses_, ByteView(outbox.frames).substr(offset, max_send_frame_bytes_));
+    }
+    outbox.frames.clear();
+  }
+  outbox_count_ = 0;
+}
+
+void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteView frames) {
+  DatagramCipher& cipher = prepare_cipher();
+  const uint64_t first_sequence = header_.sequence;
   size_t size = 0;
-  for (size_t offset = 0; offset < frames.size(); offset += capacity, ++header.sequence) {
-    const ByteView plaintext = frames.substr(offset, capacity);
-    cipher_->encrypt_datagram(header, plaintext, &buffer_[size]);
+  for (size_t offset = 0; offset < frames.size(); offset += packer_.get_capacity()) {
+    const ByteView plaintext = frames.substr(offset, packer_.get_capacity());
+    cipher.encrypt_datagram(header_, plaintext, &buffer_[size]);
+    ++header_.sequence;
     size += plaintext.size() + kDatagramOverheadBytes;
   }
-  socket_.send_datagrams({envelope.destinations.data(), envelope.destination_count},
-                         {buffer_.data(), size}, datagram_size_);
-  send_time_.store(get_send_time() + (read_monotonic_time() - start_time),
-                   std::memory_order_relaxed);
+  counters_.send_count.add(addresses.size());
+  counters_.datagram_count.add((header_.sequence - first_sequence) * addresses.size());
+  counters_.byte_count.add(size * addresses.size());
+  socket_.send_datagrams(addresses, {buffer_.data(), size}, datagram_size_);
 }
 
-SenderThread::SenderThread(UdpSocket& socket, size_t datagram_size, PollMode poll_mode)
-    : sender_(socket, datagram_size) {
-  sem_init(&wake_semaphore_, 0, 0);
-  thread_ = std::thread([this, poll_mode] { run_jobs(poll_mode); });
-}
-
-SenderThread::~SenderThread() {
-  is_stopping_ = true;
-  wake_thread();
-  thread_.join();
-  sem_destroy(&wake_semaphore_);
-}
-
-bool SenderThread::enqueue_frames(const SendEnvelope& envelope, ByteView frames) {
-  const uint64_t index = write_index_.load(std::memory_order_relaxed);
-  // A stalled thread gets new jobs once it has skipped the ones that were taken back.
-  const auto is_full = [&] {
-    return index - cached_read_index_ == kSlotCount || cached_read_index_ < takeover_end_index_;
-  };
-  if (is_full()) {
-    update_read_index();
-    if (is_full()) return false;
+// The sequence continues across keys, so a return to an earlier key repeats no nonce.
+DatagramCipher& DatagramSender::prepare_cipher() {
+  // One send has one key, so the last sequences of a key epoch are skipped.
+  if (static_cast<uint32_t>(header_.sequence) >= UINT32_MAX - UdpSocket::kMaxSegmentCount) {
+    header_.sequence = (uint64_t{header_.get_key_epoch()} + 1) << 32;
+    cipher_.reset();
   }
-  Slot& slot = slots_[index % kSlotCount];
-  slot.envelope = envelope;
-  slot.frames.assign(frames);
-  slot.is_claimed.store(false, std::memory_order_relaxed);
-  write_index_ = index + 1;
-  wake_thread();
-  return true;
-}
-
-void SenderThread::update_read_index() {
-  const uint64_t read_index = read_index_.load(std::memory_order_acquire);
-  if (std::exchange(cached_read_index_, read_index) != read_index) waiting_since_ = kNever;
-}
-
-bool SenderThread::take_over_if_stalled(MonotonicTime now, DatagramSender& sender) {
-  const uint64_t end_index = write_index_.load(std::memory_order_relaxed);
-  if (end_index == cached_read_index_ || end_index == takeover_end_index_) return false;
-  // The thread's cache lines are read only when a timeout may have passed.
-  if (waiting_since_ != kNever && now - waiting_since_ < kClaimTimeout) return false;
-  update_read_index();
-  if (cached_read_index_ == end_index) return false;
-  waiting_since_ = std::min(waiting_since_, now);
-  const bool is_sending = slots_[cached_read_index_ % kSlotCount].is_claimed;
-  if (now - waiting_since_ < (is_sending ? kSendTimeout : kClaimTimeout)) return false;
-  for (uint64_t index = cached_read_index_; index < end_index; ++index) {
-    slots_[index % kSlotCount].send_unless_claimed(sender);
-  }
-  takeover_end_index_ = end_index;
-  return true;
-}
-
-void SenderThread::wake_thread() {
-  // The thread sets is_sleeping_ before it checks for work, so one side sees the other.
-  if (is_sleeping_ && is_sleeping_.exchange(false)) sem_post(&wake_semaphore_);
-}
-
-void SenderThread::run_jobs(PollMode poll_mode) {
-  set_thread_name("udp-sender");
-  PollPolicy policy(poll_mode);
-  MonotonicTime now = read_monotonic_time();
-  for (uint64_t index = 0; !is_stopping_ || index != write_index_;) {
-    if (index != write_index_.load(std::memory_order_acquire)) {
-      slots_[index % kSlotCount].send_unless_claimed(sender_);
-      read_index_.store(++index, std::memory_order_release);
-      now = read_monotonic_time();
-      policy.record_activity(now);
-    } else if (policy.compute_sleep_duration(now, kNever) == 0ns) {
-      now = policy.yield_core(now);
-    } else {
-      policy.prepare_to_sleep(now);
-      is_sleeping_ = true;
-      if (index == write_index_ && !is_stopping_) {
-        const timespec deadline = convert_to_timespec(now.time_since_epoch() + kMaxSleep);
-        sem_clockwait(&wake_semaphore_, CLOCK_MONOTONIC, &deadline);
-      }
-      is_sleeping_ = false;
-      now = read_monotonic_time();
-    }
-  }
+  const KeyRing& key_ring = key_ring_.get_key_ring();
+  const ClusterKey& key = key_ring.get_sending_key();
+  if (cipher_ && header_.key_id == key.id) return *cipher_;
+  header_.cluster_tag = get_short_cluster_tag(key_ring);
+  header_.key_id = key.id;
+  return cipher_.emplace(derive_session_key(key, header_));
 }
 
 }  // namespace cidrel

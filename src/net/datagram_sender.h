@@ -1,99 +1,80 @@
 #pragma once
 
-#include <semaphore.h>
-
-#include <array>
 #include <atomic>
 #include <optional>
-#include <thread>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "net/datagram_format.h"
-#include "net/network_options.h"
+#include "net/framing.h"
+#include "net/shared_key_ring.h"
 #include "net/udp_socket.h"
 
 namespace cidrel {
 
-// Everything that encrypting and sending some consecutive datagrams takes, apart from their frames.
-struct SendEnvelope {
-  DatagramHeader header;  // Of the first datagram. The sequence counts up from it.
-  DerivedKey session_key{};
-  size_t destination_count = 0;
-  std::array<SocketAddress, kMaxReplicas> destinations;
+struct PeerRoute {
+  PeerId peer;
+  uint32_t destination = 0;  // For DatagramHeader.
+  SocketAddress address;
 };
 
-// Encrypts datagrams once and sends them to each destination. Each thread has its own.
+// A count that one thread increases, without a locked instruction, and any thread reads.
+class SharedCounter {
+ public:
+  void add(uint64_t count) { value_.store(get_value() + count, std::memory_order_relaxed); }
+  uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+// Packs messages into datagrams, encrypts them and sends them. Each thread has its own, with a
+// session of its own, so threads share no sequence numbers.
 class DatagramSender {
  public:
-  DatagramSender(UdpSocket& socket, size_t datagram_size)
-      : socket_(socket), datagram_size_(datagram_size), buffer_(UdpSocket::kMaxSendBytes) {}
-
-  // `frames` are plaintexts from a FramePacker, few enough for one UdpSocket::send_datagrams().
-  void send_frames(const SendEnvelope& envelope, ByteView frames);
-  // The total time spent in send_frames(). Thread-safe.
-  Duration get_send_time() const { return send_time_.load(std::memory_order_relaxed); }
-
- private:
-  UdpSocket& socket_;
-  size_t datagram_size_;
-  std::optional<DatagramCipher> cipher_;
-  std::vector<char> buffer_;
-  std::atomic<Duration> send_time_{};
-};
-
-// A DatagramSender on its own thread, fed by one producer through a lock-free ring. The thread
-// polls while it is busy, by the same policy as the event loop (journal/sender-threads.md).
-//
-// The thread may have to wait for a core. The producer never waits for it: it takes the jobs back.
-class SenderThread {
- public:
-  SenderThread(UdpSocket& socket, size_t datagram_size, PollMode poll_mode);
-  // Sends what is queued.
-  ~SenderThread();
-
-  // Copies the arguments. Returns false if the ring is full or the thread has stalled.
-  bool enqueue_frames(const SendEnvelope& envelope, ByteView frames);
-  // If the thread has stopped making progress, sends the jobs that it has not begun through
-  // `sender`, and returns true. Call it often while jobs are queued.
-  bool take_over_if_stalled(MonotonicTime now, DatagramSender& sender);
-  // Jobs that were taken back do not count.
-  uint64_t count_queued_jobs() const {
-    return write_index_ - std::max(read_index_.load(), takeover_end_index_);
-  }
-  Duration get_send_time() const { return sender_.get_send_time(); }
-
- private:
-  static constexpr size_t kSlotCount = 256;
-
-  struct alignas(kCacheLineBytes) Slot {
-    void send_unless_claimed(DatagramSender& sender) {
-      if (!is_claimed.exchange(true)) sender.send_frames(envelope, frames);
-    }
-
-    Bytes frames;
-    SendEnvelope envelope;
-    std::atomic<bool> is_claimed = false;
+  struct Counters {
+    SharedCounter send_count;  // Of one or more datagrams to one destination.
+    SharedCounter datagram_count;
+    SharedCounter byte_count;
   };
 
-  void run_jobs(PollMode poll_mode);
-  void wake_thread();
-  void update_read_index();
+  // `session` must never be given to another sender.
+  DatagramSender(UdpSocket& socket, NodeId node_id, const SessionId& session,
+                 const SharedKeyRing& key_ring, const FramePacker& packer);
 
-  DatagramSender sender_;
-  alignas(kCacheLineBytes) std::vector<Slot> slots_{kSlotCount};
-  alignas(kCacheLineBytes) std::atomic<uint64_t> write_index_ = 0;
-  alignas(kCacheLineBytes) std::atomic<uint64_t> read_index_ = 0;
-  // The producer's.
-  alignas(kCacheLineBytes) uint64_t cached_read_index_ = 0;
-  uint64_t takeover_end_index_ = 0;
-  MonotonicTime waiting_since_ = kNever;  // For the job at `cached_read_index_`.
+  // Messages wait for flush_messages(), so that those for one peer share datagrams, in order.
+  void queue_message(std::span<const PeerRoute> routes, ByteView message);
+  bool has_messages() const { return outbox_count_ > 0; }
+  // Serves peers in the order of their first messages. Replicas whose messages are all the same
+  // share one encryption.
+  void flush_messages();
 
-  alignas(kCacheLineBytes) std::atomic<bool> is_sleeping_ = false;
-  // A condition variable would make the producer wait for a lock that the thread holds.
-  sem_t wake_semaphore_{};
-  std::atomic<bool> is_stopping_ = false;
-  std::thread thread_;
+  const Counters& get_counters() const { return counters_; }
+
+ private:
+  // The frames that wait for one peer.
+  struct Outbox {
+    PeerRoute route;
+    Bytes frames;
+  };
+
+  Bytes& find_outbox_frames(const PeerRoute& route);
+  // `frames` are few enough for one UdpSocket::send_datagrams().
+  void send_frames(std::span<const SocketAddress> addresses, ByteView frames);
+  DatagramCipher& prepare_cipher();
+
+  UdpSocket& socket_;
+  SharedKeyRing::Reader key_ring_;
+  FramePacker packer_;
+  size_t datagram_size_;
+  size_t max_send_frame_bytes_;
+  DatagramHeader header_;  // Holds the next unused sequence.
+  std::optional<DatagramCipher> cipher_;
+  // The first `outbox_count_` are in use. The others keep their buffers.
+  std::vector<Outbox> outboxes_;
+  size_t outbox_count_ = 0;
+  std::vector<SocketAddress> addresses_;
+  std::vector<char> buffer_;
+  Counters counters_;
 };
 
 }  // namespace cidrel

@@ -44,7 +44,7 @@ EventLoop::EventLoop(PollPolicy poll_policy, Descriptor epoll, Descriptor wake_e
       wake_event_(std::move(wake_event)) {}
 
 Status EventLoop::add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler) {
-  auto registration = std::make_unique<Registration>(Registration{std::move(handler)});
+  auto registration = std::make_unique<Registration>(Registration{std::move(handler), events});
   epoll_event event{.events = events, .data = {.ptr = registration.get()}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
     return make_system_error(errno, "cannot add descriptor {} to the event loop", descriptor);
@@ -62,10 +62,19 @@ void EventLoop::remove_descriptor(int descriptor) {
   removed_registrations_.push_back(std::move(registration));
 }
 
+void EventLoop::set_descriptor_enabled(int descriptor, bool is_enabled) {
+  Registration* registration = registrations_.at(descriptor).get();
+  epoll_event event{.events = registration->events, .data = {.ptr = registration}};
+  CIDREL_ASSERT(
+      epoll_ctl(epoll_.get(), is_enabled ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, descriptor, &event) == 0,
+      "epoll_ctl failed with errno {} for descriptor {}", errno, descriptor);
+}
+
 void EventLoop::post(std::function<void()> task) {
   {
     const std::lock_guard lock(task_mutex_);
     posted_tasks_.push_back(std::move(task));
+    has_posted_tasks_ = true;
   }
   wake();
 }
@@ -156,9 +165,11 @@ void EventLoop::sleep_for_urgent_event(Duration timeout) {
 
 void EventLoop::run_posted_tasks() {
   is_woken_.exchange(false);
+  if (!has_posted_tasks_) return;
   {
     const std::lock_guard lock(task_mutex_);
     running_tasks_.swap(posted_tasks_);
+    has_posted_tasks_ = false;
   }
   for (const auto& task : running_tasks_) task();
   running_tasks_.clear();

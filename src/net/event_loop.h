@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "net/poll_policy.h"
@@ -36,6 +37,9 @@ class EventLoop {
   // Call it before closing `descriptor`. The handler is not called again, and is destroyed after
   // the current iteration, so a handler may remove any descriptor, its own too.
   void remove_descriptor(int descriptor);
+  // Suspends or resumes the events of a descriptor. The handler may run once more after a
+  // suspension. Any one thread may call it, while no other adds or removes descriptors.
+  void set_descriptor_enabled(int descriptor, bool is_enabled);
 
   // Runs `task` on the loop's thread. Tasks run in the order posted. The callers bound the queue:
   // each has a bounded number of tasks outstanding.
@@ -70,6 +74,7 @@ class EventLoop {
  private:
   struct Registration {
     DescriptorHandler handler;
+    uint32_t events = 0;
     bool is_removed = false;
   };
 
@@ -98,7 +103,8 @@ class EventLoop {
   std::mutex task_mutex_;
   std::vector<std::function<void()>> posted_tasks_;
   std::vector<std::function<void()>> running_tasks_;
-  std::atomic<bool> is_woken_ = false;
+  std::atomic<bool> has_posted_tasks_ = false;
+  alignas(kCacheLineBytes) std::atomic<bool> is_woken_ = false;
   std::atomic<bool> is_sleeping_ = false;
 };
 

@@ -25,8 +25,9 @@ void LinkEmulator::set_links(InboundLinks links) {
 
 void LinkEmulator::enqueue_datagram(MonotonicTime arrival_time, NodeId sender, PeerId source,
                                     ByteView frames) {
-  // Arrival times derive from two clock readings, whose noise must not reorder datagrams.
-  last_arrival_time_ = std::max(last_arrival_time_, arrival_time);
+  // Arrival times derive from two clock readings, whose noise must not reorder a link.
+  MonotonicTime& last_arrival_time = last_arrival_times_[source.value % last_arrival_times_.size()];
+  last_arrival_time = std::max(last_arrival_time, arrival_time);
   const auto entry = links_.by_sender.find(sender);
   const LinkConditions& conditions =
       entry == links_.by_sender.end() ? links_.others : entry->second;
@@ -36,7 +37,7 @@ void LinkEmulator::enqueue_datagram(MonotonicTime arrival_time, NodeId sender, P
   }
   const int copy_count = draw_event(conditions.duplicate_probability) ? 2 : 1;
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
-    queue_.push_back({last_arrival_time_ + draw_delay(conditions), arrival_count_++, source});
+    queue_.push_back({last_arrival_time + draw_delay(conditions), arrival_count_++, source});
     if (!spare_buffers_.empty()) {
       queue_.back().frames = std::move(spare_buffers_.back());
       spare_buffers_.pop_back();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <random>
@@ -76,7 +77,7 @@ class LinkEmulator {
   std::vector<DelayedDatagram> queue_;  // A min-heap.
   std::vector<Bytes> spare_buffers_;
   size_t queued_bytes_ = 0;
-  MonotonicTime last_arrival_time_{};
+  std::array<MonotonicTime, 256> last_arrival_times_{};  // By PeerId, modulo the size.
   uint64_t arrival_count_ = 0;
   uint64_t drop_count_ = 0;
   Histogram lateness_;

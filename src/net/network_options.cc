@@ -12,10 +12,11 @@ void NetworkOptions::visit_options(OptionVisitor& visitor) {
        "Whether a busy node polls instead of sleeping. `auto` polls while the "
        "machine has cores to spare, on a core that it reserves; `shared` reserves none."},
       poll_mode, {"auto", "on", "off", "shared"});
-  visitor.visit_enum({"network.send_offload",
-                      "Whether sender threads encrypt and send datagrams. `auto` uses them on a "
-                      "replica with 8 or more cores, while sending takes over 45% of a core."},
-                     send_offload, {"auto", "on", "off"});
+  visitor.visit_enum(
+      {"network.send_offload",
+       "Whether I/O threads receive, decrypt, encrypt and send a replica's datagrams. `auto` uses "
+       "as many as the load needs, up to 3, and leaves 4 cores for other work."},
+      send_offload, {"auto", "on", "off"});
 }
 
 }  // namespace cidrel

@@ -10,8 +10,7 @@ namespace cidrel {
 // machine has cores to spare. kShared is like kAuto, but never reserves a core.
 enum class PollMode : uint8_t { kAuto, kOn, kOff, kShared };
 
-// When encryption and sendmsg move to sender threads. kAuto does so on a replica with 8 or more
-// cores, while sending takes a large share of a core.
+// When a replica moves its socket calls and cryptography to I/O threads. See net/datagram_io.h.
 enum class SendOffload : uint8_t { kAuto, kOn, kOff };
 
 struct NetworkOptions {

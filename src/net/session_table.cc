@@ -1,7 +1,6 @@
 #include "net/session_table.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/logging.h"
 
@@ -29,66 +28,27 @@ constexpr std::array<RejectionText, 8> kRejectionTexts{{
 }  // namespace
 
 const SessionTable::Session* SessionTable::accept_datagram(MonotonicTime now,
-                                                           const SocketAddress& source,
-                                                           std::span<char> datagram) {
-  DatagramHeader header;
-  std::copy_n(datagram.data(), std::min(datagram.size(), sizeof(header)),
-              reinterpret_cast<char*>(&header));
+                                                           const ReceivedDatagram& datagram) {
+  const DatagramHeader& header = datagram.header;
   const auto reject_datagram = [&](Rejection rejection) {
-    record_rejection(now, source, rejection, header);
+    record_rejection(now, datagram.source, rejection, header);
     return nullptr;
   };
-  if (const auto rejection = check_header(header, datagram.size())) {
-    return reject_datagram(*rejection);
-  }
-  Session* session = decrypt_datagram(header, datagram);
-  if (session == nullptr) return reject_datagram(Rejection::kNotAuthentic);
+  if (datagram.rejection) return reject_datagram(*datagram.rejection);
+  const auto entry = sessions_.find(header.session);
+  Session* session = entry == sessions_.end() ? add_session(header) : entry->second.get();
+  if (session->node_id != header.sender) return reject_datagram(Rejection::kNotAuthentic);
   if (!session->replay_window.insert_sequence(header.sequence)) {
     return reject_datagram(Rejection::kReplayed);
   }
-  if (header.sequence == session->replay_window.get_highest_sequence()) session->address = source;
+  if (header.sequence == session->replay_window.get_highest_sequence()) {
+    session->address = datagram.source;
+  }
   session->last_receive_time = now;
   return session;
 }
 
-std::optional<Rejection> SessionTable::check_header(const DatagramHeader& header,
-                                                    size_t datagram_size) const {
-  if (header.version != kDatagramVersion) return Rejection::kUnknownVersion;
-  if (datagram_size < kDatagramOverheadBytes) return Rejection::kTruncated;
-  if (header.cluster_tag != get_short_cluster_tag(key_ring_)) return Rejection::kWrongCluster;
-  if (key_ring_.find_key(header.key_id) == nullptr) return Rejection::kUnknownKey;
-  if (header.sender < kProxyBit && header.sender >= identity_.replica_count) {
-    return Rejection::kMalformed;
-  }
-  const bool is_addressed_here =
-      identity_.node_id >= kProxyBit
-          ? header.destination == get_proxy_destination(identity_.session)
-          : header.destination < kProxyBit && (header.destination >> identity_.node_id & 1) != 0;
-  if (!is_addressed_here) return Rejection::kWrongDestination;
-  return std::nullopt;
-}
-
-SessionTable::Session* SessionTable::decrypt_datagram(const DatagramHeader& header,
-                                                      std::span<char> datagram) {
-  const auto iterator = sessions_.find(header.session);
-  Session* session = iterator == sessions_.end() ? nullptr : iterator->second.get();
-  if (session != nullptr && session->node_id != header.sender) return nullptr;
-  if (session != nullptr && session->key_id == header.key_id &&
-      session->key_epoch == header.get_key_epoch()) [[likely]] {
-    return session->cipher.decrypt_datagram(header, datagram) ? session : nullptr;
-  }
-
-  DatagramCipher cipher(derive_session_key(*key_ring_.find_key(header.key_id), header));
-  if (!cipher.decrypt_datagram(header, datagram)) return nullptr;
-  if (session == nullptr) return add_session(header, std::move(cipher));
-  session->key_id = header.key_id;
-  session->key_epoch = header.get_key_epoch();
-  session->cipher = std::move(cipher);
-  return session;
-}
-
-SessionTable::Session* SessionTable::add_session(const DatagramHeader& header,
-                                                 DatagramCipher cipher) {
+SessionTable::Session* SessionTable::add_session(const DatagramHeader& header) {
   if (sessions_.size() >= kMaxSessionCount) {
     const auto oldest = std::ranges::min_element(
         sessions_, {}, [](const auto& entry) { return entry.second->last_receive_time; });
@@ -96,12 +56,8 @@ SessionTable::Session* SessionTable::add_session(const DatagramHeader& header,
     sessions_.erase(oldest);
   }
   auto& session = sessions_[header.session];
-  session = std::make_unique<Session>(Session{.id = header.session,
-                                              .node_id = header.sender,
-                                              .peer_id = PeerId{header.sender},
-                                              .key_id = header.key_id,
-                                              .key_epoch = header.get_key_epoch(),
-                                              .cipher = std::move(cipher)});
+  session = std::make_unique<Session>(
+      Session{.id = header.session, .node_id = header.sender, .peer_id = PeerId{header.sender}});
   if (header.sender >= kProxyBit) {
     session->peer_id = next_proxy_id_;
     ++next_proxy_id_;

@@ -14,7 +14,7 @@ namespace {
 
 constexpr int kSocketBufferBytes = 16 << 20;
 constexpr int kMinSocketBufferBytes = 4 << 20;
-constexpr size_t kMaxReceiveRounds = 8;
+constexpr size_t kMaxReceiveRounds = 16;
 constexpr size_t kMaxReceiveBytes = 256 << 10;
 
 bool set_option(int socket, int level, int name, int value) {
@@ -44,9 +44,17 @@ T read_control_value(const cmsghdr* control) {
 
 }  // namespace
 
-Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const SocketAddress& address) {
+// The first socket binds without SO_REUSEPORT, so that a second process cannot take the address.
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open_sibling() {
+  set_option(descriptor_.get(), SOL_SOCKET, SO_REUSEPORT, 1);
+  return bind_socket(SocketAddress::get_bound_address(descriptor_.get()), true);
+}
+
+Result<std::unique_ptr<UdpSocket>> UdpSocket::bind_socket(const SocketAddress& address,
+                                                          bool shares_port) {
   Descriptor descriptor(socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const int socket = descriptor.get();
+  if (shares_port && descriptor.is_open()) set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
   if (!descriptor.is_open() || bind(socket, address.get_data(), address.get_size()) != 0) {
     const int error_number = errno;
     return make_system_error(error_number, "cannot bind UDP {}", address.to_string());
@@ -65,13 +73,9 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open(const SocketAddress& address)
 
 UdpSocket::UdpSocket(Descriptor descriptor)
     : descriptor_(std::move(descriptor)),
-      has_segmentation_offload_(set_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT, 0)),
-      receive_slots_(std::make_unique_for_overwrite<ReceiveSlot[]>(kReceiveSlotCount)) {
-  for (size_t index = 0; index < kReceiveSlotCount; ++index) reset_receive_header(index);
-}
+      has_segmentation_offload_(set_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT, 0)) {}
 
 void UdpSocket::enable_timestamps(bool is_enabled) {
-  has_timestamps_ = is_enabled;
   set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, is_enabled ? 1 : 0);
 }
 
@@ -127,7 +131,19 @@ void UdpSocket::record_send_error(const SocketAddress& destination, size_t datag
             is_too_large ? " (does network.datagram_bytes exceed the path MTU?)" : "", error_count);
 }
 
-void UdpSocket::reset_receive_header(size_t index) {
+uint64_t UdpSocket::read_drop_count() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory_info{};
+  socklen_t size = sizeof(memory_info);
+  getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size);
+  return memory_info[SK_MEMINFO_DROPS];
+}
+
+UdpReader::UdpReader()
+    : receive_slots_(std::make_unique_for_overwrite<ReceiveSlot[]>(kReceiveSlotCount)) {
+  for (size_t index = 0; index < kReceiveSlotCount; ++index) reset_receive_header(index);
+}
+
+void UdpReader::reset_receive_header(size_t index) {
   ReceiveSlot& slot = receive_slots_[index];
   slot.vector = {slot.buffer.data(), slot.buffer.size()};
   receive_headers_[index].msg_hdr = {.msg_name = slot.source.get_data(),
@@ -138,19 +154,21 @@ void UdpSocket::reset_receive_header(size_t index) {
                                      .msg_controllen = slot.control.size()};
 }
 
-void UdpSocket::receive_datagrams(const DatagramHandler& handler) {
+void UdpReader::receive_datagrams(const UdpSocket& socket, const DatagramHandler& handler) {
   // Under a backlog, a larger group lets the replies to each peer share a send.
   size_t byte_count = 0;
   for (size_t round = 0; round < kMaxReceiveRounds && byte_count < kMaxReceiveBytes; ++round) {
-    if (has_timestamps_) read_start_time_ = read_wall_time();
+    const Duration read_start_time = read_wall_time();
     const int count =
-        recvmmsg(descriptor_.get(), receive_headers_.data(), kReceiveSlotCount, 0, nullptr);
-    for (int index = 0; index < count; ++index) byte_count += deliver_slot(index, handler);
+        recvmmsg(socket.get_descriptor(), receive_headers_.data(), kReceiveSlotCount, 0, nullptr);
+    for (int index = 0; index < count; ++index)
+      byte_count += deliver_slot(index, read_start_time, handler);
     if (count != kReceiveSlotCount) return;
   }
 }
 
-size_t UdpSocket::deliver_slot(size_t index, const DatagramHandler& handler) {
+size_t UdpReader::deliver_slot(size_t index, Duration read_start_time,
+                               const DatagramHandler& handler) {
   msghdr& header = receive_headers_[index].msg_hdr;
   const size_t total_size = receive_headers_[index].msg_len;
   size_t datagram_size = total_size;
@@ -161,7 +179,7 @@ size_t UdpSocket::deliver_slot(size_t index, const DatagramHandler& handler) {
       datagram_size = read_control_value<int>(control);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto time = read_control_value<timespec>(control);
-      queue_time = std::max(read_start_time_ - (time.tv_sec * 1s + time.tv_nsec * 1ns), 0ns);
+      queue_time = std::max(read_start_time - (time.tv_sec * 1s + time.tv_nsec * 1ns), 0ns);
     }
   }
   ReceiveSlot& slot = receive_slots_[index];
@@ -171,17 +189,6 @@ size_t UdpSocket::deliver_slot(size_t index, const DatagramHandler& handler) {
   }
   reset_receive_header(index);
   return total_size;
-}
-
-void UdpSocket::report_metrics(MetricSink& sink) const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory_info{};
-  socklen_t size = sizeof(memory_info);
-  getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size);
-  sink.add_counter({"network_receive_drops_total",
-                    "Datagrams that the kernel dropped because the receive buffer was full."},
-                   memory_info[SK_MEMINFO_DROPS]);
-  sink.add_counter({"network_send_errors_total", "Sends that the kernel refused."},
-                   send_error_count_);
 }
 
 }  // namespace cidrel

@@ -7,27 +7,28 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/bytes.h"
-#include "base/metrics.h"
+#include "base/time.h"
 #include "base/types.h"
 #include "net/socket_address.h"
 
 namespace cidrel {
 
 // A non-blocking UDP socket with segmentation offload (GSO) and receive offload (GRO). It never
-// lets IP fragment a datagram. send_datagrams() is thread-safe.
+// lets IP fragment a datagram. Thread-safe.
 class UdpSocket {
  public:
   // The kernel's limits for one segmented send.
   static constexpr size_t kMaxSegmentCount = 64;
   static constexpr size_t kMaxSendBytes = 65000;
 
-  // `queue_time` is how long the datagram waited for its read to begin, or 0 without timestamps.
-  using DatagramHandler = std::function<void(const SocketAddress& source, std::span<char> datagram,
-                                             Duration queue_time)>;
-
-  static Result<std::unique_ptr<UdpSocket>> open(const SocketAddress& address);
+  static Result<std::unique_ptr<UdpSocket>> open(const SocketAddress& address) {
+    return bind_socket(address, false);
+  }
+  // Opens another socket at this one's address. The kernel gives each peer to one of them.
+  Result<std::unique_ptr<UdpSocket>> open_sibling();
 
   int get_descriptor() const { return descriptor_.get(); }
   void enable_timestamps(bool is_enabled);
@@ -36,13 +37,38 @@ class UdpSocket {
   // `destinations`. A failure counts as loss.
   void send_datagrams(std::span<const SocketAddress> destinations, ByteView datagrams,
                       size_t datagram_size);
-  // Passes a bounded number of the waiting datagrams to `handler`.
-  void receive_datagrams(const DatagramHandler& handler);
 
-  void report_metrics(MetricSink& sink) const;
+  // The datagrams that the kernel dropped because the receive buffer was full.
+  uint64_t read_drop_count() const;
+  uint64_t get_send_error_count() const { return send_error_count_; }
 
  private:
-  static constexpr size_t kReceiveSlotCount = 32;
+  static Result<std::unique_ptr<UdpSocket>> bind_socket(const SocketAddress& address,
+                                                        bool shares_port);
+  explicit UdpSocket(Descriptor descriptor);
+  void record_send_error(const SocketAddress& destination, size_t datagram_size, int error_number);
+
+  Descriptor descriptor_;
+  std::atomic<bool> has_segmentation_offload_;
+  std::atomic<uint64_t> send_error_count_ = 0;
+};
+
+using UdpSockets = std::vector<std::unique_ptr<UdpSocket>>;
+
+// One thread's buffers for reading from UdpSockets.
+class UdpReader {
+ public:
+  // `queue_time` is how long the datagram waited for its read to begin, or 0 without timestamps.
+  using DatagramHandler = std::function<void(const SocketAddress& source, std::span<char> datagram,
+                                             Duration queue_time)>;
+
+  UdpReader();
+
+  // Passes waiting datagrams to `handler`: at most 256 reads, and at most 1.25 MiB.
+  void receive_datagrams(const UdpSocket& socket, const DatagramHandler& handler);
+
+ private:
+  static constexpr size_t kReceiveSlotCount = 16;
 
   struct ReceiveSlot {
     SocketAddress source;
@@ -51,17 +77,10 @@ class UdpSocket {
     std::array<char, 65536> buffer;
   };
 
-  explicit UdpSocket(Descriptor descriptor);
   void reset_receive_header(size_t index);
   // Passes on the datagrams in a receive slot, and returns their total size.
-  size_t deliver_slot(size_t index, const DatagramHandler& handler);
-  void record_send_error(const SocketAddress& destination, size_t datagram_size, int error_number);
+  size_t deliver_slot(size_t index, Duration read_start_time, const DatagramHandler& handler);
 
-  Descriptor descriptor_;
-  std::atomic<bool> has_segmentation_offload_;
-  std::atomic<uint64_t> send_error_count_ = 0;
-  bool has_timestamps_ = false;
-  Duration read_start_time_{};
   std::unique_ptr<ReceiveSlot[]> receive_slots_;
   std::array<mmsghdr, kReceiveSlotCount> receive_headers_{};
 };

@@ -27,7 +27,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kFlushRetryDelay = 10us;
 constexpr Duration kPlacementInterval = 250ms;
 constexpr Duration kAdminTimeout = 2s;
 // Bounds the tasks that callers leave in the queue of a stalled loop.
@@ -138,15 +137,13 @@ class NodeRuntime::Implementation {
     log_event(LogLevel::kInfo, "node_started", "serving at {} as process {}", node_.address,
               getpid());
     loop_->run([this] {
-      transport_->deliver_delayed_messages();
+      transport_->deliver_messages();
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
       gate_->probe_silent_replicas(now.monotonic);
-      const MonotonicTime flush_time = transport_->try_flush_messages(now.monotonic)
-                                           ? kNever
-                                           : read_monotonic_time() + kFlushRetryDelay;
+      const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
-      return std::min({wake_time, flush_time, transport_->get_next_delivery_time()});
+      return std::min(wake_time, transport_time);
     });
     transport_->flush_messages();
     rpc_server_->stop();

@@ -21,14 +21,18 @@ void authenticate_datagram(const KeyRing& key_ring, Bytes& datagram) {
 // `input` is a sequence of (whether to authenticate, datagram).
 void decode_datagrams(ByteView input) {
   static const KeyRing key_ring("cluster", {Bytes(32, 'k')});
-  SessionTable sessions({.node_id = 0, .replica_count = 3}, key_ring);
+  const LocalIdentity identity{.node_id = 0, .replica_count = 3};
+  const SharedKeyRing shared_key_ring(key_ring);
+  DatagramReceiver receiver(identity, shared_key_ring);
+  SessionTable sessions(identity);
   FrameParser parser(kMaxPartialBytes);
   ByteReader reader(input);
   bool is_authentic = false;
   for (Bytes datagram; reader.read(is_authentic, datagram);) {
     is_authentic = is_authentic && datagram.size() >= kDatagramOverheadBytes;
     if (is_authentic) authenticate_datagram(key_ring, datagram);
-    const SessionTable::Session* session = sessions.accept_datagram({}, {}, datagram);
+    const SessionTable::Session* session =
+        sessions.accept_datagram({}, receiver.open_datagram(datagram));
     if (session == nullptr) continue;
     CIDREL_ASSERT(is_authentic);
     const ByteView frames =

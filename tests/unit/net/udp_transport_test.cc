@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <list>
 
 #include "unit/net/test_support.h"
@@ -26,6 +29,35 @@ struct TestNode {
   }
 };
 
+// Holds the process's I/O threads in a signal handler, as if they had lost their cores.
+class IoThreadSuspension {
+ public:
+  IoThreadSuspension() {
+    should_resume = false;
+    std::signal(SIGUSR1, [](int) {
+      ++suspended_count;
+      while (!should_resume) sched_yield();
+      --suspended_count;
+    });
+    int thread_count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task")) {
+      std::string name;
+      std::ifstream(entry.path() / "comm") >> name;
+      if (name == "udp-io" && tgkill(getpid(), std::stoi(entry.path().filename()), SIGUSR1) == 0)
+        ++thread_count;
+    }
+    while (suspended_count < thread_count) sched_yield();
+  }
+  ~IoThreadSuspension() {
+    should_resume = true;
+    while (suspended_count > 0) sched_yield();
+  }
+
+ private:
+  static inline std::atomic<bool> should_resume;
+  static inline std::atomic<int> suspended_count;
+};
+
 class UdpTransportTest : public testing::TestWithParam<SendOffload> {
  protected:
   // Every node learns the addresses of the replicas that were added before it.
@@ -46,14 +78,19 @@ class UdpTransportTest : public testing::TestWithParam<SendOffload> {
     for (const auto& [replica, replica_address] : replica_addresses_) {
       node.transport->set_replica_address(replica, replica_address);
     }
+    if (node_id < kReplicaCount && GetParam() == SendOffload::kOn) wait_for_io_threads(node, 3);
     return node;
+  }
+
+  void wait_for_io_threads(const TestNode& node, uint64_t count) {
+    run_until([&] { return read_counter(*node.transport, "network_io_threads") == count; });
   }
 
   void run_until(const std::function<bool()>& is_done) {
     run_loop_until(*loop_, [&] {
       for (TestNode& node : nodes_) {
-        node.transport->deliver_delayed_messages();
-        node.transport->flush_messages();
+        node.transport->deliver_messages();
+        node.transport->finish_iteration(read_monotonic_time());
       }
       return is_done();
     });
@@ -74,9 +111,10 @@ class UdpTransportTest : public testing::TestWithParam<SendOffload> {
     sender.transport->send(PeerId{0}, message);
     Bytes captured;
     run_until([&] {
-      raw_socket_->receive_datagrams([&](const SocketAddress&, std::span<char> datagram, Duration) {
-        captured.assign(datagram.data(), datagram.size());
-      });
+      UdpReader().receive_datagrams(*raw_socket_,
+                                    [&](const SocketAddress&, std::span<char> datagram, Duration) {
+                                      captured.assign(datagram.data(), datagram.size());
+                                    });
       return !captured.empty();
     });
     sender.transport->set_replica_address(0, replica_addresses_[0]);
@@ -94,7 +132,7 @@ class UdpTransportTest : public testing::TestWithParam<SendOffload> {
   std::list<TestNode> nodes_;
 };
 
-INSTANTIATE_TEST_SUITE_P(SendThreads, UdpTransportTest,
+INSTANTIATE_TEST_SUITE_P(IoThreads, UdpTransportTest,
                          testing::Values(SendOffload::kOff, SendOffload::kOn));
 
 TEST_P(UdpTransportTest, KeepsTheOrderOfMixedUnicastsAndMulticastsInSharedDatagrams) {
@@ -162,7 +200,7 @@ TEST_P(UdpTransportTest, EncryptsAndNeverRepeatsAKeyStream) {
 
 TEST_P(UdpTransportTest, RejectsEveryModifiedOrTruncatedDatagram) {
   TestNode& receiver = add_node(0);
-  TestNode& sender = add_node(1);
+  TestNode& sender = add_node(kProxy);
   // The first round meets an unknown session, and the second a known one.
   for (const size_t round : {1, 2}) {
     const Bytes datagram = capture_datagram(sender, "authentic");
@@ -178,6 +216,7 @@ TEST_P(UdpTransportTest, RejectsEveryModifiedOrTruncatedDatagram) {
     wait_for_messages(receiver, 2 * round);
   }
   EXPECT_THAT(receiver.messages, ElementsAre("marker", "authentic", "marker", "authentic"));
+  wait_for_rejections(receiver, "unknown_version", 2);
   EXPECT_EQ(receiver.count_rejections("unknown_version"), 2U);
   EXPECT_GT(receiver.count_rejections("truncated"), 0U);
   EXPECT_GT(receiver.count_rejections("not_authentic"), 0U);
@@ -242,9 +281,64 @@ TEST_P(UdpTransportTest, WorksOverIpv6) {
   EXPECT_THAT(receiver.messages, ElementsAre(generate_message(5000)));
 }
 
+TEST_P(UdpTransportTest, RefusesTheAddressOfAnotherTransport) {
+  EXPECT_FALSE(UdpTransport::create(
+      *loop_,
+      {{.send_offload = GetParam()}, 0, kReplicaCount, add_node(0).transport->get_local_address()},
+      create_key_ring("a"), {}));
+}
+
+// The kernel spreads the source ports over the sockets, and so over the threads.
+TEST_P(UdpTransportTest, AcceptsADatagramOnceFromAnyNumberOfSourcePorts) {
+  constexpr uint64_t kCopyCount = 30;
+  TestNode& replica = add_node(0);
+  const Bytes datagram = capture_datagram(add_node(kProxy), "once");
+  for (uint64_t index = 0; index < kCopyCount; ++index) {
+    raw_socket_ = *UdpSocket::open(get_ephemeral_address());
+    inject_datagram(replica, datagram);
+  }
+  wait_for_rejections(replica, "replayed", kCopyCount - 1);
+  EXPECT_THAT(replica.messages, ElementsAre("once"));
+}
+
+TEST_P(UdpTransportTest, CommunicatesWhileItsThreadsAreSuspended) {
+  TestNode& replica = add_node(0);
+  TestNode& proxy = add_node(kProxy);
+  const auto exchange_messages = [&](size_t count) {
+    proxy.transport->send(PeerId{0}, "request");
+    wait_for_messages(replica, count);
+    replica.transport->send(replica.sources.at(0), "reply");
+    wait_for_messages(proxy, count);
+  };
+  {
+    const IoThreadSuspension suspension;
+    wait_for_io_threads(replica, 0);
+    exchange_messages(1);
+  }
+  wait_for_io_threads(replica, GetParam() == SendOffload::kOn ? 3 : 0);
+  exchange_messages(2);
+  EXPECT_THAT(proxy.messages, ElementsAre("reply", "reply"));
+}
+
+TEST_P(UdpTransportTest, EchoesSeveralRingsOfMessagesIntact) {
+  TestNode& replica = add_node(0);
+  TestNode& proxy = add_node(kProxy);
+  for (uint32_t count = 1; count <= 70; ++count) {
+    const Bytes message = generate_message(100'000 + count, count);
+    proxy.transport->send(PeerId{0}, message);
+    wait_for_messages(replica, count);
+    replica.transport->send(replica.sources.at(0), replica.messages.back());
+    wait_for_messages(proxy, count);
+    ASSERT_TRUE(proxy.messages.back() == message);
+  }
+}
+
 TEST(SessionTableTest, FollowsKeyEpochsAndExpiresTheLongestSilentSession) {
   const KeyRing key_ring = create_key_ring("a");
-  SessionTable table({.node_id = 0, .replica_count = 1}, key_ring);
+  const LocalIdentity identity{.node_id = 0, .replica_count = 1};
+  const SharedKeyRing shared_key_ring(key_ring);
+  DatagramReceiver receiver(identity, shared_key_ring);
+  SessionTable table(identity);
   MonotonicTime now{};
   const auto receive_datagram = [&](uint32_t session_index, uint64_t sequence) {
     const DatagramHeader header{.cluster_tag = get_short_cluster_tag(key_ring),
@@ -256,7 +350,7 @@ TEST(SessionTableTest, FollowsKeyEpochsAndExpiresTheLongestSilentSession) {
     Bytes datagram(kDatagramOverheadBytes, '\0');
     DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
         .encrypt_datagram(header, {}, datagram.data());
-    const auto* session = table.accept_datagram(now += 1s, get_ephemeral_address(), datagram);
+    const auto* session = table.accept_datagram(now += 1s, receiver.open_datagram(datagram));
     return session != nullptr ? session->peer_id : PeerId{};
   };
   const PeerId active_peer = receive_datagram(0, 0);
