@@ -8,7 +8,7 @@
 
 #include <filesystem>
 #include <mutex>
-#include <ranges>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -22,22 +22,46 @@ std::mutex placement_mutex;
 std::set<pid_t> pinned_threads;
 size_t last_shared_core_count = 0;
 
-// The kernel directs most interrupts to the first cores, and those of a disk with one queue to the
-// last. A polling thread there would compete with the completion of every flush.
-auto list_reservable_cores() {
-  const std::vector<int>& cores = list_usable_cores();
-  return cores | std::views::reverse | std::views::drop(1) |
-         std::views::take((cores.size() - 1) * 27 / 32);
+constexpr std::string_view kReservedName = "core";
+constexpr std::string_view kPooledName = "pool";
+
+// `call` is bind() or connect().
+bool call_with_core_name(const Descriptor& socket, std::string_view name, int core,
+                         int (*call)(int, const sockaddr*, socklen_t)) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "cidrel/{}/{}", name, core);
+  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
 }
 
-// `call` is bind() or connect(). Returns the socket if it succeeds.
-Descriptor open_core_socket(int core, int (*call)(int, const sockaddr*, socklen_t)) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "cidrel/core/{}", core);
-  Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0)
-    return {};
+Descriptor open_local_socket() { return Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
+
+// Returns the socket that holds the name, unless another one does.
+Descriptor bind_core_name(std::string_view name, int core) {
+  Descriptor socket = open_local_socket();
+  if (!call_with_core_name(socket, name, core, bind)) return {};
   return socket;
+}
+
+std::vector<int> remove_named_cores(std::string_view name, std::vector<int> cores) {
+  const Descriptor socket = open_local_socket();
+  std::erase_if(cores, [&](int core) { return call_with_core_name(socket, name, core, connect); });
+  return cores;
+}
+
+// Returns the cores that can still be reserved, in the order in which they are.
+std::vector<int> list_free_cores() {
+  const std::vector<int>& cores = list_usable_cores();
+  if (cores.size() <= kUnpolledCoreCount) return {};
+  return remove_named_cores(kReservedName, {cores.rbegin() + 1, cores.rend() - 1});
+}
+
+std::optional<int> choose_pooled_core(const CorePool& pool) {
+  const std::vector<int> cores = list_free_cores();
+  const size_t skipped_count =
+      std::max(pool.background_core_count, kUnpolledCoreCount) - kUnpolledCoreCount;
+  const size_t core_count = std::max(cores.size(), skipped_count) - skipped_count;
+  if (pool.member_count > core_count * kMaxMembersPerPooledCore) return std::nullopt;
+  return cores[pool.member_index % core_count];
 }
 
 void set_affinity(pid_t thread, std::span<const int> cores) {
@@ -49,7 +73,7 @@ void set_affinity(pid_t thread, std::span<const int> cores) {
 }  // namespace
 
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire() {
-  for (const int core : list_reservable_cores()) {
+  for (const int core : list_free_cores()) {
     if (auto reservation = try_acquire_core(core)) return reservation;
   }
   return nullptr;
@@ -60,16 +84,16 @@ std::unique_ptr<CoreReservation> CoreReservation::try_acquire_interrupt_core() {
 }
 
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire_core(int core) {
-  Descriptor socket = open_core_socket(core, bind);
+  Descriptor socket = bind_core_name(kReservedName, core);
   if (!socket.is_open()) return nullptr;
   return std::unique_ptr<CoreReservation>(new CoreReservation(core, std::move(socket)));
 }
 
-std::unique_ptr<CoreReservation> CoreReservation::join_pool(size_t pool_index) {
-  const auto cores = list_reservable_cores();
-  if (pool_index >= cores.size()) return nullptr;
-  const int core = cores[std::ssize(cores) - 1 - static_cast<ptrdiff_t>(pool_index)];
-  return std::unique_ptr<CoreReservation>(new CoreReservation(core, open_core_socket(core, bind)));
+std::unique_ptr<CoreReservation> CoreReservation::join_pool(const CorePool& pool) {
+  const std::optional<int> core = choose_pooled_core(pool);
+  if (!core) return nullptr;
+  return std::unique_ptr<CoreReservation>(
+      new CoreReservation(*core, bind_core_name(kPooledName, *core)));
 }
 
 CoreReservation::CoreReservation(int core, Descriptor socket)
@@ -79,8 +103,10 @@ CoreReservation::CoreReservation(int core, Descriptor socket)
   set_affinity(0, {&core, 1});
 }
 
-void CoreReservation::renew() {
-  if (!socket_.is_open()) socket_ = open_core_socket(core_, bind);
+bool CoreReservation::renew(const CorePool& pool) {
+  // One member holds a core's name, and it may have left.
+  if (!socket_.is_open()) socket_ = bind_core_name(kPooledName, core_);
+  return choose_pooled_core(pool) == core_;
 }
 
 CoreReservation::~CoreReservation() {
@@ -99,12 +125,10 @@ void call_with_full_affinity(const std::function<void()>& function) {
 }
 
 void avoid_reserved_cores() {
-  std::vector<int> shared_cores = list_usable_cores();
-  for (const int core : list_usable_cores()) {
-    if (shared_cores.size() > 1 && open_core_socket(core, connect).is_open()) {
-      std::erase(shared_cores, core);
-    }
-  }
+  const std::vector<int> shared_cores =
+      remove_named_cores(kPooledName, remove_named_cores(kReservedName, list_usable_cores()));
+  // Processes with other affinities can have taken all of them.
+  if (shared_cores.empty()) return;
   const size_t usable_count = list_usable_cores().size();
   if (std::exchange(last_shared_core_count, shared_cores.size()) == usable_count &&
       shared_cores.size() == usable_count) {

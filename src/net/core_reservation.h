@@ -14,20 +14,33 @@
 
 namespace cidrel {
 
-// Pins the calling thread for its lifetime. It must be destroyed on the same thread.
+// The first and the last core. Background threads need some, and these get most interrupts.
+inline constexpr size_t kUnpolledCoreCount = 2;
+// With more, one round of turns is longer than a wake-up.
+inline constexpr size_t kMaxMembersPerPooledCore = 8;
+
+// One of the polling threads of a host that are too many for a core each. They take turns on
+// the cores that nobody has reserved.
+struct CorePool {
+  size_t member_index = 0;
+  size_t member_count = 0;
+  size_t background_core_count = 0;  // Unreserved cores that the pool leaves to other threads.
+};
+
+// Pins the calling thread for its lifetime. It must be used and destroyed on the same thread.
 class CoreReservation {
  public:
-  // Returns null if no core is free. About a fifth of the cores are never reserved.
+  // Returns null if no core is free.
   static std::unique_ptr<CoreReservation> try_acquire();
-  // Pins the thread to a core on which other polling threads take turns with it. `pool_index`
-  // counts from the end of the cores that try_acquire() reaches last.
-  static std::unique_ptr<CoreReservation> join_pool(size_t pool_index);
+  // Returns null if the pool has too few cores.
+  static std::unique_ptr<CoreReservation> join_pool(const CorePool& pool);
   // Reserves the last core, which the others never take. See interrupt_core_poller.h.
   static std::unique_ptr<CoreReservation> try_acquire_interrupt_core();
   ~CoreReservation();
 
-  // One thread of a pooled core holds its name. This takes it over if that thread has left.
-  void renew();
+  // For a member of `pool`, whose cores change as other threads reserve and release theirs. Returns
+  // false if this core is no longer the member's.
+  bool renew(const CorePool& pool);
 
  private:
   CoreReservation(int core, Descriptor socket);
@@ -37,7 +50,7 @@ class CoreReservation {
   Descriptor socket_;
 };
 
-// Restricts this process's threads without a reservation to the cores that no process has reserved.
+// Restricts this process's threads without a reservation to the cores on which no process polls.
 // It takes about 100 us, and should be called a few times a second.
 void avoid_reserved_cores();
 

@@ -19,7 +19,7 @@ constexpr Duration kMaxDeferral = 1ms;
 }  // namespace
 
 Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,
-                                                     std::optional<size_t> pool_index) {
+                                                     std::optional<CorePool> pool) {
   Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   Descriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!epoll.is_open() || !wake_event.is_open()) {
@@ -31,7 +31,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,
     return make_system_error(errno, "epoll_pwait2, which needs Linux 5.11, is unavailable");
   }
   std::unique_ptr<EventLoop> loop(
-      new EventLoop(PollPolicy(poll_mode, pool_index), std::move(epoll), std::move(wake_event)));
+      new EventLoop(PollPolicy(poll_mode, pool), std::move(epoll), std::move(wake_event)));
   // Each write is an edge, so the counter never has to be read.
   CIDREL_RETURN_IF_ERROR(
       loop->add_descriptor(loop->wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}));

@@ -30,7 +30,7 @@ class EventLoop {
 
   // See PollPolicy for the parameters.
   static Result<std::unique_ptr<EventLoop>> create(PollMode poll_mode,
-                                                   std::optional<size_t> pool_index = std::nullopt);
+                                                   std::optional<CorePool> pool = std::nullopt);
 
   // `events` are EPOLL* bits; level-triggered unless they include EPOLLET.
   Status add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler);

@@ -19,7 +19,7 @@ constexpr Duration kTimerLead = 60us;
 
 // An attempt and a yield take about 1 us. One that takes longer than this lost the core.
 constexpr Duration kLostCoreThreshold = 10us;
-// The other threads of a pooled core yield after each iteration, well within a time slice.
+// The other threads of a pooled core yield when they have no work, well within a time slice.
 constexpr Duration kLostPooledCoreThreshold = 1ms;
 // On a core of its own a thread yields only for kernel workers, and a yield delays the next
 // attempt.
@@ -28,7 +28,7 @@ constexpr Duration kSampleDuration = 8ms;
 // On a reserved core, a short loss is the hypervisor's doing or an interrupt, and sleeping is no
 // cure.
 constexpr Duration kReservedSampleDuration = 200ms;
-constexpr Duration kReservationRetryInterval = 100ms;
+constexpr Duration kReservationRetryInterval = 50ms;
 constexpr Duration kReservationIdleTimeout = 1s;
 constexpr Duration kMinBackoff = 10ms;
 constexpr Duration kMaxBackoff = 2s;
@@ -36,8 +36,7 @@ constexpr uint32_t kMinCoresForPolling = 3;
 
 }  // namespace
 
-PollPolicy::PollPolicy(PollMode mode, std::optional<size_t> pool_index)
-    : mode_(mode), pool_index_(pool_index) {
+PollPolicy::PollPolicy(PollMode mode, std::optional<CorePool> pool) : mode_(mode), pool_(pool) {
   const bool has_few_cores = count_available_cores() < kMinCoresForPolling;
   if (mode == PollMode::kOff || (mode != PollMode::kOn && has_few_cores)) {
     backoff_end_time_ = kNever;
@@ -46,7 +45,7 @@ PollPolicy::PollPolicy(PollMode mode, std::optional<size_t> pool_index)
 
 Duration PollPolicy::compute_sleep_duration(MonotonicTime now, MonotonicTime wake_time) const {
   const Duration idle_duration = now - last_activity_time_;
-  const bool can_poll = has_spare_cores(now);
+  const bool can_poll = has_spare_cores(now) && (!pool_ || reservation_);
   if (wake_time <= now || (can_poll && idle_duration < kPollDuration)) return 0ns;
   if (wake_time == kNever) return Duration::max();
   const Duration lead = can_poll && idle_duration < kRecentActivity ? kTimerLead : 0ns;
@@ -63,13 +62,13 @@ void PollPolicy::record_activity(MonotonicTime now) {
   last_activity_time_ = now;
   if (mode_ == PollMode::kShared || now < next_reservation_time_ || !has_spare_cores(now)) return;
   next_reservation_time_ = now + kReservationRetryInterval;
-  if (reservation_) return reservation_->renew();
-  reservation_ =
-      pool_index_ ? CoreReservation::join_pool(*pool_index_) : CoreReservation::try_acquire();
+  if (reservation_ && (!pool_ || reservation_->renew(*pool_))) return;
+  reservation_.reset();
+  reservation_ = pool_ ? CoreReservation::join_pool(*pool_) : CoreReservation::try_acquire();
 }
 
 MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
-  if (!reservation_ || pool_index_ || now >= next_yield_time_) {
+  if (!reservation_ || pool_ || now >= next_yield_time_) {
     sched_yield();
     next_yield_time_ = now + kReservedYieldInterval;
   }
@@ -83,8 +82,13 @@ void PollPolicy::record_yield(MonotonicTime start_time, MonotonicTime end_time) 
   const Duration sample_duration = reservation_ ? kReservedSampleDuration : kSampleDuration;
   const Duration duration = end_time - start_time;
   polled_time_ += duration;
-  if (duration > (pool_index_ ? kLostPooledCoreThreshold : kLostCoreThreshold))
-    lost_time_ += duration;
+  // Under a backlog, each member's turn is about as long as this one's. Sleeping would then only
+  // crowd them on the few shared cores.
+  const Duration turn_duration = start_time - std::exchange(last_yield_end_time_, end_time);
+  const Duration threshold =
+      pool_ ? kLostPooledCoreThreshold + turn_duration * int64_t{kMaxMembersPerPooledCore}
+            : kLostCoreThreshold;
+  if (duration > threshold) lost_time_ += duration;
 
   if (lost_time_ > sample_duration / 4) {
     backoff_duration_ = std::clamp(backoff_duration_ * 2, kMinBackoff, kMaxBackoff);

@@ -17,8 +17,8 @@ namespace cidrel {
 // With PollMode::kAuto or kOn, a thread that keeps polling also reserves a core.
 class PollPolicy {
  public:
-  // With `pool_index`, the thread polls on that pooled core instead of reserving one.
-  explicit PollPolicy(PollMode mode, std::optional<size_t> pool_index = std::nullopt);
+  // With `pool`, the thread polls only on a pooled core, instead of reserving one.
+  explicit PollPolicy(PollMode mode, std::optional<CorePool> pool = std::nullopt);
 
   // Call it on the polling thread.
   void record_activity(MonotonicTime now);
@@ -38,7 +38,7 @@ class PollPolicy {
 
  private:
   PollMode mode_;
-  std::optional<size_t> pool_index_;
+  std::optional<CorePool> pool_;
   MonotonicTime last_activity_time_{};
   MonotonicTime backoff_end_time_{};
   Duration backoff_duration_{};
@@ -48,6 +48,7 @@ class PollPolicy {
   std::unique_ptr<CoreReservation> reservation_;
   MonotonicTime next_reservation_time_;
   MonotonicTime next_yield_time_;
+  MonotonicTime last_yield_end_time_;
 };
 
 }  // namespace cidrel

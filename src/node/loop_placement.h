@@ -3,17 +3,13 @@
 #include <optional>
 
 #include "config/config.h"
+#include "net/core_reservation.h"
 
 namespace cidrel {
 
-struct LoopPlacement {
-  PollMode poll_mode;
-  std::optional<size_t> pool_index;  // See CoreReservation::join_pool().
-};
-
-// Decides how the event loop of `node` waits, on a host with `core_count` cores that it may share
-// with other nodes of the cluster (journal/core-reservation.md).
-LoopPlacement choose_loop_placement(const Config& config, const NodeConfig& node,
-                                    size_t core_count);
+// Returns the pool in which the event loop of `node` polls, or nothing if it reserves a core. Its
+// host has `core_count` cores, and may run other nodes too (journal/core-reservation.md).
+std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig& node,
+                                         size_t core_count);
 
 }  // namespace cidrel

@@ -86,8 +86,8 @@ class NodeRuntime::Implementation {
   Status open_components() {
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_));
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
-    const LoopPlacement placement = choose_loop_placement(config_, node_, count_available_cores());
-    CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(placement.poll_mode, placement.pool_index));
+    const std::optional<CorePool> pool = choose_core_pool(config_, node_, count_available_cores());
+    CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(config_.network.poll_mode, pool));
     CIDREL_RETURN_IF_ERROR(loop_->add_descriptor(signal_descriptor_.get(), EPOLLIN,
                                                  [this](uint32_t) { handle_signal(); }));
     const UdpTransport::Parameters parameters{config_.network, find_node_id(config_, node_.name),

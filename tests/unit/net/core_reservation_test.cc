@@ -13,6 +13,8 @@
 namespace cidrel {
 namespace {
 
+constexpr CorePool kPool{.member_count = 2};
+
 std::vector<int> list_thread_cores() {
   cpu_set_t set{};
   EXPECT_EQ(sched_getaffinity(0, sizeof(set), &set), 0);
@@ -123,15 +125,26 @@ TEST_F(CoreReservationTest, MovesAThreadOffTheCoreThatItInheritedButNotTheOwner)
 TEST_F(CoreReservationTest, KeepsAPooledCoreReservedAfterItsFirstThreadLeaves) {
   std::unique_ptr<CoreReservation> second;
   {
-    const auto first = CoreReservation::join_pool(0);
-    second = CoreReservation::join_pool(0);
+    const auto first = CoreReservation::join_pool(kPool);
+    second = CoreReservation::join_pool(kPool);
     ASSERT_THAT(list_thread_cores(), testing::SizeIs(1));
   }
-  second->renew();
+  EXPECT_TRUE(second->renew(kPool));
   std::thread([] {
     avoid_reserved_cores();
     EXPECT_THAT(list_thread_cores(), testing::SizeIs(list_usable_cores().size() - 1));
   }).join();
+}
+
+TEST_F(CoreReservationTest, APoolYieldsToReservationsAndNeedsEnoughCores) {
+  const size_t core_count = list_usable_cores().size();
+  EXPECT_EQ(CoreReservation::join_pool({.member_count = 2, .background_core_count = core_count}),
+            nullptr);
+  EXPECT_EQ(CoreReservation::join_pool({.member_count = 100 * core_count}), nullptr);
+  const auto member = CoreReservation::join_pool(kPool);
+  const ReservingThread thread;
+  EXPECT_EQ(thread.get_reserved_cores(), list_thread_cores());
+  EXPECT_FALSE(member->renew(kPool));
 }
 
 }  // namespace
