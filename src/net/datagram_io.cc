@@ -92,11 +92,25 @@ Status DatagramIo::start() {
 void DatagramIo::queue_message(std::span<const PeerRoute> routes, ByteView message) {
   if (active_threads_.empty()) return sender_.queue_message(routes, message);
   for (const PeerRoute& route : routes) {
-    IoThread& thread = *active_threads_[route.peer.value % active_threads_.size()];
-    if (thread.queue_message(route, message)) continue;
-    thread.flush_messages();
-    sender_.queue_message({&route, 1}, message);
+    SendLane& lane = send_lanes_[route.peer.value % send_lanes_.size()];
+    IoThread& thread = choose_thread(lane);
+    if (thread.queue_message(route, message)) {
+      lane = {&thread, thread.get_queued_count()};
+    } else {
+      thread.flush_messages();
+      sender_.queue_message({&route, 1}, message);
+    }
   }
+}
+
+// A peer keeps its thread until that has sent its messages, and then takes the shortest queue.
+IoThread& DatagramIo::choose_thread(const SendLane& lane) const {
+  for (IoThread* thread : active_threads_) {
+    if (thread == lane.thread && thread->get_sent_count() < lane.queued_count) return *thread;
+  }
+  return *std::ranges::min(active_threads_, {}, [](const IoThread* thread) {
+    return thread->get_queued_count() - thread->get_sent_count();
+  });
 }
 
 void DatagramIo::flush_messages() {
@@ -181,6 +195,7 @@ void DatagramIo::update_thread_count(MonotonicTime now) {
   const double sustained_load = std::min(load, std::exchange(previous_load_, load));
   if (thread_count_ < threads_.size() && sustained_load > get_load_limit(thread_count_))
     ++thread_count_;
+  if (!is_offload_allowed_) thread_count_ = 0;
   if (thread_count_ == 0 ||
       sustained_load > kShrinkUtilization * get_load_limit(thread_count_ - 1)) {
     shrink_time_ = now + kShrinkDelay;

@@ -31,11 +31,21 @@ class DatagramIo {
   // Adapts the threads to the load and to stalls. Returns the latest time for the next iteration.
   MonotonicTime supervise_threads(MonotonicTime now);
 
+  // Restricts SendOffload::kAuto.
+  void set_offload_allowed(bool is_allowed) { is_offload_allowed_ = is_allowed; }
+
   SharedKeyRing& get_key_ring() { return context_.key_ring; }
   const UdpSockets& get_sockets() const { return context_.sockets; }
   void report_metrics(MetricSink& sink) const;
 
  private:
+  // The last message for a peer: its thread, and that thread's count of queued messages with it.
+  struct SendLane {
+    IoThread* thread = nullptr;
+    uint64_t queued_count = 0;
+  };
+
+  IoThread& choose_thread(const SendLane& lane) const;
   void receive_inline(const UdpSocket& socket);
   // Removes records from `records`, until it has passed `max_bytes`.
   void deliver_records(ByteView& records, size_t max_bytes);
@@ -55,7 +65,9 @@ class DatagramIo {
   std::vector<std::unique_ptr<IoThread>> threads_;
   size_t thread_count_ = 0;                // How many the load needs.
   std::vector<IoThread*> active_threads_;  // Those of them that have not stalled.
-  bool has_remainder_ = false;             // Of fetched records.
+  std::array<SendLane, 256> send_lanes_;   // By PeerId, modulo the size.
+  bool is_offload_allowed_ = true;
+  bool has_remainder_ = false;  // Of fetched records.
   MonotonicTime next_check_time_;
   uint64_t takeover_count_ = 0;
   uint64_t received_datagram_count_ = 0;

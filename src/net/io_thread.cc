@@ -68,6 +68,7 @@ bool IoThread::queue_message(const PeerRoute& route, ByteView message) {
   if (size > free_send_bytes_) free_send_bytes_ = send_ring_.write_available();
   if (size > free_send_bytes_) return false;
   append_sized_record(unflushed_records_, QueuedMessage{route}, message);
+  ++queued_count_;
   return true;
 }
 
@@ -79,6 +80,7 @@ void IoThread::flush_messages() {
 }
 
 ByteView& IoThread::fetch_received_records() {
+  fetched_sent_count_ = sent_count_.get_value();
   if (fetched_records_.empty()) {
     fetched_records_ = {fetch_buffer_.get(), receive_ring_.pop(fetch_buffer_.get(), kRingBytes)};
   }
@@ -116,11 +118,13 @@ void IoThread::send_messages() {
   ByteView records(send_buffer_.get(), send_ring_.pop(send_buffer_.get(), kRingBytes));
   if (records.empty()) return;
   const MonotonicTime start_time = read_monotonic_time();
-  for (QueuedMessage header; !records.empty();) {
+  uint64_t message_count = 0;
+  for (QueuedMessage header; !records.empty(); ++message_count) {
     const ByteView message = take_sized_record(records, header);
     sender_.queue_message({&header.route, 1}, message);
   }
   sender_.flush_messages();
+  sent_count_.add(message_count);
   record_work(start_time);
 }
 

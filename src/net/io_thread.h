@@ -35,6 +35,9 @@ class IoThread {
 
   // Returns false if the thread is a whole ring behind.
   bool queue_message(const PeerRoute& route, ByteView message);
+  // Messages are sent in the order queued. The second count is as of the last fetch.
+  uint64_t get_queued_count() const { return queued_count_; }
+  uint64_t get_sent_count() const { return fetched_sent_count_; }
   // Hands the queued messages to the thread.
   void flush_messages();
   // Returns ReceivedDatagram records. The caller removes those that it has handled from the view.
@@ -71,6 +74,8 @@ class IoThread {
   size_t free_send_bytes_ = 0;  // A lower bound on the ring's free space.
   std::unique_ptr<char[]> fetch_buffer_;
   ByteView fetched_records_;
+  uint64_t queued_count_ = 0;
+  uint64_t fetched_sent_count_ = 0;
   uint64_t checked_iteration_count_ = 0;
   std::thread thread_;
 
@@ -81,6 +86,7 @@ class IoThread {
   std::unique_ptr<char[]> send_buffer_;
   SharedCounter iteration_count_;
   SharedCounter work_nanoseconds_;
+  alignas(kCacheLineBytes) SharedCounter sent_count_;
 };
 
 }  // namespace cidrel

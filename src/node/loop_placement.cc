@@ -12,6 +12,12 @@ constexpr size_t kCoresPerReplica = 4;
 
 }  // namespace
 
+size_t count_local_nodes(std::span<const NodeConfig> nodes, const NodeConfig& node) {
+  return std::ranges::count_if(nodes, [&](const NodeConfig& other) {
+    return parse_host_port(other.address)->host == parse_host_port(node.address)->host;
+  });
+}
+
 // Proxies that share a host reserve cores only if all of them can. Otherwise a few would hold most
 // of the cores while barely using them.
 std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig& node,
@@ -19,15 +25,12 @@ std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig&
   if (config.network.poll_mode != PollMode::kAuto || node.client_address.empty()) {
     return std::nullopt;
   }
-  const auto is_local = [&](const NodeConfig& other) {
-    return parse_host_port(other.address)->host == parse_host_port(node.address)->host;
-  };
-  const size_t replica_count = std::ranges::count_if(config.replicas, is_local);
-  const size_t proxy_count = std::ranges::count_if(config.proxies, is_local);
+  const size_t replica_count = count_local_nodes(config.replicas, node);
+  const size_t proxy_count = count_local_nodes(config.proxies, node);
   if (replica_count * kCoresPerReplica + proxy_count + kUnpolledCoreCount <= core_count)
     return std::nullopt;
   const auto own_entry = std::ranges::find(config.proxies, node.name, &NodeConfig::name);
-  const size_t local_index = std::count_if(config.proxies.begin(), own_entry, is_local);
+  const size_t local_index = count_local_nodes({config.proxies.begin(), own_entry}, node);
   return CorePool{.member_index = local_index,
                   .member_count = proxy_count,
                   .background_core_count = replica_count};

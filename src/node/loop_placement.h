@@ -1,11 +1,15 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "config/config.h"
 #include "net/core_reservation.h"
 
 namespace cidrel {
+
+// Returns how many of `nodes` have the host of `node` in their addresses.
+size_t count_local_nodes(std::span<const NodeConfig> nodes, const NodeConfig& node);
 
 // Returns the pool in which the event loop of `node` polls, or nothing if it reserves a core. Its
 // host has `core_count` cores, and may run other nodes too (journal/core-reservation.md).

@@ -359,6 +359,7 @@ class NodeRuntime::Implementation {
   // Tells processes apart that have the same name and PID on different hosts.
   const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());
   LogLimiter mismatch_log_limiter_;
+  const size_t local_replica_count_ = count_local_nodes(config_.replicas, node_);
   const uint64_t open_file_limit_ = raise_open_file_limit();
   const Descriptor signal_descriptor_;
   JsonLogWriter log_writer_;
@@ -419,6 +420,11 @@ EventLoop& NodeRuntime::get_event_loop() { return *implementation_->loop_; }
 MessageSender& NodeRuntime::get_message_sender() { return *implementation_->gate_; }
 
 void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
+
+void NodeRuntime::set_leading(bool is_leading) {
+  implementation_->transport_->set_offload_allowed(is_leading ||
+                                                   implementation_->local_replica_count_ == 1);
+}
 
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {
   return *implementation_->runner_factory_;

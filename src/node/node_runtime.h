@@ -75,6 +75,9 @@ class NodeRuntime {
   MessageSender& get_message_sender();
   // Sends the queued messages now, instead of after NodeService::poll().
   void flush_messages();
+  // Of the replicas that share a host, only the leader uses I/O threads. The others' would take
+  // cores that the rest of the host needs more (journal/io-threads.md).
+  void set_leading(bool is_leading);
   TaskRunnerFactory& get_task_runner_factory();
   // Thread-safe. Injected faults apply to its calls.
   PeerRpcClient& get_peer_rpc_client();

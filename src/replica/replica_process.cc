@@ -65,6 +65,7 @@ class ReplicaService final : public NodeService {
       return kNever;
     }
     heap_prefaulter_.poll();
+    runtime_.set_leading(node_.get_replica().is_leading());
     // Only clients' batches advance the log, so this tells load from heartbeats.
     const LogIndex last_index = node_.get_replica().get_log().get_last_index();
     if (std::exchange(last_index_, last_index) != last_index) {
