@@ -53,6 +53,7 @@ Duration PollPolicy::compute_sleep_duration(MonotonicTime now, MonotonicTime wak
 }
 
 void PollPolicy::prepare_to_sleep(MonotonicTime now) {
+  last_yield_end_time_ = kNever;
   if (!has_spare_cores(now) || now - last_activity_time_ > kReservationIdleTimeout)
     reservation_.reset();
 }
@@ -82,13 +83,12 @@ void PollPolicy::record_yield(MonotonicTime start_time, MonotonicTime end_time) 
   const Duration sample_duration = reservation_ ? kReservedSampleDuration : kSampleDuration;
   const Duration duration = end_time - start_time;
   polled_time_ += duration;
-  // Under a backlog, each member's turn is about as long as this one's. Sleeping would then only
-  // crowd them on the few shared cores.
-  const Duration turn_duration = start_time - std::exchange(last_yield_end_time_, end_time);
-  const Duration threshold =
-      pool_ ? kLostPooledCoreThreshold + turn_duration * int64_t{kMaxMembersPerPooledCore}
-            : kLostCoreThreshold;
-  if (duration > threshold) lost_time_ += duration;
+  if (duration > (pool_ ? kLostPooledCoreThreshold : kLostCoreThreshold)) lost_time_ += duration;
+  // Under a backlog the other members work as long as this one. Sleeping would then only crowd them
+  // on the few shared cores.
+  const Duration work_time =
+      start_time - std::min(std::exchange(last_yield_end_time_, end_time), start_time);
+  if (pool_) lost_time_ = std::max(lost_time_ - work_time * int64_t{kMaxMembersPerPooledCore}, 0ns);
 
   if (lost_time_ > sample_duration / 4) {
     backoff_duration_ = std::clamp(backoff_duration_ * 2, kMinBackoff, kMaxBackoff);

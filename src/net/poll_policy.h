@@ -48,7 +48,7 @@ class PollPolicy {
   std::unique_ptr<CoreReservation> reservation_;
   MonotonicTime next_reservation_time_;
   MonotonicTime next_yield_time_;
-  MonotonicTime last_yield_end_time_;
+  MonotonicTime last_yield_end_time_ = kNever;  // kNever after a sleep.
 };
 
 }  // namespace cidrel
