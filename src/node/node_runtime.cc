@@ -392,6 +392,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
   CIDREL_ASSIGN_OR_RETURN(ClusterSettings settings,
                           load_cluster_settings(config, name, state_machine));
   CIDREL_ASSIGN_OR_RETURN(Descriptor signal_descriptor, open_signal_descriptor());
+  expand_descriptor_table(raise_open_file_limit());
   auto implementation = std::make_unique<Implementation>(
       config, std::move(node), std::move(settings), std::move(signal_descriptor));
   CIDREL_RETURN_IF_ERROR(implementation->open_components());

@@ -32,4 +32,9 @@ class Descriptor {
 // Raises the soft RLIMIT_NOFILE to the hard one, and returns the resulting limit.
 uint64_t raise_open_file_limit();
 
+// Grows the process's descriptor table toward `open_file_limit`. Call it before any thread starts.
+// Afterwards each doubling blocks every thread that opens a descriptor for an RCU grace period,
+// which is tens of milliseconds on a busy host.
+void expand_descriptor_table(uint64_t open_file_limit);
+
 }  // namespace cidrel
