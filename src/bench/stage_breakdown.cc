@@ -18,7 +18,10 @@ Stages list_stages(const AttemptRecord& record, const CommandTrace& trace, bool 
     stages.emplace_back("client_round_trip", inbound_time + outbound_time);
   }
   stages.emplace_back("proxy_queue", trace.submit_time - trace.arrival_time);
-  stages.emplace_back("commit", trace.commit_time - trace.submit_time);
+  const Duration commit_latency = trace.commit_time - trace.submit_time;
+  const Duration reply_delay = std::max(std::min(trace.reply_delay, commit_latency), 0ns);
+  stages.emplace_back("replication", commit_latency - reply_delay);
+  stages.emplace_back("from_replica", reply_delay);
   if (shares_clock) stages.emplace_back("to_client", outbound_time);
   return stages;
 }

@@ -154,6 +154,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
+  reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
   record_evidence(*reply);
 }
 

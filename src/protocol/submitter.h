@@ -55,6 +55,9 @@ class Submitter {
 
   // The log that batches go to. When it changes, positions may be used again.
   LogId get_log_id() const { return log_selector_.get_log_id(); }
+  // How long the newest reply took from its replica, by the estimate of cluster time. It is 0 for a
+  // reply without a timestamp.
+  Duration get_reply_delay() const { return reply_delay_; }
   // A recent committed position.
   Position get_known_position() const { return known_position_; }
   // While set, an idle proxy refreshes the known position as often as a busy one.
@@ -146,6 +149,7 @@ class Submitter {
   DelayEstimator commit_latency_;
   bool was_last_commit_slow_ = false;
   Duration hold_{};
+  Duration reply_delay_{};
   uint64_t resend_count_ = 0;
   Histogram hold_histogram_;
   Histogram result_histogram_;

@@ -15,6 +15,7 @@ struct CommandTrace {
   MonotonicTime arrival_time;
   MonotonicTime submit_time;
   MonotonicTime commit_time;
+  Duration reply_delay{};  // Of the reply that decided the commit.
 };
 
 // Records traces of a sample of the committed writes, for the stage breakdown of `cidrel bench`.
@@ -31,6 +32,7 @@ class CommandTracer {
   // Returns the traces so far, and goes on with one write in `sample_interval`, or none with 0.
   std::vector<CommandTrace> restart_tracing(uint64_t sample_interval) {
     sample_interval_ = sample_interval;
+    complete_count_ = 0;
     return std::exchange(traces_, {});
   }
 
@@ -42,7 +44,13 @@ class CommandTracer {
     if (is_sampled(trace.id_hash, sample_interval_)) traces_.push_back(trace);
   }
 
+  // Completes the traces of the commits that a reply has just decided.
+  void record_reply(Duration delay) {
+    while (complete_count_ < traces_.size()) traces_[complete_count_++].reply_delay = delay;
+  }
+
  private:
+  size_t complete_count_ = 0;
   uint64_t sample_interval_ = 0;
   std::vector<CommandTrace> traces_;
   ParsedCommand command_;

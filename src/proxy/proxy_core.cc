@@ -66,6 +66,7 @@ class ProxyCore::Implementation {
     set_time(now.monotonic);
     const LogId previous_log_id = submitter.get_log_id();
     submitter.handle_message(now, source, message);
+    batcher.get_tracer().record_reply(submitter.get_reply_delay());
     if (submitter.get_log_id() == previous_log_id) return;
     log_rpc_client.set_log_id(submitter.get_log_id());
     if (previous_log_id == LogId{}) return;

@@ -17,7 +17,7 @@ def test_dedicated_profile_times_one_proxy_in_each_zone(tmp_path):
     assert result["background_latency"]["commands"] == pytest.approx(400, rel=0.3)
     stages = result["median_stages_us"]
     assert min(stages.values()) >= 0
-    assert stages["commit"] >= 20000
+    assert stages["replication"] + stages["from_replica"] >= 20000
 
 
 def test_batch_rate_profile_commits_without_proxies(shared_cluster, tmp_path):

@@ -22,7 +22,8 @@ Json compute_stages(bool shares_clock, uint16_t tracing_proxy) {
     stages.add_trace({.id_hash = compute_checksum({id.data(), id.size()}),
                       .arrival_time = arrival_time,
                       .submit_time = arrival_time + queue_time,
-                      .commit_time = arrival_time + queue_time + 15us},
+                      .commit_time = arrival_time + queue_time + 15us,
+                      .reply_delay = 4us},
                      tracing_proxy, shares_clock);
   }
   return stages.compute_median_stages();
@@ -32,13 +33,17 @@ TEST(StageBreakdown, StagesAddUpToTheMedian) {
   EXPECT_EQ(compute_stages(true, 0), (Json{{"send_lag", 1},
                                            {"to_proxy", 2},
                                            {"proxy_queue", 50},
-                                           {"commit", 15},
+                                           {"replication", 11},
+                                           {"from_replica", 4},
                                            {"to_client", 3}}));
 }
 
 TEST(StageBreakdown, CancelsTheClockOffsetOfAnotherMachine) {
-  EXPECT_EQ(compute_stages(false, 0),
-            (Json{{"send_lag", 1}, {"client_round_trip", 5}, {"proxy_queue", 50}, {"commit", 15}}));
+  EXPECT_EQ(compute_stages(false, 0), (Json{{"send_lag", 1},
+                                            {"client_round_trip", 5},
+                                            {"proxy_queue", 50},
+                                            {"replication", 11},
+                                            {"from_replica", 4}}));
 }
 
 TEST(StageBreakdown, IgnoresRetriesThroughAnotherProxy) {
