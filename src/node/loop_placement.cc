@@ -2,20 +2,20 @@
 
 #include <algorithm>
 
-#include "config/address.h"
-
 namespace cidrel {
 namespace {
 
 // Ordering, execution, datagrams and background work.
 constexpr size_t kCoresPerReplica = 4;
 
+std::string_view get_host(const NodeConfig& node) {
+  return std::string_view(node.address).substr(0, node.address.rfind(':'));
+}
+
 }  // namespace
 
 size_t count_local_nodes(std::span<const NodeConfig> nodes, const NodeConfig& node) {
-  return std::ranges::count_if(nodes, [&](const NodeConfig& other) {
-    return parse_host_port(other.address)->host == parse_host_port(node.address)->host;
-  });
+  return std::ranges::count(nodes, get_host(node), get_host);
 }
 
 // Proxies that share a host reserve cores only if all of them can. Otherwise a few would hold most
