@@ -1,6 +1,7 @@
 // Measures the unit costs of a disk without the write-ahead log: several processes each keep a
-// fixed number of direct requests outstanding, on a file that is already written in full.
+// fixed number of direct requests outstanding, on a file of its own.
 
+#include <fcntl.h>
 #include <liburing.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -19,10 +20,13 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kFileBytes = uint64_t{16} << 20;
+constexpr uint64_t kUnwrittenFileBytes = uint64_t{512} << 20;
 
 struct Settings {
   std::string directory;
   std::string operation = "dsync";
+  std::string space = "written";
+  int interval_us = 0;
   size_t process_count = 5;
   size_t depth = 1;
   size_t request_bytes = 16384;
@@ -51,7 +55,7 @@ void run_requests(const Settings& settings, File& file, MonotonicTime end_time,
     if (is_flush) {
       io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
     } else {
-      if (offset + settings.request_bytes > kFileBytes) offset = 0;
+      if (settings.space == "written" && offset + settings.request_bytes > kFileBytes) offset = 0;
       io_uring_prep_write(entry, descriptor, buffer.get_bytes().data(), settings.request_bytes,
                           offset);
       offset += settings.request_bytes;
@@ -61,10 +65,12 @@ void run_requests(const Settings& settings, File& file, MonotonicTime end_time,
     io_uring_submit(&ring);
   };
   size_t outstanding_count = 0;
+  MonotonicTime next_request_time;
   for (MonotonicTime now; (now = read_monotonic_time()) < end_time || outstanding_count > 0;) {
     const uint64_t now_ns = (now - MonotonicTime()).count();
     io_uring_cqe* entry = nullptr;
-    if (outstanding_count < settings.depth && now < end_time) {
+    if (outstanding_count < settings.depth && now < end_time && now >= next_request_time) {
+      next_request_time = now + settings.interval_us * 1us;
       ++outstanding_count;
       submit_request(settings.operation == "flush", now_ns);
     } else if (io_uring_peek_cqe(&ring, &entry) == 0) {
@@ -114,8 +120,12 @@ int run_benchmark(const Settings& settings) {
   std::vector<std::unique_ptr<File>> files;
   for (size_t index = 0; index < settings.process_count; ++index) {
     const std::string path = get_file_path(settings, index);
-    *replace_file_atomically(*file_system, path, Bytes(kFileBytes, 'f'));
+    *replace_file_atomically(*file_system, path,
+                             Bytes(settings.space == "written" ? kFileBytes : 0, 'f'));
     files.push_back(*file_system->open_file(path, OpenMode::kUpdate, Caching::kDirect));
+    if (settings.space != "unwritten") continue;
+    CIDREL_ASSERT(::fallocate(get_posix_descriptor(*files.back()), 0, 0, kUnwrittenFileBytes) == 0);
+    *files.back()->sync();
   }
   static_assert(std::is_trivially_copyable_v<Histogram>);
   auto* const latencies =
@@ -160,6 +170,9 @@ int main(int argument_count, char** arguments) {
   app.add_option("--dir", settings.directory)->required();
   app.add_option("--operation", settings.operation)
       ->check(CLI::IsMember({"write", "flush", "write-flush", "dsync"}));
+  app.add_option("--space", settings.space, "The state of the blocks that requests go to")
+      ->check(CLI::IsMember({"written", "unwritten", "unallocated"}));
+  app.add_option("--interval-us", settings.interval_us, "Least time between two requests");
   app.add_option("--processes", settings.process_count)->check(CLI::Range(1, 64));
   app.add_option("--depth", settings.depth)->check(CLI::Range(1, 64));
   app.add_option("--bytes", settings.request_bytes)->check(CLI::Range(512, 4 << 20));
