@@ -36,15 +36,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The state hash of {{ $labels.node }} differs from a majority's"
-      # Replicas are scraped at different moments, so this compares with an earlier position.
       - alert: CidrelReplicaLagging
-        expr: |
-          max by (job) (min_over_time(cidrel_replica_commit_position[2m]))
-          - on (job) group_right cidrel_replica_commit_position > 0
-        for: 5m
+        expr: cidrel_replica_lag_commands and cidrel_replica_is_behind == 1
+        for: 30s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} lacks writes that committed two minutes ago"
+          summary: "{{ $labels.node }} is {{ $value | humanize }} commands behind"
       - alert: CidrelFrequentViewChanges
         expr: max by (job) (increase(cidrel_replica_view_changes_total[15m])) > 10
         for: 0s

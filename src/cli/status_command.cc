@@ -98,7 +98,8 @@ std::string format_cluster(const Config& config, const Sample& current,
                                                {"ROLE", "role"},
                                                {"STATE", "state"},
                                                {"VIEW", "view"},
-                                               {"POSITION", "commit_position", "WRITES/S"}};
+                                               {"POSITION", "commit_position", "WRITES/S"},
+                                               {"LAG", "lag_commands"}};
   const std::vector<Column> proxy_columns = {{"PROXY", "name"},
                                              {"ZONE", "zone"},
                                              {"PID", "pid"},

@@ -99,6 +99,7 @@ void Leader::order_batch(const Submit& submit) {
 
 bool Leader::has_capacity() const {
   return context_.wal.has_capacity() &&
+         executor_.get_final_index() >= context_.log.get_base_index() &&
          context_.log.count_bytes_after(executor_.get_final_index()) <
              context_.options.max_uncommitted_bytes;
 }

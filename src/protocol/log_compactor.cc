@@ -9,6 +9,9 @@ constexpr int kMaxTrimmedEntriesPerPoll = 64;
 constexpr uint64_t kMaxRetiredEntriesPerPoll = 16;
 // The newest final entries keep their results, for a proxy whose reply was lost.
 constexpr uint64_t kUnretiredEntryCount = 128;
+// Committed entries get an index record once they have this size or this age.
+constexpr uint64_t kIndexIntervalBytes = 128 << 10;
+constexpr Duration kIndexInterval = 20ms;
 
 }  // namespace
 
@@ -17,12 +20,13 @@ void LogCompactor::update(LogIndex final_index) {
   const LogIndex index = context_.execution.get_summary().checkpoint.point.index;
   checkpoint_index_ = index <= final_index ? index : std::min(checkpoint_index_, final_index);
   oldest_peer_checkpoint_ = checkpoint_index_;
+  LogIndex first_peer_index{UINT64_MAX};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    oldest_peer_checkpoint_ =
-        std::min(oldest_peer_checkpoint_, context_.peers[replica].heartbeat.checkpoint_index);
+    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
+    oldest_peer_checkpoint_ = std::min(oldest_peer_checkpoint_, heartbeat.checkpoint_index);
+    first_peer_index = std::min(first_peer_index, heartbeat.stored_index + 1);
   });
-
-  update_transferring_peers();
+  context_.wal.retain_for_peers(first_peer_index);
 
   if (pending_release_) {
     if (context_.wal.get_flushed_sequence() < pending_release_->metadata_sequence) return;
@@ -35,36 +39,35 @@ void LogCompactor::update(LogIndex final_index) {
     return;
   // An unverified disk must not be written to: that would hide that it is an old one.
   if (context_.state != ReplicaState::kRestarting && index == checkpoint_index_) {
-    release_wal(checkpoint_index_ != context_.metadata.get().checkpoint_index);
+    release_wal(checkpoint_index_ != context_.metadata.get().checkpoint_index, final_index);
   }
 }
 
-void LogCompactor::update_transferring_peers() {
-  const ReplicaLog& log = context_.log;
-  const ReplicaMask previous_peers = std::exchange(transferring_peers_, 0);
-  if (context_.get_leader() != context_.self) return;
-  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    const Peer& peer = context_.peers[replica];
-    if (!peer.is_alive(context_.now.monotonic) || peer.heartbeat.state == ReplicaState::kDiverged) {
-      return;
-    }
-    const LogIndex index = std::min(peer.heartbeat.sync_point, log.get_sync_point());
-    if (index < log.get_base_index() ||
-        (contains_replica(previous_peers, replica) &&
-         log.count_bytes_after(index) > context_.options.log_memory_bytes / 2)) {
-      transferring_peers_ |= get_mask(replica);
-    }
-  });
+void LogCompactor::index_entries() {
+  ReplicaLog& log = context_.log;
+  if (log.get_indexed_index() == log.get_commit_point() ||
+      context_.state == ReplicaState::kRestarting) {
+    return;
+  }
+  index_due_time_ = std::min(index_due_time_, context_.now.monotonic + kIndexInterval);
+  const uint64_t unindexed_bytes = log.count_committed_bytes_after(log.get_indexed_index());
+  if (unindexed_bytes >= std::min(kIndexIntervalBytes, context_.options.log_memory_bytes / 4) ||
+      context_.is_due(index_due_time_)) {
+    log.index_committed_entries(context_.commit_view);
+    index_due_time_ = kNever;
+  }
 }
 
-void LogCompactor::release_wal(bool has_new_checkpoint) {
+void LogCompactor::release_wal(bool has_new_checkpoint, LogIndex final_index) {
   const bool is_full = !context_.wal.has_capacity();
   if (!has_new_checkpoint && !is_full) return;
-  if (is_full && checkpoint_index_ < context_.log.get_commit_point()) {
+  // While execution is far behind, a further checkpoint would release little and delay it more.
+  if (is_full && checkpoint_index_ < context_.log.get_commit_point() &&
+      final_index >= context_.log.get_base_index()) {
     context_.execution.request_checkpoint();
   }
-  const WalSequence floor =
-      context_.log.raise_wal_floor(std::max(checkpoint_index_, context_.log.get_base_index()));
+  context_.log.index_committed_entries(context_.commit_view);
+  const WalSequence floor = context_.log.raise_wal_floor(checkpoint_index_);
   if (!has_new_checkpoint && floor <= released_floor_ + 1) return;
 
   // The newest metadata record must survive the release.
@@ -81,12 +84,16 @@ void LogCompactor::poll(LogIndex final_index) {
     log.retire_through(std::min(target, log.get_retired_index() + kMaxRetiredEntriesPerPoll));
     if (log.get_retired_index() < target) context_.wake_at(context_.now.monotonic);
   }
-  const uint64_t max_bytes =
-      context_.options.log_memory_bytes +
-      (transferring_peers_ != 0 ? context_.options.catch_up_memory_bytes : 0);
-  for (int count = 0; log.get_base_index() < checkpoint_index_; ++count) {
+  index_entries();
+  // The leader needs an entry until it has sent its results.
+  const LogIndex trim_limit =
+      context_.get_leader() == context_.self
+          ? std::min(log.get_stored_index(), std::max(log.get_retired_index(), checkpoint_index_))
+          : log.get_stored_index();
+  for (int count = 0; log.get_base_index() < trim_limit; ++count) {
     if (log.get_base_index() >= oldest_peer_checkpoint_ &&
-        log.count_bytes_after(log.get_base_index()) <= max_bytes) {
+        log.count_committed_bytes_after(log.get_base_index()) <=
+            context_.options.log_memory_bytes) {
       return;
     }
     if (count == kMaxTrimmedEntriesPerPoll) {

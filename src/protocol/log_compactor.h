@@ -6,10 +6,8 @@
 
 namespace cidrel {
 
-// Releases the write-ahead log up to the application's checkpoint, and trims the log in memory up
-// to the oldest checkpoint of any replica, or further when it exceeds its bound. The leader's bound
-// is higher while a replica catches up, so that the log still reaches back to the checkpoint that
-// the replica has transferred and loaded.
+// Moves committed entries from memory to the log on disk. It indexes them, trims the log in memory
+// to its bound, releases the write-ahead log up to the checkpoint, and tells it what peers lack.
 class LogCompactor {
  public:
   explicit LogCompactor(ReplicaContext& context) : context_(context) {}
@@ -27,13 +25,13 @@ class LogCompactor {
     WalSequence floor;
   };
 
-  void update_transferring_peers();
-  void release_wal(bool has_new_checkpoint);
+  void index_entries();
+  void release_wal(bool has_new_checkpoint, LogIndex final_index);
 
   ReplicaContext& context_;
   LogIndex checkpoint_index_;
   LogIndex oldest_peer_checkpoint_;
-  ReplicaMask transferring_peers_ = 0;
+  MonotonicTime index_due_time_ = kNever;
   std::optional<PendingRelease> pending_release_;
   WalSequence released_floor_;
 };

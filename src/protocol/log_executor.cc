@@ -43,7 +43,8 @@ void LogExecutor::roll_back_to(LogIndex index) {
 void LogExecutor::collect_results(bool is_leading) {
   roll_back_dropped_entries();
   const LogIndex executed_index = pipeline_.get_executed_index();
-  if (get_executed_index() == executed_index && pipeline_.is_blocked()) {
+  if (get_executed_index() == executed_index &&
+      (pipeline_.is_blocked() || (stored_reader_ && stored_reader_->is_unavailable()))) {
     const uint64_t progress = pipeline_.get_wait_progress();
     if (std::exchange(wait_progress_, progress) != progress || !blocked_since_) {
       blocked_since_ = context_.now.monotonic;
@@ -53,12 +54,27 @@ void LogExecutor::collect_results(bool is_leading) {
   }
   while (get_executed_index() < executed_index) {
     Bytes results = pipeline_.collect_results();
-    if (!is_leading) continue;
+    if (!is_leading || get_executed_index() <= context_.log.get_base_index()) continue;
     ReplicaLog::Entry& entry = context_.log.get_entry(get_executed_index());
     if (!needs_results(entry.key, is_leading)) continue;
     entry.results = std::move(results);
     proxies_.queue_result(get_executed_index(), entry);
   }
+}
+
+bool LogExecutor::submit_stored_entries() {
+  for (LogIndex index = pipeline_.get_submitted_index() + 1; index <= context_.log.get_base_index();
+       ++index) {
+    if (!pipeline_.has_capacity()) return false;
+    if (!stored_reader_ || stored_reader_->get_next_index() != index) {
+      stored_reader_.emplace(context_, index);
+    }
+    const LogPageEntry* entry = stored_reader_->read_entry();
+    if (entry == nullptr) return false;
+    pipeline_.submit(entry->point, std::make_shared<const Bytes>(entry->payload), false);
+  }
+  stored_reader_.reset();
+  return true;
 }
 
 void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
@@ -73,6 +89,7 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
     CIDREL_PROBE("protocol.follower_executes_ahead");
     target = std::max(target, find_widely_held_index(context_));
   }
+  if (!submit_stored_entries()) target = {};
   for (LogIndex index = pipeline_.get_submitted_index() + 1;
        index <= target && pipeline_.has_capacity(); ++index) {
     const KeyedBatch& entry = log.get_keyed_batch(index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/proxy_table.h"
+#include "protocol/stored_entry_reader.h"
 
 namespace cidrel {
 
@@ -28,6 +29,8 @@ class LogExecutor {
 
  private:
   void roll_back_dropped_entries();
+  // Returns whether the entries through the log's base have all been submitted.
+  bool submit_stored_entries();
   void roll_back_to(LogIndex index);
   // A result commits only in the view of its key. A proxy resends a batch from an earlier view.
   bool needs_results(const OrderKey& key, bool is_leading) const {
@@ -38,6 +41,7 @@ class LogExecutor {
   StorageClient& pipeline_;
   ProxyTable& proxies_;
   std::optional<MonotonicTime> blocked_since_;
+  std::optional<StoredEntryReader> stored_reader_;
   uint64_t wait_progress_ = 0;
 };
 

@@ -121,7 +121,7 @@ void LogFetcher::poll() {
   const Peer& peer = context_.peers[source_];
   // In another view, the source may have restarted with the disk of an abandoned log.
   if (next_index_ <= peer.heartbeat.base_index && peer.heartbeat.view == context_.get_view()) {
-    request_state_transfer();
+    context_.catch_up_index = peer.heartbeat.base_index;
   }
   update_lag();
   if (awaited_index_ && previous_hash_ && awaited_index_ < get_first_missing_index())
@@ -223,30 +223,6 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
   payload_wait_start_ = payload_wait_start_.value_or(context_.now.monotonic);
   payload_fetcher_.request_missing(keys_, source_, find_other_holders());
   return std::nullopt;
-}
-
-void LogFetcher::request_state_transfer() {
-  // With a stale index, the transfer would end with a checkpoint that the log no longer reaches.
-  const LogIndex minimum_index = context_.peers[source_].heartbeat.base_index;
-  if (std::exchange(requested_transfer_index_, minimum_index) == minimum_index &&
-      !context_.is_due(next_transfer_request_)) {
-    return;
-  }
-  next_transfer_request_ = context_.now.monotonic + 10ms;
-  if (minimum_index <= context_.log.get_commit_point()) return;
-
-  // The source is usually the leader, which is busiest, so it comes last.
-  std::vector<ReplicaIndex> sources;
-  const ReplicaMask candidates = context_.peers.select([&](const Peer& peer) {
-    return peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
-           get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context_.get_view()) &&
-           peer.heartbeat.checkpoint_index >= minimum_index;
-  });
-  for_each_replica(candidates & ~get_mask(source_),
-                   [&](ReplicaIndex replica) { sources.push_back(replica); });
-  sources.push_back(source_);
-  CIDREL_PROBE("protocol.state_transfer_requested");
-  context_.execution.request_state_transfer(minimum_index, sources);
 }
 
 }  // namespace cidrel

@@ -24,7 +24,7 @@ class LogFetcher {
   void extend_target(LogIndex index) { target_index_ = std::max(target_index_, index); }
   void handle_sync(const Sync& sync);
   void note_last_payload_reply() { payload_fetcher_.note_last_reply(); }
-  // Asks for missing keys. When the source has trimmed them, asks for a state transfer.
+  // Asks for missing keys. When the source has trimmed them, starts a CatchUp.
   void poll();
 
   ReplicaIndex get_source() const { return source_; }
@@ -49,7 +49,6 @@ class LogFetcher {
   void request_missing_keys(uint64_t burst_count);
   void update_lag();
   ReplicaMask find_other_holders() const;
-  void request_state_transfer();
 
   ReplicaContext& context_;
   ReplicaIndex source_;
@@ -67,8 +66,6 @@ class LogFetcher {
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;
   bool is_lagging_ = false;
-  LogIndex requested_transfer_index_;
-  MonotonicTime next_transfer_request_;
   std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;
 };

@@ -134,6 +134,8 @@ struct Heartbeat {
   Hash128 base_hash;
   View commit_view;  // A view in which they were known to be committed.
   LogIndex checkpoint_index;
+  LogIndex stored_index;  // The end of the committed entries on the sender's disk.
+  Position commit_position;
   LogIndex sync_point;
   LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
@@ -151,9 +153,9 @@ struct Heartbeat {
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas, base_index,
-                base_hash, commit_view, checkpoint_index, sync_point, last_index, view_start_index,
-                policy, delays, incarnations, digest, own_mark, has_copied_disk, recorded_marks,
-                echoed_boot_nonce, echo)
+                base_hash, commit_view, checkpoint_index, stored_index, commit_position, sync_point,
+                last_index, view_start_index, policy, delays, incarnations, digest, own_mark,
+                has_copied_disk, recorded_marks, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

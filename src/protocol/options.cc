@@ -41,12 +41,8 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_integer(
       {"protocol.log_memory_bytes",
        "Committed batches kept in memory for followers that lag. A follower "
-       "that lags further needs a state transfer. While it lags, it keeps as many new batches."},
+       "that lags further reads its peers' disks. While it lags, it keeps as many new batches."},
       log_memory_bytes, 1 << 10, kMaxBytes);
-  visitor.visit_integer({"protocol.catch_up_memory_bytes",
-                         "Further batches that the leader keeps in memory while a replica catches "
-                         "up by state transfer."},
-                        catch_up_memory_bytes, 0, kMaxBytes);
   visitor.visit_integer(
       {"protocol.max_in_flight_bytes", "Bound on the uncommitted batches of one proxy."},
       max_in_flight_bytes, 1 << 10, kMaxBytes);

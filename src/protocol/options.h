@@ -30,8 +30,7 @@ struct ProtocolOptions {
   Duration slow_leader_timeout = 2s;
   Duration disk_stall_timeout = 500ms;
   uint64_t max_uncommitted_bytes = uint64_t{128} << 20;
-  uint64_t log_memory_bytes = uint64_t{512} << 20;
-  uint64_t catch_up_memory_bytes = uint64_t{2} << 30;
+  uint64_t log_memory_bytes = uint64_t{128} << 20;
   uint64_t injected_late_percent = 0;
   uint64_t max_in_flight_bytes = uint64_t{1} << 20;
 

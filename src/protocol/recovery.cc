@@ -113,6 +113,12 @@ void Recovery::start_copy_if_leader_replied(View view) {
   installer_.emplace(context_, leader, reply->last_index);
 }
 
+void Recovery::restart_copy() {
+  if (!installer_) return;
+  const LogIndex target_index = installer_->get_target_index();
+  installer_.emplace(context_, context_.get_leader(), target_index);
+}
+
 std::string Recovery::describe_progress() const {
   if (installer_) {
     return fmt::format(

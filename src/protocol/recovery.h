@@ -24,6 +24,8 @@ class Recovery {
   void handle_reply(ReplicaIndex source, const RecoveryReply& reply);
   // Null until step 3.
   LogInstaller* get_installer() { return installer_ ? &*installer_ : nullptr; }
+  // Continues step 3 after the commit point has moved.
+  void restart_copy();
   // After kStaged, the log has been installed and the disk is complete.
   LogInstaller::Progress poll();
 

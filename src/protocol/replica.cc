@@ -18,8 +18,8 @@ constexpr Duration kLeaderOverdueDelay = 2ms;
 
 Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options,
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& wal,
-                 StorageClient& execution, ClockReading now)
-    : context_(identity, options, std::move(restored), sender, wal, execution, now),
+                 LogPageSource& page_source, StorageClient& execution, ClockReading now)
+    : context_(identity, options, std::move(restored), sender, wal, page_source, execution, now),
       membership_(context_),
       proxies_(context_),
       executor_(context_, proxies_),
@@ -45,6 +45,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   executor_.collect_results(leader_.has_value());
   if (now.monotonic >= next_tick_time_) tick();
   poll_role();
+  poll_catch_up();
   recovery_responder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),
@@ -98,6 +99,7 @@ void Replica::poll_role() {
 void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now > scheduled_tick_time_) leader_timer_.note_own_stall(now - scheduled_tick_time_);
+  detect_own_pause();
 
   update_membership();
   if (context_.state == ReplicaState::kRestarting &&
@@ -114,6 +116,7 @@ void Replica::tick() {
   compactor_.update(executor_.get_final_index());
   context_.admission.update(now,
                             compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
+  lag_monitor_.update(leader_.has_value(), executor_.get_final_index());
   update_buffers();
   proxies_.remove_inactive_proxies();
   if (leader_) leader_->tick();
@@ -121,9 +124,8 @@ void Replica::tick() {
 
   const bool is_urgent =
       context_.state == ReplicaState::kViewChange || leadership_.suspects_leader();
-  // With a full backlog no batch arrives to show the load, and a transferred checkpoint must still
-  // be adopted before the leader trims the entries after it.
-  const bool is_busy = is_urgent || now < busy_until_ || context_.late_buffer.is_backlog_full();
+  // Proxies skip a replica that is far behind, so no batch arrives to show the load.
+  const bool is_busy = is_urgent || now < busy_until_ || proxies_.is_far_behind();
   const Duration heartbeat_interval = is_urgent ? kUrgentHeartbeatInterval
                                       : is_busy ? kBusyHeartbeatInterval
                                                 : kIdleHeartbeatInterval;
@@ -144,21 +146,22 @@ void Replica::tick() {
 }
 
 void Replica::update_buffers() {
-  const bool is_behind = follower_ ? follower_->is_lagging() : !leader_;
+  const bool is_behind = !catch_up_.is_active() && (follower_ ? follower_->is_lagging() : !leader_);
   context_.late_buffer.set_backlog_bytes(is_behind ? context_.options.log_memory_bytes : 0);
   context_.late_buffer.drop_unneeded(context_.now.monotonic);
   context_.fetched_buffer.drop_unneeded(context_.now.monotonic);
-  proxies_.set_far_behind(context_.late_buffer.is_backlog_full());
+  proxies_.set_far_behind(catch_up_.is_active() || context_.late_buffer.is_backlog_full());
 }
 
 void Replica::update_leadership() {
+  if (catch_up_.is_active()) leader_timer_.note_waiting();
   const bool was_suspecting = leadership_.suspects_leader();
   const std::optional<View> view = leadership_.update(
       {.is_leading = leader_.has_value(),
        .is_following = follower_.has_value(),
        .view_change_idle_duration =
            view_change_ ? std::optional(view_change_->get_idle_duration()) : std::nullopt,
-       .is_lagging = follower_ && follower_->is_lagging(),
+       .is_lagging = is_lagging(),
        .is_under_load = context_.now.monotonic < busy_until_,
        .needs_new_quorum = leader_ && leader_->needs_new_view(),
        .execution_blocked_duration = executor_.get_blocked_duration()});
@@ -172,7 +175,18 @@ bool Replica::is_participating() const {
   return context_.state == ReplicaState::kNormal || context_.state == ReplicaState::kViewChange;
 }
 
+void Replica::detect_own_pause() {
+  const MonotonicTime now = context_.now.monotonic;
+  if (now > scheduled_tick_time_ + kPeerTimeout) resume_time_ = now;
+}
+
+bool Replica::is_lagging() const {
+  return (follower_ && follower_->is_lagging()) || catch_up_.is_active() ||
+         executor_.get_executed_index() < context_.log.get_base_index();
+}
+
 void Replica::end_role(ReplicaState next_state) {
+  catch_up_.cancel();
   leader_.reset();
   follower_.reset();
   view_change_.reset();
@@ -292,6 +306,24 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
   });
 }
 
+void Replica::poll_catch_up() {
+  const std::optional<LogPage> page = catch_up_.poll();
+  if (catch_up_.has_contradiction()) return discard_abandoned_state();
+  if (!page) return;
+  const auto append_page = [&] { context_.log.append_page(*page); };
+  if (page->range.view > context_.get_view() || context_.get_leader() == context_.self) {
+    return restart_role(page->range.view, append_page);
+  }
+  // Only the parts of a role that hold log indexes start over. The failure detector goes on, and a
+  // recovery keeps its incarnation.
+  context_.commit_view = std::max(context_.commit_view, page->range.view);
+  context_.metadata.persist();
+  append_page();
+  if (follower_) follower_.emplace(context_, proxies_);
+  if (view_change_) view_change_.emplace(context_);
+  if (recovery_) recovery_->restart_copy();
+}
+
 void Replica::restart_role(View commit_view, const std::function<void()>& change_log) {
   const bool was_recovering = recovery_.has_value();
   end_role(context_.state);
@@ -300,6 +332,7 @@ void Replica::restart_role(View commit_view, const std::function<void()>& change
   // view before its disk has a sync marker for the prefix.
   if (commit_view > context_.get_view()) context_.metadata.modify().view = commit_view;
   context_.metadata.persist();
+  context_.log.index_committed_entries(context_.commit_view);
   change_log();
   if (was_recovering) {
     recovery_.emplace(context_, ++recovery_count_);

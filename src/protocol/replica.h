@@ -5,9 +5,11 @@
 
 #include "base/metrics.h"
 #include "base/result.h"
+#include "protocol/catch_up.h"
 #include "protocol/disk_marks.h"
 #include "protocol/divergence_detector.h"
 #include "protocol/follower.h"
+#include "protocol/lag_monitor.h"
 #include "protocol/leader.h"
 #include "protocol/leadership_policy.h"
 #include "protocol/log_compactor.h"
@@ -27,7 +29,8 @@ namespace cidrel {
 class Replica {
  public:
   Replica(const ReplicaIdentity& identity, const ProtocolOptions& options, RestoredReplica restored,
-          MessageSender& sender, WriteAheadLog& wal, StorageClient& execution, ClockReading now);
+          MessageSender& sender, WriteAheadLog& wal, LogPageSource& page_source,
+          StorageClient& execution, ClockReading now);
 
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Call after each group of messages, after each completion of a write or a task, and at the
@@ -83,10 +86,13 @@ class Replica {
   void tick();
   void poll_role();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
+  void detect_own_pause();
   void update_buffers();
   void update_leadership();
   void update_membership();
   bool is_participating() const;
+  // Whether its log or its execution is too far behind for a prompt vote or for leading.
+  bool is_lagging() const;
 
   void end_role(ReplicaState next_state);
   void finish_restart();
@@ -100,6 +106,7 @@ class Replica {
   void adopt_trimmed_prefixes();
   void commit_if_held(LogIndex index, Hash128 hash, View commit_view);
   void adopt_checkpoint(const CheckpointPoint& checkpoint);
+  void poll_catch_up();
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
@@ -111,6 +118,8 @@ class Replica {
   ProxyTable proxies_;
   LogExecutor executor_;
   LogCompactor compactor_;
+  CatchUp catch_up_{context_};
+  LagMonitor lag_monitor_{context_};
   DiskMarks disk_marks_;
   LeadershipPolicy leadership_;
   LeaderTimer& leader_timer_ = leadership_.get_leader_timer();
@@ -129,6 +138,7 @@ class Replica {
   ByteView current_message_;  // The encoded message being handled, for relaying.
   MonotonicTime next_tick_time_;
   MonotonicTime scheduled_tick_time_;
+  MonotonicTime resume_time_ = MonotonicTime::min();  // The end of the process's last long pause.
   MonotonicTime last_heartbeat_time_;
   bool needs_heartbeat_round_ = true;
   ReplicaMask heartbeat_requesters_ = 0;

@@ -5,6 +5,7 @@
 #include "base/histogram.h"
 #include "protocol/late_buffer.h"
 #include "protocol/log_admission.h"
+#include "protocol/log_page_source.h"
 #include "protocol/messages.h"
 #include "protocol/metadata_store.h"
 #include "protocol/options.h"
@@ -38,6 +39,7 @@ struct ReplicaCounters {
   uint64_t refused_batches = 0;
   uint64_t repaired_entries = 0;
   uint64_t fetched_payloads = 0;
+  uint64_t streamed_bytes = 0;
   uint64_t rolled_back_entries = 0;
   uint64_t view_changes = 0;
   uint64_t invalid_messages = 0;
@@ -50,7 +52,8 @@ struct ReplicaCounters {
 struct ReplicaContext {
   ReplicaContext(const ReplicaIdentity& replica_identity, const ProtocolOptions& protocol_options,
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& write_ahead_log,
-                 StorageClient& storage_client, ClockReading start_time)
+                 LogPageSource& log_page_source, StorageClient& storage_client,
+                 ClockReading start_time)
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
         control_fingerprint(replica_identity.control_fingerprint),
@@ -59,6 +62,7 @@ struct ReplicaContext {
         options(protocol_options),
         outbox(sender),
         wal(write_ahead_log),
+        page_source(log_page_source),
         execution(storage_client),
         pool(std::move(restored.pool)),
         // A smaller buffer could drop a payload before the next poll uses it.
@@ -92,6 +96,7 @@ struct ReplicaContext {
   const ProtocolOptions options;
   MessageOutbox outbox;
   WriteAheadLog& wal;
+  LogPageSource& page_source;
   StorageClient& execution;
   std::unique_ptr<BatchPool> pool;
   LateBuffer late_buffer;
@@ -105,6 +110,9 @@ struct ReplicaContext {
   std::optional<MonotonicTime> last_key_request_time;  // A sign of lost or delayed syncs.
   ReplicaState state = ReplicaState::kRestarting;
   View commit_view;  // A view in which the commit point was known to be committed.
+  // The replica whose log is being copied has the entries through this index on disk only.
+  LogIndex catch_up_index;
+  MonotonicTime next_transfer_request_time;
   ClockReading now;  // Of the message or the poll being handled.
   MonotonicTime wake_time = kNever;
   ReplicaCounters counters;

@@ -11,14 +11,11 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kMaxKeysPerRecord = 4096;
+// Of Batch::get_memory_bytes(). A read by log index decodes whole chunks.
+constexpr uint64_t kMaxChunkBytes = 256 << 10;
 constexpr size_t kArenaChunkBytes = 2 * kMaxPayloadBytes;
 
 }  // namespace
-
-Hash128 compute_key_hash(const OrderKey& key) {
-  static_assert(std::has_unique_object_representations_v<OrderKey>);
-  return compute_hash128({reinterpret_cast<const char*>(&key), sizeof(key)});
-}
 
 ReplicaLog::ReplicaLog(WriteAheadLog& wal, RestoredLog restored)
     : wal_(wal),
@@ -26,6 +23,7 @@ ReplicaLog::ReplicaLog(WriteAheadLog& wal, RestoredLog restored)
       base_(restored.base),
       retired_index_(base_.index),
       retired_payloads_(kArenaChunkBytes),
+      chunks_(base_.index, std::move(restored.chunks)),
       commit_point_(restored.commit_point) {
   for (KeyedBatch& entry : restored.synced) push_synced(std::move(entry));
   for (KeyedBatch& entry : restored.unsynced) {
@@ -97,7 +95,8 @@ void ReplicaLog::accept(const OrderKey& key, const BatchPointer& batch) {
   if (has_payload) batch->payload_sequence = sequence;
   batch->key = key;
   unsynced_bytes_ += batch->get_memory_bytes();
-  early_buffer_.emplace(key, EarlyEntry{{key, batch, batch->payload_sequence}, sequence});
+  early_buffer_.emplace(key,
+                        EarlyEntry{{key, batch, batch->payload_sequence, has_payload}, sequence});
 }
 
 std::optional<ClusterTime> ReplicaLog::get_next_deadline() const {
@@ -173,10 +172,9 @@ void ReplicaLog::write_commit_marker() {
 }
 
 KeyedBatch ReplicaLog::store_payload(const OrderKey& key, const BatchPointer& batch) {
-  if (!has_stored_payload(*batch)) {
-    batch->payload_sequence = writer_.append(PayloadRecord{batch->id}, *batch->payload);
-  }
-  return {key, batch, batch->payload_sequence};
+  const bool is_new = !has_stored_payload(*batch);
+  if (is_new) batch->payload_sequence = writer_.append(PayloadRecord{key}, *batch->payload);
+  return {key, batch, batch->payload_sequence, is_new};
 }
 
 void ReplicaLog::truncate(LogIndex index) {
@@ -243,6 +241,24 @@ void ReplicaLog::install_staged(const Metadata& metadata) {
 }
 
 void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
+  if (point.index <= base_.index) return;  // Only the execution was behind.
+  // The disk may still have the chunks of a discarded log, if a crash has interrupted clear().
+  if (commit_point_.value == 0) writer_.append(IndexRecord{});
+  if (!adopt_prefix(point)) return;
+  chunks_.add_chunk({point.index, wal_.get_last_sequence() + 1, wal_.get_last_sequence()});
+}
+
+void ReplicaLog::append_page(const LogPage& page) {
+  index_committed_entries(page.range.view);
+  if (!adopt_prefix(page.range.last)) return;
+  note_change_after(page.range.previous.index);
+  // The record replaces the synced entries by itself.
+  needs_truncation_marker_ = false;
+  marker_sequence_ = vote_barrier_ = writer_.append(PageRecord{page.range}, page.entries);
+  chunks_.add_chunk({base_.index, marker_sequence_, marker_sequence_});
+}
+
+bool ReplicaLog::adopt_prefix(const LogPoint& point) {
   staged_.clear();
   write_sync_marker();
   if (point.index > get_sync_point()) {
@@ -252,7 +268,7 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
     drop_unsynced_before(next_key);
   } else if (get_point(point.index) == point) {
     advance_commit_point(point.index);
-    return;
+    return false;
   } else {
     CIDREL_PROBE("protocol.checkpoint_replaces_obsolete_log");
     truncate(commit_point_);
@@ -261,10 +277,10 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
   for (const Entry& entry : synced_) erase_key(entry);
   synced_.clear();
   retired_payloads_.clear();
-  retired_floors_.clear();
   retired_index_ = point.index;
   base_ = point;
   commit_point_ = marked_index_ = point.index;
+  return true;
 }
 
 void ReplicaLog::clear() {
@@ -273,10 +289,32 @@ void ReplicaLog::clear() {
   rollback_index_.reset();
   staged_.clear();
   retired_payloads_.clear();
-  retired_floors_.clear();
+  chunks_ = {{}, {}};
+  writer_.append(IndexRecord{});
   base_ = {};
   commit_point_ = marked_index_ = retired_index_ = {};
   write_sync_marker();
+}
+
+void ReplicaLog::index_committed_entries(View commit_view) {
+  // A replay checks an index record against the synced entries.
+  if (marked_index_ < commit_point_) write_sync_marker();
+  Bytes body;
+  for (LogIndex index = get_indexed_index(); index < commit_point_;) {
+    const LogPoint previous = get_point(index);
+    const uint64_t end_offset = get_entry(index + 1).end_offset + kMaxChunkBytes;
+    EntryReferenceWriter references(body);
+    WalSequence first_sequence{UINT64_MAX};
+    while (index < commit_point_ && get_entry(index + 1).end_offset < end_offset) {
+      const Entry& entry = get_entry(++index);
+      references.add_reference(
+          {entry.first_sequence, entry.is_key_stored ? std::nullopt : std::optional(entry.key)});
+      first_sequence = std::min(first_sequence, entry.first_sequence);
+    }
+    chunks_.add_chunk(
+        {index, first_sequence,
+         writer_.append(IndexRecord{{previous, get_point(index), commit_view}}, body)});
+  }
 }
 
 void ReplicaLog::retire_through(LogIndex index) {
@@ -284,11 +322,6 @@ void ReplicaLog::retire_through(LogIndex index) {
   while (retired_index_ < index) {
     Entry& entry = get_entry(++retired_index_);
     entry.retired_payload = retired_payloads_.store(*entry.batch->payload);
-    while (!retired_floors_.empty() &&
-           retired_floors_.back().first_sequence >= entry.first_sequence) {
-      retired_floors_.pop_back();
-    }
-    retired_floors_.push_back({retired_index_, entry.first_sequence});
     // A resent copy of the batch is a new entry from now on, since these results are gone.
     erase_key(entry);
     entry.batch.reset();
@@ -298,19 +331,16 @@ void ReplicaLog::retire_through(LogIndex index) {
 
 void ReplicaLog::trim_first_entry() {
   retire_through(base_.index + 1);
-  if (marked_index_ == base_.index) write_sync_marker();
   base_ = get_point(base_.index + 1);
   base_offset_ = synced_.front().end_offset;
   retired_payloads_.release_oldest();
-  if (retired_floors_.front().index == base_.index) retired_floors_.pop_front();
   synced_.pop_front();
 }
 
 WalSequence ReplicaLog::raise_wal_floor(LogIndex index) {
-  WalSequence floor = wal_.get_last_sequence() + 1;
-  const auto retired = std::ranges::upper_bound(retired_floors_, index, {}, &RetiredFloor::index);
-  if (retired != retired_floors_.end()) floor = std::min(floor, retired->first_sequence);
-  for (LogIndex next = std::max(index, retired_index_) + 1; next <= get_last_index(); ++next) {
+  chunks_.drop_through(std::min(index, get_stored_index()));
+  WalSequence floor = chunks_.find_floor(index, wal_.get_last_sequence() + 1);
+  for (LogIndex next = get_indexed_index() + 1; next <= get_last_index(); ++next) {
     floor = std::min(floor, get_keyed_batch(next).first_sequence);
   }
   for (const auto& [key, entry] : early_buffer_) floor = std::min(floor, entry.first_sequence);

@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "protocol/batch_pool.h"
+#include "protocol/chunk_list.h"
+#include "protocol/log_page.h"
 #include "protocol/payload_arena.h"
 #include "protocol/wal_records.h"
 
 namespace cidrel {
-
-Hash128 compute_key_hash(const OrderKey& key);
 
 // A batch under a key.
 struct KeyedBatch {
@@ -21,6 +21,7 @@ struct KeyedBatch {
   BatchPointer batch;
   // The oldest write-ahead log record that a replay needs for this entry.
   WalSequence first_sequence;
+  bool is_key_stored = false;  // That record has `key`.
 };
 
 // What a replay of the write-ahead log yields.
@@ -29,6 +30,7 @@ struct RestoredLog {
   std::vector<KeyedBatch> synced;
   std::vector<KeyedBatch> unsynced;
   LogIndex commit_point;
+  std::deque<ChunkExtent> chunks;  // From the checkpoint on. They reach at least the base.
 };
 
 // A replica's log and early buffer. Every change is also appended to the write-ahead log, such that
@@ -37,7 +39,8 @@ struct RestoredLog {
 //   base | committed entries | other synced entries | unsynced suffix | early buffer
 //                     commit point             sync point        last index
 //
-// The synced entries are a prefix of the log of the leader of the last normal view.
+// The synced entries are a prefix of the log of the leader of the last normal view. The entries
+// through the base have left memory, perhaps before their execution; StoredLog reads them.
 class ReplicaLog {
  public:
   struct Entry : KeyedBatch {
@@ -72,6 +75,9 @@ class ReplicaLog {
   std::optional<ByteView> find_payload(const OrderKey& key) const;
   // Memory of everything after `index`, which is from the base to the sync point.
   uint64_t count_bytes_after(LogIndex index) const;
+  uint64_t count_committed_bytes_after(LogIndex index) const {
+    return count_bytes_after(index) - count_bytes_after(commit_point_);
+  }
 
   // ---- Deadline ordering
 
@@ -116,7 +122,21 @@ class ReplicaLog {
   std::optional<LogIndex> take_rollback_index() { return std::exchange(rollback_index_, {}); }
   // Makes a committed prefix that is after the commit point the base, keeping what is compatible.
   void adopt_checkpoint(const LogPoint& point);
+  // Like adopt_checkpoint(), but stores the entries. `page` starts after the commit point.
+  void append_page(const LogPage& page);
   void clear();
+
+  // ---- The log on disk
+
+  // Writes the index records of the committed entries that have none. They were known to be
+  // committed in `commit_view`.
+  void index_committed_entries(View commit_view);
+  // From the base to the commit point.
+  LogIndex get_indexed_index() const { return chunks_.get_last_index(); }
+  // The end of the indexed entries that are on stable storage.
+  LogIndex get_stored_index() const {
+    return chunks_.get_flushed_index(wal_.get_flushed_sequence());
+  }
 
   // ---- Reclaiming space
 
@@ -125,7 +145,7 @@ class ReplicaLog {
   // they have left the caches, took a third of the ordering thread.
   void retire_through(LogIndex index);
   LogIndex get_retired_index() const { return retired_index_; }
-  // Drops the entry after the base from memory. It must be committed and executed.
+  // Drops the entry after the base from memory. It must be indexed.
   void trim_first_entry();
   // Returns the oldest record that the entries after `index` and the staged entries need. From now
   // on, a payload in an older record is written again when it is needed.
@@ -137,15 +157,13 @@ class ReplicaLog {
     // hash follows from it in constant time, whatever a sync has changed before the entry.
     Hash128 running_hash;
   };
-  struct RetiredFloor {
-    LogIndex index;
-    WalSequence first_sequence;
-  };
   struct EarlyEntry : KeyedBatch {
     WalSequence accept_sequence;
   };
 
   KeyedBatch store_payload(const OrderKey& key, const BatchPointer& batch);
+  // Returns false if the log had the prefix, and true if that has become its base.
+  bool adopt_prefix(const LogPoint& point);
   // Drops everything after `index`. The next sync marker records it.
   void truncate(LogIndex index);
   void note_change_after(LogIndex index);
@@ -169,9 +187,7 @@ class ReplicaLog {
   LogIndex retired_index_;
   mutable LogIndex last_payload_index_;  // A hint for find_payload().
   PayloadArena retired_payloads_;
-  // The retired entries whose first sequence is below that of every later one. A scan of the
-  // entries after a checkpoint would stall ordering for milliseconds.
-  std::deque<RetiredFloor> retired_floors_;
+  ChunkList chunks_;
   std::deque<UnsyncedEntry> unsynced_;
   absl::btree_map<OrderKey, EarlyEntry> early_buffer_;
   std::deque<KeyedBatch> staged_;

@@ -141,7 +141,9 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
       source == context_.get_leader() && heartbeat.view == context_.get_view();
   if (is_from_leader && peer.is_participating()) leader_timer_.note_message();
   if (is_from_leader && heartbeat.is_leading) context_.last_policy = heartbeat.policy;
-  if (peer.has_answered && heartbeat.echo) {
+  // An echo from before a pause would count it as a round trip, and delay the next view change.
+  detect_own_pause();
+  if (peer.has_answered && heartbeat.echo && heartbeat.echo->sent >= resume_time_) {
     peer.round_trip.add_sample(std::min(heartbeat.echo->get_round_trip(now), kMaxRoundTrip));
     if (is_from_leader && heartbeat.is_leading) {
       context_.clock.add_leader_echo(context_.now, *heartbeat.echo);
@@ -164,7 +166,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .is_leading = leader_.has_value(),
                       .suspects_leader = leadership_.suspects_leader(),
                       .can_lead = is_participating() && leadership_.can_lead(),
-                      .is_lagging = follower_ && follower_->is_lagging(),
+                      .is_lagging = is_lagging(),
                       .is_far_behind = proxies_.is_far_behind(),
                       .needs_heartbeat = needs_answer,
                       .reachable_replicas = context_.peers.select(
@@ -173,6 +175,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
                       .commit_view = context_.commit_view,
                       .checkpoint_index = compactor_.get_checkpoint_index(),
+                      .stored_index = context_.log.get_stored_index(),
+                      .commit_position = context_.execution.get_commit_position(),
                       .sync_point = context_.log.get_sync_point(),
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},

@@ -16,6 +16,7 @@ ReplicaStatus Replica::get_status() const {
                        .commit_point = context_.log.get_commit_point(),
                        .executed_index = executor_.get_executed_index(),
                        .commit_position = context_.execution.get_commit_position(),
+                       .lag_commands = lag_monitor_.count_lag_commands(),
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
   if (recovery_) {
@@ -40,6 +41,14 @@ ReplicaStatus Replica::get_status() const {
         metadata.view, context_.quorums.get_majority(), count_replicas(peers) + 1);
   } else if (!context_.wal.has_capacity() && !leadership_.can_lead()) {
     status.reason = "the write-ahead log is full or stalled, and accepts no new batch";
+  } else if (catch_up_.is_active()) {
+    status.reason =
+        fmt::format("{} commands behind; fetching {} from the other replicas", status.lag_commands,
+                    catch_up_.needs_checkpoint() ? "a checkpoint" : "the log");
+  } else if (!leader_ && !lag_monitor_.is_current()) {
+    status.reason = fmt::format(
+        "{} commands behind; not known to have stored and executed what was committed 1 s ago",
+        status.lag_commands);
   }
   return status;
 }
@@ -59,6 +68,12 @@ void Replica::report_metrics(MetricSink& sink) const {
                  static_cast<double>(context_.get_view().value));
   sink.add_gauge({"replica_commit_position", "Position of the newest committed write."},
                  static_cast<double>(context_.execution.get_commit_position().value));
+  sink.add_gauge({"replica_lag_commands", "Committed writes that the replica has yet to execute."},
+                 static_cast<double>(lag_monitor_.count_lag_commands()));
+  sink.add_gauge({"replica_is_behind", "1 while the replica is over a second behind the leader."},
+                 catch_up_.is_active() || !lag_monitor_.is_current() ? 1 : 0);
+  sink.add_counter({"replica_catch_up_bytes_total", "Log fetched from the other replicas' disks."},
+                   counters.streamed_bytes);
   add_index({"replica_last_index", "Index of the newest batch in the log."}, log.get_last_index());
   add_index({"replica_sync_point", "Newest batch known to be in the leader's log."},
             log.get_sync_point());

@@ -28,6 +28,7 @@ struct ReplicaStatus {
   // While recovering: the newest synced entry that the disk is known to have held.
   LogIndex held_index;
   Position commit_position;
+  uint64_t lag_commands = 0;  // Committed writes that the replica has yet to execute.
   uint64_t view_change_count = 0;
   LogLineage lineage;
   std::string reason;  // Why the replica does not serve, or empty.

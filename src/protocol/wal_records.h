@@ -3,7 +3,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/log_point.h"
+#include "protocol/log_page.h"
 #include "protocol/quorum.h"
 #include "protocol/tagged_variant.h"
 #include "protocol/write_ahead_log.h"
@@ -34,13 +34,13 @@ struct Metadata {
   uint8_t designated_quorum = 0;
 };
 
-// The payload follows the record.
+// The body is the payload. A record of release 0.1.0 has only the batch ID of the key.
 struct PayloadRecord {
-  BatchId batch_id;
-  CIDREL_FIELDS(batch_id)
+  OrderKey key;
+  CIDREL_FIELDS(key.batch_id)
 };
 
-// The batch entered the early buffer. Its payload follows, unless an earlier record has it.
+// The batch entered the early buffer. The body is its payload, unless an earlier record has it.
 struct AcceptRecord {
   OrderKey key;
   bool has_payload = false;
@@ -77,9 +77,59 @@ struct InstallRecord {
   CIDREL_FIELDS(first_index, last_index, last_hash, metadata)
 };
 
+// The two following records are the chunks, by which StoredLog finds committed entries.
+
+// The body refers to the entries. An empty range says that the earlier chunks are discarded.
+struct IndexRecord {
+  LogRange range;
+  CIDREL_FIELDS(range)
+};
+
+// The body is LogPage::entries. The range's end becomes the base of the log, as a checkpoint would.
+struct PageRecord {
+  LogRange range;
+  CIDREL_FIELDS(range)
+};
+
 // The order of the alternatives is part of the disk format.
-using WalRecord =
-    std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord, InstallRecord>;
+using WalRecord = std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord,
+                               InstallRecord, IndexRecord, PageRecord>;
+
+// Names an entry by the record with its payload, usually in one byte.
+struct EntryReference {
+  WalSequence sequence;
+  std::optional<OrderKey> key;  // Unless that record has it.
+};
+
+// Replaces the content of `output`.
+class EntryReferenceWriter {
+ public:
+  explicit EntryReferenceWriter(Bytes& output) : output_(output) { output.clear(); }
+  void add_reference(const EntryReference& reference);
+
+ private:
+  Bytes& output_;
+  WalSequence previous_;
+};
+
+std::optional<std::vector<EntryReference>> decode_entry_references(ByteView body);
+
+struct DecodedWalRecord {
+  WalRecord record;
+  ByteView body;
+
+  // Returns null unless the body is a payload.
+  const OrderKey* find_payload_key() const {
+    if (const auto* payload = std::get_if<PayloadRecord>(&record)) return &payload->key;
+    const auto* accept = std::get_if<AcceptRecord>(&record);
+    return accept && accept->has_payload ? &accept->key : nullptr;
+  }
+};
+
+// Returns nothing for an unknown format or a malformed record.
+std::optional<DecodedWalRecord> decode_wal_record(ByteView bytes);
+// Returns nothing, quickly, unless `bytes` is the start of a chunk.
+std::optional<LogRange> decode_chunk_range(ByteView bytes);
 
 // Encodes and appends records through one reused buffer.
 class WalRecordWriter {
@@ -87,9 +137,13 @@ class WalRecordWriter {
   explicit WalRecordWriter(WriteAheadLog& wal) : wal_(wal) {}
 
   template <typename T>
-  WalSequence append(const T& record, ByteView payload = {}) {
-    return wal_.append(encode_tagged<WalRecord>(kWalRecordVersion, record, buffer_), payload);
+  WalSequence append(const T& record, ByteView body = {}) {
+    return wal_.append(encode_tagged<WalRecord>(kWalRecordVersion, record, buffer_), body);
   }
+  // These are written for every batch, and have a shorter encoding.
+  WalSequence append(const PayloadRecord& record, ByteView body);
+  WalSequence append(const AcceptRecord& record, ByteView body);
+  WalSequence append(const SyncRecord& record);
 
  private:
   WriteAheadLog& wal_;

@@ -18,8 +18,7 @@ void format_replica_log(WriteAheadLog& wal) {
 }
 
 void WalReplay::handle_record(WalSequence sequence, ByteView record) {
-  ByteReader reader(record);
-  const std::optional<WalRecord> decoded = decode_tagged<WalRecord>(kWalRecordVersion, reader);
+  const std::optional<DecodedWalRecord> decoded = decode_wal_record(record);
   if (!decoded) {
     error_ = make_error(
         "write-ahead log record {} has format version {} or is malformed; this release reads "
@@ -27,9 +26,10 @@ void WalReplay::handle_record(WalSequence sequence, ByteView record) {
         sequence, record.empty() ? 0 : static_cast<uint8_t>(record.front()), kWalRecordVersion);
     return;
   }
+  if (sequence != sequence_ + 1) lost_ranges_[sequence] = sequence_ + 1;
   sequence_ = sequence;
-  payload_ = reader.get_remainder();
-  std::visit([this](const auto& content) { apply(content); }, *decoded);
+  payload_ = decoded->body;
+  std::visit([this](const auto& content) { apply(content); }, decoded->record);
 }
 
 void WalReplay::handle_gap() {
@@ -51,12 +51,12 @@ void WalReplay::apply(const Metadata& metadata) {
 }
 
 void WalReplay::apply(const PayloadRecord& record) {
-  batches_.push_back(pool_->intern(record.batch_id, payload_));
+  batches_.push_back(pool_->intern(record.key.batch_id, payload_));
   batches_.back()->payload_sequence = sequence_;
 }
 
 void WalReplay::apply(const AcceptRecord& record) {
-  if (record.has_payload) apply(PayloadRecord{record.key.batch_id});
+  if (record.has_payload) apply(PayloadRecord{record.key});
   accepted_[record.key] = resolve_key(record.key);
 }
 
@@ -78,8 +78,8 @@ void WalReplay::apply(const StageRecord& record) { replace_from(staged_, record.
 void WalReplay::apply(const InstallRecord& record) {
   truncate_markers(record.first_index - 1);
   markers_.push_back({record.last_index, record.last_hash, record.first_index - 1});
-  const size_t kept_count = count_after_checkpoint(record.first_index - 1);
-  const size_t total_count = std::max(kept_count, count_after_checkpoint(record.last_index));
+  const size_t kept_count = count_after_base(record.first_index - 1);
+  const size_t total_count = std::max(kept_count, count_after_base(record.last_index));
   synced_.resize(total_count);
   staged_.resize(total_count);
   std::move(staged_.begin() + kept_count, staged_.end(), synced_.begin() + kept_count);
@@ -99,14 +99,14 @@ KeyedBatch WalReplay::resolve_key(const OrderKey& key) const {
   return {key, std::move(batch), first_sequence};
 }
 
-size_t WalReplay::count_after_checkpoint(LogIndex last_index) const {
-  const uint64_t count = std::max(last_index, checkpoint_.point.index) - checkpoint_.point.index;
+size_t WalReplay::count_after_base(LogIndex last_index) const {
+  const uint64_t count = std::max(last_index, base_.point.index) - base_.point.index;
   return std::min(count, std::max(synced_.size(), staged_.size()) + kMaxHoleEntries);
 }
 
 void WalReplay::replace_from(std::vector<KeyedBatch>& entries, const KeyRange& range) const {
-  const size_t previous_count = count_after_checkpoint(range.first_index - 1);
-  const bool is_representable = range.first_index <= checkpoint_.point.index + previous_count + 1 &&
+  const size_t previous_count = count_after_base(range.first_index - 1);
+  const bool is_representable = range.first_index <= base_.point.index + previous_count + 1 &&
                                 previous_count <= 2 * kMaxHoleEntries + batches_.size();
   if (!is_representable) {
     entries.assign(1, {});
@@ -115,7 +115,7 @@ void WalReplay::replace_from(std::vector<KeyedBatch>& entries, const KeyRange& r
   entries.resize(previous_count);
   LogIndex index = range.first_index;
   for (const OrderKey& key : range.keys) {
-    if (index > checkpoint_.point.index) entries.push_back(resolve_key(key));
+    if (index > base_.point.index) entries.push_back(resolve_key(key));
     ++index;
   }
 }
@@ -125,7 +125,7 @@ void WalReplay::truncate_markers(LogIndex index) {
   for (; !markers_.empty() && markers_.back().last_index > index; markers_.pop_back()) {
     marker = markers_.back();
   }
-  const LogIndex base_index = checkpoint_.point.index;
+  const LogIndex base_index = base_.point.index;
   if (!marker || index <= base_index || marker->last_index - base_index > synced_.size()) return;
   for (; marker->last_index > index; marker->last_index = marker->last_index - 1) {
     marker->last_hash =
@@ -138,13 +138,13 @@ void WalReplay::guess_lost_keys(const KeyRange& range) {
   if (range.keys.empty()) return;
   const auto end = accepted_.lower_bound(range.keys.front());
   if (synced_.size() + std::distance(accepted_.begin(), end) !=
-      count_after_checkpoint(range.first_index - 1))
+      count_after_base(range.first_index - 1))
     return;
   for (auto entry = accepted_.begin(); entry != end; ++entry) synced_.push_back(entry->second);
 }
 
 bool WalReplay::validate_synced_prefix() const {
-  LogPoint point = checkpoint_.point;
+  LogPoint point = base_.point;
   for (const KeyedBatch& entry : synced_) {
     if (!entry.batch || entry.key <= point.key) return false;
     point.key = entry.key;
@@ -154,7 +154,7 @@ bool WalReplay::validate_synced_prefix() const {
 }
 
 LogFragments WalReplay::collect_fragments() const {
-  LogFragments fragments{.base = checkpoint_.point, .markers = markers_};
+  LogFragments fragments{.base = base_.point, .markers = markers_};
   std::erase_if(fragments.markers, [&](const SyncMarker& marker) {
     return marker.last_index <= fragments.base.index;
   });
@@ -169,7 +169,7 @@ LogFragments WalReplay::collect_fragments() const {
 void WalReplay::keep_readable_prefix(const LogFragments& fragments) {
   // A later marker's commit point may belong to entries that a lost record had replaced.
   commit_point_ = fragments.find_verified_marker().commit_point;
-  synced_.resize(fragments.find_readable_index() - checkpoint_.point.index);
+  synced_.resize(fragments.find_readable_index() - base_.point.index);
   if (!synced_.empty()) CIDREL_PROBE("protocol.replay_keeps_prefix");
   // The only intact record of a payload may follow its key's.
   for (KeyedBatch& entry : synced_) {
@@ -184,19 +184,22 @@ Result<RestoredReplica> WalReplay::finish() {
   bool is_consistent = validate_synced_prefix();
   // A log can contradict a checkpoint from a later view. A majority then has a higher last normal
   // view, so no view change can choose this log, and dropping it loses nothing.
-  const bool is_log_obsolete = checkpoint_.view > metadata_.last_normal_view;
+  const bool is_log_obsolete = base_.view > metadata_.last_normal_view;
   const LogIndex held_index = std::max(metadata_.checkpoint_index,
                                        markers_.empty() ? LogIndex() : markers_.back().last_index);
   LogFragments fragments;
   if (!metadata_.is_complete || (!is_consistent && !is_log_obsolete)) {
     fragments = collect_fragments();
     if (!is_consistent) keep_readable_prefix(fragments);
+    fragments.payloads.merge(detached_payloads_);
   } else if (!is_consistent) {
     synced_.clear();
     accepted_.clear();
   }
-  RestoredLog log{checkpoint_.point, std::move(synced_), {}, {}};
-  log.commit_point = std::clamp(commit_point_, log.base.index, log.base.index + log.synced.size());
+  if (stored_.point.index > base_.point.index + synced_.size()) move_base(stored_);
+  RestoredLog log{base_.point, std::move(synced_), {}, {}, std::move(chunks_)};
+  log.commit_point =
+      std::clamp(commit_point_, stored_.point.index, log.base.index + log.synced.size());
 
   const OrderKey last_synced_key = log.synced.empty() ? log.base.key : log.synced.back().key;
   for (auto& [key, entry] : accepted_) {
@@ -219,9 +222,9 @@ Result<RestoredReplica> WalReplay::finish() {
     }
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
-  metadata_.view = std::max(metadata_.view, checkpoint_.view);
+  metadata_.view = std::max(metadata_.view, stored_.view);
   const View commit_view =
-      std::max(checkpoint_.view, metadata_.is_complete ? metadata_.last_normal_view : View{});
+      std::max(stored_.view, metadata_.is_complete ? metadata_.last_normal_view : View{});
   batches_.clear();
   staged_.clear();
   accepted_.clear();

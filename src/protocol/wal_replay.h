@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -35,7 +36,8 @@ struct RestoredReplica {
 // that no marker's hash confirms.
 class WalReplay : public WalReplayHandler {
  public:
-  explicit WalReplay(const CheckpointPoint& checkpoint) : checkpoint_(checkpoint) {}
+  explicit WalReplay(const CheckpointPoint& checkpoint)
+      : checkpoint_(checkpoint), base_(checkpoint), stored_(checkpoint) {}
 
   void handle_record(WalSequence sequence, ByteView record) override;
   void handle_gap() override;
@@ -50,25 +52,37 @@ class WalReplay : public WalReplayHandler {
   void apply(const SyncRecord& record);
   void apply(const StageRecord& record);
   void apply(const InstallRecord& record);
+  void apply(const IndexRecord& record);
+  void apply(const PageRecord& record);
+  // The entries of a page after damage become holes, whose payloads are among the fragments.
+  void keep_detached_page(const LogPage& page);
+  void accept_chunk(const LogRange& range, WalSequence first_sequence);
+  void move_base(const CheckpointPoint& base);
   KeyedBatch resolve_key(const OrderKey& key) const;
   void replace_from(std::vector<KeyedBatch>& entries, const KeyRange& range) const;
-  size_t count_after_checkpoint(LogIndex last_index) const;
+  size_t count_after_base(LogIndex last_index) const;
   // Call it before the entries after `index` are replaced.
   void truncate_markers(LogIndex index);
   // Fills the hole before `range` with the accepted entries, if a gap has taken only their markers.
   void guess_lost_keys(const KeyRange& range);
-  // Returns whether `synced_` continues the checkpoint.
+  // Returns whether `synced_` continues the base.
   bool validate_synced_prefix() const;
   LogFragments collect_fragments() const;
   // Shortens `synced_` to the readable entries, with the accepted ones that followed them.
   void keep_readable_prefix(const LogFragments& fragments);
 
   CheckpointPoint checkpoint_;
+  CheckpointPoint base_;    // The checkpoint, or the end of a later page.
+  CheckpointPoint stored_;  // The end of `chunks_`.
+  std::deque<ChunkExtent> chunks_;
+  // The first lost record of each range, by the next intact one.
+  std::map<WalSequence, WalSequence> lost_ranges_;
+  std::map<BatchId, SharedBytes> detached_payloads_;
   std::unique_ptr<BatchPool> pool_ = std::make_unique<BatchPool>();
   std::vector<BatchPointer> batches_;
   Metadata metadata_;
   std::optional<LogLineage> lineage_ = LogLineage{};
-  // Both start after the checkpoint. An entry without a batch is a hole: its records have been
+  // Both start after the base. An entry without a batch is a hole: its records have been
   // released, which is legitimate if a later record replaces it.
   std::vector<KeyedBatch> synced_;
   std::vector<KeyedBatch> staged_;

@@ -25,6 +25,9 @@ class WriteAheadLog {
   virtual WalSequence get_last_sequence() const = 0;
   // False with Durability::kMemory. Only latency depends on it.
   virtual bool is_flush_awaited() const { return true; }
+  // While set, throughput matters and latency does not. A growing log then creates each segment
+  // with its records, instead of writing it twice.
+  virtual void set_bulk_mode(bool /*is_bulk*/) {}
   // A moving average of the duration of one flush.
   virtual Duration get_flush_time() const = 0;
 
@@ -32,8 +35,10 @@ class WriteAheadLog {
   // keeps a reserve for its other records.
   virtual bool has_capacity() const = 0;
 
-  // Permits the removal of the records before `sequence`. A replay may still start earlier.
+  // No replay and no later chunk needs the records before `sequence`. A replay may start earlier.
   virtual void release_before(WalSequence sequence) = 0;
+  // Keeps the released entries from `index` on readable, as far as the disk has room to spare.
+  virtual void retain_for_peers(LogIndex /*index*/) {}
 };
 
 // Receives the stored records in order when the log is opened. All of them are durable by then.

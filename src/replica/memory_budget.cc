@@ -46,9 +46,8 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
   const uint64_t archive_count = options.history.archive.is_enabled() ? 1 : 0;
   budget.buffer_bytes += archive_count * kArchiveCacheBytes;
   const std::initializer_list<Buffer> buffers = {
-      {options.protocol.log_memory_bytes, defaults.protocol.log_memory_bytes, 8 * kMebibyte, 1},
-      // A follower uses this share for the batches that it receives while it is behind.
-      {options.protocol.catch_up_memory_bytes, defaults.protocol.catch_up_memory_bytes, 0, 1},
+      // The log, and the batches that a follower receives while it is behind.
+      {options.protocol.log_memory_bytes, defaults.protocol.log_memory_bytes, 8 * kMebibyte, 2},
       // The log, the late buffer and the undo log.
       {options.protocol.max_uncommitted_bytes, defaults.protocol.max_uncommitted_bytes,
        4 * kMebibyte, 3},

@@ -29,7 +29,11 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity));
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
+  CIDREL_ASSIGN_OR_RETURN(
+      node->stored_log_,
+      SegmentedLog::open(storage.file_system, join_path(storage.directory, kWalDirectoryName)));
   StorageEnvironment scoped_storage = storage;
+  scoped_storage.stored_log = node->stored_log_.get();
   scoped_storage.peers = node->peers_.emplace(storage.peers.get());
   scoped_storage.get_log_identity = [&node = *node] {
     const std::scoped_lock lock(node.log_identity_mutex_);
@@ -55,7 +59,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .instance_name = identity.get_instance_name(),
                           .boot_nonce = storage.boot_nonce,
                           .wake_owner = environment.wake_owner,
-                          .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2},
+                          .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2,
+                          .stored_log = node->stored_log_},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   if (!restored.lineage) {
@@ -81,12 +86,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
         protocol.max_uncommitted_bytes,
         std::max(node->storage_->get_disk_reserve_bytes() / 8, options.wal.segment_bytes / 2));
   }
+  node->page_service_ = std::make_unique<LogPageService>(
+      storage.replica_index, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
   node->replica_ = std::make_unique<Replica>(replica_identity, protocol, std::move(restored),
                                              environment.message_sender, *node->wal_,
-                                             *node->execution_, read_clock());
+                                             *node->page_service_, *node->execution_, read_clock());
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
+  node->page_service_->register_methods(registry);
   return node;
 }
 
@@ -110,7 +118,13 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   publish_log_id();
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
-  if (wal_->get_retained_bytes() > max_retained_wal_bytes_) execution_->request_checkpoint();
+  const ReplicaLog& log = replica_->get_log();
+  stored_log_->set_durable_index(log.get_stored_index());
+  // No checkpoint can release a log that waits for its execution.
+  if (wal_->get_retained_bytes() > max_retained_wal_bytes_ &&
+      execution_->get_final_index() >= log.get_base_index()) {
+    execution_->request_checkpoint();
+  }
   return std::min(protocol_time, wal_time);
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/storage_server.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
+#include "replica/log_page_service.h"
 #include "replica/log_salvager.h"
 #include "storage/replicated_storage.h"
 #include "wal/segmented_wal.h"
@@ -90,11 +91,13 @@ class ReplicaNode {
   std::mutex log_identity_mutex_;
   std::optional<LogIdentity> log_identity_;  // Of `stored_log_id_`.
   std::optional<LogRpcClient> peers_;
+  std::shared_ptr<SegmentedLog> stored_log_;
   std::unique_ptr<ReplicatedStorage> storage_;
   std::unique_ptr<StorageServer> storage_server_;
   std::unique_ptr<StorageClient> execution_;
   std::unique_ptr<SegmentedWal> wal_;
   DirectoryOrigin origin_;
+  std::unique_ptr<LogPageService> page_service_;
   std::unique_ptr<Replica> replica_;
   std::optional<LogSalvager> log_salvager_;
   LogIndex held_index_;  // See RestoredReplica.

@@ -23,6 +23,7 @@ void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
   visit_field("executed_index", status.executed_index.value);
   visit_field("held_index", status.held_index.value);
   visit_field("commit_position", status.commit_position.value);
+  visit_field("lag_commands", status.lag_commands);
   visit_field("view_changes", status.view_change_count);
 }
 

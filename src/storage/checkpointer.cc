@@ -13,6 +13,7 @@ Checkpointer::Checkpointer(const Dependencies& dependencies)
       state_files_(dependencies.state_files),
       dedup_index_(dependencies.dedup_index),
       history_(dependencies.history),
+      stored_log_(dependencies.stored_log),
       backlog_(store_.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint),
       runner_(dependencies.runner_factory.create_runner("checkpoint", TaskPriority::kCheckpoint)) {}
 
@@ -58,14 +59,17 @@ Result<MonotonicTime> Checkpointer::poll(MonotonicTime now) {
   if (now < retry_time_) return retry_time_;
 
   const PendingCheckpoint& oldest = *pending_.front();
-  if (oldest.state_part && oldest.dedup_part && !is_suspended_ &&
+  // Otherwise a crash would leave a hole in the log that lagging replicas read.
+  const bool awaits_log =
+      stored_log_ != nullptr && stored_log_->get_durable_index() < oldest.manifest.get_index();
+  if (oldest.state_part && oldest.dedup_part && !is_suspended_ && !awaits_log &&
       history_.get_durable_position() >= oldest.manifest.summary.position) {
     publish_oldest();
   } else if (const auto next = std::ranges::find(pending_, nullptr, &PendingCheckpoint::state_part);
              next != pending_.end()) {
     write_state_part(*next);
   }
-  return kNever;
+  return awaits_log ? now + 2ms : kNever;
 }
 
 void Checkpointer::write_state_part(const std::shared_ptr<PendingCheckpoint>& checkpoint) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "history/history.h"
+#include "protocol/stored_log.h"
 #include "storage/state_file_set.h"
 
 namespace cidrel {
@@ -21,6 +22,7 @@ class Checkpointer {
     DedupIndex& dedup_index;
     History& history;
     TaskRunnerFactory& runner_factory;
+    const StoredLog* stored_log = nullptr;
   };
 
   explicit Checkpointer(const Dependencies& dependencies);
@@ -67,6 +69,7 @@ class Checkpointer {
   StateFileSet& state_files_;
   DedupIndex& dedup_index_;
   History& history_;
+  const StoredLog* stored_log_;
 
   CheckpointPoint checkpoint_;
   StateSummary last_started_;

@@ -32,6 +32,7 @@ struct StorageEnvironment {
   uint64_t boot_nonce = 0;   // Random for each start.
   MemoryProbe probe_memory;  // In production, measure_process_memory_space. Empty: unlimited.
   std::shared_ptr<ObjectStore> archive_store;  // See HistoryEnvironment.
+  StoredLog* stored_log = nullptr;             // Null without a write-ahead log.
   bool keeps_manifest_copy = true;
   LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
 };

@@ -1,1 +1,1 @@
-cidrel_add_library(wal cidrel_disk)
+cidrel_add_library(wal cidrel_disk cidrel_protocol)

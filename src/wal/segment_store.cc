@@ -70,10 +70,6 @@ Result<std::vector<uint64_t>> SegmentStore::list_segments() const {
   return segments;
 }
 
-std::string SegmentStore::get_segment_path(uint64_t segment) const {
-  return join_path(directory_, fmt::format("{}{:016}", kSegmentPrefix, segment));
-}
-
 Result<std::unique_ptr<File>> SegmentStore::open_segment(uint64_t segment, OpenMode mode) const {
   return file_system_.open_file(get_segment_path(segment), mode, Caching::kDirect);
 }
@@ -89,6 +85,7 @@ Status SegmentStore::write_blocks(BlockNumber first_block, ByteView blocks) cons
 }
 
 Status SegmentStore::store_manifest(WalManifest manifest) {
+  manifest.version = kWalFormatVersion;
   ++manifest.generation;
   CIDREL_RETURN_IF_ERROR(write_wal_manifest(file_system_, get_manifest_path(), manifest));
   manifest_ = manifest;
@@ -101,7 +98,7 @@ Status SegmentStore::commit_recovery(uint64_t end_segment) {
   CIDREL_RETURN_IF_ERROR(store_manifest(manifest));
   CIDREL_ASSIGN_OR_RETURN(const auto segments, list_segments());
   for (const uint64_t segment : segments) {
-    if (segment >= manifest_.first_segment && segment < manifest_.end_segment) continue;
+    if (segment < manifest_.end_segment) continue;
     CIDREL_PROBE("wal.unlisted_segment_removed");
     CIDREL_RETURN_IF_ERROR(file_system_.remove_file(get_segment_path(segment)));
   }
@@ -117,17 +114,19 @@ Status SegmentStore::set_tail_token(uint64_t token) {
   return store_manifest(manifest);
 }
 
-Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes) {
-  CIDREL_ASSIGN_OR_RETURN(const DiskSpace space, file_system_.get_space(directory_));
-  if (space.available_bytes < get_segment_bytes() + min_free_bytes) {
+Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes,
+                                 std::span<const ByteView> content) {
+  CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, get_available_bytes());
+  if (available_bytes < get_segment_bytes() + min_free_bytes) {
     return make_system_error(
         ENOSPC, "cannot add a segment of {} bytes to {}, which has {} bytes free and keeps {}",
-        get_segment_bytes(), directory_, space.available_bytes, min_free_bytes);
+        get_segment_bytes(), directory_, available_bytes, min_free_bytes);
   }
   WalManifest manifest = manifest_;
   CIDREL_ASSIGN_OR_RETURN(
       auto writer,
       SequentialFileWriter::create(file_system_, get_segment_path(manifest.end_segment++), pacing));
+  for (const ByteView blocks : content) CIDREL_RETURN_IF_ERROR(writer->append(blocks));
   while (writer->get_size() < get_segment_bytes()) {
     CIDREL_RETURN_IF_ERROR(writer->append(get_empty_block()));
   }
@@ -135,25 +134,36 @@ Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes
   return store_manifest(manifest);
 }
 
-Status SegmentStore::recycle_segments(uint64_t first_segment, uint64_t first_reusable,
+Result<uint64_t> SegmentStore::get_available_bytes() const {
+  CIDREL_ASSIGN_OR_RETURN(const DiskSpace space, file_system_.get_space(directory_));
+  return space.available_bytes;
+}
+
+Status SegmentStore::set_first_segment(uint64_t first_segment) {
+  WalManifest manifest = manifest_;
+  manifest.first_segment = first_segment;
+  return store_manifest(manifest);
+}
+
+// Invalid or missing sectors could later be taken for a gap.
+bool SegmentStore::is_reusable(const SealedSegment& segment) const {
+  const auto file = file_system_.open_file(segment.path, OpenMode::kRead, Caching::kDirect);
+  if (!file || segment.is_damaged) return false;
+  const Result<uint64_t> size = (*file)->get_size();
+  return size && *size == get_segment_bytes();
+}
+
+Status SegmentStore::recycle_segments(const std::vector<SealedSegment>& segments,
                                       uint64_t max_count) {
   WalManifest manifest = manifest_;
-  const uint64_t first_released = std::exchange(manifest.first_segment, first_segment);
-  CIDREL_RETURN_IF_ERROR(store_manifest(manifest));
-  manifest = manifest_;
-  for (uint64_t segment = first_released; segment < first_segment; ++segment) {
-    const std::string path = get_segment_path(segment);
-    if (segment < first_reusable || manifest.end_segment - first_segment >= max_count) {
-      CIDREL_RETURN_IF_ERROR(file_system_.remove_file(path));
-      continue;
-    }
-    const Status renamed = file_system_.rename_file(path, get_segment_path(manifest.end_segment));
-    if (renamed) {
+  for (const SealedSegment& segment : segments) {
+    // Renaming fails if the directory cannot grow.
+    if (manifest.end_segment - manifest.first_segment < max_count && is_reusable(segment) &&
+        file_system_.rename_file(segment.path, get_segment_path(manifest.end_segment))) {
       CIDREL_PROBE("wal.segment_recycled");
       ++manifest.end_segment;
     } else {
-      // The file has vanished, or the directory cannot grow. Its content is not needed.
-      CIDREL_RETURN_IF_ERROR(file_system_.remove_file(path));
+      CIDREL_RETURN_IF_ERROR(file_system_.remove_file(segment.path));
     }
   }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "disk/file_util.h"
+#include "wal/sealed_segments.h"
 #include "wal/wal_block.h"
 #include "wal/wal_manifest.h"
 
@@ -30,14 +31,19 @@ class SegmentStore {
   // Durably writes `blocks`, which lie in one segment.
   Status write_blocks(BlockNumber first_block, ByteView blocks) const;
 
-  // Unlists the segments from `end_segment` on, stores the manifest, and removes unlisted files.
+  // Unlists the segments from `end_segment` on, stores the manifest, and removes their files.
   Status commit_recovery(uint64_t end_segment);
   Status set_tail_token(uint64_t token);
-  // Creates the next segment. Fails with ENOSPC unless that leaves `min_free_bytes`.
-  Status add_segment(const IoPacing& pacing, uint64_t min_free_bytes = 0);
-  // Renames each segment before `first_segment` to be the next one. Those before `first_reusable`,
-  // and those that would make more than `max_count`, are removed instead.
-  Status recycle_segments(uint64_t first_segment, uint64_t first_reusable, uint64_t max_count);
+  // Creates the next segment, from `content` and then empty blocks. Fails with ENOSPC unless that
+  // leaves `min_free_bytes`.
+  Status add_segment(const IoPacing& pacing, uint64_t min_free_bytes = 0,
+                     std::span<const ByteView> content = {});
+  Result<uint64_t> get_available_bytes() const;
+  // Unlists the segments before `first_segment`, which are sealed from then on.
+  Status set_first_segment(uint64_t first_segment);
+  // Renames each of `segments` to be the next one. Those that are damaged, or would make more than
+  // `max_count`, are removed instead.
+  Status recycle_segments(const std::vector<SealedSegment>& segments, uint64_t max_count);
 
  private:
   SegmentStore(FileSystem& file_system, std::string directory)
@@ -46,7 +52,10 @@ class SegmentStore {
   Result<std::vector<uint64_t>> list_segments() const;
   Status rebuild_manifest(uint64_t default_segment_bytes);
   Status store_manifest(WalManifest manifest);
-  std::string get_segment_path(uint64_t segment) const;
+  bool is_reusable(const SealedSegment& segment) const;
+  std::string get_segment_path(uint64_t segment) const {
+    return cidrel::get_segment_path(directory_, segment);
+  }
   std::string get_manifest_path() const { return join_path(directory_, "manifest"); }
 
   FileSystem& file_system_;

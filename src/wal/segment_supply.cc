@@ -11,7 +11,15 @@ namespace {
 constexpr uint64_t kMinSpareSegments = 2;
 constexpr uint64_t kMaxSpareSegments = 16;
 constexpr uint64_t kMinRingSegments = 4;
+// One checkpoint releases up to 32 segments, which the log needs again before the next.
+constexpr uint64_t kMaxRecycledSegments = 48;
+// With small writes, the creation of segments would bound the rate of a catch-up.
+constexpr size_t kUrgentWriteBytes = 2 << 20;
 constexpr Duration kRetryDelay = 100ms;
+// The free space, which bounds the segments kept for peers, is checked this often.
+constexpr Duration kTrimInterval = 250ms;
+// Freeing a segment can stall the disk, so surplus ones are removed at this rate.
+constexpr uint64_t kRemovedBytesPerSecond = uint64_t{256} << 20;
 
 }  // namespace
 
@@ -19,14 +27,16 @@ struct SegmentSupply::TaskResult {
   Status status;
   uint64_t first_segment = 0;
   std::vector<std::unique_ptr<File>> files;
+  bool has_ample_space = false;
 };
 
 SegmentSupply::SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimits limits,
-                             std::unique_ptr<TaskRunner> runner)
+                             SegmentedLog& log, std::unique_ptr<TaskRunner> runner)
     : store_(std::move(store)),
       blocks_per_segment_(store_.get_blocks_per_segment()),
       max_segment_count_(std::max(limits.max_bytes / store_.get_segment_bytes(), kMinRingSegments)),
-      min_free_bytes_(limits.min_free_bytes),
+      limits_(limits),
+      log_(log),
       first_reusable_segment_(scan.has_invalid_sectors ? scan.end_block / blocks_per_segment_ + 1
                                                        : 0),
       first_segment_(store_.get_manifest().first_segment),
@@ -35,10 +45,10 @@ SegmentSupply::SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimit
 
 Result<std::unique_ptr<SegmentSupply>> SegmentSupply::open(SegmentStore store, const WalScan& scan,
                                                            BlockNumber end_block,
-                                                           SpaceLimits limits,
+                                                           SpaceLimits limits, SegmentedLog& log,
                                                            std::unique_ptr<TaskRunner> runner) {
   std::unique_ptr<SegmentSupply> supply(
-      new SegmentSupply(std::move(store), scan, limits, std::move(runner)));
+      new SegmentSupply(std::move(store), scan, limits, log, std::move(runner)));
   const WalManifest& manifest = supply->store_.get_manifest();
   supply->first_open_segment_ = end_block / supply->blocks_per_segment_;
   while (manifest.end_segment - supply->first_open_segment_ < kMinSpareSegments &&
@@ -59,9 +69,14 @@ File* SegmentSupply::find_file(BlockNumber block) const {
 }
 
 bool SegmentSupply::has_capacity(BlockNumber append_block) const {
-  const uint64_t usable_end =
-      std::min(first_open_segment_ + files_.size(), first_segment_ + max_segment_count_);
-  return append_block + blocks_per_segment_ < usable_end * blocks_per_segment_;
+  const BlockNumber reserve_end = append_block + blocks_per_segment_;
+  return reserve_end < (first_segment_ + max_segment_count_) * blocks_per_segment_ &&
+         (reserve_end < get_end_block() || is_creation_deferred_);
+}
+
+bool SegmentSupply::awaits_content(BlockNumber block) const {
+  return block == get_end_block() && is_bulk_ && has_ample_space_ && !is_task_running_ &&
+         content_.empty();
 }
 
 uint64_t SegmentSupply::get_retained_bytes(BlockNumber append_block) const {
@@ -72,7 +87,8 @@ uint64_t SegmentSupply::get_retained_bytes(BlockNumber append_block) const {
 
 uint64_t SegmentSupply::get_allocated_bytes() const {
   return (first_open_segment_ + files_.size() - first_segment_) * blocks_per_segment_ *
-         kWalBlockBytes;
+             kWalBlockBytes +
+         log_.count_sealed_bytes_from({});
 }
 
 void SegmentSupply::add_segment_start(SegmentStart start) {
@@ -81,23 +97,38 @@ void SegmentSupply::add_segment_start(SegmentStart start) {
   }
 }
 
-void SegmentSupply::poll(BlockNumber flushed_end, BlockNumber append_block,
-                         WalSequence released_sequence) {
-  for (; (first_open_segment_ + 1) * blocks_per_segment_ <= flushed_end; ++first_open_segment_) {
+void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
+  const BlockNumber append_block = progress.append_block;
+  const WalSequence released_sequence = progress.released_sequence;
+  for (; (first_open_segment_ + 1) * blocks_per_segment_ <= progress.flushed_end;
+       ++first_open_segment_) {
     files_.pop_front();
   }
   // The comparison is strict, so that a gap stays until a record after it has been released.
   while (segment_starts_.size() > 1 && segment_starts_[1].first_sequence < released_sequence) {
     segment_starts_.pop_front();
   }
+  is_creation_deferred_ =
+      has_ample_space_ &&
+      (is_bulk_ || (is_creation_deferred_ &&
+                    append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block()));
   if (is_task_running_ || !status_) return;
 
   if (!segment_starts_.empty() && segment_starts_.front().segment > first_segment_ &&
       segment_starts_.front().first_sequence < released_sequence) {
-    return start_task([this, first_segment = segment_starts_.front().segment] {
-      return store_.recycle_segments(first_segment, first_reusable_segment_, max_segment_count_);
+    next_trim_time_ = now;
+    return start_task([this, first_segment = segment_starts_.front().segment, progress] {
+      return seal_segments(first_segment, progress.last_chunk_index);
     });
   }
+  if (oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index() &&
+      (*oldest_sealed_index_ < progress.first_peer_index || now >= next_trim_time_)) {
+    next_trim_time_ = now + kTrimInterval;
+    return start_task(
+        [this, runner = runner_.get(), progress] { return trim_segments(*runner, progress); });
+  }
+
+  if (!content_.empty()) return create_segment(content_);
 
   // The spare space grows with the log, so an idle log stays small and a busy one keeps ahead.
   const uint64_t end_segment = first_open_segment_ + files_.size();
@@ -105,7 +136,7 @@ void SegmentSupply::poll(BlockNumber flushed_end, BlockNumber append_block,
   const uint64_t spare_target =
       std::clamp((append_block - first_segment_ * blocks_per_segment_) / 2,
                  kMinSpareSegments * blocks_per_segment_, kMaxSpareSegments * blocks_per_segment_);
-  if (append_block + spare_target <= end_block) return;
+  if (append_block + spare_target <= end_block || (is_bulk_ && has_ample_space_)) return;
   // The limit stops payloads, through has_capacity(). It must not stop the records that a release
   // may depend on.
   if (end_segment - first_segment_ >= max_segment_count_ && append_block < end_block) return;
@@ -118,15 +149,67 @@ void SegmentSupply::poll(BlockNumber flushed_end, BlockNumber append_block,
   });
 }
 
+void SegmentSupply::create_segment(std::vector<ByteView> content) {
+  CIDREL_PROBE("wal.segment_created_with_records");
+  content_ = std::move(content);
+  ++created_count_;
+  start_task([this, runner = runner_.get()] { return add_segment(*runner, false, false); });
+}
+
 Status SegmentSupply::add_segment(TaskRunner& runner, bool is_paced, bool is_spare) {
-  Status added =
-      store_.add_segment({.runner = is_paced ? &runner : nullptr}, is_spare ? min_free_bytes_ : 0);
+  Status added = store_.add_segment(
+      is_paced ? IoPacing{.runner = &runner}
+               : IoPacing{.chunk_bytes = std::min(kUrgentWriteBytes, store_.get_segment_bytes())},
+      is_spare ? limits_.min_free_bytes : 0, content_);
   const bool was_out_of_space =
       std::exchange(is_out_of_space_, !added && is_resource_exhaustion(added.get_error()));
   if (!is_out_of_space_) return added;
   CIDREL_PROBE("wal.no_space_for_segment");
   if (!was_out_of_space) log_event(LogLevel::kWarning, "wal_full", "{}", added.get_error().message);
   runner.pause_for(kRetryDelay);
+  return {};
+}
+
+Status SegmentSupply::seal_segments(uint64_t first_segment, LogIndex last_index) {
+  const uint64_t first_released = store_.get_manifest().first_segment;
+  CIDREL_RETURN_IF_ERROR(store_.set_first_segment(first_segment));
+  log_.get_sealed_segments().seal_segments(first_released, first_segment, last_index,
+                                           first_reusable_segment_);
+  log_.set_first_unsealed_segment(first_segment);
+  return {};
+}
+
+Status SegmentSupply::trim_segments(TaskRunner& runner, const LogProgress& progress) {
+  // Segments that only peers need, and spare ones, give way as the disk nears its reserve, which is
+  // twice `min_free_bytes`.
+  CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, store_.get_available_bytes());
+  const uint64_t segment_bytes = store_.get_segment_bytes();
+  const uint64_t affordable_count =
+      (std::max(available_bytes / 2, limits_.min_free_bytes) - limits_.min_free_bytes) /
+      segment_bytes;
+  SealedSegments& sealed = log_.get_sealed_segments();
+  const uint64_t kept_count =
+      std::max(sealed.count_needed_from(log_.get_retained_index()),
+               std::min({sealed.count_needed_from(progress.first_peer_index), affordable_count,
+                         limits_.catch_up_bytes / segment_bytes}));
+
+  const WalManifest& manifest = store_.get_manifest();
+  const uint64_t max_count =
+      std::min(progress.append_block / blocks_per_segment_ - manifest.first_segment +
+                   std::clamp(affordable_count, kMinRingSegments, kMaxRecycledSegments),
+               max_segment_count_);
+  const uint64_t listed_count = manifest.end_segment - manifest.first_segment;
+  std::vector<SealedSegment> trimmed;
+  while (sealed.count_needed_from({}) > kept_count &&
+         (trimmed.empty() || listed_count + trimmed.size() < max_count)) {
+    trimmed.push_back(sealed.take_oldest());
+  }
+  if (trimmed.empty()) return {};
+  // Content that waits for free space must become the next segment.
+  CIDREL_RETURN_IF_ERROR(store_.recycle_segments(trimmed, content_.empty() ? max_count : 0));
+  if (listed_count >= max_count) {
+    runner.pause_for(Duration(1s) * segment_bytes / kRemovedBytesPerSecond);
+  }
   return {};
 }
 
@@ -149,6 +232,10 @@ SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segmen
     if (!file) return {file.get_error()};
     result.files.push_back(*std::move(file));
   }
+  const Result<uint64_t> available_bytes = store_.get_available_bytes();
+  result.has_ample_space =
+      available_bytes && *available_bytes > 2 * limits_.min_free_bytes +
+                                                kMaxSpareSegments * store_.get_segment_bytes();
   return result;
 }
 
@@ -157,6 +244,10 @@ void SegmentSupply::adopt_result(TaskResult& result) {
   status_ = result.status;
   if (!status_) return;
   first_segment_ = result.first_segment;
+  const std::optional<SealedSegment> oldest = log_.get_sealed_segments().get_oldest();
+  oldest_sealed_index_ = oldest ? std::optional(oldest->last_index) : std::nullopt;
+  has_ample_space_ = result.has_ample_space;
+  if (!result.files.empty()) content_.clear();
   std::ranges::move(result.files, std::back_inserter(files_));
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/task_runner.h"
+#include "wal/segmented_log.h"
 #include "wal/wal_recovery.h"
 
 namespace cidrel {
@@ -11,30 +12,48 @@ namespace cidrel {
 struct SpaceLimits {
   uint64_t max_bytes = 0;
   uint64_t min_free_bytes = 0;
+  uint64_t catch_up_bytes = 0;
 };
 
-// Keeps written-in-full segments ahead of the log's end, by recycling released segments and
-// creating new ones in the background. Only open() and stop() block.
+struct LogProgress {
+  BlockNumber flushed_end = 0;
+  BlockNumber append_block = 0;
+  WalSequence released_sequence;  // The records before it are both flushed and released.
+  LogIndex last_chunk_index;      // No later entry has a released record.
+  LogIndex first_peer_index;      // The oldest entry that a peer may lack.
+};
+
+// Keeps written-in-full segments ahead of the log's end, in the background. It seals released
+// segments, recycles those that neither the history nor a peer needs, and creates new ones. Only
+// open() and stop() block.
 class SegmentSupply {
  public:
   // Takes over `store`, whose log ends at `end_block`, and tries to provide the reserve.
   static Result<std::unique_ptr<SegmentSupply>> open(SegmentStore store, const WalScan& scan,
                                                      BlockNumber end_block, SpaceLimits limits,
+                                                     SegmentedLog& log,
                                                      std::unique_ptr<TaskRunner> runner);
 
   // Returns null if the segment of `block` does not exist yet.
   File* find_file(BlockNumber block) const;
-  // Tells whether more than the reserve, one segment, is left after `append_block`.
+  // Tells whether more than the reserve, one segment, is left after `append_block`. Segments whose
+  // creation is deferred count.
   bool has_capacity(BlockNumber append_block) const;
   uint64_t get_retained_bytes(BlockNumber append_block) const;
   uint64_t get_allocated_bytes() const;
   uint64_t get_created_count() const { return created_count_; }
   const Status& get_status() const { return status_; }
 
+  // In bulk mode, and with ample free space, a segment is created only once it has content.
+  void set_bulk_mode(bool is_bulk) { is_bulk_ = is_bulk; }
+  // Whether create_segment() may be called for the blocks from `block` on.
+  bool awaits_content(BlockNumber block) const;
+  // The next segment starts with these blocks. They stay valid until find_file() returns it.
+  void create_segment(std::vector<ByteView> content);
+
   void add_segment_start(SegmentStart start);
-  // Closes the files that end at or before `flushed_end`, and starts the background work that is
-  // due. Records before `released_sequence` are both flushed and released.
-  void poll(BlockNumber flushed_end, BlockNumber append_block, WalSequence released_sequence);
+  // Closes the files that are flushed in full, and starts the background work that is due.
+  void poll(MonotonicTime now, const LogProgress& progress);
 
   // Ends the background work, and returns the store.
   SegmentStore& stop();
@@ -42,24 +61,36 @@ class SegmentSupply {
  private:
   struct TaskResult;
 
-  SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimits limits,
+  SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimits limits, SegmentedLog& log,
                 std::unique_ptr<TaskRunner> runner);
+  BlockNumber get_end_block() const {
+    return (first_open_segment_ + files_.size()) * blocks_per_segment_;
+  }
   void start_task(std::function<Status()> change_store);
   Status add_segment(TaskRunner& runner, bool is_paced, bool is_spare);
+  Status seal_segments(uint64_t first_segment, LogIndex last_index);
+  Status trim_segments(TaskRunner& runner, const LogProgress& progress);
   TaskResult open_new_segments(uint64_t first_segment) const;
   void adopt_result(TaskResult& result);
 
   SegmentStore store_;  // While a task runs, only the task uses it.
   const uint64_t blocks_per_segment_;
   const uint64_t max_segment_count_;
-  const uint64_t min_free_bytes_;
+  const SpaceLimits limits_;
+  SegmentedLog& log_;
   // A damaged segment is not recycled: its invalid sectors could later be taken for a gap.
   const uint64_t first_reusable_segment_;
   uint64_t first_segment_;
   uint64_t first_open_segment_ = 0;
   std::deque<std::unique_ptr<File>> files_;  // From `first_open_segment_` to the last segment.
   std::deque<SegmentStart> segment_starts_;
+  std::optional<LogIndex> oldest_sealed_index_;  // Its SealedSegment::last_index.
+  MonotonicTime next_trim_time_;
   uint64_t created_count_ = 0;
+  std::vector<ByteView> content_;  // Constant while a task runs.
+  bool is_bulk_ = false;
+  bool has_ample_space_ = false;       // As of the last task.
+  bool is_creation_deferred_ = false;  // From bulk mode until there are spare segments again.
   bool is_task_running_ = false;
   bool is_out_of_space_ = false;  // Used by tasks only.
   Status status_;

@@ -84,7 +84,7 @@ class OpenWal final : public SegmentedWal {
         submitted_end_(encoder_.get_append_block()),
         flushed_end_(submitted_end_),
         flushed_sequence_(encoder_.get_last_sequence()),
-        queue_(environment.file_system.create_write_queue(options.flushes_in_flight,
+        queue_(environment.file_system.create_write_queue(get_max_flush_count(true),
                                                           environment.wake_owner)) {}
 
   WalSequence append(ByteView header, ByteView body) override {
@@ -98,6 +98,7 @@ class OpenWal final : public SegmentedWal {
   }
   Duration get_flush_time() const override { return typical_flush_time_; }
   bool is_flush_awaited() const override { return !tail_; }
+  void set_bulk_mode(bool is_bulk) override { supply_->set_bulk_mode(is_bulk); }
   WalSequence get_flushed_sequence() const override { return flushed_sequence_; }
   WalSequence get_last_sequence() const override { return encoder_.get_last_sequence(); }
 
@@ -109,6 +110,7 @@ class OpenWal final : public SegmentedWal {
   void release_before(WalSequence sequence) override {
     released_sequence_ = std::max(released_sequence_, sequence);
   }
+  void retain_for_peers(LogIndex index) override { first_peer_index_ = index; }
 
   Status collect_completions(MonotonicTime now) override {
     if (status_ && !supply_->get_status()) status_ = supply_->get_status();
@@ -122,14 +124,18 @@ class OpenWal final : public SegmentedWal {
       status_ = std::move(completion->status);
       if (status_) complete_flush(flushes_[completion->tag - retired_flush_count_], now);
     }
+    if (status_ && !flushes_.empty()) retire_flushes();
     return status_;
   }
 
   MonotonicTime start_writes(MonotonicTime now) override {
     if (!status_) return kNever;
-    supply_->poll(flushed_end_, encoder_.get_append_block(),
-                  std::min(released_sequence_, flushed_sequence_ + 1));
-    while (encoder_.has_write() && flushes_.size() < options_.flushes_in_flight) {
+    supply_->poll(now, {flushed_end_, encoder_.get_append_block(),
+                        std::min(released_sequence_, flushed_sequence_ + 1),
+                        encoder_.get_bookmark().get_index(), first_peer_index_});
+    if (encoder_.has_write() && supply_->awaits_content(submitted_end_)) fill_new_segment(now);
+    while (encoder_.has_write() &&
+           flushes_.size() < get_max_flush_count(encoder_.has_full_write())) {
       File* file = supply_->find_file(submitted_end_);
       if (file == nullptr) break;
       pending_since_ = std::min(pending_since_, now);
@@ -162,7 +168,7 @@ class OpenWal final : public SegmentedWal {
     sink.add_histogram({"wal_flush_seconds", "Time from the start of a flush to its completion."},
                        flush_histogram_);
     sink.add_counter({"wal_flushed_bytes_total", "Bytes flushed, including padding."},
-                     flushed_bytes_);
+                     environment_.stored_log->get_flushed_bytes());
     sink.add_counter({"wal_segment_creations_total", "Attempts to create a new segment."},
                      supply_->get_created_count());
     sink.add_gauge({"wal_unflushed_bytes", "Bytes that wait for a flush."},
@@ -180,10 +186,16 @@ class OpenWal final : public SegmentedWal {
     WalWrite write;
     MonotonicTime start_time;
     bool is_complete = false;
+    bool creates_segment = false;  // It is complete once its segment exists.
   };
 
   uint64_t get_unflushed_bytes() const {
     return (encoder_.get_append_block() - flushed_end_) * kWalBlockBytes;
+  }
+
+  // A backlog needs the disk's bandwidth rather than its lowest latency.
+  uint64_t get_max_flush_count(bool has_backlog) const {
+    return std::min(options_.flushes_in_flight * (has_backlog ? 2 : 1), kMaxFlushesInFlight);
   }
 
   MonotonicTime get_flush_due_time() const {
@@ -200,13 +212,28 @@ class OpenWal final : public SegmentedWal {
 
   void start_flush(File& file, MonotonicTime now) {
     const uint64_t tag = retired_flush_count_ + flushes_.size();
-    const WalWrite& write = flushes_.emplace_back(Flush{encoder_.take_write(), now}).write;
+    const WalWrite& write = add_flush(now).write;
     queue_->submit(file, write.first_block % blocks_per_segment_ * kWalBlockBytes,
                    write.get_bytes(), tag);
+  }
+
+  void fill_new_segment(MonotonicTime now) {
+    std::vector<ByteView> content;
+    do {
+      Flush& flush = add_flush(now);
+      flush.creates_segment = true;
+      content.push_back(flush.write.get_bytes());
+    } while (encoder_.has_write() && submitted_end_ % blocks_per_segment_ != 0);
+    supply_->create_segment(std::move(content));
+  }
+
+  Flush& add_flush(MonotonicTime now) {
+    const WalWrite& write = flushes_.emplace_back(Flush{encoder_.take_write(), now}).write;
     submitted_end_ = write.end_block;
     pending_since_ = kNever;
     supply_->add_segment_start({write.first_block / blocks_per_segment_, write.first_sequence});
     if (tail_) tail_->mark_flush_start();
+    return flushes_.back();
   }
 
   void complete_flush(Flush& flush, MonotonicTime now) {
@@ -217,11 +244,18 @@ class OpenWal final : public SegmentedWal {
     // The cap keeps one stall from delaying the flushes after it.
     typical_flush_time_ +=
         (std::min(flush_time, 2 * typical_flush_time_) - typical_flush_time_) / 8;
-    for (; !flushes_.empty() && flushes_.front().is_complete; flushes_.pop_front()) {
+  }
+
+  void retire_flushes() {
+    const auto is_durable = [&](const Flush& flush) {
+      return flush.is_complete ||
+             (flush.creates_segment && supply_->find_file(flush.write.first_block) != nullptr);
+    };
+    for (; !flushes_.empty() && is_durable(flushes_.front()); flushes_.pop_front()) {
       WalWrite& write = flushes_.front().write;
       flushed_end_ = write.end_block;
       flushed_sequence_ = write.last_sequence;
-      flushed_bytes_ += write.get_bytes().size();
+      environment_.stored_log->record_flush(flushed_end_, write.bookmark);
       ++retired_flush_count_;
       encoder_.retire_write(std::move(write));
     }
@@ -233,16 +267,16 @@ class OpenWal final : public SegmentedWal {
   const uint64_t blocks_per_segment_;
   WalEncoder encoder_;
   std::optional<MemoryTail> tail_;
-  std::unique_ptr<SegmentSupply> supply_;
-  std::deque<Flush> flushes_;  // Started, and not yet part of the durable prefix.
+  std::deque<Flush> flushes_;              // Started, and not yet part of the durable prefix.
+  std::unique_ptr<SegmentSupply> supply_;  // Its task may use the buffers of `flushes_`.
   BlockNumber submitted_end_;
   BlockNumber flushed_end_;
   WalSequence flushed_sequence_;
   WalSequence released_sequence_;
+  LogIndex first_peer_index_ = StoredLog::kRetainNothing;
   MonotonicTime pending_since_ = kNever;
   Duration typical_flush_time_ = 100us;
   uint64_t retired_flush_count_ = 0;
-  uint64_t flushed_bytes_ = 0;
   Histogram flush_histogram_;
   Status status_;
   std::unique_ptr<DurableWriteQueue> queue_;  // Last, because it uses the buffers and the files.
@@ -250,7 +284,7 @@ class OpenWal final : public SegmentedWal {
 
 }  // namespace
 
-Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(const WalEnvironment& environment,
+Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environment,
                                                          const WalOptions& options,
                                                          WalReplayHandler& handler) {
   CIDREL_ASSERT(options.segment_bytes % kWalBlockBytes == 0 && options.segment_bytes > 0 &&
@@ -261,6 +295,10 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(const WalEnvironment& e
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(environment.directory));
   CIDREL_ASSIGN_OR_RETURN(SegmentStore store, SegmentStore::load(file_system, environment.directory,
                                                                  options.segment_bytes));
+  if (!environment.stored_log) {
+    CIDREL_ASSIGN_OR_RETURN(environment.stored_log,
+                            SegmentedLog::open(file_system, environment.directory));
+  }
   WalDecoder decoder(handler);
   CIDREL_ASSIGN_OR_RETURN(const WalScan scan, scan_wal(store, OpenMode::kUpdate, decoder));
   if (scan.has_invalid_sectors) {
@@ -269,9 +307,10 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(const WalEnvironment& e
   }
   CIDREL_RETURN_IF_ERROR(repair_wal(store, scan));
   const uint64_t blocks_per_segment = store.get_blocks_per_segment();
-  WalEncoder encoder(scan.end_block, decoder.get_last_sequence(), blocks_per_segment,
-                     options.flush_bytes);
+  WalEncoder encoder(scan.end_block, decoder.get_last_sequence(), decoder.get_bookmark(),
+                     blocks_per_segment, options.flush_bytes);
   CIDREL_RETURN_IF_ERROR(recover_memory_tail(environment, store, decoder, encoder));
+  environment.stored_log->attach_writer(blocks_per_segment, encoder.get_append_block());
 
   std::optional<MemoryTail> tail;
   if (environment.durability == Durability::kMemory) {
@@ -283,10 +322,12 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(const WalEnvironment& e
     CIDREL_RETURN_IF_ERROR(store.set_tail_token(token));
   }
   CIDREL_ASSIGN_OR_RETURN(
-      auto supply, SegmentSupply::open(std::move(store), scan, encoder.get_append_block(),
-                                       {options.max_bytes, environment.min_free_bytes},
-                                       environment.runner_factory.create_runner(
-                                           "wal-segments", TaskPriority::kLatencySensitive)));
+      auto supply,
+      SegmentSupply::open(std::move(store), scan, encoder.get_append_block(),
+                          {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes},
+                          *environment.stored_log,
+                          environment.runner_factory.create_runner(
+                              "wal-segments", TaskPriority::kLatencySensitive)));
   return std::make_unique<OpenWal>(environment, options, blocks_per_segment, std::move(encoder),
                                    std::move(tail), std::move(supply));
 }

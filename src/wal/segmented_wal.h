@@ -8,6 +8,7 @@
 #include "base/task_runner.h"
 #include "disk/file_system.h"
 #include "protocol/write_ahead_log.h"
+#include "wal/segmented_log.h"
 #include "wal/wal_options.h"
 
 namespace cidrel {
@@ -25,6 +26,8 @@ struct WalEnvironment {
   std::function<void()> wake_owner = [] {};
   // Spare segments leave this much of the disk free, for the checkpoint that will release the log.
   uint64_t min_free_bytes = 0;
+  // The reader of `directory`, which the log keeps up to date. Null if nobody reads.
+  std::shared_ptr<SegmentedLog> stored_log = nullptr;
 };
 
 // The write-ahead log on disk; see docs/write-ahead-log.md. One iteration of the owner is
@@ -36,7 +39,7 @@ class SegmentedWal : public WriteAheadLog {
  public:
   // Replays the log into `handler`, or creates an empty log. Blocks. Damage is reported to
   // `handler`; an Error means that the directory is unusable or has an unknown format version.
-  static Result<std::unique_ptr<SegmentedWal>> open(const WalEnvironment& environment,
+  static Result<std::unique_ptr<SegmentedWal>> open(WalEnvironment environment,
                                                     const WalOptions& options,
                                                     WalReplayHandler& handler);
 

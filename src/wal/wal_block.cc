@@ -18,6 +18,19 @@ uint64_t compute_sector_checksum(ConstWalBlock block, size_t offset) {
 
 }  // namespace
 
+std::optional<WalBlockHeader> decode_block_header(ByteView payload) {
+  WalBlockHeader header;
+  ByteReader reader(payload);
+  reader.read(header.first_sequence, header.continuation_bytes, header.used_bytes,
+              header.has_gap_before, header.has_bookmark);
+  if (header.has_bookmark) reader.read(header.bookmark.value);
+  if (header.used_bytes < header.get_size() || header.used_bytes > payload.size() ||
+      header.first_sequence.value > INT64_MAX) {
+    return std::nullopt;
+  }
+  return header;
+}
+
 void write_block_payload(WalBlock block, size_t payload_offset, ByteView bytes) {
   while (!bytes.empty()) {
     const size_t sector_index = payload_offset / kSectorPayloadBytes;

@@ -11,7 +11,7 @@
 //
 //   sector  = checksum:u64 block_number:u48 durable_distance:u16 payload
 //   payload of the block's sectors, concatenated = WalBlockHeader record_bytes
-//   record  = size:u32 bytes, continued in the next block where necessary
+//   record  = size:varint bytes, continued in the next block where necessary
 //
 // Block numbers never repeat, so a sector from a segment's earlier use is valid but stale. A new
 // segment is filled with stale sectors rather than zeros. An interrupted write therefore leaves a
@@ -33,15 +33,45 @@ inline constexpr uint64_t kMaxBlocksInFlight =
 using WalBlock = std::span<char, kWalBlockBytes>;
 using ConstWalBlock = std::span<const char, kWalBlockBytes>;
 
+// Identifies the newest chunk (see wal_records.h), and never decreases. From the highest bit:
+//
+//   8 bits   how often the log has started over from index 0, which invalidates all earlier chunks
+//   8 bits   the generation: how often a chunk has repeated an index since then, after damage
+//   48 bits  the chunk's last log index
+struct Bookmark {
+  static constexpr uint64_t kIndexMask = (uint64_t{1} << 48) - 1;
+  static constexpr uint64_t kGenerationMask = (uint64_t{1} << 56) - 1;
+
+  uint64_t value = 0;
+  auto operator<=>(const Bookmark&) const = default;
+
+  LogIndex get_index() const { return {value & kIndexMask}; }
+  Bookmark replace_index(LogIndex index) const { return {(value & ~kIndexMask) | index.value}; }
+  Bookmark get_log_start() const { return {value & ~kGenerationMask}; }
+  void add_chunk(LogIndex previous_index, LogIndex last_index) {
+    if (previous_index < get_index()) {
+      value = (value | (previous_index.value == 0 ? kGenerationMask : kIndexMask)) + 1;
+    }
+    *this = replace_index(last_index);
+  }
+};
+
 struct WalBlockHeader {
   WalSequence first_sequence;       // Of the first record that starts in this block or later.
   uint32_t continuation_bytes = 0;  // What remains of a record that started in an earlier block.
   uint16_t used_bytes = 0;          // Of the payload, including this header.
-  uint16_t has_gap_before = 0;
-  CIDREL_FIELDS(first_sequence, continuation_bytes, used_bytes, has_gap_before)
+  bool has_gap_before = false;
+  // False in format version 1, where the header ends here and a record's size is a u32.
+  bool has_bookmark = true;
+  Bookmark bookmark;  // As of the last record that ends in this block or earlier.
+
+  size_t get_size() const { return sizeof(*this) - (has_bookmark ? 0 : sizeof(bookmark)); }
 };
-inline constexpr size_t kWalBlockHeaderBytes = 16;
+inline constexpr size_t kWalBlockHeaderBytes = 24;
 static_assert(sizeof(WalBlockHeader) == kWalBlockHeaderBytes);
+
+// Returns nothing if the header is malformed.
+std::optional<WalBlockHeader> decode_block_header(ByteView payload);
 
 struct BlockInspection {
   bool has_current_sector = false;

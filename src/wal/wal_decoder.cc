@@ -7,15 +7,15 @@
 namespace cidrel {
 
 std::optional<WalSequence> WalDecoder::decode_block(ByteView payload) {
-  WalBlockHeader header;
-  ByteReader(payload).read(header);
-  if (header.used_bytes < kWalBlockHeaderBytes || header.used_bytes > payload.size() ||
-      header.first_sequence <= last_sequence_ || header.first_sequence.value > INT64_MAX) {
+  const std::optional<WalBlockHeader> decoded_header = decode_block_header(payload);
+  if (!decoded_header || decoded_header->first_sequence <= last_sequence_) {
     report_gap();
     return std::nullopt;
   }
-  if (header.has_gap_before != 0) report_gap();
-  ByteReader reader(payload.substr(kWalBlockHeaderBytes, header.used_bytes - kWalBlockHeaderBytes));
+  const WalBlockHeader& header = *decoded_header;
+  bookmark_ = std::max(bookmark_, header.bookmark);
+  if (header.has_gap_before) report_gap();
+  ByteReader reader(payload.substr(header.get_size(), header.used_bytes - header.get_size()));
   const auto continue_record = [&](size_t size) {
     return reader.read_raw(std::min(size, reader.get_remainder().size()));
   };
@@ -40,8 +40,11 @@ std::optional<WalSequence> WalDecoder::decode_block(ByteView payload) {
     last_sequence_ = std::max(last_sequence_, header.first_sequence - 1);
   }
   is_sequence_known_ = true;
-  for (uint32_t size = 0; !reader.get_remainder().empty();) {
-    if (!reader.read(size) || size > kMaxWalRecordBytes) {
+  while (!reader.get_remainder().empty()) {
+    uint32_t fixed_size = 0;
+    if (!header.has_bookmark) reader.read(fixed_size);
+    const uint64_t size = header.has_bookmark ? reader.read_varint() : fixed_size;
+    if (!reader.is_ok() || size > kMaxWalRecordBytes) {
       report_gap();
       break;
     }

@@ -20,10 +20,12 @@ class WalDecoder {
   void report_gap();
 
   WalSequence get_last_sequence() const { return last_sequence_; }
+  Bookmark get_bookmark() const { return bookmark_; }
 
  private:
   WalReplayHandler& handler_;
   WalSequence last_sequence_;
+  Bookmark bookmark_;
   bool is_sequence_known_ = false;  // False at the start of the log and after a gap.
   bool is_in_gap_ = false;
   Bytes partial_record_;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/write_ahead_log.h"
+#include "protocol/wal_records.h"
 
 namespace cidrel {
 namespace {
@@ -17,32 +17,38 @@ ByteView view_object(const T& object) {
 
 }  // namespace
 
-WalEncoder::WalEncoder(BlockNumber first_block, WalSequence last_sequence,
+WalEncoder::WalEncoder(BlockNumber first_block, WalSequence last_sequence, Bookmark bookmark,
                        uint64_t blocks_per_segment, size_t flush_bytes)
     : blocks_per_segment_(blocks_per_segment),
       flush_bytes_(flush_bytes),
       block_number_(first_block),
       durable_end_(first_block),
-      last_sequence_(last_sequence) {}
+      last_sequence_(last_sequence),
+      bookmark_(bookmark) {}
 
 WalSequence WalEncoder::append_record(ByteView header, ByteView body) {
   CIDREL_ASSERT(header.size() + body.size() <= kMaxWalRecordBytes, "{} + {} bytes", header.size(),
                 body.size());
   const auto size = static_cast<uint32_t>(header.size() + body.size());
+  Bytes encoded_size;
+  ByteWriter(encoded_size).write_varint(size);
   // The size never straddles two blocks.
-  if (header_.used_bytes + sizeof(size) > kBlockPayloadBytes) end_block();
-  append_bytes(view_object(size));
+  if (header_.used_bytes + encoded_size.size() > kBlockPayloadBytes) end_block();
+  append_bytes(encoded_size);
   remaining_record_bytes_ = size;
   ++last_sequence_;
   append_bytes(header);
   append_bytes(body);
+  if (const std::optional<LogRange> range = decode_chunk_range(header)) {
+    bookmark_.add_chunk(range->previous.index, range->last.index);
+  }
   return last_sequence_;
 }
 
 void WalEncoder::append_gap() {
   CIDREL_ASSERT(!has_write());
   begin_block();
-  header_.has_gap_before = 1;
+  header_.has_gap_before = true;
 }
 
 void WalEncoder::append_bytes(ByteView bytes) {
@@ -67,6 +73,7 @@ void WalEncoder::begin_block() {
 
 void WalEncoder::end_block() {
   const WalBlock block = get_open_block();
+  header_.bookmark = bookmark_;
   write_block_payload(block, 0, view_object(header_));
   write_block_payload(block, header_.used_bytes, view_bytes(kPadding).substr(header_.used_bytes));
   seal_block(block, block_number_, durable_end_);
@@ -81,6 +88,7 @@ void WalEncoder::end_block() {
 void WalEncoder::end_write() {
   open_write_->end_block = block_number_;
   open_write_->last_sequence = last_sequence_ - (remaining_record_bytes_ > 0 ? 1 : 0);
+  open_write_->bookmark = bookmark_;
   full_writes_.push_back(*std::exchange(open_write_, std::nullopt));
 }
 

@@ -16,6 +16,7 @@ struct WalWrite {
   BlockNumber end_block = 0;
   WalSequence first_sequence;  // The `first_sequence` in the header of the first block.
   WalSequence last_sequence;   // Of the last record that ends in these blocks or earlier.
+  Bookmark bookmark;           // Of the last block.
 
   ByteView get_bytes() const {
     return view_bytes(buffer.get_bytes().first((end_block - first_block) * kWalBlockBytes));
@@ -25,14 +26,15 @@ struct WalWrite {
 // Copies records straight into the buffers that will be written, and seals each block as it fills.
 class WalEncoder {
  public:
-  WalEncoder(BlockNumber first_block, WalSequence last_sequence, uint64_t blocks_per_segment,
-             size_t flush_bytes);
+  WalEncoder(BlockNumber first_block, WalSequence last_sequence, Bookmark bookmark,
+             uint64_t blocks_per_segment, size_t flush_bytes);
 
   WalSequence append_record(ByteView header, ByteView body);
   // Records a gap. Valid only before the first record.
   void append_gap();
 
   WalSequence get_last_sequence() const { return last_sequence_; }
+  Bookmark get_bookmark() const { return bookmark_; }
   // The block that the next record starts in.
   BlockNumber get_append_block() const { return block_number_; }
 
@@ -55,6 +57,7 @@ class WalEncoder {
   BlockNumber block_number_;
   BlockNumber durable_end_;
   WalSequence last_sequence_;
+  Bookmark bookmark_;
   uint32_t remaining_record_bytes_ = 0;
   WalBlockHeader header_;  // Of the open block. There is none while `used_bytes` is 0.
   std::optional<WalWrite> open_write_;

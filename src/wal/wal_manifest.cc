@@ -19,8 +19,8 @@ Result<std::optional<WalManifest>> read_wal_manifest(FileSystem& file_system,
     if (checksum != compute_checksum(reader.get_remainder())) continue;
     WalManifest copy;
     reader.read(copy);
-    if (copy.version != kWalFormatVersion) {
-      return make_error("{} has format version {}, but this build reads version {}", path,
+    if (copy.version == 0 || copy.version > kWalFormatVersion) {
+      return make_error("{} has format version {}, but this build reads versions 1 to {}", path,
                         copy.version, kWalFormatVersion);
     }
     if (!newest || copy.generation > newest->generation) newest = copy;

@@ -12,8 +12,8 @@
 
 namespace cidrel {
 
-// Covers the manifest, the blocks and the memory tail.
-inline constexpr uint32_t kWalFormatVersion = 1;
+// Covers the manifest and the blocks. A log of version 1 is continued with blocks of this one.
+inline constexpr uint32_t kWalFormatVersion = 2;
 // Matches no memory tail, because their tokens are odd.
 inline constexpr uint64_t kLostManifestToken = 2;
 

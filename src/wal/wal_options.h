@@ -11,6 +11,7 @@ inline constexpr uint64_t kMaxFlushBytes = uint64_t{256} << 10;
 
 struct WalOptions {
   uint64_t max_bytes = uint64_t{4} << 30;
+  uint64_t catch_up_bytes = uint64_t{64} << 30;
   uint64_t flushes_in_flight = 2;
   uint64_t buffer_bytes = uint64_t{32} << 20;
 

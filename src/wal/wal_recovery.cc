@@ -3,69 +3,22 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "wal/block_reader.h"
 
 namespace cidrel {
 namespace {
 
 constexpr uint64_t kReadBlocks = 256;
 
-// Reads blocks in chunks. A block that is missing from the disk reads as zeros, which are invalid.
-class BlockReader {
- public:
-  BlockReader(const SegmentStore& store, OpenMode mode, uint64_t chunk_blocks)
-      : store_(store),
-        mode_(mode),
-        buffer_(std::min(chunk_blocks, store.get_blocks_per_segment()) * kWalBlockBytes) {}
-
-  // The result is valid until the next call.
-  Result<ConstWalBlock> read_block(BlockNumber number) {
-    if (number < first_block_ || number >= end_block_) CIDREL_RETURN_IF_ERROR(load_chunk(number));
-    return buffer_.get_bytes()
-        .subspan((number - first_block_) * kWalBlockBytes)
-        .first<kWalBlockBytes>();
-  }
-
-  // Of the segment that was read last.
-  uint64_t get_file_size() const { return file_size_; }
-
- private:
-  Status load_chunk(BlockNumber number) {
-    const uint64_t segment = number / store_.get_blocks_per_segment();
-    if (segment != segment_) CIDREL_RETURN_IF_ERROR(open_segment(segment));
-    const uint64_t offset = number % store_.get_blocks_per_segment() * kWalBlockBytes;
-    const std::span<char> chunk = buffer_.get_bytes().first(
-        std::min(buffer_.get_bytes().size(), store_.get_segment_bytes() - offset));
-    size_t read_bytes = 0;
-    if (file_) {
-      CIDREL_ASSIGN_OR_RETURN(read_bytes, file_->read_at(offset, chunk));
-    }
-    std::ranges::fill(chunk.subspan(read_bytes), 0);
-    first_block_ = number;
-    end_block_ = number + chunk.size() / kWalBlockBytes;
-    return {};
-  }
-
-  Status open_segment(uint64_t segment) {
-    segment_ = segment;
-    file_.reset();
-    file_size_ = 0;
-    auto file = store_.open_segment(segment, mode_);
-    if (!file && file.get_error().error_number == ENOENT) return {};
-    CIDREL_ASSIGN_OR_RETURN(file_, std::move(file));
-    CIDREL_ASSIGN_OR_RETURN(file_size_, file_->get_size());
+WalBlockReader create_reader(const SegmentStore& store, OpenMode mode, uint64_t blocks_per_read) {
+  const auto open_segment = [&store, mode](uint64_t segment) -> Result<std::unique_ptr<File>> {
+    auto file = store.open_segment(segment, mode);
     // A killed process leaves its last writes in the page cache or in the device's cache.
-    return mode_ == OpenMode::kUpdate ? file_->sync() : Status{};
-  }
-
-  const SegmentStore& store_;
-  const OpenMode mode_;
-  AlignedBuffer buffer_;
-  std::unique_ptr<File> file_;
-  uint64_t file_size_ = 0;
-  uint64_t segment_ = 0;
-  BlockNumber first_block_ = 0;
-  BlockNumber end_block_ = 0;
-};
+    if (file && mode == OpenMode::kUpdate) CIDREL_RETURN_IF_ERROR((*file)->sync());
+    return file;
+  };
+  return {open_segment, store.get_blocks_per_segment(), blocks_per_read};
+}
 
 // What lies at and after the first block with a stale sector.
 struct TailSurvey {
@@ -80,7 +33,7 @@ Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_bloc
   // The free space can be gigabytes, so only the first block of each later segment is sampled,
   // besides the blocks that a write in flight may have reached.
   BlockNumber scan_end = first_block + kMaxBlocksInFlight;
-  BlockReader sampler(store, OpenMode::kRead, 1);
+  WalBlockReader sampler = create_reader(store, OpenMode::kRead, 1);
   for (uint64_t segment = first_block / blocks_per_segment;
        segment < store.get_manifest().end_segment; ++segment) {
     const BlockNumber number = segment * blocks_per_segment;
@@ -92,7 +45,7 @@ Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_bloc
       scan_end = std::max(scan_end, number + blocks_per_segment);
     }
   }
-  BlockReader reader(store, OpenMode::kRead, kReadBlocks);
+  WalBlockReader reader = create_reader(store, OpenMode::kRead, kReadBlocks);
   for (BlockNumber number = first_block; number < std::min(scan_end, store.get_end_block());
        ++number) {
     CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));
@@ -129,7 +82,7 @@ Status overwrite_blocks(const SegmentStore& store, const std::vector<BlockNumber
 Result<WalScan> scan_wal(const SegmentStore& store, OpenMode mode, WalDecoder& decoder) {
   WalScan scan{.usable_end_segment = store.get_manifest().end_segment};
   std::optional<TailSurvey> survey;
-  BlockReader reader(store, mode, kReadBlocks);
+  WalBlockReader reader = create_reader(store, mode, kReadBlocks);
   BlockNumber number = store.get_first_block();
   for (; number < store.get_end_block(); ++number) {
     CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));

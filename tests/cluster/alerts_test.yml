@@ -1,5 +1,5 @@
 # For `promtool test rules`: of five replicas, one is down from the start of minute 2, and a second
-# from minute 10. One replica has stopped committing, and one is only scraped earlier.
+# from minute 10. One replica is far behind, and one by a few milliseconds.
 rule_files: [../../packaging/monitoring/alerts.yml]
 tests:
   - interval: 1m
@@ -9,9 +9,10 @@ tests:
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-2"}', values: 1x20}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-3"}', values: 1x9 stale}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-4"}', values: 1 1 stale}
-      - {series: 'cidrel_replica_commit_position{job="cidrel",node="replica-0"}', values: 0+200000x20}
-      - {series: 'cidrel_replica_commit_position{job="cidrel",node="replica-1"}', values: 0x20}
-      - {series: 'cidrel_replica_commit_position{job="cidrel",node="replica-2"}', values: 0 100000+200000x19}
+      - {series: 'cidrel_replica_lag_commands{job="cidrel",node="replica-1"}', values: 200000x20}
+      - {series: 'cidrel_replica_is_behind{job="cidrel",node="replica-1"}', values: 0x3 1x16}
+      - {series: 'cidrel_replica_lag_commands{job="cidrel",node="replica-2"}', values: 900x20}
+      - {series: 'cidrel_replica_is_behind{job="cidrel",node="replica-2"}', values: 0x20}
     alert_rule_test:
       - {eval_time: 9m, alertname: CidrelNoRedundancy, exp_alerts: []}
       - eval_time: 20m
@@ -24,4 +25,4 @@ tests:
         alertname: CidrelReplicaLagging
         exp_alerts:
           - exp_labels: {job: cidrel, node: replica-1, severity: warning}
-            exp_annotations: {summary: replica-1 lacks writes that committed two minutes ago}
+            exp_annotations: {summary: replica-1 is 200k commands behind}

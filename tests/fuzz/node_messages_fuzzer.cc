@@ -11,6 +11,7 @@
 #include "protocol/storage_server.h"
 #include "protocol/submitter.h"
 #include "support/instant_wal.h"
+#include "support/silent_page_source.h"
 
 namespace cidrel {
 namespace {
@@ -92,11 +93,12 @@ struct ReplicaFixture {
     RestoredReplica restored = *WalReplay({}).finish();
     restored.metadata = {.is_complete = is_formatted, .is_newly_formatted = is_formatted};
     replica.emplace(ReplicaIdentity{index, kReplicaCount, ++start_count}, ProtocolOptions{},
-                    std::move(restored), sender, wal, *execution, now);
+                    std::move(restored), sender, wal, page_source, *execution, now);
   }
 
   QueueSender sender;
   InstantWal wal{WalSequence{1}};
+  SilentPageSource page_source;
   IndexApplication application;
   std::optional<StorageServer> server;
   std::optional<StorageClient> execution;

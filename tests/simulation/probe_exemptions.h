@@ -33,8 +33,6 @@ inline constexpr std::string_view kRareProbes[] = {
 };
 
 inline bool is_probe_exempt(std::string_view name, uint64_t seed_count) {
-  // This one counts the simulator's own concessions, of which none is best.
-  if (name == "simulation.load_paused") return true;
   // This one needs more than f replaced disks. OldDiskScenario reaches it.
   if (name == "protocol.copied_disk_resumed") return true;
   return seed_count < kLongRunSeedCount && std::ranges::count(kRareProbes, name) > 0;

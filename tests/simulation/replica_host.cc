@@ -12,8 +12,7 @@ constexpr WalSequence kUnrecovered{UINT64_MAX};
 
 struct MetadataFinder : WalReplayHandler {
   void handle_record(WalSequence, ByteView record) override {
-    ByteReader reader(record);
-    const WalRecord decoded = decode_tagged<WalRecord>(kWalRecordVersion, reader).value();
+    const WalRecord decoded = decode_wal_record(record).value().record;
     if (const auto* found = std::get_if<Metadata>(&decoded)) metadata = *found;
   }
   void handle_gap() override {}

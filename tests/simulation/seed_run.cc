@@ -12,8 +12,6 @@ namespace cidrel::simulation {
 namespace {
 
 constexpr uint64_t kCommandsUnderFaults = 1000;
-// Makes transfers take several rounds. The heaviest loads write this much in less than any round.
-constexpr uint64_t kTinyCatchUpBytes = 16 << 10;
 
 NetworkConditions draw_network_conditions(Random& random) {
   return {.delay = random.draw_log_uniform(10us, 300us),
@@ -36,7 +34,6 @@ ProtocolOptions draw_protocol_options(Random& random) {
           .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
           .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
           .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),
-          .catch_up_memory_bytes = random.draw_choice<uint64_t>({kTinyCatchUpBytes, 1 << 30}),
           .max_in_flight_bytes = random.draw_choice<uint64_t>({2 << 10, 1 << 20, 1 << 20})};
 }
 
@@ -53,6 +50,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   replica.durability = random.draw_chance(0.7) ? Durability::kDisk : Durability::kMemory;
   replica.protocol = draw_protocol_options(random);
   replica.wal.flushes_in_flight = random.draw_between(1, 4);
+  replica.wal.catch_up_bytes = random.draw_choice<uint64_t>({0, 1 << 20, 1 << 30});
   replica.wal.segment_bytes = random.draw_choice({32, 64, 256}) << 10;
   replica.wal.flush_bytes = random.draw_choice({4, 16}) << 10;
   replica.wal.lazy_flush_delay = random.draw_choice({1ms, 5ms, 20ms});
@@ -204,9 +202,6 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
   ProxyHost& proxy = random.draw_element(cluster.get_proxies());
-  // Clients that retry at once can exceed the bandwidth of a slow disk forever, so a run has
-  // either.
-  const bool has_fast_disks = random.draw_chance(0.5);
   HostMask core = 0;
   while (count_replicas(core) < Quorums(cluster.get_options().replica_count).get_majority()) {
     ReplicaHost& replica = random.draw_element(cluster.get_replicas());
@@ -214,7 +209,6 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     core |= replica.get_host_mask();
     replica.repair_hardware();
     replica.repair_configuration();
-    if (has_fast_disks) replica.get_disk().set_latency(80us, 40us);
     replica.start();
   }
   core |= proxy.get_host_mask();
@@ -232,17 +226,11 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     cluster.get_network().add_rule({draw_hosts() & kAllHosts, outsider->get_host_mask()});
   }
   workload.restrict_proxies(proxy.get_host_mask());
-  workload.set_backoff(!has_fast_disks);
   workload.require_progress(40);
-  workload.set_backoff(false);
   workload.restrict_proxies(kAllProxies);
 }
 
-// Catching up under load is promised only if the leader can keep the log of one transfer round. So
-// with kTinyCatchUpBytes, the load pauses once nearly all rounds of a period have ended too late,
-// or adopting a checkpoint every 20 ms has not been fast enough.
-void require_normal_replicas(Cluster& cluster, Workload& workload) {
-  constexpr Duration kPeriod = 500ms;
+void require_normal_replicas(Cluster& cluster) {
   // A replica that was cut off is still normal in its old view when the partition ends.
   const auto are_replicas_normal = [&] {
     return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal) &&
@@ -250,27 +238,7 @@ void require_normal_replicas(Cluster& cluster, Workload& workload) {
              return replica.get_status().view == cluster.get_replica(0).get_status().view;
            });
   };
-  Duration timeout = 20s;
-  bool may_pause =
-      cluster.get_options().replica.protocol.catch_up_memory_bytes == kTinyCatchUpBytes;
-  for (; may_pause && timeout > 10s; timeout -= kPeriod) {
-    const auto earlier_counts = get_probe_hit_counts();
-    if (cluster.get_world().wait_until(are_replicas_normal, kPeriod)) return;
-    const auto count_hits = [&](const std::string& name) {
-      return get_probe_hit_counts().at(name) - earlier_counts.at(name);
-    };
-    const uint64_t adoption_count = count_hits("storage.transfer_adopted");
-    const uint64_t lagging_count =
-        std::ranges::count(cluster.get_replicas(), false, &ReplicaHost::is_normal);
-    if (count_hits("transfer.round_repeated") > 3 * (adoption_count + 1) ||
-        adoption_count > lagging_count * (kPeriod / 20ms)) {
-      CIDREL_PROBE("simulation.load_paused");
-      workload.stop();
-      may_pause = false;
-    }
-  }
-  cluster.require("every replica to be normal", are_replicas_normal, timeout);
-  workload.start();
+  cluster.require("every replica to be normal", are_replicas_normal, 20s);
 }
 
 void require_full_recovery(Cluster& cluster, Workload& workload) {
@@ -279,7 +247,7 @@ void require_full_recovery(Cluster& cluster, Workload& workload) {
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
   for (ReplicaHost& replica : cluster.get_replicas()) replica.get_disk().set_latency(80us, 5us);
   for (Host* host : cluster.get_hosts()) host->set_scheduling_delays(1us, 20us);
-  require_normal_replicas(cluster, workload);
+  require_normal_replicas(cluster);
   workload.require_progress(20);
   const ClusterOptions& options = cluster.get_options();
   if (options.replica.protocol.ordering == Ordering::kDeadline && options.replica_count > 1) {
@@ -296,13 +264,12 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   const ClusterOptions options = draw_cluster_options(random);
   world.trace(
       "seed {}: {} replicas, {} proxies, durability {}, ordering {}, dedup window {}, "
-      "catch-up memory {}",
+      "catch-up bytes {}",
       seed, options.replica_count, options.proxy_count,
       options.replica.durability == Durability::kDisk ? "disk" : "memory",
       std::array{"auto", "deadline", "leader"}.at(
           static_cast<size_t>(options.replica.protocol.ordering)),
-      options.replica.storage.dedup_retention.window_commands,
-      options.replica.protocol.catch_up_memory_bytes);
+      options.replica.storage.dedup_retention.window_commands, options.replica.wal.catch_up_bytes);
   Cluster cluster(world, options);
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random));

@@ -41,16 +41,6 @@ Duration Workload::measure_longest_gap(Duration duration) {
   return std::max(longest_gap_, world_.get_time() - last_acknowledgement_time_);
 }
 
-void Workload::set_backoff(bool is_enabled) {
-  uses_backoff_ = is_enabled;
-  for (Client& client : clients_) client.backoff_start_time = world_.get_time();
-}
-
-Duration Workload::get_backoff(const Client& client) const {
-  if (!uses_backoff_) return {};
-  return std::min<Duration>((world_.get_time() - client.backoff_start_time) / 4, 2s);
-}
-
 void Workload::schedule_send(Client& client, Duration delay) {
   if (std::exchange(client.is_send_scheduled, true)) return;
   Random& random = world_.get_random();
@@ -105,9 +95,8 @@ void Workload::handle_finish(Client& client, const Attempt& attempt) {
       client.retries.push_back(attempt.command);
     }
     client.prefers_other_proxy = world_.get_random().draw_chance(0.5);
-    return schedule_send(client, (error_code.empty() ? 0ms : 1ms) + get_backoff(client));
+    return schedule_send(client, error_code.empty() ? 0ms : 1ms);
   }
-  client.backoff_start_time = attempt.receive_time;
   ++acknowledged_count_;
   longest_gap_ = std::max(longest_gap_, attempt.receive_time - last_acknowledgement_time_);
   last_acknowledgement_time_ = attempt.receive_time;
@@ -119,7 +108,7 @@ void Workload::close_timed_out_connections() {
   for (Client& client : clients_) {
     if (!client.connection || client.connection->pending_attempts.empty()) continue;
     const MonotonicTime send_time = client.connection->pending_attempts.front()->send_time;
-    if (world_.get_time() - send_time > options_.client_timeout + get_backoff(client)) {
+    if (world_.get_time() - send_time > options_.client_timeout) {
       client.proxy->close_connection(*client.connection);
     }
   }

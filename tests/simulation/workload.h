@@ -33,9 +33,6 @@ class Workload {
   void change_namespace();
   // Clients send to these proxies only.
   void restrict_proxies(HostMask proxies) { allowed_proxies_ = proxies; }
-  // While enabled, a client's retry delay and timeout grow with the time since its last reply that
-  // was no error. Without that, retries alone can exceed the bandwidth of a slow disk forever.
-  void set_backoff(bool is_enabled);
   // `observer` runs inside the proxy's iteration, so it may only schedule further work.
   void set_acknowledgement_observer(std::function<void()> observer) {
     acknowledgement_observer_ = std::move(observer);
@@ -53,12 +50,10 @@ class Workload {
     ProxyHost* proxy = nullptr;
     std::shared_ptr<Connection> connection;
     std::deque<Bytes> retries;
-    MonotonicTime backoff_start_time;
     bool is_send_scheduled = false;
     bool prefers_other_proxy = false;
   };
 
-  Duration get_backoff(const Client& client) const;
   void schedule_send(Client& client, Duration delay);
   void send_commands(Client& client);
   void connect(Client& client);
@@ -72,7 +67,6 @@ class Workload {
   std::vector<Client> clients_;
   HostMask allowed_proxies_ = kAllProxies;
   bool is_running_ = false;
-  bool uses_backoff_ = false;
   uint64_t pending_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   MonotonicTime last_acknowledgement_time_;

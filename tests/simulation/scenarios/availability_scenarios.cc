@@ -144,6 +144,8 @@ TEST_P(Scenario, RecoveredReplicaIsNotReadyBeforeItsLogIsDurable) {
 }
 
 TEST_P(Scenario, S16_RateAndLatencyHoldWhileFollowersAreDeadAndCatchUp) {
+  const bool is_log_trimmed = GetParam() % 2 == 1;
+  if (is_log_trimmed) options_.replica.wal.catch_up_bytes = 0;
   start_cluster();
   start_load_without_log_reads();
   const auto measure_phase = [&] {
@@ -163,7 +165,11 @@ TEST_P(Scenario, S16_RateAndLatencyHoldWhileFollowersAreDeadAndCatchUp) {
     EXPECT_GT(rate, normal_rate * 8 / 10);
     EXPECT_LT(latency, 2 * normal_latency);
   }
-  EXPECT_GE(count_probe_hits("protocol.checkpoint_adopted"), 2u);
+  EXPECT_GE(count_probe_hits(is_log_trimmed ? "protocol.checkpoint_adopted"
+                                            : "protocol.log_page_streamed"),
+            2u);
+  for (const ReplicaIndex index : {3, 4})
+    EXPECT_LT(get_replica(index).get_status().lag_commands, 100);
   EXPECT_EQ(cluster_->get_view_count(), 1u);
 }
 

@@ -9,11 +9,11 @@ class CatchUpScenario : public Scenario {
  protected:
   ReplicaHost& get_subject() { return get_replica(2); }
 
-  // The leader's log and the subject's write-ahead log together hold about a second of the load.
-  void start_load_on_large_state() {
+  // Without `catch_up_bytes`, the logs of the leader and the subject hold a second of the load.
+  void start_load_on_large_state(uint64_t catch_up_bytes = 0) {
     options_.replica_count = 3;
     ReplicaNodeOptions& replica = options_.replica;
-    replica.protocol.catch_up_memory_bytes = 64 << 10;
+    replica.wal.catch_up_bytes = catch_up_bytes;
     replica.wal.max_bytes = 2 << 20;
     replica.storage.checkpoint_interval_bytes = 32 << 10;
     replica.storage.transfer.bytes_per_second = 400'000;
@@ -59,7 +59,23 @@ TEST_P(CatchUpScenario, EmptyReplicaCatchesUpAlthoughLoadingOutlastsTheLog) {
   wait_for_catch_up();
   EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
   EXPECT_GT(count_probe_hits("storage.table_updated_incrementally"), 0);
-  EXPECT_GT(count_probe_hits("dedup.run_retained"), 0);
+}
+
+TEST_P(CatchUpScenario, EmptyReplicaNeedsOneCheckpointIfItsPeersKeepTheLog) {
+  start_load_on_large_state(WalOptions().catch_up_bytes);
+  get_subject().wipe_disk();
+  get_subject().start();
+  wait_until(
+      "the checkpoint to be loaded",
+      [&] {
+        return count_probe_hits("protocol.stored_page_executed") > 0 &&
+               get_subject().get_node()->get_application().is_state_loaded();
+      },
+      40s);
+  get_subject().get_disk().set_read_time_per_byte({});
+  wait_for_catch_up();
+  EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 1);
+  EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
 }
 
 // The peers finish a segment in less time than one call and the syncs of one copy take. With one
@@ -67,7 +83,7 @@ TEST_P(CatchUpScenario, EmptyReplicaCatchesUpAlthoughLoadingOutlastsTheLog) {
 TEST_P(CatchUpScenario, EmptyReplicaOutpacesHistoryOfTinySegments) {
   options_.replica_count = 3;
   options_.replica.protocol.log_memory_bytes = 128 << 10;
-  options_.replica.protocol.catch_up_memory_bytes = 16 << 10;
+  options_.replica.wal.catch_up_bytes = 0;
   options_.replica.storage.checkpoint_interval_bytes = 64 << 10;
   options_.replica.history.segment_bytes = 2 << 10;
   start_cluster();

@@ -116,11 +116,11 @@ TEST_P(CongestionScenario, LaggingFollowerFetchesOnlyWhatItMissedAndFromFollower
   EXPECT_GT(count_probe_hits("protocol.payload_requested_from_follower"), 0u);
 }
 
-TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatchesUntilItCatchesUp) {
+TEST_P(CongestionScenario, FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesUp) {
   options_.replica.protocol.log_memory_bytes = 256 << 10;
-  // Without a checkpoint the leader keeps its whole log.
-  options_.replica.storage.checkpoint_interval_bytes = 64 << 20;
   start_cluster();
+  // Replica 4 can fetch the log neither from its peers' memory nor, in time, from their disks.
+  for (ReplicaHost& host : cluster_->get_replicas()) host.get_disk().set_read_time_per_byte(1us);
   start_load_without_log_reads();
   const RuleId loss = get_network().add_rule(
       {.destinations = get_replica_mask(4), .types = kMessageTypes<PayloadReply>});
@@ -132,6 +132,7 @@ TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatchesUntilItCatches
   });
   wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, 1s);
   get_network().remove_rule(loss);
+  for (ReplicaHost& host : cluster_->get_replicas()) host.get_disk().set_read_time_per_byte({});
   wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 1s);
 
   world_.run_for(50ms);

@@ -397,6 +397,16 @@ TEST(DedupIndexTest, SealWaitsWhileDiskIsFull) {
   EXPECT_TRUE(model.index->get_fatal_status());
 }
 
+TEST(DedupIndexTest, ResetKeepsEveryRunThatIsAlreadyLoaded) {
+  IndexModel model(1);
+  fill_index(model, 2);
+  ASSERT_EQ(model.checkpoint_files.size(), 2);
+  const uint64_t earlier_count = get_probe_hit_counts().at("dedup.run_retained");
+  model.index->reset(model.checkpoint_files);
+  EXPECT_EQ(get_probe_hit_counts().at("dedup.run_retained") - earlier_count, 2);
+  EXPECT_TRUE(model.check_keys({IndexModel::make_key(0), IndexModel::make_key(39)}));
+}
+
 TEST(DedupIndexTest, FailedSyncIsFatal) {
   IndexModel model(1);
   model.disk.fail_next_sync();

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <span>
 
 #include "unit/protocol/memory_wal.h"
 
@@ -140,18 +141,20 @@ TEST_F(ReplicaLogTest, ReleasedLogNeedsItsCheckpoint) {
   EXPECT_FALSE(wal_.replay_through(last).metadata.is_complete);
 }
 
-TEST_F(ReplicaLogTest, WalFloorCoversRetiredEntries) {
+TEST_F(ReplicaLogTest, WalFloorCoversTrimmedEntries) {
   // The records are in arrival order, which is not the log's.
   for (const uint64_t number : {20, 10, 50, 30, 70, 40, 60, 80}) accept_batch(number);
   for (uint64_t number = 10; number <= 80; number += 10) sync_batch(number);
-  log_.advance_commit_point(LogIndex{8});
-  log_.retire_through(LogIndex{6});
-  for (; log_.get_base_index() < LogIndex{7}; log_.trim_first_entry()) {
-    WalSequence expected = wal_.get_last_sequence() + 1;
-    for (LogIndex index{8}; index > log_.get_base_index(); index = index - 1) {
-      expected = std::min(expected, log_.get_keyed_batch(index).first_sequence);
-      EXPECT_EQ(log_.raise_wal_floor(index - 1), expected);
-    }
+  std::vector<WalSequence> sequences;
+  for (LogIndex index{1}; index <= LogIndex{8}; ++index) {
+    sequences.push_back(log_.get_keyed_batch(index).first_sequence);
+    if (index > LogIndex{6}) continue;
+    log_.advance_commit_point(index);
+    log_.index_committed_entries({});
+    log_.trim_first_entry();
+  }
+  for (uint64_t count = 0; count <= 6; ++count) {
+    EXPECT_EQ(log_.raise_wal_floor({count}), std::ranges::min(std::span(sequences).subspan(count)));
   }
 }
 

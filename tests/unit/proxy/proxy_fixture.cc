@@ -5,6 +5,7 @@
 #include "protocol/wal_replay.h"
 #include "proxy/resp_writer.h"
 #include "support/instant_wal.h"
+#include "support/silent_page_source.h"
 
 namespace cidrel {
 namespace {
@@ -112,6 +113,7 @@ struct ProxyFixture::Node {
   StorageServer server{application};
   StorageClient execution{server.get_queues()};
   InstantWal log;
+  SilentPageSource page_source;
   std::unique_ptr<Replica> replica;
   MonotonicTime poll_time = kNever;
 };
@@ -127,7 +129,7 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
         ReplicaIdentity{index, kReplicaCount, index + 1},
         // RecordingApplication executes no batch groups.
         ProtocolOptions{.forwarding_datagram_rate = UINT64_MAX}, *replay.finish(), node.sender,
-        node.log, node.execution, scheduler_.read_clock());
+        node.log, node.page_source, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
           if (index != paused_replica_)

@@ -18,8 +18,8 @@ TEST(MemoryBudgetTest, ControlGroupAndSettingGiveTheSameBoundsWithinTheLimit) {
 
     const ProtocolOptions& protocol = options.protocol;
     const StorageOptions& storage = options.storage;
-    EXPECT_LT(protocol.log_memory_bytes + protocol.catch_up_memory_bytes +
-                  protocol.max_uncommitted_bytes + options.wal.buffer_bytes +
+    EXPECT_LT(2 * protocol.log_memory_bytes + protocol.max_uncommitted_bytes +
+                  options.wal.buffer_bytes +
                   storage.checkpoint_memory_bytes * storage.max_pending_checkpoints +
                   budget.huge_block_cache_bytes + storage.state_memory_bytes,
               limit);

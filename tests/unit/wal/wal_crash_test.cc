@@ -39,7 +39,7 @@ TEST(WalCrashTest, CrashAtEveryOperationLosesNothing) {
 
 // Crashes hit the recovery too, and the durability changes between runs.
 TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
-  for (uint64_t seed = 0; seed < 400; ++seed) {
+  for (uint64_t seed = 0; seed < 600; ++seed) {
     SCOPED_TRACE(seed);
     WalHarness harness(seed);
     Random& random = harness.scheduler.get_random();
@@ -56,6 +56,7 @@ TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
       if (harness.open_log(durability)) {
         may_have_memory_tail = durability == Durability::kMemory;
         ASSERT_NO_FATAL_FAILURE(harness.expect_complete_replay());
+        harness.wal->set_bulk_mode(seed >= 400 && run % 4 != 3);
         run_workload(harness, static_cast<int>(random.draw_below(60)));
         if (random.draw_chance(0.2) && harness.wal->close()) may_have_memory_tail = false;
       } else {
@@ -67,8 +68,9 @@ TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
     }
   }
   auto hit_counts = get_probe_hit_counts();
-  for (const char* probe : {"wal.torn_tail_erased", "wal.unfinished_record_dropped",
-                            "wal.segment_recycled", "wal.record_restored_from_memory"}) {
+  for (const char* probe :
+       {"wal.torn_tail_erased", "wal.unfinished_record_dropped", "wal.segment_recycled",
+        "wal.segment_created_with_records", "wal.record_restored_from_memory"}) {
     EXPECT_GT(hit_counts[probe], 0) << probe;
   }
 }

@@ -113,10 +113,32 @@ TEST_F(WalTest, GapStaysUntilLaterRecordIsReleased) {
   EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
 }
 
+TEST_F(WalTest, BulkModeLosesNothingWhenTheDiskFillsSuddenly) {
+  ASSERT_TRUE(open_log());
+  wal->set_bulk_mode(true);
+  const uint64_t initial_bytes = disk.get_used_bytes();
+  flush_records(16, 100);
+  EXPECT_EQ(disk.get_used_bytes(), initial_bytes);
+  ASSERT_TRUE(wal->has_capacity());
+
+  disk.set_capacity(initial_bytes);
+  append_record(20'000);
+  ASSERT_TRUE(run_for(300ms));
+  EXPECT_EQ(acknowledged_sequence, 16);
+  EXPECT_FALSE(wal->has_capacity());
+  // The released segment makes room.
+  release_before(16);
+  ASSERT_TRUE(run_for(300ms));
+  EXPECT_EQ(acknowledged_sequence, 17);
+  disk.lose_power();
+  ASSERT_TRUE(open_log());
+  expect_complete_replay();
+}
+
 TEST_F(WalTest, RefusesUnknownVersion) {
   write_log(1);
-  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 2}));
-  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 2"));
+  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 3}));
+  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 3"));
 }
 
 TEST_F(WalTest, FailedFlushIsFatalAndNeverAcknowledged) {

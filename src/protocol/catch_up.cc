@@ -1,0 +1,97 @@
+#include "protocol/catch_up.h"
+
+#include "base/coverage.h"
+#include "base/logging.h"
+
+namespace cidrel {
+
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index) {
+  if (!context.is_due(context.next_transfer_request_time)) return;
+  context.next_transfer_request_time = context.now.monotonic + 10ms;
+  const ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context.now.monotonic) && peer.is_participating() &&
+           get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context.get_view()) &&
+           peer.heartbeat.stored_index >= minimum_index;
+  });
+  // The leader is busiest, and the others would have to take a checkpoint first.
+  const ReplicaMask preferred =
+      ~get_mask(context.get_leader()) & context.peers.select([&](const Peer& peer) {
+        return peer.heartbeat.checkpoint_index >= minimum_index && !peer.heartbeat.is_lagging;
+      });
+  std::vector<ReplicaIndex> sources;
+  for (const ReplicaMask group : {candidates & preferred, candidates & ~preferred}) {
+    for_each_replica(group, [&](ReplicaIndex replica) { sources.push_back(replica); });
+  }
+  if (sources.empty()) return;
+  CIDREL_PROBE("protocol.state_transfer_requested");
+  context.execution.request_state_transfer(minimum_index, sources);
+}
+
+LogIndex CatchUp::find_stored_end() const {
+  LogIndex end_index = context_.catch_up_index;
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    const Peer& peer = context_.peers[replica];
+    if (peer.is_alive(context_.now.monotonic) &&
+        get_epoch(peer.heartbeat.commit_view) == get_epoch(context_.get_view())) {
+      end_index = std::max(end_index, peer.heartbeat.stored_index);
+    }
+  });
+  return end_index;
+}
+
+std::optional<LogPage> CatchUp::poll() {
+  const LogIndex commit_point = context_.log.get_commit_point();
+  const bool is_required = commit_point < context_.catch_up_index;
+  if (!stream_) {
+    if (!is_required) return std::nullopt;
+    log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
+              commit_point, find_stored_end());
+    stream_.emplace(context_, commit_point + 1);
+    context_.wal.set_bulk_mode(true);
+    start_index_ = commit_point;
+    start_time_ = context_.now.monotonic;
+    start_bytes_ = context_.counters.streamed_bytes;
+  }
+  const LogIndex end_index = find_stored_end();
+  const bool is_stuck = stream_->is_unavailable();
+  if (!is_required && (is_stuck || commit_point + stream_->get_entries_per_page() > end_index)) {
+    log_event(LogLevel::kInfo, "catch_up_finished", "fetched {} entries, {} bytes, in {} ms",
+              commit_point - start_index_, context_.counters.streamed_bytes - start_bytes_,
+              (context_.now.monotonic - start_time_) / 1ms);
+    cancel();
+    return std::nullopt;
+  }
+  // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
+  const bool is_empty = commit_point.value == 0 && context_.state == ReplicaState::kRecovering;
+  needs_checkpoint_ = is_empty || is_stuck;
+  if (needs_checkpoint_) request_state_transfer(context_, commit_point + 1);
+  if (is_empty) return std::nullopt;
+  stream_->poll(end_index);
+  return context_.admission.can_store_ordered_entry() ? take_next_page() : std::nullopt;
+}
+
+std::optional<LogPage> CatchUp::take_next_page() {
+  const LogPoint committed = context_.log.get_point(context_.log.get_commit_point());
+  std::optional<LogPage> page = stream_->pop_page();
+  if (!page || page->range.last.index <= committed.index) return std::nullopt;
+  // A recovery may have entered another epoch since the page was read.
+  if (get_epoch(page->range.view) != get_epoch(context_.get_view())) {
+    cancel();
+    return std::nullopt;
+  }
+  page->drop_entries_through(committed.index);
+  has_contradiction_ = page->range.previous != committed;
+  if (has_contradiction_) return std::nullopt;
+  CIDREL_PROBE("protocol.log_page_streamed");
+  context_.counters.streamed_bytes += page->entries.size();
+  return page;
+}
+
+void CatchUp::cancel() {
+  stream_.reset();
+  context_.wal.set_bulk_mode(false);
+  context_.catch_up_index = {};
+  has_contradiction_ = needs_checkpoint_ = false;
+}
+
+}  // namespace cidrel

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "protocol/log_stream.h"
+
+namespace cidrel {
+
+// Asks the application for the checkpoint of a peer, at or after `minimum_index`.
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index);
+
+// Fetches the committed entries that have left the memory of the replica whose log is being copied.
+// They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
+// role, and ends near the end of the log, where the role's LogFetcher takes over.
+class CatchUp {
+ public:
+  explicit CatchUp(ReplicaContext& context) : context_(context) {}
+
+  // Returns a page that starts after the commit point, for ReplicaLog::append_page().
+  std::optional<LogPage> poll();
+  void cancel();
+
+  bool is_active() const { return stream_.has_value(); }
+  bool needs_checkpoint() const { return needs_checkpoint_; }
+  // The peers' committed entries do not continue this replica's.
+  bool has_contradiction() const { return has_contradiction_; }
+
+ private:
+  LogIndex find_stored_end() const;
+  std::optional<LogPage> take_next_page();
+
+  ReplicaContext& context_;
+  std::optional<LogStream> stream_;
+  LogIndex start_index_;
+  MonotonicTime start_time_;
+  uint64_t start_bytes_ = 0;
+  bool has_contradiction_ = false;
+  bool needs_checkpoint_ = false;
+};
+
+}  // namespace cidrel

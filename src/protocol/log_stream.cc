@@ -1,0 +1,126 @@
+#include "protocol/log_stream.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+
+namespace cidrel {
+namespace {
+
+constexpr size_t kMaxActiveSlots = 12;
+constexpr uint64_t kMinPageBytes = 4 << 10;
+constexpr Duration kRetryInterval = 20ms;
+// A holder that has just started may refuse calls for this many rounds.
+constexpr uint32_t kMaxTransientRounds = 10;
+
+}  // namespace
+
+uint64_t LogStream::get_page_bytes() const {
+  return std::clamp(context_.options.log_memory_bytes / kMaxActiveSlots, kMinPageBytes,
+                    kMaxLogPageBytes);
+}
+
+ReplicaMask LogStream::find_holders(LogIndex index) const {
+  const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && peer.heartbeat.stored_index >= index &&
+           get_epoch(peer.heartbeat.commit_view) == get_epoch(context_.get_view());
+  });
+  return peers | (index <= context_.log.get_stored_index() ? get_mask(context_.self) : 0);
+}
+
+void LogStream::poll(LogIndex last_index) {
+  for (size_t index = 0; index < slots_.size(); ++index) collect_read(index);
+  while (slots_.size() < kMaxActiveSlots && end_index_ <= last_index) {
+    const uint64_t entry_count = std::min(entries_per_page_, last_index + 1 - end_index_);
+    slots_.push_back({end_index_, end_index_ + entry_count - 1});
+    end_index_ = end_index_ + entry_count;
+  }
+  for (size_t index = 0; index < std::min(slots_.size(), kMaxActiveSlots); ++index) {
+    Slot& slot = slots_[index];
+    if (!slot.page && !slot.outcome && context_.is_due(slot.retry_time)) start_read(slot);
+    if (!slot.page && slot.failed_round_count > 0) break;
+  }
+}
+
+void LogStream::collect_read(size_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  if (!slot.outcome) return;
+  const bool is_local = slot.source == context_.self;
+  if (!*slot.outcome) {
+    // The call to a replica that has lost power fails only after seconds.
+    if (!is_local && !context_.peers[slot.source].is_alive(context_.now.monotonic)) {
+      slot.outcome.reset();
+    }
+    return;
+  }
+  Result<LogPage> page = std::move(**std::exchange(slot.outcome, nullptr));
+  // An accepted loss may have abandoned entries that were committed in an earlier epoch.
+  if (!page || (!is_local && get_epoch(page->range.view) != get_epoch(context_.get_view()))) {
+    if (is_local && slot.failed_round_count == 0) {
+      log_event(LogLevel::kError, "log_read_failed", "{}", page.get_error().message);
+    }
+    slot.failed_sources |= get_mask(slot.source);
+    slot.has_transient_failure |= !page && page.get_error().error_number != ENOENT &&
+                                  page.get_error().error_number != EBADMSG;
+    return;
+  }
+  const LogRange range = page->range;
+  // A page should end at its last index, and not at its size, which takes another read.
+  entries_per_page_ = std::max<uint64_t>(
+      (range.last.index - range.previous.index) * get_page_bytes() * 3 / 4 / page->entries.size(),
+      1);
+  slot.page = *std::move(page);
+  if (range.last.index < slot.last_index) {
+    const Slot remainder{range.last.index + 1, slot.last_index};
+    slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(slot_index) + 1, remainder);
+  }
+}
+
+void LogStream::start_read(Slot& slot) {
+  ReplicaMask sources = find_holders(slot.first_index) & ~slot.failed_sources;
+  if (sources == 0) {
+    slot.failed_round_count += slot.has_transient_failure ? 1 : kMaxTransientRounds;
+    slot.has_transient_failure = false;
+    slot.failed_sources = 0;
+    slot.retry_time = context_.now.monotonic + kRetryInterval;
+    return context_.wake_at(slot.retry_time);
+  }
+  const auto prefer_sources = [&](ReplicaMask preferred) {
+    if ((sources & preferred) != 0) sources &= preferred;
+  };
+  prefer_sources(get_mask(context_.self));
+  // A replica that lags has a busy or a slow disk.
+  prefer_sources(
+      context_.peers.select([](const Peer& peer) { return !peer.heartbeat.is_lagging; }));
+  // A single follower is in every commit's majority too, so the leader shares the load.
+  if (count_replicas(sources) > 2) prefer_sources(~get_mask(context_.get_leader()));
+
+  size_t least_pending_count = kMaxPageReadsPerReplica;
+  for_each_replica(sources, [&](ReplicaIndex replica) {
+    const size_t pending_count = context_.page_source.count_pending_reads(replica);
+    if (pending_count >= least_pending_count) return;
+    least_pending_count = pending_count;
+    slot.source = replica;
+  });
+  if (least_pending_count == kMaxPageReadsPerReplica) return;
+  slot.outcome = std::make_shared<std::optional<Result<LogPage>>>();
+  context_.page_source.read_page(
+      slot.source, {slot.first_index, slot.last_index, get_page_bytes()},
+      [outcome = slot.outcome](Result<LogPage> page) { *outcome = std::move(page); });
+}
+
+std::optional<LogPage> LogStream::pop_page() {
+  if (slots_.empty() || !slots_.front().page) return std::nullopt;
+  std::optional<LogPage> page = std::move(slots_.front().page);
+  slots_.pop_front();
+  // The next poll starts another read.
+  context_.wake_at(context_.now.monotonic);
+  return page;
+}
+
+bool LogStream::is_unavailable() const {
+  return !slots_.empty() && !slots_.front().page &&
+         slots_.front().failed_round_count >= kMaxTransientRounds;
+}
+
+}  // namespace cidrel

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "protocol/replica_context.h"
+
+namespace cidrel {
+
+// Reads consecutive pages of committed entries from the disks of several replicas at once. It asks
+// this replica's disk if that has the range, otherwise the followers, and the leader last.
+class LogStream {
+ public:
+  LogStream(ReplicaContext& context, LogIndex first_index)
+      : context_(context), end_index_(first_index) {}
+
+  // Collects the completed reads, and starts further ones through `last_index`.
+  void poll(LogIndex last_index);
+  std::optional<LogPage> pop_page();
+
+  // Whether no live replica could provide the next page. The stream keeps trying.
+  bool is_unavailable() const;
+  // An estimate, from the pages so far.
+  uint64_t get_entries_per_page() const { return entries_per_page_; }
+
+ private:
+  struct Slot {
+    LogIndex first_index;
+    LogIndex last_index;
+    std::optional<LogPage> page;
+    // Of the read in progress. Its completion may outlive the stream.
+    std::shared_ptr<std::optional<Result<LogPage>>> outcome;
+    ReplicaIndex source = 0;
+    ReplicaMask failed_sources = 0;  // In this round.
+    bool has_transient_failure = false;
+    uint32_t failed_round_count = 0;
+    MonotonicTime retry_time;
+  };
+
+  uint64_t get_page_bytes() const;
+  ReplicaMask find_holders(LogIndex index) const;
+  void collect_read(size_t slot_index);
+  void start_read(Slot& slot);
+
+  ReplicaContext& context_;
+  std::deque<Slot> slots_;
+  LogIndex end_index_;  // After the last slot.
+  uint64_t entries_per_page_ = 256;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/result.h"
+#include "protocol/log_page.h"
+
+namespace cidrel {
+
+// The committed entries in a replica's log segments, by log index; see docs/write-ahead-log.md.
+// Thread-safe. It may lack any range that the replica skipped by adopting a checkpoint.
+class StoredLog {
+ public:
+  static constexpr LogIndex kRetainNothing{UINT64_MAX};
+
+  virtual ~StoredLog() = default;
+
+  // Blocks. Returns at least the entry at `first_index`, none after `last_index`, and no further
+  // one once the page has `max_bytes`. It may end earlier. The page has been verified. The Error is
+  // ENOENT if the entry is not stored, and EBADMSG if it is damaged.
+  virtual Result<LogPage> read_page(LogIndex first_index, LogIndex last_index,
+                                    size_t max_bytes) const = 0;
+
+  // Each entry through this index that the running process has executed is on stable storage, and
+  // readable until it is trimmed. It trails the commit point by at most 20 ms and a flush.
+  LogIndex get_durable_index() const { return durable_index_; }
+  void set_durable_index(LogIndex index) { durable_index_ = index; }
+
+  // Keeps the entries from `index` on, however large they are. Entries after the published
+  // checkpoint are kept anyway. It is not durable: call it before the write-ahead log is opened.
+  void retain_from(LogIndex index) { retained_index_ = index; }
+  LogIndex get_retained_index() const { return retained_index_; }
+
+  // The disk space of the sealed segments that retain_from(`index`) keeps, padding included. A
+  // segment is sealed once a checkpoint covers all its entries.
+  virtual uint64_t count_sealed_bytes_from(LogIndex index) const = 0;
+  // The bytes that this process has flushed, padding included. Compared with the growth of the
+  // payloads, it tells how dense the log is.
+  virtual uint64_t get_flushed_bytes() const = 0;
+
+ private:
+  std::atomic<LogIndex> durable_index_;
+  std::atomic<LogIndex> retained_index_ = kRetainNothing;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,62 @@
+#include "replica/log_page_service.h"
+
+#include <algorithm>
+
+#include "base/background_task.h"
+#include "protocol/options.h"
+
+namespace cidrel {
+
+void LogPageService::register_methods(RpcRegistry& registry) {
+  registry.register_method(kReadLogPageMethod, [this](ByteView bytes) -> Result<Bytes> {
+    const auto request = decode_value<LogPageRequest>(bytes);
+    if (!request) return make_error("malformed request of {} bytes for a log page", bytes.size());
+    CIDREL_ASSIGN_OR_RETURN(const LogPage page, read_local_page(*request));
+    return encode_values(page);
+  });
+}
+
+Result<LogPage> LogPageService::read_local_page(const LogPageRequest& request) const {
+  return log_.read_page(request.first_index, request.last_index,
+                        std::min(request.max_bytes, kMaxLogPageBytes));
+}
+
+Result<LogPage> LogPageService::fetch_page(ReplicaIndex replica,
+                                           const LogPageRequest& request) const {
+  CIDREL_ASSIGN_OR_RETURN(const Bytes response,
+                          peers_.call(replica, kReadLogPageMethod, encode_values(request)));
+  std::optional<LogPage> page = decode_value<LogPage>(response);
+  if (!page || page->range.previous.index + 1 != request.first_index ||
+      page->range.last.index > request.last_index || page->entries.empty() ||
+      page->entries.size() > kMaxLogPageBytes + 2 * kMaxPayloadBytes || !page->decode_entries()) {
+    return make_system_error(EBADMSG, "replica {} sent an invalid page for the entries {} to {}",
+                             replica, request.first_index, request.last_index);
+  }
+  return *std::move(page);
+}
+
+void LogPageService::read_page(ReplicaIndex replica, const LogPageRequest& request,
+                               std::function<void(Result<LogPage>)> completion) {
+  Reader& reader = *std::ranges::min_element(readers_[replica], {}, &Reader::pending_count);
+  // The own log is read for execution, which must leave a slow disk to the log.
+  const TaskPriority priority = replica == self_ ? TaskPriority::kLookup : TaskPriority::kCatchUp;
+  if (!reader.runner) reader.runner = runner_factory_.create_runner("log-read", priority);
+  ++reader.pending_count;
+  submit_with_result(
+      *reader.runner,
+      [this, replica, request] {
+        return replica == self_ ? read_local_page(request) : fetch_page(replica, request);
+      },
+      [&reader, completion = std::move(completion)](Result<LogPage> page) {
+        --reader.pending_count;
+        completion(std::move(page));
+      });
+}
+
+size_t LogPageService::count_pending_reads(ReplicaIndex replica) const {
+  size_t count = 0;
+  for (const Reader& reader : readers_[replica]) count += reader.pending_count;
+  return count;
+}
+
+}  // namespace cidrel

@@ -1,0 +1,97 @@
+#include "wal/page_builder.h"
+
+#include <algorithm>
+
+namespace cidrel {
+namespace {
+
+// Beyond this, only the payloads of the first chunk are buffered.
+constexpr size_t kMaxBufferedBytes = size_t{8} << 20;
+
+}  // namespace
+
+PageBuilder::PageBuilder(const ChunkRecord& first_chunk, LogIndex first_index, LogIndex last_index,
+                         size_t max_bytes)
+    : first_chunk_sequence_(first_chunk.sequence),
+      first_index_(first_index),
+      last_index_(last_index),
+      max_bytes_(max_bytes) {
+  const DecodedWalRecord decoded =
+      decode_wal_record(first_chunk.bytes).value_or(DecodedWalRecord{});
+  if (const auto* record = std::get_if<PageRecord>(&decoded.record)) {
+    const LogPage page{record->range, Bytes(decoded.body)};
+    if (const auto entries = page.decode_entries()) add_entries(page.range, *entries);
+  } else if (const auto* index = std::get_if<IndexRecord>(&decoded.record)) {
+    first_range_ = index->range;
+    first_references_ = decode_entry_references(decoded.body).value_or(first_references_);
+    for (const auto& reference : first_references_) needed_sequences_.push_back(reference.sequence);
+    std::ranges::sort(needed_sequences_);
+  }
+  is_finished_ = needed_sequences_.empty();
+}
+
+void PageBuilder::handle_record(WalSequence sequence, ByteView record) {
+  if (is_finished_) return;
+  const std::optional<DecodedWalRecord> decoded = decode_wal_record(record);
+  if (!decoded) return;
+  if (const OrderKey* key = decoded->find_payload_key()) {
+    buffer_payload(sequence, *key, decoded->body);
+  }
+  if (!page_) {
+    if (sequence >= needed_sequences_.back()) {
+      add_referenced_entries(first_range_, first_references_);
+    }
+    return;
+  }
+  const std::optional<LogRange> range = decode_chunk_range(record);
+  if (!range || sequence <= first_chunk_sequence_) return;
+  const bool continues_page = std::holds_alternative<IndexRecord>(decoded->record) &&
+                              range->previous == page_->range.last &&
+                              get_epoch(range->view) == get_epoch(page_->range.view);
+  const auto references = continues_page ? decode_entry_references(decoded->body) : std::nullopt;
+  is_finished_ = !references;
+  if (references) add_referenced_entries(*range, *references);
+}
+
+void PageBuilder::buffer_payload(WalSequence sequence, const OrderKey& key, ByteView payload) {
+  if (payload_bytes_.size() > kMaxBufferedBytes &&
+      !std::ranges::binary_search(needed_sequences_, sequence)) {
+    return;
+  }
+  payloads_.push_back({sequence, key, payload_bytes_.size(), payload.size()});
+  payload_bytes_ += payload;
+}
+
+void PageBuilder::add_referenced_entries(const LogRange& range,
+                                         const std::vector<EntryReference>& references) {
+  std::vector<LogPageEntry> entries;
+  entries.reserve(references.size());
+  LogPoint point = range.previous;
+  for (const EntryReference& reference : references) {
+    const auto found =
+        std::ranges::lower_bound(payloads_, reference.sequence, {}, &BufferedPayload::sequence);
+    if (found == payloads_.end()) break;
+    const OrderKey key = reference.key.value_or(found->key);
+    if (found->sequence != reference.sequence || found->key.batch_id != key.batch_id) break;
+    point = extend_point(point, key);
+    entries.push_back({point, ByteView(payload_bytes_).substr(found->offset, found->size)});
+  }
+  is_finished_ = point != range.last;
+  if (!is_finished_) add_entries(range, entries);
+}
+
+void PageBuilder::add_entries(const LogRange& range, const std::vector<LogPageEntry>& entries) {
+  if (!page_) page_ = LogPage{{range.previous, range.previous, range.view}, {}};
+  page_->range.view = std::max(page_->range.view, range.view);
+  for (const LogPageEntry& entry : entries) {
+    if (entry.point.index < first_index_) {
+      page_->range.previous = page_->range.last = entry.point;
+      continue;
+    }
+    page_->append_entry(entry.point.key, entry.payload);
+    is_finished_ = entry.point.index >= last_index_ || page_->entries.size() >= max_bytes_;
+    if (is_finished_) return;
+  }
+}
+
+}  // namespace cidrel

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "protocol/wal_records.h"
+
+namespace cidrel {
+
+// An IndexRecord or a PageRecord, as it is stored.
+struct ChunkRecord {
+  WalSequence sequence;
+  Bytes bytes;
+};
+
+// Joins chunks with the records that they refer to, into one LogPage. It is given the chunk with
+// the first entry, and then the log's records from get_first_needed_sequence() on.
+class PageBuilder final : public WalReplayHandler {
+ public:
+  PageBuilder(const ChunkRecord& first_chunk, LogIndex first_index, LogIndex last_index,
+              size_t max_bytes);
+
+  WalSequence get_first_needed_sequence() const { return needed_sequences_.front(); }
+  bool has_entries() const { return page_.has_value(); }
+  bool is_finished() const { return is_finished_; }
+  // Returns nothing if the first chunk or one of its records is damaged or missing.
+  std::optional<LogPage> take_page() { return std::move(page_); }
+
+  void handle_record(WalSequence sequence, ByteView record) override;
+  void handle_gap() override {}
+
+ private:
+  struct BufferedPayload {
+    WalSequence sequence;
+    OrderKey key;
+    size_t offset = 0;  // In `payload_bytes_`.
+    size_t size = 0;
+  };
+
+  void buffer_payload(WalSequence sequence, const OrderKey& key, ByteView payload);
+  void add_referenced_entries(const LogRange& range, const std::vector<EntryReference>& references);
+  void add_entries(const LogRange& range, const std::vector<LogPageEntry>& entries);
+
+  const WalSequence first_chunk_sequence_;
+  const LogIndex first_index_;
+  const LogIndex last_index_;
+  const size_t max_bytes_;
+  LogRange first_range_;
+  std::vector<EntryReference> first_references_;
+  std::vector<WalSequence> needed_sequences_;  // Of `first_references_`, sorted.
+  std::vector<BufferedPayload> payloads_;
+  Bytes payload_bytes_;
+  std::optional<LogPage> page_;
+  bool is_finished_ = false;
+};
+
+}  // namespace cidrel
