@@ -70,7 +70,7 @@ class ArchiveReader::ObjectFile final : public File {
 ArchiveReader::ArchiveReader(const HistoryArchive& archive, TaskRunnerFactory* runner_factory)
     : archive_(archive), loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
   for (size_t index = 0; runner_factory != nullptr && index < kLoaderCount; ++index) {
-    loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kArchive);
+    loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kLookup);
   }
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kTakeoverRoundsPerReplica = 10;
 constexpr uint64_t kMaxObjectsPerRound = 64;
+// At this lag the archive's disk reads no longer pause.
+constexpr Duration kMaxLag = 5s;
 
 }  // namespace
 
@@ -38,12 +40,13 @@ bool Archiver::is_idle() const {
 bool Archiver::cancel_round() {
   if (!is_idle()) return false;
   round_ = {};
-  verified_position_ = {};
+  verified_position_ = sampled_position_ = {};
   rejection_.reset();
   return true;
 }
 
 MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Position last_position) {
+  update_backlog(now, durable_position);
   for (Worker& worker : workers_) {
     if (results_.size() >= round_.objects.size()) break;
     if (!worker.is_busy) start_task(worker);
@@ -52,8 +55,7 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   if (now < next_round_time_) return next_round_time_;
   if (!is_idle()) return kNever;
 
-  const Position archived_position =
-      std::max(verified_position_, catalog_.get_summary().archived_position);
+  const Position archived_position = get_archived_position();
   if (std::exchange(seen_archived_position_, archived_position) != archived_position ||
       archived_position >= last_position) {
     progress_time_ = now;
@@ -61,6 +63,21 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   const bool is_overdue = now - progress_time_ >= options_.archive_delay;
   start_round(is_overdue || rejection_ ? last_position : durable_position, last_position);
   return kNever;
+}
+
+Position Archiver::get_archived_position() const {
+  return std::max(verified_position_, catalog_.get_summary().archived_position);
+}
+
+// The lag is the time that a sampled position has taken from the disk to the archive.
+void Archiver::update_backlog(MonotonicTime now, Position durable_position) {
+  if (!sample_time_ ||
+      (is_idle() && now >= next_round_time_ && get_archived_position() >= sampled_position_)) {
+    previous_lag_ = now - sample_time_.value_or(now);
+    sampled_position_ = durable_position;
+    sample_time_ = now;
+  }
+  backlog_.set_amount(std::max(previous_lag_, now - *sample_time_).count(), kMaxLag.count());
 }
 
 void Archiver::start_round(Position due_position, Position last_position) {

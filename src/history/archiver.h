@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "disk/io_scheduler.h"
 #include "history/history_archive.h"
 #include "history/segment_catalog.h"
 
@@ -41,6 +42,8 @@ class Archiver {
     std::unique_ptr<TaskRunner> runner;
   };
 
+  Position get_archived_position() const;
+  void update_backlog(MonotonicTime now, Position durable_position);
   void start_round(Position due_position, Position last_position);
   // These three block, on the planner's thread.
   Result<Round> plan_round(Position due_position, Position last_position,
@@ -60,6 +63,11 @@ class Archiver {
   const uint64_t object_bytes_;
   const uint64_t takeover_round_count_;
   uint64_t waited_round_count_ = 0;  // Used by the planner's thread.
+
+  IoBacklog backlog_{catalog_.get_file_system().get_io_scheduler(), TaskPriority::kArchive};
+  Position sampled_position_;
+  std::optional<MonotonicTime> sample_time_;
+  Duration previous_lag_{};
 
   Round round_;
   // One for each started task: the position through which its object is now known to be archived.

@@ -6,7 +6,7 @@
 #include <sys/stat.h>
 
 #include <boost/asio/ip/tcp.hpp>
-#include <future>
+#include <thread>
 
 #include "disk/posix_file_system.h"
 #include "history/http_client.h"
@@ -146,7 +146,7 @@ TEST(HttpClientTest, TrustsTheFirstSystemBundleThatExists) {
   boost::asio::io_context context;
   boost::asio::ip::tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), 0});
   const auto send_request = [&](std::vector<std::string> system_ca_files) {
-    const auto server = std::async(std::launch::async, [&] {
+    const std::jthread server([&] {
       auto socket = acceptor.accept();
       const std::shared_ptr<SSL> session(SSL_new(tls_context.get()), SSL_free);
       SSL_set_fd(session.get(), socket.native_handle());
