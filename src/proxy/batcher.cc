@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/prefetch.h"
 #include "proxy/reply_renderer.h"
 
 namespace cidrel {
@@ -251,6 +252,9 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   const bool is_executed =
       outcome == BatchOutcome::kExecuted && encoded_replies_.size() == batch->command_count;
   if (outcome == BatchOutcome::kVoid) CIDREL_PROBE("proxy.void_batch");
+  for (const Request& request : batch->requests) {
+    if (request.connection != nullptr) prefetch_object(*request.connection);
+  }
   while (!batch->requests.empty()) {
     Request& request = batch->requests.front();
     if (const auto deferral =

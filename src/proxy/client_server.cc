@@ -5,6 +5,7 @@
 
 #include "base/background_task.h"
 #include "base/logging.h"
+#include "base/prefetch.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -241,10 +242,9 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
       kind == TransferKind::kRead ? kMinOffloadedReads : kMinOffloadedWrites;
   // A client that is queued again, for a bulk transfer, waits for the next iteration.
   size_t count = queue.size();
-  while (count >= min_group_size && transfer_pool_.get_idle_thread_count() > 0) {
-    const size_t group_count =
-        std::min(count / min_group_size, transfer_pool_.get_idle_thread_count());
-    const size_t remaining_count = count - count / group_count;
+  while (count >= min_group_size && transfer_pool_.has_free_group()) {
+    const size_t remaining_count = count < 3 * min_group_size ? 0 : count - 2 * min_group_size;
+    prefetch_clients(queue, count - remaining_count);
     for (; count > remaining_count && !transfer_pool_.is_group_full(); --count) {
       serve_client(queue, kind, true);
     }
@@ -254,6 +254,15 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
   for (; count > 0 && now_.monotonic < end_time; --count) {
     serve_client(queue, kind, false);
     now_ = runtime_.read_clock();
+  }
+}
+
+// With thousands of connections, cache misses take a third of this thread's time.
+void ClientServer::prefetch_clients(const std::deque<int>& queue, size_t count) const {
+  for (size_t index = 0; index < count; ++index) {
+    const Client* client = clients_[queue[index]].get();
+    if (client != nullptr && client->phase == Phase::kOpen)
+      core_.prefetch_connection(client->connection);
   }
 }
 

@@ -45,7 +45,8 @@ class ClientServer {
     kLinger,
   };
 
-  struct Client {
+  // The first cache line has all that a transfer uses.
+  struct alignas(64) Client {
     Client(Descriptor socket, const TlsContext& context, const SocketAddress& peer)
         : descriptor(socket.get()), stream(std::move(socket), context.get()), address(peer) {}
 
@@ -76,6 +77,7 @@ class ClientServer {
   void queue_write(Client& client);
   void queue_changed_connections();
   void serve_queue(std::deque<int>& queue, TransferKind kind);
+  void prefetch_clients(const std::deque<int>& queue, size_t count) const;
   // Serves the first client of `queue` at once, or in the pool's next group.
   void serve_client(std::deque<int>& queue, TransferKind kind, bool is_offloaded);
   void read_input(Client& client, bool is_offloaded);

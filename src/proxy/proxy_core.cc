@@ -1,6 +1,7 @@
 #include "proxy/proxy_core.h"
 
 #include "base/logging.h"
+#include "base/prefetch.h"
 #include "protocol/log_rpc.h"
 #include "protocol/submitter.h"
 #include "proxy/command_dispatcher.h"
@@ -175,6 +176,8 @@ ConnectionId ProxyCore::open_connection(std::string peer_address) {
 void ProxyCore::close_connection(ConnectionId id) {
   implementation_->connections.close_connection(get_connection(id));
 }
+
+void ProxyCore::prefetch_connection(ConnectionId id) const { prefetch_object(get_connection(id)); }
 
 size_t ProxyCore::get_input_capacity(ConnectionId id) const {
   const Connection& connection = get_connection(id);

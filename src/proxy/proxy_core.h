@@ -53,6 +53,9 @@ class ProxyCore {
   // Commands that were not yet submitted are dropped; submitted ones may still take effect.
   void close_connection(ConnectionId id);
 
+  // Starts loading the connection's state into the cache.
+  void prefetch_connection(ConnectionId id) const;
+
   // The most bytes that the owner should pass to handle_input() now. 0 is backpressure, and the
   // connection is reported as changed when it ends.
   size_t get_input_capacity(ConnectionId id) const;

@@ -1,74 +1,87 @@
 #include "proxy/transfer_pool.h"
 
+#include <algorithm>
 #include <array>
+
+#include "base/prefetch.h"
 
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxGroupJobs = 128;
+constexpr size_t kGroupsPerThread = 4;
+constexpr size_t kReadsPerWrite = 4;  // The ratio of their costs.
 constexpr size_t kMaxGroupBytes = size_t{256} << 10;
+constexpr size_t kPrefetchBytes = 768;
 constexpr size_t kMaxReadBytes = size_t{64} << 10;
 
 }  // namespace
 
 TransferPool::TransferPool(TaskRunnerFactory& runner_factory, size_t thread_count,
                            CompletionHandler handler)
-    : handler_(std::move(handler)), workers_(thread_count) {
+    : handler_(std::move(handler)),
+      groups_(thread_count * kGroupsPerThread),
+      workers_(thread_count) {
+  for (Group& group : groups_) free_groups_.push_back(&group);
   for (Worker& worker : workers_) {
     worker.runner = runner_factory.create_runner("client-io", TaskPriority::kLatencySensitive);
-    idle_workers_.push_back(&worker);
   }
 }
 
 bool TransferPool::is_group_full() const {
-  const Worker& worker = *idle_workers_.back();
-  return worker.jobs.size() == kMaxGroupJobs || worker.buffer.size() >= kMaxGroupBytes;
+  return free_groups_.back()->buffer.size() >= kMaxGroupBytes;
 }
 
 void TransferPool::add_read(TcpStream& stream, size_t max_size) {
-  idle_workers_.back()->jobs.push_back({&stream, stream.get_socket(), 0, max_size, {}});
+  free_groups_.back()->jobs.push_back({&stream, stream.get_socket(), 0, max_size, {}});
 }
 
 void TransferPool::add_write(TcpStream& stream, ByteView output) {
-  Worker& worker = *idle_workers_.back();
-  worker.jobs.push_back({&stream, stream.get_socket(), worker.buffer.size(), output.size(), {}});
-  worker.buffer.append(output);
+  Group& group = *free_groups_.back();
+  group.jobs.push_back({&stream, stream.get_socket(), group.buffer.size(), output.size(), {}});
+  group.buffer.append(output);
 }
 
 void TransferPool::start_group(TransferKind kind) {
-  Worker& worker = *idle_workers_.back();
-  if (worker.jobs.empty()) return;
-  idle_workers_.pop_back();
+  Group& group = *free_groups_.back();
+  if (group.jobs.empty()) return;
+  free_groups_.pop_back();
+  const size_t cost = group.jobs.size() * (kind == TransferKind::kRead ? 1 : kReadsPerWrite);
+  Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::pending_cost);
+  worker.pending_cost += cost;
   worker.runner->submit(
-      [&worker, kind] {
-        kind == TransferKind::kRead ? read_streams(worker) : write_streams(worker);
-      },
-      [this, &worker, kind] {
-        for (const Job& job : worker.jobs) {
+      [&group, kind] { kind == TransferKind::kRead ? read_streams(group) : write_streams(group); },
+      [this, &group, &worker, kind, cost] {
+        worker.pending_cost -= cost;
+        // Another core has written all of these.
+        for (const Job& job : group.jobs) prefetch_object(job);
+        for (const Job& job : group.jobs) prefetch_object(*job.stream);
+        for (const Job& job : group.jobs) {
+          if (kind == TransferKind::kRead)
+            prefetch_bytes(ByteView(group.buffer).substr(job.offset, kPrefetchBytes));
           handler_(job.socket, kind, job.transfer,
-                   ByteView(worker.buffer).substr(job.offset, job.transfer.size));
+                   ByteView(group.buffer).substr(job.offset, job.transfer.size));
         }
-        worker.jobs.clear();
-        worker.buffer.clear();
-        idle_workers_.push_back(&worker);
+        group.jobs.clear();
+        group.buffer.clear();
+        free_groups_.push_back(&group);
       });
 }
 
-void TransferPool::read_streams(Worker& worker) {
+void TransferPool::read_streams(Group& group) {
   std::array<char, kMaxReadBytes> input;
-  for (Job& job : worker.jobs) {
+  for (Job& job : group.jobs) {
     // A stream that is skipped stays readable, so its owner queues it again.
-    job.transfer = worker.buffer.size() >= kMaxGroupBytes
+    job.transfer = group.buffer.size() >= kMaxGroupBytes
                        ? Transfer{StreamState::kBlocked}
                        : job.stream->read({input.data(), std::min(job.size, input.size())});
-    job.offset = worker.buffer.size();
-    worker.buffer.append(input.data(), job.transfer.size);
+    job.offset = group.buffer.size();
+    group.buffer.append(input.data(), job.transfer.size);
   }
 }
 
-void TransferPool::write_streams(Worker& worker) {
-  for (Job& job : worker.jobs) {
-    job.transfer = job.stream->write(ByteView(worker.buffer).substr(job.offset, job.size));
+void TransferPool::write_streams(Group& group) {
+  for (Job& job : group.jobs) {
+    job.transfer = job.stream->write(ByteView(group.buffer).substr(job.offset, job.size));
   }
 }
 

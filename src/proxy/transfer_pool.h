@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <vector>
 
@@ -21,9 +20,10 @@ class TransferPool {
 
   TransferPool(TaskRunnerFactory& runner_factory, size_t thread_count, CompletionHandler handler);
 
-  size_t get_idle_thread_count() const { return idle_workers_.size(); }
+  // False while every thread has a backlog.
+  bool has_free_group() const { return !free_groups_.empty(); }
 
-  // These build a group, and need an idle thread. `stream` belongs to the pool until the completion
+  // These build a group, and need a free one. `stream` belongs to the pool until the completion
   // handler gets its socket.
   bool is_group_full() const;
   void add_read(TcpStream& stream, size_t max_size);
@@ -34,22 +34,26 @@ class TransferPool {
   struct Job {
     TcpStream* stream;
     int socket;
-    size_t offset;  // In the worker's buffer.
+    size_t offset;  // In the group's buffer.
     size_t size;
     Transfer transfer;
   };
-  struct Worker {
+  struct Group {
     std::vector<Job> jobs;
     Bytes buffer;
-    std::unique_ptr<TaskRunner> runner;  // Last, because its task uses the others.
+  };
+  struct Worker {
+    std::unique_ptr<TaskRunner> runner;
+    size_t pending_cost = 0;  // In reads.
   };
 
-  static void read_streams(Worker& worker);
-  static void write_streams(Worker& worker);
+  static void read_streams(Group& group);
+  static void write_streams(Group& group);
 
   CompletionHandler handler_;
-  std::vector<Worker*> idle_workers_;  // The last one gets the next group.
-  std::deque<Worker> workers_;
+  std::vector<Group> groups_;
+  std::vector<Group*> free_groups_;  // The last one is being built.
+  std::vector<Worker> workers_;      // Last, because their tasks use the groups.
 };
 
 }  // namespace cidrel
