@@ -172,12 +172,14 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
       is_segment && header_.kind == BatchKind::kNormal && !connection.stream.needs_new_id();
   bool has_capacity = true;
   bool is_last_deferrable = false;
-  for (uint64_t sequence = queue.front().stream_sequence;
+  const uint64_t first_sequence = queue.front().stream_sequence;
+  for (uint64_t sequence = first_sequence;
        !queue.empty() && queue.front().stream_sequence == sequence &&
        builder_.get_payload_size() < end_size;
        ++sequence) {
     Request& request = queue.front();
-    has_capacity = has_capacity_for(request);
+    // The check of the first request included the segment's header.
+    has_capacity = sequence == first_sequence || has_capacity_for(request);
     if (!has_capacity) break;
     request.state = Request::State::kSubmitted;
     request.is_in_stream = is_segment;

@@ -97,6 +97,24 @@ TEST_F(BatchingTest, DeepPipelinesLeaveRoomForOthersAndRespectThePayloadLimit) {
   }
 }
 
+TEST_F(BatchingTest, SegmentAtThePayloadLimitIsNeverEmpty) {
+  start_proxy();
+  std::array<ConnectionId, 4> ids;
+  for (ConnectionId& id : ids) id = connect_client();
+  // The fourth command goes from just fitting into the batch to not fitting.
+  for (size_t size = 65'480; size < 65'510; size += 2) {
+    for (const ConnectionId id : ids) {
+      send_command(id, {"LOG.APPEND", "a", Bytes(size, 'x')});
+      send_command(id, {"LOG.TAIL"});
+    }
+    scheduler_.run_for(10ms);
+  }
+  for (const ExecutedBatch& batch : get_application().batches) {
+    EXPECT_LE(batch.payload_size, kMaxPayloadBytes);
+    for (const StreamSegment& segment : batch.segments) EXPECT_GT(segment.command_count, 0u);
+  }
+}
+
 TEST_F(BatchingTest, HeaderCarriesThePositionTheTimeAndTheLackOfSpace) {
   start_proxy();
   const ConnectionId id = connect_client();
