@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import BINARY, REPOSITORY, Cluster, reserve_port_range, run_command
+from harness import BINARY, REPOSITORY, Cluster, reserve_port_range, run_command, wait_until
+from resp_client import RespClient, encode_command
 from traffic import RetryingTraffic
 
 pytestmark = pytest.mark.release_only
@@ -120,6 +121,13 @@ def test_key_value_example_runs_against_the_installed_library(create_cluster, tm
     assert send_second("KV.CAS", "request-3", "color", "red", "blue") == [3, b"ok"]
     assert send_second("KV.CAS", "request-4", "color", "red", "green") == [4, b"mismatch"]
     assert send_second("KV.SET", "request-5", "size", "x" * 4096) == [5, b"ok"]
+
+    cluster.stop_node("proxy-1")
+    run_command(BINARY, "cluster", "start-node", "--dir", cluster.directory, "proxy-1")
+    with RespClient(cluster.get_client_port(1)) as ledger_client:
+        ledger_client.send_bytes(encode_command("LEDGER.CREDIT", "credit-1", "color", 1))
+        wait_until(lambda: "has state machine key-value/1, but proxy-1 has ledger/"
+                   in cluster.get_node_status("proxy-1")["reason"])
 
     cluster.stop()
     result = run_command(BINARY, "replica", "--config", cluster.config_path, "--name", "replica-0",
