@@ -20,7 +20,7 @@ DiskMarks::DiskMarks(ReplicaContext& context)
 void DiskMarks::record_peer_mark(ReplicaIndex peer, DiskMark mark) {
   const DiskMark recorded = context_.metadata.get().peer_marks[peer];
   if (mark <= recorded) return;
-  context_.metadata.modify().peer_marks[peer] = mark;
+  context_.metadata.raise_peer_mark(peer, mark);
   // The first mark after the founding record exposes a disk that is formatted again by mistake.
   if (recorded <= DiskMark{0, WalSequence{1}}) next_persist_time_ = {};
 }
@@ -41,6 +41,9 @@ void DiskMarks::update() {
 }
 
 DiskMarks::Verdict DiskMarks::classify_own_disk() const {
+  // Otherwise a further restart would take an old disk for a newer one.
+  CIDREL_ASSERT(context_.wal.get_last_sequence() == start_mark_.sequence, "record {} after {}",
+                context_.wal.get_last_sequence(), start_mark_.sequence);
   const ReplicaMask answered = get_answered_peers(context_);
   const bool is_new = context_.metadata.get().is_newly_formatted;
   const ReplicaMask ahead = context_.peers.select([&](const Peer& peer) {
@@ -112,7 +115,7 @@ bool DiskMarks::is_leader_missing_commits() {
   // The echo proves that the heartbeat was sent after the observation.
   if (!leader.has_answered || !heartbeat.echo || heartbeat.echo->sent <= observation_.time ||
       !heartbeat.is_leading || heartbeat.view != view ||
-      get_epoch(context_.commit_view) != get_epoch(view)) {
+      get_epoch(context_.get_commit_view()) != get_epoch(view)) {
     return false;
   }
   const CommitObservation previous =

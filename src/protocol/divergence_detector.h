@@ -7,7 +7,7 @@ namespace cidrel {
 // Compares the application's state digests with those in the peers' heartbeats.
 class DivergenceDetector {
  public:
-  explicit DivergenceDetector(ReplicaContext& context) : context_(context) {}
+  explicit DivergenceDetector(const ReplicaContext& context) : context_(context) {}
 
   void compare_digest(ReplicaIndex peer, const Heartbeat& heartbeat) {
     // Replicas in different views may be on the two sides of an accepted loss.
@@ -31,7 +31,7 @@ class DivergenceDetector {
   LogIndex get_differing_index() const { return differing_index_; }
 
  private:
-  ReplicaContext& context_;
+  const ReplicaContext& context_;
   ReplicaMask differing_peers_ = 0;
   LogIndex differing_index_;
 };

@@ -53,7 +53,7 @@ void LogCompactor::index_entries() {
   const uint64_t unindexed_bytes = log.count_committed_bytes_after(log.get_indexed_index());
   if (unindexed_bytes >= std::min(kIndexIntervalBytes, context_.options.log_memory_bytes / 4) ||
       context_.is_due(index_due_time_)) {
-    log.index_committed_entries(context_.commit_view);
+    log.index_committed_entries(context_.get_commit_view());
     index_due_time_ = kNever;
   }
 }
@@ -66,13 +66,13 @@ void LogCompactor::release_wal(bool has_new_checkpoint, LogIndex final_index) {
       final_index >= context_.log.get_base_index()) {
     context_.execution.request_checkpoint();
   }
-  context_.log.index_committed_entries(context_.commit_view);
+  context_.log.index_committed_entries(context_.get_commit_view());
   const WalSequence floor = context_.log.raise_wal_floor(checkpoint_index_);
   if (!has_new_checkpoint && floor <= released_floor_ + 1) return;
 
   // The newest metadata record must survive the release.
   CIDREL_PROBE("protocol.wal_released");
-  context_.metadata.modify().checkpoint_index = checkpoint_index_;
+  context_.metadata.set_checkpoint_index(checkpoint_index_);
   pending_release_ = {context_.metadata.persist(), floor};
   released_floor_ = floor;
 }

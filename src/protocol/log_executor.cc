@@ -96,7 +96,7 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
     pipeline_.submit(log.get_point(index), entry.batch->payload,
                      needs_results(entry.key, is_leading));
   }
-  pipeline_.set_commit_point(log.get_commit_point(), context_.commit_view);
+  pipeline_.set_commit_point(log.get_commit_point(), context_.get_commit_view());
 }
 
 }  // namespace cidrel

@@ -26,7 +26,7 @@ bool LogInstaller::is_unverifiable() const {
   const LogIndex commit_point = context_.log.get_commit_point();
   const Heartbeat& source = context_.peers[fetcher_.get_source()].heartbeat;
   return commit_point.value > 0 &&
-         get_epoch(context_.commit_view) < get_epoch(context_.get_view()) &&
+         get_epoch(context_.get_commit_view()) < get_epoch(context_.get_view()) &&
          (commit_point < source.base_index || commit_point > target_index_);
 }
 
@@ -37,7 +37,7 @@ LogInstaller::Progress LogInstaller::poll() {
 
   ReplicaLog& log = context_.log;
   if (source_hash) {
-    context_.commit_view = context_.get_view();
+    context_.raise_commit_view(context_.get_view());
     for (int count = 0; fetcher_.get_next_index() <= target_index_; ++count) {
       if (count == kMaxEntriesPerPoll) {
         context_.wake_at(context_.now.monotonic);
@@ -59,12 +59,12 @@ LogInstaller::Progress LogInstaller::poll() {
 }
 
 void install_view(ReplicaContext& context, uint8_t designated_quorum) {
-  Metadata& metadata = context.metadata.modify();
-  metadata.last_normal_view = metadata.view;
-  metadata.designated_quorum = designated_quorum;
-  metadata.is_complete = true;
-  context.log.install_staged(metadata);
-  context.commit_view = metadata.view;
+  CIDREL_ASSERT(
+      context.state == ReplicaState::kViewChange || context.state == ReplicaState::kRecovering,
+      "view {}", context.get_view());
+  context.metadata.install_view(designated_quorum);
+  context.log.install_staged(context.metadata.get());
+  context.raise_commit_view(context.get_view());
 }
 
 void stage_own_entries(ReplicaContext& context, LogIndex last_index) {

@@ -2,7 +2,8 @@
 
 namespace cidrel {
 
-LogMembership::LogMembership(ReplicaContext& context) : context_(context) {
+LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
+    : context_(context), peers_(peers) {
   context.outbox.set_log_id(context.get_log_id());
   const Metadata& metadata = context.metadata.get();
   if (!metadata.is_newly_formatted || !metadata.is_complete) return;
@@ -118,7 +119,7 @@ void LogMembership::join_log(const LogLineage& lineage) {
   context_.metadata.set_lineage(lineage);
   context_.outbox.set_log_id(lineage.id);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    Peer& peer = context_.peers[replica];
+    Peer& peer = peers_[replica];
     peer.heartbeat = redact_heartbeat(peer.heartbeat);
     // The redacted answer lacked the peer's record of this disk.
     peer.has_answered = false;

@@ -21,7 +21,7 @@ class LogMembership {
     std::string conflict;
   };
 
-  explicit LogMembership(ReplicaContext& context);
+  LogMembership(ReplicaContext& context, PeerTable& peers);
 
   // Records the sender's lineage. Returns whether it has changed.
   bool note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
@@ -55,6 +55,7 @@ class LogMembership {
   uint32_t count_participants(LogId id) const;
 
   ReplicaContext& context_;
+  PeerTable& peers_;
   PerReplica<PeerLog> peer_logs_;
 };
 

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "protocol/log_lineage.h"
 #include "protocol/wal_records.h"
 
 namespace cidrel {
 
-// A replica's Metadata, and whether the write-ahead log has it.
+// A replica's Metadata, and whether the write-ahead log has it. A change reaches the log with the
+// next persist().
 class MetadataStore {
  public:
   MetadataStore(WriteAheadLog& wal, ReplicaIndex self, const Metadata& metadata, LogLineage lineage)
@@ -16,18 +18,39 @@ class MetadataStore {
   }
 
   const Metadata& get() const { return metadata_; }
-  // The change reaches the write-ahead log with the next persist().
-  Metadata& modify() {
-    is_dirty_ = true;
-    return metadata_;
+
+  // Only a recovery may go back to a lower view: it takes a new incarnation, which voids the
+  // replica's promises.
+  void set_view(View view) {
+    CIDREL_ASSERT(view >= metadata_.view || !metadata_.is_complete, "view {} after view {}", view,
+                  metadata_.view);
+    modify().view = view;
   }
+  // Makes the current view the last normal one, and the disk complete.
+  void install_view(uint8_t designated_quorum) {
+    CIDREL_ASSERT(metadata_.view >= metadata_.last_normal_view || !metadata_.is_complete,
+                  "view {}, last normal view {}", metadata_.view, metadata_.last_normal_view);
+    modify().last_normal_view = metadata_.view;
+    modify().designated_quorum = designated_quorum;
+    set_complete(true);
+  }
+  // Either verdict ends the state of a newly formatted disk.
+  void set_complete(bool is_complete) {
+    modify().is_complete = is_complete;
+    modify().is_newly_formatted = false;
+  }
+  void raise_peer_mark(ReplicaIndex peer, DiskMark mark) {
+    CIDREL_ASSERT(peer != self_ && mark > metadata_.peer_marks[peer], "replica {}, mark {}.{}",
+                  peer, mark.incarnation, mark.sequence);
+    modify().peer_marks[peer] = mark;
+  }
+  void set_checkpoint_index(LogIndex index) { modify().checkpoint_index = index; }
   // It is stored as the payload of each metadata record.
   const LogLineage& get_lineage() const { return lineage_; }
   void set_lineage(LogLineage lineage) {
     is_dirty_ = true;
     lineage_ = std::move(lineage);
   }
-  bool is_dirty() const { return is_dirty_; }
   // Returns the sequence of the record that has the current metadata.
   WalSequence persist() {
     if (std::exchange(is_dirty_, false)) {
@@ -53,6 +76,7 @@ class MetadataStore {
   }
   // For an incomplete disk only: the replica must not vote before take_new_incarnation().
   void adopt_reported_incarnation() {
+    CIDREL_ASSERT(!metadata_.is_complete, "incarnation {}", get_incarnation());
     if (is_incarnation_superseded()) set_incarnation(highest_reported_incarnation_);
   }
   // After an accepted loss, only an absent replica may remember this one's incarnations. So each
@@ -68,7 +92,13 @@ class MetadataStore {
   Hash128 compute_vote_hash(Hash128 log_hash) const { return log_hash + vector_hash_; }
 
  private:
+  Metadata& modify() {
+    is_dirty_ = true;
+    return metadata_;
+  }
   void set_incarnation(uint32_t incarnation) {
+    CIDREL_ASSERT(incarnation > get_incarnation(), "incarnation {} after {}", incarnation,
+                  get_incarnation());
     modify().incarnations.values[self_] = incarnation;
     refresh_vector_hash();
   }

@@ -11,9 +11,7 @@ constexpr Duration kRequestInterval = 5ms;
 
 Recovery::Recovery(ReplicaContext& context, uint64_t attempt)
     : context_(context), nonce_(compute_checksum(encode_values(context.boot_nonce, attempt))) {
-  Metadata& metadata = context_.metadata.modify();
-  metadata.is_complete = false;
-  metadata.is_newly_formatted = false;
+  context_.metadata.set_complete(false);
   context_.metadata.persist();
 }
 
@@ -80,6 +78,8 @@ LogInstaller::Progress Recovery::poll() {
     return LogInstaller::Progress::kFetching;
   }
 
+  CIDREL_ASSERT(phase_ == Phase::kRecordingNew && !metadata.is_incarnation_superseded(),
+                "incarnation {}", metadata.get_incarnation());
   const LogInstaller::Progress progress = installer_->poll();
   if (progress == LogInstaller::Progress::kStaged) {
     install_view(context_, installer_->get_designated_quorum());
@@ -108,8 +108,9 @@ void Recovery::start_copy_if_leader_replied(View view) {
   const ReplicaIndex leader = context_.quorums.get_leader(view);
   const std::optional<RecoveryReply>& reply = replies_[leader];
   // A view below the one of the commit point would have a leader that lacks committed entries.
-  if (!reply || reply->view != view || !reply->is_leading || view < context_.commit_view) return;
-  context_.metadata.modify().view = view;
+  if (!reply || reply->view != view || !reply->is_leading || view < context_.get_commit_view())
+    return;
+  context_.metadata.set_view(view);
   installer_.emplace(context_, leader, reply->last_index);
 }
 

@@ -19,8 +19,11 @@ constexpr Duration kLeaderOverdueDelay = 2ms;
 Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options,
                  RestoredReplica restored, MessageSender& sender, WriteAheadLog& wal,
                  LogPageSource& page_source, StorageClient& execution, ClockReading now)
-    : context_(identity, options, std::move(restored), sender, wal, page_source, execution, now),
-      membership_(context_),
+    : inputs_{now, PeerTable(Quorums(identity.replica_count).get_all_replicas() &
+                             ~get_mask(identity.index))},
+      context_(identity, options, inputs_, std::move(restored), sender, wal, page_source,
+               execution),
+      membership_(context_, inputs_.peers),
       proxies_(context_),
       executor_(context_, proxies_),
       compactor_(context_),
@@ -40,7 +43,7 @@ MonotonicTime Replica::poll(ClockReading now) {
     context_.execution.send_requests(now.monotonic, false);
     return now.monotonic + kBusyTickInterval;
   }
-  context_.now = now;
+  inputs_.now = now;
   context_.wake_time = kNever;
   executor_.collect_results(leader_.has_value());
   if (now.monotonic >= next_tick_time_) tick();
@@ -70,10 +73,7 @@ void Replica::poll_role() {
   if (view_change_) {
     const ViewChange::Progress progress = view_change_->poll();
     if (progress == ViewChange::Progress::kLead) {
-      end_role(ReplicaState::kNormal);
-      leader_.emplace(context_, proxies_, executor_);
-      log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", context_.get_view(),
-                context_.log.get_sync_point());
+      start_leading();
     } else if (progress == ViewChange::Progress::kFollow) {
       resume_from_metadata();
     } else if (progress == ViewChange::Progress::kContradiction) {
@@ -186,6 +186,9 @@ bool Replica::is_lagging() const {
 }
 
 void Replica::end_role(ReplicaState next_state) {
+  CIDREL_ASSERT(
+      context_.state != ReplicaState::kDiverged && next_state != ReplicaState::kRestarting,
+      "state {} after state {}", static_cast<int>(next_state), static_cast<int>(context_.state));
   catch_up_.cancel();
   leader_.reset();
   follower_.reset();
@@ -193,7 +196,7 @@ void Replica::end_role(ReplicaState next_state) {
   recovery_.reset();
   proxies_.reset_view();
   leadership_.note_role_end();
-  context_.state = next_state;
+  inputs_.state = next_state;
   needs_heartbeat_round_ = true;
   next_tick_time_ = context_.now.monotonic;
 }
@@ -210,7 +213,7 @@ void Replica::finish_restart() {
     return start_recovery("the data directory is a copy");
   }
   const bool is_founding = context_.metadata.get().is_newly_formatted;
-  context_.metadata.modify().is_newly_formatted = false;
+  context_.metadata.set_complete(true);
   context_.metadata.persist();
   if (is_founding && context_.get_leader() == context_.self) {
     end_role(ReplicaState::kViewChange);
@@ -222,8 +225,31 @@ void Replica::finish_restart() {
   }
 }
 
+void Replica::start_leading() {
+  const Metadata& metadata = context_.metadata.get();
+  const ReplicaLog& log = context_.log;
+  CIDREL_ASSERT(
+      context_.get_leader() == context_.self && metadata.last_normal_view == metadata.view,
+      "view {}, last normal view {}", metadata.view, metadata.last_normal_view);
+  CIDREL_ASSERT(log.get_sync_point() == log.get_last_index(), "sync point {}, last index {}",
+                log.get_sync_point(), log.get_last_index());
+  // It must intersect every majority, and a fast commit needs the leader's result.
+  const ReplicaMask quorum = metadata.designated_quorum;
+  CIDREL_ASSERT(quorum == 0 || (contains_replica(quorum, context_.self) &&
+                                count_replicas(quorum) == context_.quorums.get_majority()),
+                "designated quorum {:b}", quorum);
+  end_role(ReplicaState::kNormal);
+  leader_.emplace(context_, proxies_, executor_);
+  log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", metadata.view,
+            log.get_sync_point());
+}
+
 void Replica::resume_from_metadata() {
   const Metadata& metadata = context_.metadata.get();
+  CIDREL_ASSERT(metadata.is_complete && !metadata.is_newly_formatted, "view {}", metadata.view);
+  // The leader of an earlier view may lack committed entries.
+  CIDREL_ASSERT(context_.get_commit_view() <= metadata.view, "commit view {}, view {}",
+                context_.get_commit_view(), metadata.view);
   if (metadata.view != metadata.last_normal_view) {
     end_role(ReplicaState::kViewChange);
     view_change_.emplace(context_);
@@ -243,7 +269,7 @@ void Replica::start_view_change(View view) {
   log_event(LogLevel::kInfo, "view_change", "changing from view {} to view {}, led by replica {}",
             context_.get_view(), view, context_.quorums.get_leader(view));
   ++context_.counters.view_changes;
-  context_.metadata.modify().view = view;
+  context_.metadata.set_view(view);
   resume_from_metadata();
 }
 
@@ -316,7 +342,7 @@ void Replica::poll_catch_up() {
   }
   // Only the parts of a role that hold log indexes start over. The failure detector goes on, and a
   // recovery keeps its incarnation.
-  context_.commit_view = std::max(context_.commit_view, page->range.view);
+  context_.raise_commit_view(page->range.view);
   context_.metadata.persist();
   append_page();
   if (follower_) follower_.emplace(context_, proxies_);
@@ -327,12 +353,12 @@ void Replica::poll_catch_up() {
 void Replica::restart_role(View commit_view, const std::function<void()>& change_log) {
   const bool was_recovering = recovery_.has_value();
   end_role(context_.state);
-  context_.commit_view = std::max(context_.commit_view, commit_view);
+  context_.raise_commit_view(commit_view);
   // The prefix need not be in the log of an earlier view's leader, so the replica must leave that
   // view before its disk has a sync marker for the prefix.
-  if (commit_view > context_.get_view()) context_.metadata.modify().view = commit_view;
+  if (commit_view > context_.get_view()) context_.metadata.set_view(commit_view);
   context_.metadata.persist();
-  context_.log.index_committed_entries(context_.commit_view);
+  context_.log.index_committed_entries(context_.get_commit_view());
   change_log();
   if (was_recovering) {
     recovery_.emplace(context_, ++recovery_count_);
@@ -374,7 +400,7 @@ void Replica::extend_incomplete_log(const LogFragments& fragments, LogIndex read
 
 void Replica::discard_abandoned_state() {
   // Only the operator gives up committed entries.
-  if (get_epoch(context_.commit_view) >= get_epoch(context_.get_view())) {
+  if (get_epoch(context_.get_commit_view()) >= get_epoch(context_.get_view())) {
     return stop_on_contradiction(fmt::format(
         "the committed entries through index {} are not in the log of view {}, so other replicas "
         "were started from old disks, and this one may have the only copy of acknowledged writes",
@@ -392,17 +418,17 @@ void Replica::discard_abandoned_state() {
   } else {
     start_recovery("the state has been discarded");
   }
-  context_.metadata.modify().checkpoint_index = {};
+  context_.metadata.set_checkpoint_index({});
   context_.metadata.persist();
   context_.log.clear();
   context_.execution.discard_state();
-  context_.commit_view = {};
+  context_.clear_commit_view();
   compactor_.update({});
   if (stays_complete) resume_from_metadata();
 }
 
 Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor) {
-  context_.now = now;
+  inputs_.now = now;
   if (!leader_) return make_error("replica {} is not the leader", context_.self);
   if (successor == context_.self) return {};
   const ReplicaMask candidates = successor ? get_mask(*successor) : context_.peers.get_all();

@@ -96,6 +96,7 @@ class Replica {
 
   void end_role(ReplicaState next_state);
   void finish_restart();
+  void start_leading();
   // Resumes as a follower or in a view change, whichever the metadata says.
   void resume_from_metadata();
   void join_view_if_later(View view);
@@ -113,6 +114,7 @@ class Replica {
   // Stops taking part, and keeps the disk, which may hold the last copy of some writes.
   void stop_on_contradiction(std::string reason);
 
+  ReplicaInputs inputs_;
   ReplicaContext context_;
   LogMembership membership_;
   ProxyTable proxies_;

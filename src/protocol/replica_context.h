@@ -48,18 +48,31 @@ struct ReplicaCounters {
   Histogram payload_wait;
 };
 
-// The state that outlives a replica's roles, and that all parts of the replica share.
+// What Replica alone changes. Its parts read it through ReplicaContext.
+struct ReplicaInputs {
+  ClockReading now;  // Of the message or the poll being handled.
+  PeerTable peers;
+  ReplicaState state = ReplicaState::kRestarting;
+  SubmitPolicy last_policy;  // The newest that any leader has announced.
+};
+
+// The state that outlives a replica's roles. Each group of fields names who may change it. A part
+// that only observes takes a const reference.
 struct ReplicaContext {
   ReplicaContext(const ReplicaIdentity& replica_identity, const ProtocolOptions& protocol_options,
-                 RestoredReplica restored, MessageSender& sender, WriteAheadLog& write_ahead_log,
-                 LogPageSource& log_page_source, StorageClient& storage_client,
-                 ClockReading start_time)
+                 const ReplicaInputs& inputs, RestoredReplica restored, MessageSender& sender,
+                 WriteAheadLog& write_ahead_log, LogPageSource& log_page_source,
+                 StorageClient& storage_client)
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
         control_fingerprint(replica_identity.control_fingerprint),
         disk_trust(replica_identity.disk_trust),
         quorums(replica_identity.replica_count),
         options(protocol_options),
+        now(inputs.now),
+        peers(inputs.peers),
+        state(inputs.state),
+        last_policy(inputs.last_policy),
         outbox(sender),
         wal(write_ahead_log),
         page_source(log_page_source),
@@ -70,14 +83,20 @@ struct ReplicaContext {
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
         metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{})),
-        peers(quorums.get_all_replicas() & ~get_mask(self)),
-        commit_view(restored.commit_view),
-        now(start_time) {}
+        commit_view_(restored.commit_view) {}
 
   View get_view() const { return metadata.get().view; }
   LogId get_log_id() const { return metadata.get_lineage().id; }
   ReplicaIndex get_leader() const { return quorums.get_leader(get_view()); }
   ClusterTime get_cluster_time() const { return clock.get_time(now); }
+
+  // A view in which the commit point was known to be committed.
+  View get_commit_view() const { return commit_view_; }
+  void raise_commit_view(View view) { commit_view_ = std::max(commit_view_, view); }
+  void clear_commit_view() {
+    CIDREL_ASSERT(log.get_commit_point().value == 0, "commit point {}", log.get_commit_point());
+    commit_view_ = {};
+  }
 
   // Makes the current poll ask for another one by `time`.
   void wake_at(MonotonicTime time) { wake_time = std::min(wake_time, time); }
@@ -94,28 +113,43 @@ struct ReplicaContext {
   const DiskTrust disk_trust;  // At the start of the process.
   const Quorums quorums;
   const ProtocolOptions options;
+
+  // Replica.
+  const ClockReading& now;
+  const PeerTable& peers;
+  const ReplicaState& state;
+  const SubmitPolicy& last_policy;
+
+  // Any part. These only collect output, and no vote depends on them.
+  MonotonicTime wake_time = kNever;
+  ReplicaCounters counters;
   MessageOutbox outbox;
+
+  // `log` and `metadata` append, and LogCompactor releases.
   WriteAheadLog& wal;
   LogPageSource& page_source;
+  // LogExecutor submits entries, and Replica replaces the state. Others only make requests.
   StorageClient& execution;
+
+  // Whoever receives a payload adds it, and Replica expires it.
   std::unique_ptr<BatchPool> pool;
   LateBuffer late_buffer;
   LateBuffer fetched_buffer;  // Apart, or fetched payloads would stay behind a backlog.
+
+  // The current role, or Replica between roles. LogCompactor trims, and DiskMarks adds marks.
   ReplicaLog log;
-  LogAdmission admission{wal};
   MetadataStore metadata;
-  PeerTable peers;
   ClusterClock clock;
-  SubmitPolicy last_policy;                            // The newest that any leader has announced.
-  std::optional<MonotonicTime> last_key_request_time;  // A sign of lost or delayed syncs.
-  ReplicaState state = ReplicaState::kRestarting;
-  View commit_view;  // A view in which the commit point was known to be committed.
-  // The replica whose log is being copied has the entries through this index on disk only.
+
+  LogAdmission admission{wal};  // Replica.
+  // answer_key_request(). It is a sign of lost or delayed syncs.
+  std::optional<MonotonicTime> last_key_request_time;
+  // LogFetcher sets it to the index that only the peers' disks reach, and CatchUp clears it.
   LogIndex catch_up_index;
-  MonotonicTime next_transfer_request_time;
-  ClockReading now;  // Of the message or the poll being handled.
-  MonotonicTime wake_time = kNever;
-  ReplicaCounters counters;
+  MonotonicTime next_transfer_request_time;  // request_state_transfer().
+
+ private:
+  View commit_view_;
 };
 
 }  // namespace cidrel

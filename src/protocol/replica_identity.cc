@@ -9,7 +9,7 @@ namespace cidrel {
 LogId Replica::get_stored_log_id() const {
   const bool is_verified = context_.state != ReplicaState::kDiverged &&
                            !context_.execution.is_discarding() &&
-                           get_epoch(context_.commit_view) == get_epoch(context_.get_view());
+                           get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
   return is_verified ? context_.get_log_id() : LogId{};
 }
 
@@ -35,7 +35,7 @@ void Replica::update_membership() {
   const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
   // It has voted for nothing in a later epoch. A restart goes on to check that its disk is not old.
   if (is_later_epoch && is_participating()) return start_view_change(majority->view);
-  if (is_later_epoch) context_.metadata.modify().view = majority->view;
+  if (is_later_epoch) context_.metadata.set_view(majority->view);
   if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
   }
@@ -44,7 +44,7 @@ void Replica::update_membership() {
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
     return make_error("replica {} is discarding its state; try again", context_.self);
-  context_.now = now;
+  inputs_.now = now;
   const Metadata& metadata = context_.metadata.get();
   const LogId log_id = context_.get_log_id();
   // The replica may have followed a majority that got the command first.
@@ -65,8 +65,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
             format_log_id(plan.lineage.id), plan.view);
   if (!has_joined) membership_.join_log(plan.lineage);
   if (!is_participating()) context_.metadata.take_new_incarnation(get_epoch(plan.view));
-  context_.metadata.modify().is_complete = true;
-  context_.metadata.modify().is_newly_formatted = false;
+  context_.metadata.set_complete(true);
   start_view_change(plan.view);
   if (context_.get_leader() == context_.self) view_change_->start_with_own_log();
   return {};

@@ -17,7 +17,7 @@ constexpr Duration kMaxRoundTrip = 10s;
 
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
   if (context_.execution.is_discarding()) return;
-  context_.now = now;
+  inputs_.now = now;
   current_message_ = message;
   LogId log_id;
   const std::optional<Message> decoded = decode_message(message, &log_id);
@@ -115,7 +115,7 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
 }
 
 void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
-  Peer& peer = context_.peers[source];
+  Peer& peer = inputs_.peers[source];
   const bool is_same_process =
       peer.last_receive_time && heartbeat.boot_nonce == peer.heartbeat.boot_nonce;
   const MonotonicTime now = context_.now.monotonic;
@@ -140,7 +140,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   const bool is_from_leader =
       source == context_.get_leader() && heartbeat.view == context_.get_view();
   if (is_from_leader && peer.is_participating()) leader_timer_.note_message();
-  if (is_from_leader && heartbeat.is_leading) context_.last_policy = heartbeat.policy;
+  if (is_from_leader && heartbeat.is_leading) inputs_.last_policy = heartbeat.policy;
   // An echo from before a pause would count it as a round trip, and delay the next view change.
   detect_own_pause();
   if (peer.has_answered && heartbeat.echo && heartbeat.echo->sent >= resume_time_) {
@@ -173,7 +173,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                           [&](const Peer& peer) { return peer.is_alive(now); }),
                       .base_index = context_.log.get_base_index(),
                       .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
-                      .commit_view = context_.commit_view,
+                      .commit_view = context_.get_commit_view(),
                       .checkpoint_index = compactor_.get_checkpoint_index(),
                       .stored_index = context_.log.get_stored_index(),
                       .commit_position = context_.execution.get_commit_position(),

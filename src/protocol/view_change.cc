@@ -31,6 +31,10 @@ ViewChange::ViewChange(ReplicaContext& context)
 }
 
 void ViewChange::start_with_own_log() {
+  const Metadata& metadata = context_.metadata.get();
+  CIDREL_ASSERT(
+      context_.get_leader() == context_.self && (metadata.view == View{} || !is_in_epoch()),
+      "view {}, last normal view {}", metadata.view, metadata.last_normal_view);
   stage_own_entries(context_, context_.log.get_last_index());
   // Founders follow the first view without installing it, and so assume the super-quorum.
   install_view(context_, 0);
@@ -41,6 +45,8 @@ void ViewChange::start_with_own_log() {
 ViewChangeLog ViewChange::describe_log() const {
   const ReplicaLog& log = context_.log;
   const Metadata& metadata = context_.metadata.get();
+  // A restart would add a batch of the early buffer to the described log.
+  CIDREL_ASSERT(metadata.is_complete && !log.get_next_deadline(), "view {}", metadata.view);
   return {.view = metadata.view,
           .last_normal_view = metadata.last_normal_view,
           .commit_point = log.get_commit_point(),
@@ -255,6 +261,7 @@ bool ViewChange::fetch_suffix_keys() {
 }
 
 void ViewChange::choose_suffix() {
+  CIDREL_ASSERT(rebuild_->threshold > 0, "view {}", context_.get_view());
   auto& keys = rebuild_->suffix_keys;
   std::ranges::stable_sort(keys);
   const OrderKey last_prefix_key = context_.log.get_last_staged_point().key;

@@ -13,6 +13,10 @@ Voter::Voter(ReplicaContext& context, ProxyTable& proxies)
       proxies_(proxies),
       first_barrier_(context.wal.get_last_sequence()),
       first_sync_point_(context.log.get_sync_point()) {
+  const Metadata& metadata = context.metadata.get();
+  CIDREL_ASSERT(context.state == ReplicaState::kNormal && metadata.is_complete &&
+                    metadata.view == metadata.last_normal_view,
+                "view {}, last normal view {}", metadata.view, metadata.last_normal_view);
   acknowledge_sync_point();
 }
 
@@ -25,6 +29,9 @@ void Voter::vote(LogIndex index) {
 void Voter::acknowledge_sync_point() {
   const WalSequence barrier = std::max(first_barrier_, context_.log.write_sync_marker());
   const LogIndex sync_point = context_.log.get_sync_point();
+  // Within a view, an acknowledgement is never taken back.
+  CIDREL_ASSERT(sync_point >= durable_sync_point_, "sync point {} after {}", sync_point,
+                durable_sync_point_);
   if (std::exchange(marked_sync_point_, sync_point) != sync_point) {
     acknowledgements_.push_back({barrier, sync_point});
   }
