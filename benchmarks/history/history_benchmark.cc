@@ -88,7 +88,7 @@ void run_benchmark(const std::string& directory, uint64_t entry_count, bool has_
     for (const uint64_t end = std::min(position + 100, entry_count);
          position < end && history->has_capacity();) {
       const auto& [command, reply] = samples[++position % samples.size()];
-      history->append({position}, {static_cast<int64_t>(3 * position), command, reply});
+      history->append({position}, {static_cast<int64_t>(3 * position), command, reply}, {});
     }
     if (position == entry_count) history->request_sync();
     const MonotonicTime now(iteration_start.time_since_epoch());

@@ -4,6 +4,7 @@
 #include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
 #include "storage/replicated_storage.h"
+#include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
 
 namespace cidrel {
@@ -28,7 +29,9 @@ std::string StoredState::get_checkpoint_directory() const {
 }
 
 Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
-  return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName));
+  CIDREL_ASSIGN_OR_RETURN(const auto log,
+                          SegmentedLog::open(file_system, join_path(directory, kWalDirectoryName)));
+  return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName), log);
 }
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory) {

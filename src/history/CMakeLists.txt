@@ -1,1 +1,1 @@
-cidrel_add_library(history cidrel_disk archive::zstd OpenSSL::SSL)
+cidrel_add_library(history cidrel_disk cidrel_protocol archive::zstd OpenSSL::SSL)

@@ -9,20 +9,16 @@
 #include "history/guarded_store.h"
 #include "history/history_repair.h"
 #include "history/history_retention.h"
-#include "history/recent_entries.h"
+#include "history/history_writer.h"
 #include "history/staging_download.h"
 
 namespace cidrel {
 namespace {
 
 constexpr uint64_t kMaxUnwrittenSegments = 3;
-// Paused execution resumes after each step, so this bounds the commit gap under overload.
-constexpr uint64_t kMaxWriteStepBytes = uint64_t{2} << 20;
 constexpr Duration kStoreRetryTimeout = 2s;
 constexpr uint64_t kMinSegmentsPerRetention = 4;
 constexpr uint64_t kScrubBytesPerSecond = uint64_t{16} << 20;
-// The writer must outpace the highest commit rate, so its pauses only separate the chunks.
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{2} << 30;
 
 HistoryOptions fit_segments_to_retention(HistoryOptions options) {
   if (options.retention_bytes > 0) {
@@ -51,17 +47,15 @@ class OpenHistory final : public History {
  public:
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
               Position checkpoint_position)
-      : max_recent_bytes_(kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
-        options_(fit_segments_to_retention(options)),
-        catalog_(environment.file_system, environment.directory),
+      : options_(fit_segments_to_retention(options)),
+        catalog_(environment.file_system, environment.directory, environment.stored_log),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
-        orphan_removal_position_(checkpoint_position + 1),
         repair_(catalog_, get_source(), environment.peers, list_peers(environment), options_),
         staging_(catalog_, repair_, environment.staging_directory, options_),
-        write_job_(environment.runner_factory, "history-write", "history_write_failed", {},
-                   options_.retry_interval),
+        writer_(recent_, catalog_, environment.stored_log, environment.runner_factory, options_,
+                kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
         // Staged entries are unreadable until this job has promoted them.
         repair_job_(environment.runner_factory, "history-repair", "history_repair_failed",
                     options_.retry_interval, options_.retry_interval,
@@ -85,15 +79,16 @@ class OpenHistory final : public History {
                              options_.block_bytes);
   }
 
-  void append(Position position, const HistoryEntry& entry) override {
+  void append(Position position, const HistoryEntry& entry,
+              const CommandLocation& location) override {
     CIDREL_ASSERT(position == get_last_position() + 1, "position {} after {}", position,
                   get_last_position());
-    recent_.append(entry);
+    recent_.append(entry, writer_.needs_locations() ? &location : nullptr);
   }
 
   Position get_last_position() const override { return recent_.get_last_position(); }
-  bool has_capacity() const override { return get_unwritten_bytes() < max_recent_bytes_; }
-  uint64_t get_written_segment_count() const override { return written_segment_count_; }
+  bool has_capacity() const override { return writer_.has_capacity(); }
+  uint64_t get_written_segment_count() const override { return writer_.get_segment_count(); }
   void request_sync() override { recent_.end_segment(); }
 
   Position get_durable_position() const override {
@@ -103,6 +98,7 @@ class OpenHistory final : public History {
 
   Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) override {
     if (!download_.has_attempt(position, epoch)) {
+      writer_.forbid_references_through(position);
       download_.start({get_last_position() + 1, position}, epoch, source);
       if (get_durable_position() < position) request_sync();
     }
@@ -120,6 +116,7 @@ class OpenHistory final : public History {
   void skip_to(Position position) override {
     CIDREL_ASSERT(position >= get_last_position(), "position {} before {}", position,
                   get_last_position());
+    writer_.forbid_references_through(position);
     recent_.set_last_position(position);
     repair_job_.skip_pause();
   }
@@ -129,7 +126,7 @@ class OpenHistory final : public History {
     cancel_staging();
     recent_.set_last_position({});
     recent_.drop_oldest_chunks(recent_.get_chunks().size());
-    written_chunk_count_ = written_bytes_ = 0;
+    writer_.begin_discard();
     discard_callbacks_.push_back(std::move(on_durable));
   }
 
@@ -145,7 +142,8 @@ class OpenHistory final : public History {
       if (due_time > now) wake_time = std::min(wake_time, due_time);
       return due_time <= now;
     };
-    if (has_unwritten_chunk() && is_due(write_job_)) start_write();
+    CIDREL_ASSIGN_OR_RETURN(const MonotonicTime write_time, writer_.poll(now));
+    wake_time = std::min(wake_time, write_time);
     if (is_due(repair_job_)) {
       repair_job_.start_step([this, position = get_durable_position()](TaskRunner& runner) {
         return run_repair_step(position, runner);
@@ -156,9 +154,9 @@ class OpenHistory final : public History {
           std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
       archive_reader_->expire_outcomes(now);
     }
-    if (options_.retention_bytes > 0 && is_due(retention_job_)) {
+    if (is_due(retention_job_)) {
       retention_job_.start_step([this](TaskRunner& runner) {
-        return trim_oldest_segment(catalog_, options_, archive_ != nullptr, runner);
+        return run_retention_step(catalog_, options_, archive_ != nullptr, runner);
       });
     }
     if (is_due(scrub_job_)) {
@@ -172,7 +170,8 @@ class OpenHistory final : public History {
     HistoryReadRequest bounded = request;
     bounded.max_count = std::min<uint64_t>(request.max_count,
                                            PositionRange{request.from, last_position}.get_count());
-    Result<HistoryPage> page = bounded.max_count == 0 ? HistoryPage{} : read_committed(bounded);
+    Result<HistoryPage> page =
+        bounded.max_count == 0 ? HistoryPage{} : read_across_segments(bounded);
     if (page) page->last_position = last_position;
     return page;
   }
@@ -196,7 +195,10 @@ class OpenHistory final : public History {
     const auto add_gauge = [&](const MetricName& name, uint64_t value) {
       sink.add_gauge(name, static_cast<double>(value));
     };
-    add_gauge({"history_bytes", "Disk space of the log's segments."}, summary.file_bytes);
+    add_gauge({"history_bytes", "Disk space of the log's segments."},
+              summary.file_bytes + summary.log_bytes);
+    add_gauge({"history_referenced_log_bytes", "The part of history_bytes in sealed log segments."},
+              summary.log_bytes);
     add_gauge({"history_segments", "Segments on this replica's disk."}, summary.segment_count);
     add_gauge({"history_first_position", "Oldest position that is not trimmed from this disk."},
               summary.first_position.value);
@@ -234,6 +236,24 @@ class OpenHistory final : public History {
     return [this](const HistoryReadRequest& request) { return read(request); };
   }
 
+  // A short page would shift a consumer's later requests off those that its proxy has prefetched.
+  Result<HistoryPage> read_across_segments(const HistoryReadRequest& request) {
+    CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read_committed(request));
+    while (page.entry_count > 0 && page.entry_count < request.max_count &&
+           page.entries.size() < request.max_bytes) {
+      const Position next = request.from + page.entry_count;
+      const auto segment = catalog_.find_at_or_after(next - 1);
+      if (!segment || segment->range.last != next - 1) break;
+      const Result<HistoryPage> rest =
+          read_committed({next, request.max_count - page.entry_count,
+                          static_cast<uint32_t>(request.max_bytes - page.entries.size()),
+                          /*is_archive_allowed=*/false});
+      if (!rest || rest->entry_count == 0 || !extend_page(request, next, rest->entries, page))
+        break;
+    }
+    return page;
+  }
+
   // An entry moves from memory to a segment to the archive, and is added to the next before it is
   // removed from the previous. Looking in the same order cannot miss it.
   Result<HistoryPage> read_committed(const HistoryReadRequest& request) {
@@ -264,76 +284,18 @@ class OpenHistory final : public History {
     return HistoryPage{.is_trimmed = true, .oldest_position = summary.first_position};
   }
 
-  uint64_t get_unwritten_bytes() const { return recent_.get_byte_count() - written_bytes_; }
-
-  bool has_unwritten_chunk() const {
-    const RecentEntries::Chunks& chunks = recent_.get_chunks();
-    return written_chunk_count_ < chunks.size() &&
-           (written_chunk_count_ + 1 < chunks.size() || chunks.back()->ends_segment);
-  }
-
-  void start_write() {
-    std::vector<std::shared_ptr<const EntryChunk>> chunks;
-    uint64_t step_bytes = 0;
-    while (has_unwritten_chunk() && step_bytes < kMaxWriteStepBytes &&
-           (chunks.empty() || !chunks.back()->ends_segment)) {
-      chunks.push_back(recent_.get_chunks()[written_chunk_count_++]);
-      step_bytes += chunks.back()->get_entries().size();
-    }
-    const bool ends_segment = chunks.back()->ends_segment;
-    // Execution would pause if the backlog went on growing.
-    const bool is_urgent = get_unwritten_bytes() > max_recent_bytes_ / 3;
-    write_job_.start_step(
-        [this, is_urgent, chunks = std::move(chunks)](TaskRunner& runner) {
-          Result<bool> result = write_chunks(chunks, is_urgent, runner);
-          if (!result || chunks.back()->ends_segment) writer_.reset();
-          return result;
-        },
-        [this, ends_segment, step_bytes](const Result<bool>& result) {
-          // The chunks stay in memory until their segment is published, so a segment that ran out
-          // of space is simply written again.
-          if (!result && !is_resource_exhaustion(result.get_error())) status_ = result.get_error();
-          if (result && ends_segment) recent_.drop_oldest_chunks(written_chunk_count_);
-          if (result && ends_segment) ++written_segment_count_;
-          written_bytes_ += step_bytes;
-          if (!result || ends_segment || is_discarding_) written_chunk_count_ = written_bytes_ = 0;
-        });
-  }
-
-  Result<bool> write_chunks(const std::vector<std::shared_ptr<const EntryChunk>>& chunks,
-                            bool is_urgent, TaskRunner& runner) {
-    const IoPacing pacing{is_urgent ? nullptr : &runner, kWriteBytesPerSecond};
-    if (!writer_) {
-      // A checkpoint ends a segment early, so full and partial segments often alternate.
-      CIDREL_ASSIGN_OR_RETURN(
-          writer_, SegmentWriter::create(catalog_.get_file_system(), catalog_.get_directory(),
-                                         chunks.front()->get_first_position(), pacing,
-                                         catalog_.take_spare_path(second_last_file_bytes_)));
-    }
-    for (const auto& chunk : chunks) {
-      recent_.get_pool().refill_buffers();
-      CIDREL_RETURN_IF_ERROR(
-          writer_->append_block(chunk->get_entries(), chunk->get_entry_count(), is_urgent));
-    }
-    if (chunks.back()->ends_segment) {
-      CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment, writer_->finish());
-      second_last_file_bytes_ = std::exchange(last_file_bytes_, segment.file_bytes);
-      CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment));
-    }
-    return true;
-  }
-
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position, runner));
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments(runner));
-    if (catalog_.get_summary().count_missing(durable_position) > 0)
-      return repair_.run_step(durable_position, runner);
+    const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
+    Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
+    if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
       CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_,
                               catalog_.remove_orphans(durable_position, {&runner}));
     }
-    return false;
+    return has_repaired;
   }
 
   // Returns false at the end of a pass.
@@ -348,13 +310,12 @@ class OpenHistory final : public History {
 
   // The running steps may still publish entries of the old log, so they must end first.
   void poll_discard() {
-    if (write_job_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
+    if (writer_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
         !download_.is_idle() || (archiver_ && !archiver_->cancel_round())) {
       return;
     }
-    write_job_.start_step(
+    writer_.finish_discard(
         [this](TaskRunner& runner) -> Result<bool> {
-          writer_.reset();
           CIDREL_RETURN_IF_ERROR(catalog_.clear({&runner}));
           if (archive_reader_) archive_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear(runner));
@@ -372,7 +333,6 @@ class OpenHistory final : public History {
         });
   }
 
-  const uint64_t max_recent_bytes_;
   const HistoryOptions options_;
   SegmentCatalog catalog_;
   RecentEntries recent_;
@@ -382,23 +342,17 @@ class OpenHistory final : public History {
   std::atomic<bool> is_discarding_ = false;
 
   // Used by the owner and the completions only.
-  size_t written_chunk_count_ = 0;  // The chunks that were passed to the unfinished segment.
-  uint64_t written_bytes_ = 0;      // Of those chunks, without the running step's.
-  uint64_t written_segment_count_ = 0;
   std::vector<std::function<void()>> discard_callbacks_;
   Status status_;
 
   // Used by the background steps.
-  std::optional<SegmentWriter> writer_;
-  uint64_t last_file_bytes_ = 0;
-  uint64_t second_last_file_bytes_ = 0;
-  std::optional<Position> orphan_removal_position_;
+  std::optional<Position> orphan_removal_position_ = Position();
   HistoryRepair repair_;
   HistoryStaging staging_;
   Position scrub_position_{1};
 
   // Last, so that the steps end before anything that they use is destroyed.
-  BackgroundJob write_job_;
+  HistoryWriter writer_;
   BackgroundJob repair_job_;
   BackgroundJob retention_job_;
   BackgroundJob scrub_job_;

@@ -13,6 +13,7 @@
 namespace cidrel {
 
 class ObjectStore;
+class StoredLog;
 
 struct HistoryEnvironment {
   FileSystem& file_system;
@@ -27,6 +28,8 @@ struct HistoryEnvironment {
   // For stage_through(), which creates it. On the same file system.
   std::string staging_directory = directory + ".staging";
   LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
+  // The log that `location` in append() refers to. Without one, every segment is a full one.
+  StoredLog* stored_log = nullptr;
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,
@@ -43,7 +46,8 @@ class History {
 
   // Copies the committed write at `position`, which follows get_last_position(). It is readable at
   // once. It succeeds even when has_capacity() is false.
-  virtual void append(Position position, const HistoryEntry& entry) = 0;
+  virtual void append(Position position, const HistoryEntry& entry,
+                      const CommandLocation& location) = 0;
   virtual Position get_last_position() const = 0;
   // False while too many entries wait for a slow or full disk. Execution must then pause.
   virtual bool has_capacity() const = 0;

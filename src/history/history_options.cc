@@ -7,9 +7,13 @@ namespace cidrel {
 void HistoryOptions::visit_options(OptionVisitor& visitor) {
   constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
   visitor.visit_integer({"log.retention_bytes",
-                         "Compressed bytes of the log that a replica keeps on its disk. Older "
+                         "Bytes of the log that a replica keeps on its disk. Older "
                          "entries are deleted, after archiving if an archive is set. 0 keeps all."},
                         retention_bytes, 0, kUnlimited);
+  visitor.visit_boolean({"log.always_compress",
+                         "Keep a compressed copy of each command under heavy load too. More "
+                         "entries then fit into log.retention_bytes, but the disk writes more."},
+                        always_compress);
   visitor.visit_integer({"log.segment_bytes", "Largest uncompressed size of a log segment."},
                         segment_bytes, uint64_t{64} << 10, uint64_t{256} << 20);
   visitor.visit_integer({"log.backfill_bytes_per_second",

@@ -26,6 +26,10 @@ struct HistoryOptions {
   uint64_t segment_bytes = uint64_t{64} << 20;
   uint64_t backfill_bytes_per_second = uint64_t{400} << 20;
   Duration scrub_interval = 1h;
+  // Keeps 1.7 to 6 times more entries within `retention_bytes`. It is off because it writes each
+  // command twice; turn it on where space is scarcer than bandwidth
+  // (journal/reference-segments.md).
+  bool always_compress = false;
   ArchiveOptions archive;
   uint64_t archive_object_bytes = uint64_t{8} << 20;  // Uncompressed. A memory limit lowers it.
 
@@ -33,7 +37,14 @@ struct HistoryOptions {
   uint64_t block_bytes = uint64_t{128} << 10;
   Duration retry_interval = 500ms;  // Of background work that is idle or has failed.
   Duration archive_delay = 10s;     // Of entries whose segment is unfinished.
+  // Reference segments need a limit of several checkpoints, the unit in which the log is sealed.
+  uint64_t min_retention_for_references = uint64_t{256} << 20;
+  // The most bytes of write-ahead log, padding included, that a byte of entries may retain.
+  uint64_t max_log_amplification = 2;
 
+  bool allows_references() const {
+    return !always_compress && retention_bytes >= min_retention_for_references;
+  }
   void visit_options(OptionVisitor& visitor);
 };
 

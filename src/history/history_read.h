@@ -42,6 +42,12 @@ struct HistoryEntry {
   CIDREL_FIELDS(wall_time_us, command, reply)
 };
 
+// Where a write's command is in the replicated log.
+struct CommandLocation {
+  LogIndex index;
+  uint32_t offset = 0;  // In the entry's payload.
+};
+
 struct HistoryReadRequest {
   Position from;  // 1 or more.
   uint32_t max_count = UINT32_MAX;

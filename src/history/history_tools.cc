@@ -25,13 +25,13 @@ HistorySource bound_source(HistorySource source, Position last_position) {
 
 }  // namespace
 
-Result<HistorySource> open_history_directory(FileSystem& file_system,
-                                             const std::string& directory) {
-  const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory);
+Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
+                                             const std::shared_ptr<StoredLog>& log) {
+  const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory, log.get());
   CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true));
   const CatalogSummary summary = catalog->get_summary();
   return bound_source(
-      [catalog, summary](const HistoryReadRequest& request) -> Result<HistoryPage> {
+      [log, catalog, summary](const HistoryReadRequest& request) -> Result<HistoryPage> {
         if (request.from >= summary.first_position) return catalog->read(request);
         return HistoryPage{.is_trimmed = true, .oldest_position = summary.first_position};
       },

@@ -10,8 +10,12 @@
 
 namespace cidrel {
 
-// Reads the history directory of a stopped replica or of a backup, without changing it.
-Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory);
+class StoredLog;
+
+// Reads the history directory of a stopped replica or of a backup, without changing it. `log` is
+// the replica's.
+Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
+                                             const std::shared_ptr<StoredLog>& log = nullptr);
 // Reads the archive of the cluster `cluster_id`.
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
                                            const std::string& cluster_id);

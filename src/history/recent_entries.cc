@@ -81,10 +81,11 @@ std::optional<HistoryPage> RecentEntries::read(const HistoryReadRequest& request
   return page;
 }
 
-void RecentEntries::append(const HistoryEntry& entry) {
+void RecentEntries::append(const HistoryEntry& entry, const CommandLocation* location) {
   const size_t max_size = entry.command.size() + entry.reply.size() + kMaxEntryOverhead;
   if (open_chunk_ == nullptr || !open_chunk_->has_capacity_for(max_size)) begin_chunk(max_size);
   open_chunk_->append(entry);
+  if (location != nullptr) open_chunk_->locations.push_back(*location);
   last_position_.store(get_last_position() + 1, std::memory_order_release);
 }
 
@@ -99,6 +100,7 @@ void RecentEntries::begin_chunk(size_t min_capacity) {
     }
   }
   auto chunk = std::make_shared<EntryChunk>(pool_, get_last_position() + 1, min_capacity);
+  if (!chunks_.empty()) chunk->locations.reserve(chunks_.back()->locations.size() / 4 * 5);
   open_chunk_ = chunk.get();
   const std::scoped_lock lock(mutex_);
   chunks_.push_back(std::move(chunk));
@@ -108,6 +110,7 @@ void RecentEntries::end_segment() {
   if (open_chunk_ == nullptr) return;
   byte_count_ += open_chunk_->get_entries().size();
   std::exchange(open_chunk_, nullptr)->ends_segment = true;
+  ++finished_segment_count_;
   open_segment_bytes_ = 0;
 }
 
@@ -119,7 +122,9 @@ void RecentEntries::set_last_position(Position position) {
 void RecentEntries::drop_oldest_chunks(size_t count) {
   const std::scoped_lock lock(mutex_);
   for (; count > 0; --count) {
+    dropped_bytes_ += chunks_.front()->get_entries().size();
     byte_count_ -= chunks_.front()->get_entries().size();
+    finished_segment_count_ -= chunks_.front()->ends_segment;
     chunks_.pop_front();
   }
 }

@@ -41,6 +41,7 @@ class EntryChunk {
   bool has_capacity_for(size_t size) const { return buffer_.size() + size <= buffer_.capacity(); }
   void append(const HistoryEntry& entry);
 
+  std::vector<CommandLocation> locations;  // Of each entry, or of none.
   bool ends_segment = false;
 
  private:
@@ -64,14 +65,18 @@ class RecentEntries {
   // Returns nothing unless `request.from` is here.
   std::optional<HistoryPage> read(const HistoryReadRequest& request) const;
 
-  void append(const HistoryEntry& entry);
+  // Either all entries have a location, or none has.
+  void append(const HistoryEntry& entry, const CommandLocation* location);
   void end_segment();
   // Ends the segment, and continues after `position`.
   void set_last_position(Position position);
 
   // Every chunk is closed, except a last one that does not end a segment.
   const Chunks& get_chunks() const { return chunks_; }
+  bool has_finished_segment() const { return finished_segment_count_ > 0; }
   uint64_t get_byte_count() const { return byte_count_; }
+  // The size of all chunks that were ever closed.
+  uint64_t get_total_byte_count() const { return dropped_bytes_ + byte_count_; }
   ChunkBufferPool& get_pool() const { return *pool_; }
   void drop_oldest_chunks(size_t count);
 
@@ -85,6 +90,8 @@ class RecentEntries {
   EntryChunk* open_chunk_ = nullptr;
   uint64_t open_segment_bytes_ = 0;  // Without `open_chunk_`.
   uint64_t byte_count_ = 0;          // Of the closed chunks.
+  uint64_t finished_segment_count_ = 0;
+  uint64_t dropped_bytes_ = 0;
   std::atomic<Position> last_position_;
 };
 

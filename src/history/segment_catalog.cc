@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/stored_log.h"
 
 namespace cidrel {
 namespace {
@@ -11,6 +12,10 @@ namespace {
 constexpr BlockFormat kBoundsFormat{"bounds", 1};
 constexpr std::string_view kBoundsName = "bounds";
 constexpr std::string_view kOrphanSuffix = ".orphan";
+
+bool is_transient(const Error& error) {
+  return is_resource_exhaustion(error) || error.error_number == ECANCELED;
+}
 
 Result<HistoryBounds> read_bounds(FileSystem& file_system, const std::string& path) {
   const Result<Bytes> metadata = read_metadata_file(file_system, path, kBoundsFormat);
@@ -35,40 +40,52 @@ Status SegmentCatalog::load(bool is_strict) {
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
-    const auto range = parse_segment_name(name);
-    if (!range || range->first < bounds_.first_position) continue;
-    // A crash in truncate() leaves a segment together with its shortened copy.
-    if (!segments_.empty() && range->first <= segments_.rbegin()->first) continue;
+    std::optional<SegmentInfo> segment = SegmentInfo::parse_name(name);
+    if (!segment || segment->range.first < bounds_.first_position) continue;
+    // A crash in truncate() leaves a segment together with its shortened copy. One in add_segment()
+    // leaves a reference segment together with its full copy, whose name sorts later.
+    if (!segments_.empty() && segment->range.first <= segments_.rbegin()->first &&
+        segment->range != segments_.rbegin()->second.range) {
+      continue;
+    }
     CIDREL_ASSIGN_OR_RETURN(
         const auto file,
-        file_system_.open_file(get_path(*range), OpenMode::kRead, Caching::kBuffered));
-    CIDREL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
-    insert_entry({{*range, size}, /*is_damaged=*/false, /*is_checked=*/false});
-    last_unchecked_position_ = range->last;
+        file_system_.open_file(get_path(*segment), OpenMode::kRead, Caching::kBuffered));
+    CIDREL_ASSIGN_OR_RETURN(segment->file_bytes, file->get_size());
+    insert_entry({*segment, /*is_damaged=*/false, /*is_checked=*/false});
+    last_unchecked_position_ = segment->range.last;
   }
-  if (!is_strict) CIDREL_RETURN_IF_ERROR(check_next_trailers());
+  if (!is_strict && first_indexes_.empty()) CIDREL_RETURN_IF_ERROR(check_next_trailers());
   return {};
 }
 
-std::optional<PositionRange> SegmentCatalog::find_last_unchecked() {
+std::optional<CatalogEntry> SegmentCatalog::find_last_unchecked() {
   const std::scoped_lock lock(mutex_);
   for (auto entry = segments_.upper_bound(last_unchecked_position_); entry != segments_.begin();) {
     last_unchecked_position_ = (--entry)->first;
-    if (!entry->second.is_checked) return entry->second.range;
+    if (!entry->second.is_checked) return entry->second;
   }
   return std::nullopt;
 }
 
+Status SegmentCatalog::check_segment(const SegmentInfo& segment) {
+  CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, open_segment(segment));
+  const std::optional<ReferencedLog>& referenced = segment.referenced_log;
+  if (!referenced || log_->has_whole_files(referenced->first_index, referenced->last_index))
+    return {};
+  return reader.verify({});
+}
+
 Result<bool> SegmentCatalog::check_next_trailers() {
   for (size_t count = 0; count < kTrailersPerCheck; ++count) {
-    const std::optional<PositionRange> range = find_last_unchecked();
-    if (!range) return count > 0;
-    if (const Result<SegmentReader> reader = open_segment(*range); !reader) {
-      if (is_resource_exhaustion(reader.get_error())) return reader.get_error();
-      record_failure(*range, reader.get_error());
+    const std::optional<CatalogEntry> segment = find_last_unchecked();
+    if (!segment) return count > 0;
+    if (const Status status = check_segment(*segment); !status) {
+      if (is_transient(status.get_error())) return status.get_error();
+      record_failure(*segment, status.get_error());
     }
     const std::scoped_lock lock(mutex_);
-    if (const auto entry = segments_.find(range->last); entry != segments_.end()) {
+    if (const auto entry = segments_.find(segment->range.last); entry != segments_.end()) {
       CatalogEntry checked = entry->second;
       checked.is_checked = true;
       insert_entry(checked);
@@ -108,28 +125,63 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   // lost.
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
-    const auto range = parse_segment_name(name);
-    const auto entry = range ? find_at_or_after(range->last) : std::nullopt;
-    if (!range || (entry && entry->range == *range)) continue;
+    const auto segment = SegmentInfo::parse_name(name);
+    const auto entry = segment ? find_at_or_after(segment->range.last) : std::nullopt;
+    if (!segment || (entry && entry->format_name() == name)) continue;
     CIDREL_PROBE("history.segment_orphaned");
-    const std::string path = get_path(*range);
+    const std::string path = get_path(*segment);
     CIDREL_RETURN_IF_ERROR(file_system_.rename_file(path, path + std::string(kOrphanSuffix)));
   }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  CIDREL_RETURN_IF_ERROR(retain_log_of_orphans());
   return encode_values(bounds_) == old_bounds ? Status{} : store_bounds();
+}
+
+Result<std::vector<SegmentInfo>> SegmentCatalog::list_orphans() const {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+  std::vector<SegmentInfo> orphans;
+  for (std::string_view name : names) {
+    if (!name.ends_with(kOrphanSuffix)) continue;
+    name.remove_suffix(kOrphanSuffix.size());
+    if (const auto orphan = SegmentInfo::parse_name(name)) orphans.push_back(*orphan);
+  }
+  return orphans;
+}
+
+Status SegmentCatalog::retain_log_of_orphans() {
+  CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
+  const std::scoped_lock lock(mutex_);
+  first_orphan_index_ = StoredLog::kRetainNothing;
+  for (const SegmentInfo& orphan : orphans) {
+    if (orphan.referenced_log)
+      first_orphan_index_ = std::min(first_orphan_index_, orphan.referenced_log->first_index);
+  }
+  update_retained_index();
+  return {};
+}
+
+void SegmentCatalog::update_retained_index() {
+  if (log_ == nullptr) return;
+  log_->retain_from(first_indexes_.empty()
+                        ? first_orphan_index_
+                        : std::min(first_orphan_index_, first_indexes_.begin()->second));
 }
 
 Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position,
                                                                const IoPacing& pacing) {
-  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
-  for (const std::string& name : names) {
-    if (!name.ends_with(kOrphanSuffix)) continue;
-    const auto range = parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size()));
-    if (range && range->last > position) return range->last;
-    CIDREL_RETURN_IF_ERROR(
-        remove_file_gradually(file_system_, join_path(directory_, name), pacing));
+  CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
+  std::optional<Position> next_position;
+  for (const SegmentInfo& orphan : orphans) {
+    const auto [first, last] = orphan.range;
+    if (last <= position && !find_missing(std::max(first, get_summary().first_position), last)) {
+      CIDREL_RETURN_IF_ERROR(
+          remove_file_gradually(file_system_, get_path(orphan).append(kOrphanSuffix), pacing));
+    } else if (!next_position) {
+      next_position = std::max(last, position + 1);
+    }
   }
-  return std::nullopt;
+  CIDREL_RETURN_IF_ERROR(retain_log_of_orphans());
+  return next_position;
 }
 
 Status SegmentCatalog::clear(const IoPacing& pacing) {
@@ -146,11 +198,36 @@ Status SegmentCatalog::clear(const IoPacing& pacing) {
     CIDREL_RETURN_IF_ERROR(
         remove_file_gradually(file_system_, join_path(directory_, name), pacing));
   }
-  return file_system_.sync_directory(directory_);
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return retain_log_of_orphans();
 }
 
-std::string SegmentCatalog::get_path(PositionRange range) const {
-  return join_path(directory_, format_segment_name(range));
+std::string SegmentCatalog::get_path(const SegmentInfo& segment) const {
+  return join_path(directory_, segment.format_name());
+}
+
+std::optional<CatalogEntry> SegmentCatalog::find_oldest_reference_segment() const {
+  const std::scoped_lock lock(mutex_);
+  if (first_indexes_.empty()) return std::nullopt;
+  return segments_.at(first_indexes_.begin()->first);
+}
+
+CatalogSummary SegmentCatalog::get_summary_without(const SegmentInfo& oldest) const {
+  CatalogSummary summary = get_summary();
+  summary.file_bytes -= std::min(summary.file_bytes, oldest.file_bytes);
+  if (!oldest.referenced_log) return summary;
+  summary.referenced_bytes -=
+      std::min(summary.referenced_bytes, oldest.referenced_log->entry_bytes);
+  const std::scoped_lock lock(mutex_);
+  summary.log_bytes = count_log_bytes_after(oldest.range.last);
+  return summary;
+}
+
+uint64_t SegmentCatalog::count_log_bytes_after(Position position) const {
+  const auto next = first_indexes_.upper_bound(position);
+  return next == first_indexes_.end() || log_ == nullptr
+             ? 0
+             : log_->count_sealed_bytes_from(next->second);
 }
 
 CatalogSummary SegmentCatalog::get_summary() const {
@@ -160,6 +237,8 @@ CatalogSummary SegmentCatalog::get_summary() const {
           segments_.empty() ? bounds_.first_position - 1 : segments_.rbegin()->first,
           segments_.size(),
           file_bytes_,
+          referenced_bytes_,
+          count_log_bytes_after({}),
           intact_entry_count_};
 }
 
@@ -183,17 +262,20 @@ std::optional<CatalogEntry> SegmentCatalog::find_missing(Position from, Position
 }
 
 Status SegmentCatalog::add_segment(const SegmentInfo& segment, bool is_checked) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (segment.range.first >= bounds_.first_position) {
-      insert_entry({segment, /*is_damaged=*/false, is_checked});
-      if (!is_checked) {
-        last_unchecked_position_ = std::max(last_unchecked_position_, segment.range.last);
-      }
-      return {};
+  std::optional<SegmentInfo> obsolete;
+  if (const std::scoped_lock lock(mutex_); segment.range.first < bounds_.first_position) {
+    obsolete = segment;  // It was trimmed meanwhile.
+  } else {
+    const auto replaced = segments_.find(segment.range.last);
+    if (replaced != segments_.end() && replaced->second.referenced_log != segment.referenced_log)
+      obsolete = replaced->second;
+    insert_entry({segment, /*is_damaged=*/false, is_checked});
+    update_retained_index();
+    if (!is_checked) {
+      last_unchecked_position_ = std::max(last_unchecked_position_, segment.range.last);
     }
   }
-  return file_system_.remove_file(get_path(segment.range));  // It was trimmed meanwhile.
+  return obsolete ? file_system_.remove_file(get_path(*obsolete)) : Status();
 }
 
 Status SegmentCatalog::remove_segment(PositionRange range, const IoPacing& pacing) {
@@ -205,7 +287,7 @@ Status SegmentCatalog::remove_segment(PositionRange range, const IoPacing& pacin
   return !status && status.get_error().error_number == ENOENT ? Status{} : status;
 }
 
-Result<SegmentReader> SegmentCatalog::open_segment(PositionRange range) {
+Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
   struct RegisteredFile {
     SegmentCatalog& catalog;
     std::multiset<Position>::iterator entry;
@@ -218,23 +300,23 @@ Result<SegmentReader> SegmentCatalog::open_segment(PositionRange range) {
   };
   // The registration precedes the open, so retire_file() sees every reader that found the name.
   std::unique_lock lock(mutex_);
-  const auto entry = open_segments_.insert(range.last);
+  const auto entry = open_segments_.insert(segment.range.last);
   lock.unlock();
   const std::shared_ptr<RegisteredFile> holder(new RegisteredFile{*this, entry});
-  const std::string path = get_path(range);
+  const std::string path = get_path(segment);
   CIDREL_ASSIGN_OR_RETURN(holder->file,
                           file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
-  return SegmentReader::open({holder, holder->file.get()}, path, range);
+  return SegmentReader::open({holder, holder->file.get()}, path, segment, log_);
 }
 
-Status SegmentCatalog::retire_file(PositionRange range, const IoPacing& pacing) {
-  const std::string path = get_path(range);
+Status SegmentCatalog::retire_file(const SegmentInfo& segment, const IoPacing& pacing) {
+  const std::string path = get_path(segment);
   const std::string retired_path = path + std::string(kTemporarySuffix);
   if (!file_system_.rename_file(path, retired_path)) {
     return remove_file_gradually(file_system_, path, pacing);
   }
   std::unique_lock lock(mutex_);
-  const bool has_reader = open_segments_.contains(range.last);
+  const bool has_reader = open_segments_.contains(segment.range.last);
   lock.unlock();
   // A reader could take a block of the next content for one of its own segment.
   if (has_reader) return remove_file_gradually(file_system_, retired_path, pacing);
@@ -244,64 +326,74 @@ Status SegmentCatalog::retire_file(PositionRange range, const IoPacing& pacing) 
 }
 
 Result<HistoryPage> SegmentCatalog::read(const HistoryReadRequest& request) {
-  const auto entry = find_at_or_after(request.from);
-  if (!entry || !entry->range.contains(request.from)) {
-    return Error{fmt::format("position {} is missing from {}", request.from, directory_), ENOENT};
+  while (true) {
+    const auto entry = find_at_or_after(request.from);
+    if (!entry || !entry->range.contains(request.from)) {
+      return Error{fmt::format("position {} is missing from {}", request.from, directory_), ENOENT};
+    }
+    const Result<SegmentReader> reader = open_segment(*entry);
+    Result<HistoryPage> page = reader ? reader->read(request) : reader.get_error();
+    if (page || record_failure(*entry, page.get_error())) return page;
   }
-  const Result<SegmentReader> reader = open_segment(entry->range);
-  Result<HistoryPage> page = reader ? reader->read(request) : reader.get_error();
-  if (!page) record_failure(entry->range, page.get_error());
-  return page;
 }
 
 Result<std::vector<CopiedBlock>> SegmentCatalog::read_blocks(PositionRange range,
                                                              size_t max_bytes) {
   const auto entry = find_at_or_after(range.first);
   if (!entry || !entry->range.contains(range.first)) return std::vector<CopiedBlock>();
-  const Result<SegmentReader> reader = open_segment(entry->range);
+  const Result<SegmentReader> reader = open_segment(*entry);
   auto blocks = reader ? reader->read_blocks(range, max_bytes) : reader.get_error();
-  if (!blocks) record_failure(entry->range, blocks.get_error());
+  if (!blocks) record_failure(*entry, blocks.get_error());
   return blocks;
 }
 
 Status SegmentCatalog::verify_segment(PositionRange range, const IoPacing& pacing) {
-  const Result<SegmentReader> reader = open_segment(range);
+  const auto entry = find_at_or_after(range.last);
+  if (!entry || entry->range != range)
+    return Error{fmt::format("position {} is missing from {}", range.last, directory_), ENOENT};
+  const Result<SegmentReader> reader = open_segment(*entry);
   Status status = reader ? reader->verify(pacing) : reader.get_error();
-  if (!status) record_failure(range, status.get_error());
+  if (!status) record_failure(*entry, status.get_error());
   return status;
 }
 
-void SegmentCatalog::record_failure(PositionRange range, const Error& error) {
-  if (is_resource_exhaustion(error) || error.error_number == ECANCELED) return;
+bool SegmentCatalog::record_failure(const SegmentInfo& segment, const Error& error) {
   {
     const std::scoped_lock lock(mutex_);
-    const auto entry = segments_.find(range.last);
-    if (entry == segments_.end() || entry->second.is_damaged) return;
-    insert_entry({{entry->second.range, entry->second.file_bytes}, true});
+    const auto entry = segments_.find(segment.range.last);
+    if (entry == segments_.end() || entry->second.referenced_log != segment.referenced_log)
+      return false;
+    if (is_transient(error) || entry->second.is_damaged) return true;
+    insert_entry({SegmentInfo(entry->second), /*is_damaged=*/true});
   }
   CIDREL_PROBE("history.damage_found");
   log_event(LogLevel::kWarning, "history_damaged", "{}", error.message);
+  return true;
 }
 
 Status SegmentCatalog::trim_before(Position first_position, const IoPacing& pacing,
                                    uint64_t max_spare_bytes) {
   spare_files_.set_capacity(max_spare_bytes);
-  std::vector<PositionRange> ranges;
+  std::vector<SegmentInfo> trimmed;
   {
     const std::scoped_lock lock(mutex_);
     bounds_.first_position = std::max(bounds_.first_position, first_position);
     bounds_.archived_position = std::max(bounds_.archived_position, first_position - 1);
     while (!segments_.empty() && segments_.begin()->second.range.first < first_position) {
-      ranges.push_back(segments_.begin()->second.range);
-      erase_entry(ranges.back().last);
+      trimmed.push_back(segments_.begin()->second);
+      erase_entry(trimmed.back().range.last);
     }
   }
   // On a full disk, the removals make room for the second attempt.
   Status stored = store_bounds();
   if (!stored && !is_resource_exhaustion(stored.get_error())) return stored;
-  for (const PositionRange range : ranges) {
-    CIDREL_RETURN_IF_ERROR(stored ? retire_file(range, pacing)
-                                  : remove_file_gradually(file_system_, get_path(range), pacing));
+  {
+    const std::scoped_lock lock(mutex_);
+    update_retained_index();
+  }
+  for (const SegmentInfo& segment : trimmed) {
+    CIDREL_RETURN_IF_ERROR(stored ? retire_file(segment, pacing)
+                                  : remove_file_gradually(file_system_, get_path(segment), pacing));
   }
   return stored ? stored : store_bounds();
 }
@@ -328,6 +420,9 @@ void SegmentCatalog::insert_entry(const CatalogEntry& entry) {
   segments_[entry.range.last] = entry;
   file_bytes_ += entry.file_bytes;
   intact_entry_count_ += entry.count_intact_entries();
+  if (!entry.referenced_log) return;
+  first_indexes_[entry.range.last] = entry.referenced_log->first_index;
+  referenced_bytes_ += entry.referenced_log->entry_bytes;
 }
 
 void SegmentCatalog::erase_entry(Position last_position) {
@@ -335,6 +430,9 @@ void SegmentCatalog::erase_entry(Position last_position) {
   if (!node) return;
   file_bytes_ -= node.mapped().file_bytes;
   intact_entry_count_ -= node.mapped().count_intact_entries();
+  if (!node.mapped().referenced_log) return;
+  first_indexes_.erase(last_position);
+  referenced_bytes_ -= node.mapped().referenced_log->entry_bytes;
 }
 
 }  // namespace cidrel

@@ -29,6 +29,8 @@ struct CatalogSummary {
   Position last_position;  // Of the newest segment.
   uint64_t segment_count = 0;
   uint64_t file_bytes = 0;
+  uint64_t referenced_bytes = 0;    // Of the entries of reference segments.
+  uint64_t log_bytes = 0;           // Of the sealed log segments that those retain.
   uint64_t intact_entry_count = 0;  // In segments that are checked and not damaged.
 
   uint64_t count_missing(Position through) const {
@@ -46,19 +48,22 @@ struct CatalogEntry : SegmentInfo {
   }
 };
 
-// The segments of one directory: 80 bytes of memory each. Thread-safe. A call that has a Status or
+// The segments of one directory: 112 bytes of memory each. Thread-safe. A call that has a Status or
 // a Result blocks on the disk; the others hold a mutex that is never held across I/O.
 class SegmentCatalog {
  public:
   static constexpr size_t kTrailersPerCheck = 128;
 
-  SegmentCatalog(FileSystem& file_system, std::string directory)
+  // The catalog makes `log`, unless it is null, retain what the reference segments need.
+  SegmentCatalog(FileSystem& file_system, std::string directory, StoredLog* log = nullptr)
       : file_system_(file_system),
+        log_(log),
         directory_(std::move(directory)),
         spare_files_(file_system, directory_) {}
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
-  // Without `is_strict`, it then calls check_next_trailers() once.
+  // Without `is_strict`, it then calls check_next_trailers() once, unless there are reference
+  // segments, whose check takes longer.
   Status load(bool is_strict);
   // Reads the trailers and indexes of the next kTrailersPerCheck loaded segments, newest first, and
   // so marks the truncated ones as damaged. Returns false if none was left. A segment's entries
@@ -67,22 +72,26 @@ class SegmentCatalog {
   // Before other threads use the catalog: sets aside the entries after `last_position`.
   Status truncate(Position last_position, const std::string& archive_location,
                   uint64_t block_bytes);
-  // Deletes what truncate() has set aside, through `position`. Returns the least last position of
-  // the orphans that remain, if any do.
+  // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
+  // Returns the `position` at which to call again, unless no orphan remains.
   Result<std::optional<Position>> remove_orphans(Position position, const IoPacing& pacing);
   // Deletes every segment, and resets the bounds.
   Status clear(const IoPacing& pacing);
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_directory() const { return directory_; }
-  std::string get_path(PositionRange range) const;
+  std::string get_path(const SegmentInfo& segment) const;
+  std::string get_path(PositionRange range) const { return get_path(SegmentInfo{range}); }
+  std::optional<CatalogEntry> find_oldest_reference_segment() const;
+  // The sizes in the summary as they would be without the segment `oldest`.
+  CatalogSummary get_summary_without(const SegmentInfo& oldest) const;
   CatalogSummary get_summary() const;
   // Returns the segment that contains `position`, or else the next one.
   std::optional<CatalogEntry> find_at_or_after(Position position) const;
   // Returns the first range in [`from`, `through`] that is a damaged segment or in no segment.
   std::optional<CatalogEntry> find_missing(Position from, Position through) const;
 
-  // Adds a published file, or replaces the damaged one with the same range.
+  // Adds a published file, or replaces the one with the same range.
   Status add_segment(const SegmentInfo& segment, bool is_checked = true);
   // Forgets a segment, and deletes its file if that still exists.
   Status remove_segment(PositionRange range, const IoPacing& pacing);
@@ -103,21 +112,33 @@ class SegmentCatalog {
   Status set_archived_position(Position position);
 
  private:
-  std::optional<PositionRange> find_last_unchecked();
-  Result<SegmentReader> open_segment(PositionRange range);
-  Status retire_file(PositionRange range, const IoPacing& pacing);
-  void record_failure(PositionRange range, const Error& error);
+  std::optional<CatalogEntry> find_last_unchecked();
+  Status check_segment(const SegmentInfo& segment);
+  Result<SegmentReader> open_segment(const SegmentInfo& segment);
+  Status retire_file(const SegmentInfo& segment, const IoPacing& pacing);
+  // Returns false if `segment` has been replaced or trimmed, which explains the failure.
+  bool record_failure(const SegmentInfo& segment, const Error& error);
   void insert_entry(const CatalogEntry& entry);
   void erase_entry(Position last_position);
+  Result<std::vector<SegmentInfo>> list_orphans() const;
+  Status retain_log_of_orphans();
+  // Requires `mutex_`. A call releases log segments, so it follows the durable removal of their
+  // users.
+  void update_retained_index();
+  uint64_t count_log_bytes_after(Position position) const;  // Requires `mutex_`.
   Status store_bounds();
 
   FileSystem& file_system_;
+  StoredLog* const log_;
   const std::string directory_;
   std::mutex bounds_file_mutex_;
   mutable std::mutex mutex_;
   HistoryBounds bounds_;
-  std::map<Position, CatalogEntry> segments_;  // By last position. The ranges are disjoint.
-  Position last_unchecked_position_;           // No later segment is unchecked.
+  std::map<Position, CatalogEntry> segments_;   // By last position. The ranges are disjoint.
+  Position last_unchecked_position_;            // No later segment is unchecked.
+  std::map<Position, LogIndex> first_indexes_;  // Of the reference segments, by last position.
+  LogIndex first_orphan_index_{UINT64_MAX};
+  uint64_t referenced_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;
   std::multiset<Position> open_segments_;  // The last position of each reader's segment.

@@ -4,13 +4,14 @@
 #include <zstd.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "history/log_references.h"
 
 namespace cidrel {
 namespace {
 
 constexpr BlockFormat kSegmentFormat{"history", 1};
-constexpr size_t kPositionDigits = 20;
+constexpr BlockFormat kReferenceFormat{"logrefs", 1};
 constexpr uint32_t kMaxRawBlockBytes = uint32_t{16} << 20;
 
 struct SegmentIndex {
@@ -40,23 +41,6 @@ bool is_valid_index(const SegmentIndex& index, PositionRange range) {
 }
 
 }  // namespace
-
-std::string format_segment_name(PositionRange range) {
-  return fmt::format("{:020}-{:020}.segment", range.last.value, range.first.value);
-}
-
-std::optional<PositionRange> parse_segment_name(std::string_view name) {
-  if (name.size() <= 2 * kPositionDigits + 1) return std::nullopt;
-  PositionRange range;
-  const char* const first_digits = &name[kPositionDigits + 1];
-  std::from_chars(name.data(), &name[kPositionDigits], range.last.value);
-  std::from_chars(first_digits, first_digits + kPositionDigits, range.first.value);
-  if (name != format_segment_name(range) || range.first.value == 0 || range.last < range.first ||
-      range.last.value > INT64_MAX) {
-    return std::nullopt;
-  }
-  return range;
-}
 
 std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_bytes) {
   std::vector<CopiedBlock> blocks;
@@ -90,6 +74,17 @@ SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_pos
   return {BlockFileWriter::create_in_memory(content, kSegmentFormat), "", first_position};
 }
 
+Result<SegmentWriter> SegmentWriter::create_for_references(
+    FileSystem& file_system, const std::string& directory, Position first_position,
+    const ReferencedLog& log, const IoPacing& pacing, const std::string& reused_path) {
+  CIDREL_ASSIGN_OR_RETURN(auto output,
+                          BlockFileWriter::create(file_system, join_path(directory, "references"),
+                                                  kReferenceFormat, pacing, reused_path));
+  SegmentWriter writer(std::move(output), directory, first_position);
+  writer.referenced_log_ = log;
+  return writer;
+}
+
 Status SegmentWriter::append_block(ByteView entries, uint64_t entry_count, bool is_urgent) {
   compressed_.resize(ZSTD_compressBound(entries.size()));
   set_compression_parameters(compressor_.get(), is_urgent);
@@ -114,10 +109,12 @@ Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_
 }
 
 Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix) {
-  const std::string path = join_path(directory_, format_segment_name(range_).append(suffix));
+  SegmentInfo segment{range_, 0, referenced_log_};
+  const std::string path = join_path(directory_, segment.format_name().append(suffix));
   CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
                           output_.finish(encode_values(SegmentIndex{range_.first, blocks_}), path));
-  return SegmentInfo{range_, digest.size};
+  segment.file_bytes = digest.size;
+  return segment;
 }
 
 SegmentReader::SegmentReader(BlockFileReader input, std::string name, PositionRange range,
@@ -125,23 +122,57 @@ SegmentReader::SegmentReader(BlockFileReader input, std::string name, PositionRa
     : input_(std::move(input)), name_(std::move(name)), range_(range), blocks_(std::move(blocks)) {}
 
 Result<SegmentReader> SegmentReader::open(std::shared_ptr<const File> file, const std::string& name,
-                                          PositionRange range) {
-  CIDREL_ASSIGN_OR_RETURN(auto input, BlockFileReader::open(std::move(file), name, kSegmentFormat));
+                                          const SegmentInfo& segment, const StoredLog* log) {
+  const PositionRange range = segment.range;
+  if (segment.referenced_log && log == nullptr)
+    return Error{name + " refers to a write-ahead log, but there is none", EBADMSG};
+  CIDREL_ASSIGN_OR_RETURN(
+      auto input,
+      BlockFileReader::open(std::move(file), name,
+                            segment.referenced_log ? kReferenceFormat : kSegmentFormat));
   CIDREL_ASSIGN_OR_RETURN(const Bytes metadata, input.read_metadata());
   auto index = decode_value<SegmentIndex>(metadata);
   if (!index || !is_valid_index(*index, range)) {
     return Error{fmt::format("{} does not hold positions {} to {}", name, range.first, range.last),
                  EBADMSG};
   }
-  return SegmentReader(std::move(input), name, range, std::move(index->blocks));
+  SegmentReader reader(std::move(input), name, range, std::move(index->blocks));
+  reader.referenced_log_ = segment.referenced_log;
+  reader.log_ = log;
+  return reader;
+}
+
+std::optional<ReferenceResolver> SegmentReader::create_resolver(uint64_t entry_count,
+                                                                uint64_t max_bytes) const {
+  if (!referenced_log_) return std::nullopt;
+  const uint64_t entry_bytes = referenced_log_->entry_bytes;
+  // Whole blocks are resolved, which adds one on average.
+  const uint64_t expected_bytes =
+      std::min(entry_bytes / range_.get_count() * entry_count, max_bytes) +
+      entry_bytes / blocks_.size();
+  return std::make_optional<ReferenceResolver>(*log_, referenced_log_->last_index, expected_bytes);
+}
+
+Status SegmentReader::verify(const IoPacing& pacing) const {
+  CIDREL_RETURN_IF_ERROR(input_.verify(pacing));
+  auto resolver = create_resolver(range_.get_count(), UINT64_MAX);
+  if (!resolver) return {};
+  Position first = range_.first;
+  for (const SegmentBlock& block : blocks_) {
+    CIDREL_ASSIGN_OR_RETURN(const Bytes entries, read_entries(block, first, resolver));
+    CIDREL_RETURN_IF_ERROR(pacing.pause_after(entries.size()));
+    first = block.last_position + 1;
+  }
+  return {};
 }
 
 Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const {
   HistoryPage page{.last_position = range_.last};
+  auto resolver = create_resolver(request.max_count, request.max_bytes);
   auto block = std::ranges::lower_bound(blocks_, request.from, {}, &SegmentBlock::last_position);
   for (; block != blocks_.end(); ++block) {
     const Position first = block == blocks_.begin() ? range_.first : block[-1].last_position + 1;
-    const Result<Bytes> entries = read_entries(*block, first);
+    const Result<Bytes> entries = read_entries(*block, first, resolver);
     if (!entries && page.entry_count == 0) return entries.get_error();
     if (!entries || !extend_page(request, first, *entries, page)) break;
   }
@@ -150,6 +181,14 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
 
 Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
                                                             size_t max_bytes) const {
+  if (referenced_log_) {
+    CIDREL_ASSIGN_OR_RETURN(
+        const HistoryPage page,
+        read({range.first,
+              static_cast<uint32_t>(std::min(range.last, range_.last) - range.first + 1),
+              static_cast<uint32_t>(max_bytes)}));
+    return split_into_blocks(page.entries, referenced_log_->entry_bytes / blocks_.size());
+  }
   // Each read queues behind the flushes of a busy disk, so one for each block would be too slow.
   constexpr size_t kCopyReadBytes = 256 << 10;
   std::optional<BlockScanner> scanner;
@@ -180,14 +219,21 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
   return copies;
 }
 
-Result<Bytes> SegmentReader::read_entries(const SegmentBlock& block,
-                                          Position first_position) const {
+Result<Bytes> SegmentReader::read_entries(const SegmentBlock& block, Position first_position,
+                                          std::optional<ReferenceResolver>& resolver) const {
   thread_local const std::shared_ptr<ZSTD_DCtx> decompressor(ZSTD_createDCtx(), ZSTD_freeDCtx);
   CIDREL_ASSIGN_OR_RETURN(const Bytes compressed, input_.read_block(block.location));
   Bytes entries(block.raw_bytes, '\0');
   const size_t size = ZSTD_decompressDCtx(decompressor.get(), entries.data(), entries.size(),
                                           compressed.data(), compressed.size());
-  if (size != entries.size() ||
+  if (resolver && size == block.raw_bytes) {
+    Result<Bytes> resolved = resolver->resolve_block(entries);
+    if (!resolved)
+      return Error{fmt::format("{}: {}", name_, resolved.get_error().message),
+                   resolved.get_error().error_number};
+    entries = *std::move(resolved);
+  }
+  if (size != block.raw_bytes ||
       count_entries(entries) != block.last_position - first_position + 1) {
     return Error{fmt::format("{} has a malformed block at offset {}", name_, block.location.offset),
                  EBADMSG};

@@ -6,24 +6,19 @@
 #include <vector>
 
 #include "disk/block_file.h"
-#include "history/history_read.h"
+#include "history/segment_name.h"
 
 struct ZSTD_CCtx_s;
 
 // A segment is a block file with a range of entries. Each block is a zstd frame of encoded entries,
-// and the metadata is the index of the blocks. The archive stores the same files.
+// and the metadata is the index of the blocks. The archive stores the same files. That is a full
+// segment. In a reference segment, each frame is a block of references instead; see
+// log_references.h.
 
 namespace cidrel {
 
-struct SegmentInfo {
-  PositionRange range;
-  uint64_t file_bytes = 0;
-};
-
-// The name starts with the last position, so that the first name at or after a position's number
-// belongs to the segment that contains the position.
-std::string format_segment_name(PositionRange range);
-std::optional<PositionRange> parse_segment_name(std::string_view name);
+class ReferenceResolver;
+class StoredLog;
 
 struct SegmentBlock {
   Position last_position;
@@ -51,8 +46,13 @@ class SegmentWriter {
                                       const std::string& reused_path = {},
                                       std::string_view name_suffix = {});
   static SegmentWriter create_in_memory(Bytes& content, Position first_position);
+  // append_block() then takes blocks of references.
+  static Result<SegmentWriter> create_for_references(
+      FileSystem& file_system, const std::string& directory, Position first_position,
+      const ReferencedLog& log, const IoPacing& pacing, const std::string& reused_path);
 
   PositionRange get_range() const { return range_; }
+  bool takes_references() const { return referenced_log_.has_value(); }
   uint64_t get_raw_bytes() const { return raw_bytes_; }
   // `is_urgent` trades size for speed.
   Status append_block(ByteView entries, uint64_t entry_count, bool is_urgent = false);
@@ -68,6 +68,7 @@ class SegmentWriter {
   BlockFileWriter output_;
   std::string directory_;
   PositionRange range_;
+  std::optional<ReferencedLog> referenced_log_;
   uint64_t raw_bytes_ = 0;
   std::vector<SegmentBlock> blocks_;
   std::shared_ptr<ZSTD_CCtx_s> compressor_;
@@ -79,7 +80,13 @@ class SegmentReader {
  public:
   // Checks that the file holds `range`. `name` appears in errors.
   static Result<SegmentReader> open(std::shared_ptr<const File> file, const std::string& name,
-                                    PositionRange range);
+                                    PositionRange range) {
+    return open(std::move(file), name, {range}, nullptr);
+  }
+  // The same for either kind of segment. A reference segment needs `log`, which outlives the
+  // reader.
+  static Result<SegmentReader> open(std::shared_ptr<const File> file, const std::string& name,
+                                    const SegmentInfo& segment, const StoredLog* log);
 
   PositionRange get_range() const { return range_; }
   const std::vector<SegmentBlock>& get_blocks() const { return blocks_; }
@@ -87,19 +94,25 @@ class SegmentReader {
   // damaged block ends the page; it is an Error if it holds the first entry.
   Result<HistoryPage> read(const HistoryReadRequest& request) const;
   // Returns about `max_bytes` of blocks from the start of `range`, which is in the segment. Whole
-  // blocks stay compressed.
+  // blocks of a full segment stay compressed.
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes) const;
-  Status verify(const IoPacing& pacing) const { return input_.verify(pacing); }
+  // Includes the referenced commands.
+  Status verify(const IoPacing& pacing) const;
 
  private:
   SegmentReader(BlockFileReader input, std::string name, PositionRange range,
                 std::vector<SegmentBlock> blocks);
-  Result<Bytes> read_entries(const SegmentBlock& block, Position first_position) const;
+  // Returns nothing for a full segment.
+  std::optional<ReferenceResolver> create_resolver(uint64_t entry_count, uint64_t max_bytes) const;
+  Result<Bytes> read_entries(const SegmentBlock& block, Position first_position,
+                             std::optional<ReferenceResolver>& resolver) const;
 
   BlockFileReader input_;
   std::string name_;
   PositionRange range_;
   std::vector<SegmentBlock> blocks_;
+  std::optional<ReferencedLog> referenced_log_;
+  const StoredLog* log_ = nullptr;
 };
 
 struct SegmentCopyOptions {

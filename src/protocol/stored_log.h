@@ -21,6 +21,10 @@ class StoredLog {
   virtual Result<LogPage> read_page(LogIndex first_index, LogIndex last_index,
                                     size_t max_bytes) const = 0;
 
+  // Blocks, but reads only the two ends of the range. Returns true if the entries are in sealed
+  // segments, none of which is missing, truncated or known to be damaged.
+  virtual bool has_whole_files(LogIndex first_index, LogIndex last_index) const = 0;
+
   // Each entry through this index that the running process has executed is on stable storage, and
   // readable until it is trimmed. It trails the commit point by at most 20 ms and a flush.
   LogIndex get_durable_index() const { return durable_index_; }

@@ -19,8 +19,8 @@ constexpr size_t kMaxCopiedBytesPerPoll = size_t{256} << 10;
 
 // Smaller pages gain too little from prefetching. The last limit is for all consumers together.
 constexpr uint32_t kMinPrefetchedEntryCount = 500;
-constexpr size_t kPrefetchDepth = 3;
-constexpr size_t kMaxPrefetchCount = 12;
+constexpr size_t kPrefetchDepth = 6;
+constexpr size_t kMaxPrefetchCount = 18;
 
 // A replica learns of a commit within about a round trip, so the first retries are quick.
 constexpr Duration kFirstRetryDelay = 200us;
@@ -30,7 +30,7 @@ constexpr size_t kAttemptsPerLaggingSource = 6;
 constexpr size_t kPromptLoadingAttempts = 20;
 constexpr size_t kPromptLoadingDoublings = 5;
 constexpr size_t kAttemptsPerLoadingSource = 50;
-constexpr size_t kMaxActiveFetchCount = 4;
+constexpr size_t kMaxActiveFetchCount = 6;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
 

@@ -1,5 +1,7 @@
 #include "proxy/proxy_process.h"
 
+#include <malloc.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/logging.h"
@@ -120,10 +122,17 @@ class ProxyService : public NodeService {
   MonotonicTime drain_end_time_ = kNever;
 };
 
+// Otherwise each page of LOG.READ is mapped, faulted in, and unmapped on the event loop.
+void keep_page_buffers_in_heap() {
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 32 << 20);
+}
+
 }  // namespace
 
 Status run_proxy_process(const Config& config, std::string_view name,
                          const StateMachine& state_machine) {
+  keep_page_buffers_in_heap();
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_proxy(name));
   CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node.client_address));
   CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name, state_machine));

@@ -356,7 +356,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
       ByteReader reply(results.substr(location.reply_offset));
       observer.handle_write(++committed_.position, location.wall_time_us,
                             payload.substr(location.command_offset, location.command_size),
-                            reply.read_raw(reply.read_varint()));
+                            location.command_offset, reply.read_raw(reply.read_varint()));
     }
     committed_ = entry.summary;
     streams_.commit(committed_.point.index);

@@ -16,8 +16,9 @@ namespace cidrel {
 class CommitObserver {
  public:
   virtual ~CommitObserver() = default;
+  // `command` starts at `command_offset` in the entry's payload.
   virtual void handle_write(Position position, int64_t wall_time_us, ByteView command,
-                            ByteView reply) = 0;
+                            uint32_t command_offset, ByteView reply) = 0;
   // Follows the entry's writes. `mutations` is a concatenation (see record.h).
   virtual void handle_entry(const StateSummary& summary, ByteView mutations) = 0;
 };

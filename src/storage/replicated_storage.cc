@@ -113,7 +113,8 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
            .archive_store = environment.archive_store,
            .staging_directory = join_path(join_path(environment.directory, kStagingDirectoryName),
                                           kHistoryDirectoryName),
-           .get_log_identity = environment.get_log_identity},
+           .get_log_identity = environment.get_log_identity,
+           .stored_log = environment.stored_log},
           history_options, manifest.summary.position));
   std::unique_ptr<ReplicatedStorage> storage(new ReplicatedStorage(
       environment, options, dedup_options, history_options, std::move(store), std::move(history)));
@@ -249,8 +250,9 @@ void ReplicatedStorage::roll_back(LogIndex index) {
 }
 
 void ReplicatedStorage::handle_write(Position position, int64_t wall_time_us, ByteView command,
-                                     ByteView reply) {
-  history_->append(position, {wall_time_us, command, reply});
+                                     uint32_t command_offset, ByteView reply) {
+  history_->append(position, {wall_time_us, command, reply},
+                   {executor_.get_committed().point.index + 1, command_offset});
 }
 
 void ReplicatedStorage::handle_entry(const StateSummary& summary, ByteView mutations) {

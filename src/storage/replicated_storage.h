@@ -98,7 +98,7 @@ class ReplicatedStorage final : public Application, private CommitObserver {
                     std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
 
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
-                    ByteView reply) override;
+                    uint32_t command_offset, ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
   bool has_table() const { return lifecycle_ >= StorageLifecycle::kServing; }
   bool can_execute() const;

@@ -91,6 +91,17 @@ uint64_t SealedSegments::count_needed_from(LogIndex index) const {
          std::ranges::lower_bound(segments_, index, {}, &SealedSegment::last_index);
 }
 
+bool SealedSegments::is_intact(uint64_t segment, uint64_t expected_bytes) const {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::ranges::lower_bound(segments_, segment, {}, &SealedSegment::number);
+    if (found == segments_.end() || found->number != segment || found->is_damaged) return false;
+  }
+  const auto file = open_segment(segment);
+  const Result<uint64_t> size = file ? (*file)->get_size() : file.get_error();
+  return size && *size == expected_bytes;
+}
+
 Result<std::unique_ptr<File>> SealedSegments::open_segment(uint64_t segment) const {
   auto file = file_system_.open_file(get_segment_path(directory_, segment), OpenMode::kRead,
                                      Caching::kDirect);

@@ -38,6 +38,8 @@ class SealedSegments {
   std::optional<SealedSegment> get_oldest() const;
   // The number of segments that the entries from `index` on may need. They are the newest.
   uint64_t count_needed_from(LogIndex index) const;
+  // Whether `segment` is sealed, is not known to be damaged, and has a file of `expected_bytes`.
+  bool is_intact(uint64_t segment, uint64_t expected_bytes) const;
   // Opens a segment for reading, whether it is sealed or not.
   Result<std::unique_ptr<File>> open_segment(uint64_t segment) const;
 

@@ -193,6 +193,24 @@ Result<ChunkRecord> SegmentedLog::find_chunk(LogIndex index, uint64_t tolerance)
   return error;
 }
 
+std::optional<uint64_t> SegmentedLog::find_segment(LogIndex index) const {
+  const Result<ChunkRecord> chunk = find_chunk(index, 0);
+  if (!chunk || !read_page(index, index, 0)) return std::nullopt;
+  const auto start = find_record(chunk->sequence, 0);
+  if (!start || !*start) return std::nullopt;
+  return (*start)->number / blocks_per_segment_;
+}
+
+bool SegmentedLog::has_whole_files(LogIndex first_index, LogIndex last_index) const {
+  const std::optional<uint64_t> first = find_segment(first_index);
+  const std::optional<uint64_t> last = find_segment(last_index);
+  if (!first || !last || *first > *last) return false;
+  for (uint64_t segment = *first; segment <= *last; ++segment) {
+    if (!sealed_segments_.is_intact(segment, blocks_per_segment_ * kWalBlockBytes)) return false;
+  }
+  return true;
+}
+
 Result<LogPage> SegmentedLog::read_page(LogIndex first_index, LogIndex last_index,
                                         size_t max_bytes) const {
   const uint64_t tolerance = std::min(max_bytes / kPageBytesPerToleratedBlock, kMaxSearchTolerance);

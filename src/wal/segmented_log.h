@@ -24,6 +24,7 @@ class SegmentedLog final : public StoredLog {
 
   Result<LogPage> read_page(LogIndex first_index, LogIndex last_index,
                             size_t max_bytes) const override;
+  bool has_whole_files(LogIndex first_index, LogIndex last_index) const override;
   uint64_t count_sealed_bytes_from(LogIndex index) const override;
   uint64_t get_flushed_bytes() const override { return flushed_bytes_; }
 
@@ -59,6 +60,8 @@ class SegmentedLog final : public StoredLog {
   Result<Bookmark> find_bookmark_before(Bookmark end) const;
   Result<ChunkRecord> find_chunk(LogIndex index, uint64_t tolerance) const;
   Result<std::optional<ChunkRecord>> find_chunk_at(Bookmark bookmark, uint64_t tolerance) const;
+  // Returns the segment in which the chunk of the entry starts, if the entry is readable.
+  std::optional<uint64_t> find_segment(LogIndex index) const;
   // Passes blocks to `handler` until `is_finished` holds for the last one's bookmark.
   Status scan_blocks(BlockNumber first_block, uint64_t blocks_per_read, WalReplayHandler& handler,
                      const std::function<bool(Bookmark)>& is_finished) const;

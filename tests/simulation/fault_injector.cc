@@ -385,6 +385,7 @@ void FaultInjector::wipe_disk(ReplicaHost& target) {
 }
 
 void FaultInjector::damage_file(ReplicaHost& target) {
+  has_damaged_files_ = true;
   if (!may_lose_data(target)) return;
   const bool is_offline = random_.draw_chance(0.8);
   if (is_offline) {

@@ -21,6 +21,7 @@ class FaultInjector {
   void start();
   // Injects nothing more. The faults in force no longer end by themselves.
   void stop() { is_running_ = false; }
+  bool has_damaged_files() const { return has_damaged_files_; }
   uint64_t get_fault_count() const { return fault_count_; }
   // The commands that were acknowledged while no fault suspended the others.
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
@@ -82,6 +83,7 @@ class FaultInjector {
   Duration max_duration_;
 
   bool is_running_ = false;
+  bool has_damaged_files_ = false;
   bool is_aborting_recoveries_ = false;
   uint64_t fault_count_ = 0;
   uint64_t acknowledged_count_ = 0;

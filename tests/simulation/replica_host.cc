@@ -304,9 +304,11 @@ void ReplicaHost::record_loss() {
 }
 
 bool ReplicaHost::is_still_damaged(const DamagedFile& file) const {
-  // Only a start reads the write-ahead log, which may keep damage in bytes that it does not use.
+  // Without reference segments, only a start reads the write-ahead log, which may keep damage in
+  // bytes that it does not use.
   if (file.path.starts_with(join_path(kDataDirectory, kWalDirectoryName))) {
-    return file.start_count == get_start_count();
+    if (file.start_count == get_start_count()) return true;
+    if (!options_.history.allows_references()) return false;
   }
   // A state transfer renames files.
   return std::ranges::any_of(disk_.list_files(), [&](const std::string& path) {

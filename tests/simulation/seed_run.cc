@@ -68,6 +68,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   replica.history.archive_delay = 20ms;
   if (options.has_archive) replica.history.retention_bytes = 4 * replica.history.segment_bytes;
   if (random.draw_chance(0.4)) replica.wal.max_bytes = 1 << 20;
+  // The simulated log is mostly padding. With the smaller bounds, both kinds of segment alternate.
+  if (random.draw_chance(0.5)) {
+    replica.history.min_retention_for_references = 0;
+    replica.history.max_log_amplification = random.draw_log_uniform(16, 1024);
+  }
   return options;
 }
 
@@ -276,6 +281,10 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   FaultInjector faults(cluster, workload);
   if (config_seed) random = Random(seed);
 
+  const auto count_damaged_segments = [] {
+    return get_probe_hit_counts().at("history.damage_found");
+  };
+  const uint64_t earlier_damage_count = count_damaged_segments();
   cluster.start_all();
   workload.start();
   if (random.draw_chance(0.9)) workload.require_progress(1);
@@ -294,6 +303,10 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   }
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
+  // A repair from peers would hide that the write-ahead log has dropped referenced commands.
+  if (!faults.has_damaged_files() && count_damaged_segments() > earlier_damage_count) {
+    world.report_violation("a history segment was damaged, although no fault damaged a file");
+  }
   return {world.get_violation(),
           workload.get_acknowledged_count(),
           std::max<size_t>(cluster.get_view_count(), 1) - 1,

@@ -9,6 +9,7 @@
 #include "history/history_tools.h"
 #include "history/object_store.h"
 #include "history/segment_file.h"
+#include "protocol/stored_log.h"
 #include "support/simulated_file_system.h"
 #include "support/simulated_peer_rpc.h"
 #include "support/simulated_task_runner.h"
@@ -23,6 +24,12 @@ inline Bytes make_command(uint64_t position, uint64_t log_id = 0) {
   for (uint64_t index = 0; index < word_count; ++index)
     command += encode_values(random.draw_bits());
   return command;
+}
+
+// Log entry `i` has the commands at the positions 2`i` - 1 and 2`i`, each after one other byte.
+inline CommandLocation locate_command(uint64_t position) {
+  const size_t offset = position % 2 == 1 ? 1 : make_command(position - 1).size() + 2;
+  return {{(position + 1) / 2}, static_cast<uint32_t>(offset)};
 }
 
 // Fails unless `source` yields exactly the entries of that log in `range`.
@@ -44,6 +51,7 @@ class HistoryHarness {
     simulation::SimulatedFileSystem disk;
     simulation::SimulatedTaskRunnerFactory runners;
     std::unique_ptr<History> history;
+    StoredLog* stored_log = nullptr;
     Position checkpoint_position;
     LogIdentity log;
     Status status;
@@ -73,7 +81,7 @@ class HistoryHarness {
         replica.history,
         History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
                        static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
-                       [&replica] { return replica.log; }},
+                       [&replica] { return replica.log; }, replica.stored_log},
                       options, replica.checkpoint_position));
     replica.history->register_methods(servers.get_server(index));
     return {};
@@ -99,8 +107,10 @@ class HistoryHarness {
   void append_through(ReplicaIndex index, uint64_t last, uint64_t log_id = 0) {
     History& history = *replicas[index].history;
     for (uint64_t position = history.get_last_position().value + 1; position <= last; ++position) {
-      history.append({position}, {static_cast<int64_t>(position), make_command(position, log_id),
-                                  std::to_string(position)});
+      history.append({position},
+                     {static_cast<int64_t>(position), make_command(position, log_id),
+                      std::to_string(position)},
+                     locate_command(position));
     }
   }
 

@@ -282,5 +282,14 @@ TEST_F(HistoryTest, CopyFromClusterOpensAsHistoryOfNewReplica) {
   EXPECT_FALSE(verify_history(*open_history_directory(disk, "/history")));
 }
 
+TEST(HistoryReadTest, PageContinuesAcrossSegmentsAndIntoMemory) {
+  HistoryHarness harness(1);
+  harness.start_cluster(1000);
+  harness.append_through(0, 1010);
+  const HistoryPage page = *harness.get_source(0)({{5}, 1003});
+  EXPECT_EQ(page.entry_count, 1003);
+  EXPECT_LE(harness.get_source(0)({{5}, 1003, 20'000})->entries.size(), 20'000);
+}
+
 }  // namespace
 }  // namespace cidrel

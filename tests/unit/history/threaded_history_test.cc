@@ -46,8 +46,9 @@ TEST(ThreadedHistoryTest, ConcurrentReadersSeeEveryEntry) {
     for (int count = 0; count < 50 && history->has_capacity(); ++count) {
       const uint64_t position = history->get_last_position().value + 1;
       if (position > kLastPosition) break;
-      history->append({position}, {static_cast<int64_t>(position), make_command(position),
-                                   std::to_string(position)});
+      history->append(
+          {position},
+          {static_cast<int64_t>(position), make_command(position), std::to_string(position)}, {});
     }
     const MonotonicTime now(time.time_since_epoch());
     EXPECT_TRUE(history->poll(now));
@@ -87,8 +88,9 @@ TEST(ThreadedHistoryTest, ParallelStagingOverlapsExecution) {
   const auto history = open_history(1);
   const auto append_entry = [](History& target) {
     const uint64_t position = target.get_last_position().value + 1;
-    target.append({position}, {static_cast<int64_t>(position), make_command(position),
-                               std::to_string(position)});
+    target.append(
+        {position},
+        {static_cast<int64_t>(position), make_command(position), std::to_string(position)}, {});
   };
   while (source->get_last_position() < kLastPosition) append_entry(*source);
   source->request_sync();

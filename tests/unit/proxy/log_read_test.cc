@@ -71,16 +71,17 @@ TEST_F(LogReadTest, FailsOverToAnyWorkingReplicaAndOtherwiseTimesOut) {
 }
 
 TEST_F(LogReadTest, ReadsDoNotWaitForAReplicaThatHasJustPaused) {
+  for (int index = 5; index < 7; ++index) append_entry();
   for (const ReplicaIndex follower : {1, 2}) {
     paused_replica_ = follower;
     // More distinct ranges than concurrent fetches.
     std::map<int, ConnectionId> readers;
-    for (int from = 1; from <= 5; ++from) {
+    for (int from = 1; from <= 7; ++from) {
       send_command(readers[from] = connect_client(), {"LOG.READ", std::to_string(from), "10"});
     }
     scheduler_.run_for(200ms);
     for (const auto& [from, id] : readers)
-      EXPECT_EQ(receive_bytes(id, 0s), format_entries(from, 5));
+      EXPECT_EQ(receive_bytes(id, 0s), format_entries(from, 7));
     paused_replica_.reset();
     for (const auto& [from, id] : readers) EXPECT_EQ(receive_bytes(id, 1s), "");
   }
@@ -151,7 +152,7 @@ TEST_F(LogReadTest, SequentialConsumerGetsEachPageFromOneFetchAtAnyPace) {
       expected_replies += format_entries(from, std::min(from + 499, 5200));
       scheduler_.run_for(pause);
       if (from == 501 && pause > 0ms) {
-        EXPECT_EQ(count_history_reads() - earlier_count, 5u);
+        EXPECT_EQ(count_history_reads() - earlier_count, 8u);
       }
     }
     EXPECT_TRUE(receive_bytes(reader_, 1s) == expected_replies);

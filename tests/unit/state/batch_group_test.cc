@@ -26,8 +26,8 @@ struct GroupExecutor : LedgerExecutor {
   }
 
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
-                    ByteView reply) override {
-    LedgerExecutor::handle_write(position, wall_time_us, command, reply);
+                    uint32_t command_offset, ByteView reply) override {
+    LedgerExecutor::handle_write(position, wall_time_us, command, command_offset, reply);
     history.back() += fmt::format(" at {}", wall_time_us);
   }
 };

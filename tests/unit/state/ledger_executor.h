@@ -46,7 +46,7 @@ struct LedgerExecutor : CommitObserver {
   }
 
   void handle_write(Position position, int64_t /*wall_time_us*/, ByteView command,
-                    ByteView reply) override {
+                    uint32_t /*command_offset*/, ByteView reply) override {
     ParsedCommand parsed;
     CIDREL_ASSERT(commands.decode_command(command, parsed));
     history.push_back(fmt::format("{}: {} -> {}", position,
