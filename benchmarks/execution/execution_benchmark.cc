@@ -123,7 +123,7 @@ class Benchmark {
         client_.set_commit_point(
             index == last_index ? index : index - std::min(index.value, uncommitted_batch_count),
             {});
-        client_.send_requests(now, true);
+        client_.send_requests(now);
         const bool has_advanced = server_.poll(now).has_advanced;
         *client_.receive_events();
         const MonotonicTime start_time = std::exchange(now, read_monotonic_time());

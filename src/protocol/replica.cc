@@ -40,7 +40,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   // The next records describe another log, and a restart must never combine them with the old
   // checkpoint. So the replica waits for its removal, which takes two directory syncs.
   if (context_.execution.is_discarding()) {
-    context_.execution.send_requests(now.monotonic, false);
+    context_.execution.send_requests(now.monotonic);
     return now.monotonic + kBusyTickInterval;
   }
   inputs_.now = now;
@@ -54,7 +54,7 @@ MonotonicTime Replica::poll(ClockReading now) {
     executor_.submit_entries(leader_.has_value(),
                              follower_ && leader_timer_.get_waiting_duration() >= kMaxAdaptedDelay);
   }
-  context_.execution.send_requests(now.monotonic, leader_.has_value());
+  context_.execution.send_requests(now.monotonic);
   proxies_.flush();
   compactor_.poll(executor_.get_final_index());
 

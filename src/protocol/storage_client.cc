@@ -55,18 +55,21 @@ void StorageClient::handle_event(const StorageEvent& event) {
   }
 }
 
-void StorageClient::send_requests(MonotonicTime now, bool is_leading) {
+void StorageClient::send_requests(MonotonicTime now) {
   if (needs_checkpoint_ && now >= next_checkpoint_request_time_ && !is_queue_full_) {
     needs_checkpoint_ = false;
     next_checkpoint_request_time_ = now + kCheckpointRequestInterval;
     queues_.requests.get_staged().push_back({generation_, StorageRequest::Checkpoint{}});
   }
-  if (queues_.requests.flush()) wake_server_(is_leading || is_discarding_ || !has_capacity());
+  if (queues_.requests.flush()) {
+    wake_server_(std::exchange(has_urgent_request_, false) || is_discarding_ || !has_capacity());
+  }
   is_queue_full_ = queues_.requests.is_full();
 }
 
 void StorageClient::submit(const LogPoint& point, const SharedBytes& payload, bool needs_results) {
   submitted_index_ = point.index;
+  has_urgent_request_ |= needs_results;
   queues_.requests.get_staged().push_back(
       {generation_, StorageRequest::Execute{point, payload, needs_results}});
 }

@@ -45,7 +45,7 @@ class StorageClient {
   // The owner calls it before Replica::poll. An Error is the storage's, and is fatal.
   Status receive_events();
   // No request leaves before this call.
-  void send_requests(MonotonicTime now, bool is_leading);
+  void send_requests(MonotonicTime now);
 
   LogIndex get_submitted_index() const { return submitted_index_; }
   LogIndex get_executed_index() const { return executed_index_; }
@@ -108,6 +108,7 @@ class StorageClient {
   std::deque<StateDigest> digests_;
   Status status_;
 
+  bool has_urgent_request_ = false;  // Among the staged ones.
   bool is_queue_full_ = false;
   bool is_discarding_ = false;
   bool needs_checkpoint_ = false;

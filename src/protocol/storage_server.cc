@@ -56,7 +56,12 @@ class StorageServer::Implementation {
     // No event may confirm a request that has failed.
     const Result<MonotonicTime> wake_time = application_.poll(now);
     has_failed_ = !wake_time;
-    has_failed_ ? stage_event(wake_time.get_error()) : stage_changes();
+    if (has_failed_) {
+      stage_event(wake_time.get_error());
+    } else if (!stage_changes() && is_urgent_) {
+      // A leader's ordering thread sees a commit soon enough without an iteration for it.
+      queues_.events.flush();
+    }
     flush_events();
     const bool has_work = has_failed_ || queues_.events.is_full() ||
                           (!entries_.empty() && !is_blocked_) ||
@@ -170,18 +175,23 @@ class StorageServer::Implementation {
     return true;
   }
 
-  void stage_changes() {
+  // Returns whether more than the committed prefix has changed.
+  bool stage_changes() {
     const StorageProgress progress{
         final_index_, application_.get_commit_position(), application_.has_space(),
         is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt};
+    const bool has_changed_condition = !sent_progress_ ||
+                                       sent_progress_->has_space != progress.has_space ||
+                                       sent_progress_->wait_progress != progress.wait_progress;
     if (std::exchange(sent_progress_, progress) != progress) stage_event(progress);
 
     StorageSummary summary{application_.get_checkpoint(), application_.get_newest_digest(),
                            application_.get_transferred_checkpoint(),
                            application_.propose_control_payload()};
-    if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return;
+    if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return has_changed_condition;
     sent_summary_ = std::make_shared<const StorageSummary>(std::move(summary));
     stage_event(sent_summary_);
+    return true;
   }
 
   template <typename Content>

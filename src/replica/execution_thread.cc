@@ -29,7 +29,8 @@ void ExecutionThread::stop() {
 }
 
 void ExecutionThread::announce_requests(bool is_urgent) {
-  if (is_urgent || !is_active_.exchange(true)) loop_->wake();
+  if (is_urgent) return loop_->wake();
+  has_deferred_wake_ |= !is_active_.exchange(true);
 }
 
 MonotonicTime ExecutionThread::run_iteration(StorageServer& server) {

@@ -26,6 +26,9 @@ class ExecutionThread {
 
   // For the ordering thread; see StorageClient's `wake_server`.
   void announce_requests(bool is_urgent);
+  // Returns, once, whether requests that are not urgent need get_event_loop().wake(). That is a
+  // system call, so the ordering thread sends its votes first.
+  bool take_deferred_wake() { return std::exchange(has_deferred_wake_, false); }
 
   void report_metrics(MetricSink& sink) const;
 
@@ -41,6 +44,7 @@ class ExecutionThread {
 
   // While it is set, this thread looks for requests every millisecond without being woken.
   alignas(kCacheLineBytes) std::atomic<bool> is_active_ = false;
+  bool has_deferred_wake_ = false;
 
   alignas(kCacheLineBytes) std::atomic<int64_t> busy_nanoseconds_ = 0;
   MonotonicTime next_burst_time_;

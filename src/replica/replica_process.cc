@@ -64,6 +64,10 @@ class ReplicaService final : public NodeService {
       runtime_.stop(wake_time.get_error());
       return kNever;
     }
+    if (execution_thread_.take_deferred_wake()) {
+      runtime_.flush_messages();
+      execution_thread_.get_event_loop().wake();
+    }
     heap_prefaulter_.poll();
     runtime_.set_leading(node_.get_replica().is_leading());
     // Only clients' batches advance the log, so this tells load from heartbeats.

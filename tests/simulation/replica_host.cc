@@ -129,11 +129,14 @@ Duration ReplicaHost::draw_queue_delay(StorageQueue queue) {
 }
 
 Result<MonotonicTime> ReplicaHost::poll_ordering_thread() {
-  const Duration delay = has_storage_events_ ? draw_queue_delay(kEvents) : 0ns;
-  if (delay <= 0ns && std::exchange(has_storage_events_, false)) node_->receive_storage_events();
+  const Duration delay = draw_queue_delay(kEvents);
+  if (delay <= 0ns) {
+    has_storage_events_ = false;
+    node_->receive_storage_events();
+  }
   const ClockReading now = read_clock();
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime wake_time, node_->poll(now));
-  return delay > 0ns ? std::min(wake_time, now.monotonic + delay) : wake_time;
+  return has_storage_events_ ? std::min(wake_time, now.monotonic + delay) : wake_time;
 }
 
 Result<MonotonicTime> ReplicaHost::poll_threads() {
@@ -278,6 +281,12 @@ void ReplicaHost::arm_crash(uint64_t operation_count, bool is_power_loss) {
     if (is_power_loss && options_.durability == Durability::kMemory) record_loss();
     is_power_loss_armed_ = false;
     exit_and_restart(is_power_loss);
+  });
+}
+
+void ReplicaHost::arm_crash_in_task(const std::string& runner_name, uint64_t operation_count) {
+  runner_factory_->observe_tasks(runner_name, [this, operation_count](bool is_starting) {
+    is_starting ? arm_crash(operation_count, false) : disk_.cancel_armed_faults();
   });
 }
 

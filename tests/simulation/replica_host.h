@@ -59,6 +59,8 @@ class ReplicaHost final : public Host {
   void flip_bit(const std::string& path, uint64_t bit_index);
   // The process crashes after `operation_count` further disk operations, of this or a later start.
   void arm_crash(uint64_t operation_count, bool is_power_loss);
+  // The running process crashes in the first task of `runner_name` with more operations than that.
+  void arm_crash_in_task(const std::string& runner_name, uint64_t operation_count);
   // Keeps `free_bytes` of the disk available, or everything.
   void limit_free_space(std::optional<uint64_t> free_bytes);
   // Besides this, each queue between the two threads has short random delays of its own.

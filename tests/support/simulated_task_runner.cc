@@ -12,7 +12,8 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   Runner(SimulatedTaskRunnerFactory& factory, std::string_view name, TaskPriority priority)
       : factory_(factory),
         priority_(priority),
-        resume_time_(factory.resume_times_[std::string(name)]) {}
+        resume_time_(factory.resume_times_[std::string(name)]),
+        observer_(factory.observers_[std::string(name)]) {}
   ~Runner() override { factory_.pending_count_ -= tasks_.size(); }
 
   void submit(std::function<void()> work, std::function<void()> completion) override {
@@ -49,7 +50,9 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   void run_work() {
     const TaskContext context(*this, priority_);
     factory_.scheduler_.take_blocking_time();
+    if (observer_) observer_(true);
     std::exchange(tasks_.front().work, nullptr)();
+    if (observer_) observer_(false);
     schedule_step(factory_.scheduler_.take_blocking_time() + draw_delay(), &Runner::run_completion);
   }
 
@@ -67,6 +70,7 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
   SimulatedTaskRunnerFactory& factory_;
   const TaskPriority priority_;
   const MonotonicTime& resume_time_;
+  const std::function<void(bool)>& observer_;
   std::deque<Task> tasks_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };

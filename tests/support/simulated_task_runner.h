@@ -27,6 +27,11 @@ class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
   void suspend_until(MonotonicTime time) { resume_time_ = time; }
   // The same for the runners that are called `name`, and a `time` before kNever.
   void suspend_runners(const std::string& name, MonotonicTime time) { resume_times_[name] = time; }
+  // Calls `observer(true)` before the work of each task of the runners that are called `name`, and
+  // `observer(false)` after it.
+  void observe_tasks(const std::string& name, std::function<void(bool)> observer) {
+    observers_[name] = std::move(observer);
+  }
   // The number of tasks whose completion has not run.
   size_t get_pending_count() const { return pending_count_; }
 
@@ -38,6 +43,7 @@ class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
   Duration mean_delay_ = 20us;
   MonotonicTime resume_time_{};
   std::map<std::string, MonotonicTime> resume_times_;  // By runner name.
+  std::map<std::string, std::function<void(bool)>> observers_;
   size_t pending_count_ = 0;
 };
 

@@ -78,7 +78,7 @@ class StorageQueuesTest : public testing::Test {
     for (const Bytes& payload : payloads) submit_entry(payload);
   }
   ExecutionOutcome poll_server() {
-    client_.send_requests({}, true);
+    client_.send_requests({});
     return server_.poll({});
   }
   bool execute_slice() {
@@ -331,7 +331,7 @@ TEST_F(StorageQueuesTest, AnotherThreadExecutesAcrossRingWrapsAndRollBacks) {
   std::vector<Bytes> log;
   LogIndex commit_point;
   const auto check_results = [&] {
-    client_.send_requests({}, true);
+    client_.send_requests({});
     EXPECT_TRUE(client_.receive_events());
     while (client_.get_collected_index() < client_.get_executed_index()) {
       const Bytes& expected = log.at(client_.get_collected_index().value);
