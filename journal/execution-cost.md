@@ -64,6 +64,19 @@ Not built, with the share of the thread that each would remove:
 The profile is flat now, with no function above 7%. Two million writes a second need both a preparing
 thread and a commit without copies, and about 0.45 us from what remains.
 
+**A preparing thread** was tried later, as a prototype with a polling thread and a ring of prepared batches. Decoding and
+hashing are 21% of the execution thread, and moving them saved 11 to 16%, because the results cross between cores.
+Three alternating sets on a busy machine, in ns a write:
+
+| Preparation | Sets |
+|---|---|
+| On the execution thread | 772, 718, 866 |
+| On its own thread, with the hashes prefetched | 711, 612, 749 |
+| With the decoded commands prefetched too | 686, 638, 729 |
+
+It was not kept. It costs a polling core on every replica, helps only a backlog of large batches, and leaves the
+target's 500 ns out of reach.
+
 ## The other limits
 
 **Polling took the cores.** The faster executor gave 859,000/s, no more than before, and was idle 29% of

@@ -42,7 +42,7 @@ miss. Now an entry is copied into an arena 128 entries after it is final, and it
 freed while they are still cached. Trimming drops a whole chunk. The price is that a batch resent after
 that becomes a second log entry, which is harmless.
 
-## The design
+## The first design
 
 `ExecutionPipeline` is a ring indexed by log index, with three cursors: submitted, executed, collected.
 A rollback lowers the cursors under the application's mutex. It starts no thread, so the simulator
@@ -65,3 +65,33 @@ view. A scrape takes the storage mutex on the ordering thread. The execution thr
 between slices and takes it again within a microsecond, long before a sleeping waiter has woken, so with a
 backlog it kept it until its ring was empty. `HandoffMutex` makes it queue behind the waiter. We found this
 by reading, and did not reproduce the silence, so it may not be the only cause.
+
+## One owner and two queues
+
+With a ring, atomics, two mutexes and calls that were skipped when the mutex was busy, storage belonged to no thread, and the
+simulator saw none of the interleavings. Now the execution thread owns it. `StorageClient` sends requests, and
+`StorageServer` answers with events. Three calls had relied on the mutex:
+
+| Call | Options | Choice |
+|---|---|---|
+| Rollback | Drop every older result; or drop only those above its index | The second. The first must execute entries again that may be final already. |
+| Adoption of a checkpoint | Wait for the server; or continue at once | At once, because the replica could begin to lead while it waits. If commits overtake the request, the server confirms the repeated entries without executing them. |
+| Discard | The same | Wait. No record of the new log may reach the disk before the old manifest is gone. |
+
+Short random delays of each queue never produced a stale result in 300 seeds. A fault that delays a leader's events and
+partitions it does so in 5 of 150.
+
+Inline execution had to go, and that has a price. Commits `20f6e7e` and `21b2b3b`, three alternating runs of 3 s with
+`memory` durability on 32 cores:
+
+| Profile | Before | After |
+|---|---|---|
+| `light`, p50 in us | 83, 73, 85 | 87, 83, 101 |
+| `light --rate 200`, where every thread sleeps | 266, 248, 307 | 324, 315, 348 |
+| `peak`, p50 in us | 381, 274, 389 | 364, 266, 455 |
+| `batch-rate`, thousands a second, both overloaded | 299, 297, 225 | 277, 272, 214 |
+| `throughput --rate 0`, thousands a second | 991, 999, 890 | 969, 941, 909 |
+
+A profile at 120,000 batches/s gave the hand-off 7% of the ordering thread, a third of it in `EventLoop::wake`. So
+commits and their confirmations no longer wake the other thread, and a follower wakes its execution thread only after
+its votes have left.

@@ -22,6 +22,10 @@ records follow from each write's ID, command and reply, without execution, and o
 blocks are kept in memory. With a window, unpinning adds records that only execution yields, so the shortcut
 counts only if it reproduces the digest.
 
+A run without readable metadata gets the positions that no other run has. We first trusted each run's first and last
+position for that, and the simulator found a divergence: a run rebuilt into another tier had left a hole in the merge of
+its neighbors, so its next rebuild was empty. Only a run with one record for each position counts now.
+
 Two things were missing from the disk:
 
 - **The window's record** is in the state hash but not in the history, so a replay could never match the manifest.

@@ -422,9 +422,11 @@ void ReplicatedStorage::handle_merge_error(const Error& error) {
 
 void ReplicatedStorage::report_damaged_dedup_files() {
   for (const DedupFile& file : dedup_index_.take_damaged_files()) {
+    // A first report may be older than the file's repair.
+    const bool is_repeated = exchange_.get_scrubber().list_damaged_names().contains(file.name);
     exchange_.get_scrubber().report_live_damage(file);
     const CheckpointPin published = store_->pin_published();
-    if (exchange_.has_peers() ||
+    if (!is_repeated || !has_table() || exchange_.has_peers() ||
         (published && std::ranges::count(published->dedup_files, file) > 0))
       continue;
     fatal_status_ = make_system_error(EBADMSG, "cannot read {}, which a restart will write again",

@@ -103,15 +103,17 @@ struct RunPlacement {
 };
 
 // For a run without readable metadata: the smallest range with all unexpired positions that no
-// readable run of `manifest` spans, and the tier of the run that is closest in size.
+// readable run of `manifest` is known to have, and the tier of the run that is closest in size.
 RunPlacement infer_placement(const CheckpointStore& store, const Manifest& manifest,
                              uint64_t file_bytes) {
   std::pair<uint64_t, uint32_t> closest{UINT64_MAX, 0};  // The ratio of the sizes, and the tier.
   std::vector<PositionRange> covered;
   for (const CheckpointFile& file : manifest.dedup_files) {
     if (const RunResult run = Run::open(store.get_file_system(), store.get_directory(), file)) {
-      covered.push_back(
-          {(*run)->get_summary().first_position, (*run)->get_summary().last_position});
+      const RunSummary& summary = (*run)->get_summary();
+      const PositionRange range{summary.first_position, summary.last_position};
+      // A run that was rebuilt into another tier leaves a hole in the merge of its neighbors.
+      if (summary.record_count == range.get_count()) covered.push_back(range);
       const auto [smaller, larger] = std::minmax(file_bytes, file.digest.size);
       closest = std::min(closest, {larger / (smaller + 1), (*run)->get_summary().tier});
     }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/coverage.h"
+#include "dedup/run.h"
 #include "history/history_tools.h"
 #include "support/metric_table.h"
 #include "unit/storage/storage_harness.h"
@@ -111,6 +112,28 @@ TEST_F(ReplicatedStorageTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
     ASSERT_TRUE(replay_log() && matches_reference()) << operation_count;
   }
   EXPECT_TRUE(storage->is_state_loaded());
+}
+
+TEST_F(ReplicatedStorageTest, RunsThatAreRebuiltBetweenMergesKeepEveryRequestId) {
+  replica_count = 1;
+  commit_checkpointed_log(200);
+  for (int round = 0; round < 130; ++round) {
+    const Manifest manifest = *storage->get_checkpoint_store().pin_published();
+    std::set<Position> positions;
+    for (const CheckpointFile& file : manifest.dedup_files) {
+      RecordCursor cursor(*cidrel::Run::open(file_system, "/data/checkpoint", file), 4096);
+      while (*cursor.advance()) positions.insert(cursor.get_entry().record.position);
+    }
+    ASSERT_EQ(positions.size(), manifest.summary.position.value) << round;
+
+    close_storage();
+    for (const CheckpointFile& file : manifest.dedup_files) {
+      if (scheduler.get_random().draw_chance(0.3))
+        file_system.truncate_file("/data/checkpoint/" + file.name, 10);
+    }
+    ASSERT_TRUE(open_storage());
+    commit_checkpointed_log(scheduler.get_random().draw_log_uniform(1, 60));
+  }
 }
 
 TEST_F(ReplicatedStorageTest, FilesWithoutAManifestStayUntilTheNextCheckpoint) {
