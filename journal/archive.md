@@ -32,6 +32,12 @@ memory from the entries, so they depend neither on free disk space nor on the lo
 leave a gap before the newest objects. I considered hiding gaps near the end from `verify`, but that would hide lost objects
 too. It waits 3 s instead.
 
+Those runs had no write-ahead log, and so no pauses from the disk scheduler. I first reported the size of a round as the
+backlog. A small round then crawled at the base share while the lag grew unseen: 47 MB were uploaded in 30 s, during 5.6
+million writes. Now the backlog is the time that a position takes to reach the archive. With one replica at 120,000 writes/s
+on a busy machine, `benchmarks/history/measure_archive_lag.py` showed a flat lag of 300,000 to 700,000 entries. A whole
+cluster at twice the peak has not been measured.
+
 ## Reads
 
 A larger cache of whole objects would still cost 8 MiB for a read of one page. So a replica fetches the index, and then the

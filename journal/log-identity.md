@@ -6,7 +6,8 @@ Release 0.1.0 told histories apart by the epoch in the view number, and a higher
 broke that on real processes:
 
 - A second `accept-loss` whose majority knew nothing of the first took the same epoch. When a member of the first
-  returned with a higher view, the serving majority followed it and erased its own writes.
+  returned with a higher view, the serving majority followed it and erased its own writes: positions 30, 1,010 and
+  1,010 became 30, 0 and 0.
 - Restored directories all start in view 0 at index 1, whatever they hold. A state transfer then put the majority's
   checkpoint on top of another history, and `LOG.READ` served that.
 - Nothing told a consumer that positions were being used again.
