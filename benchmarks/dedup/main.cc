@@ -19,7 +19,7 @@
 #include "node/heap_prefaulter.h"
 #include "os/entropy.h"
 #include "os/resource_usage.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 #include "support/metric_table.h"
 
 namespace cidrel {

@@ -1,5 +1,5 @@
 // Measures the CPU time of a leader's execution thread for the commands of `cidrel bench`: the
-// StorageServer over a ReplicatedStorage with real files and background threads.
+// StorageServer over a StorageEngine with real files and background threads.
 //
 //   execution_benchmark DIRECTORY BATCH_SIZE QUEUED_BATCHES [COMMANDS=8000000] [ACCOUNTS=10000000]
 //
@@ -19,7 +19,7 @@
 #include "protocol/storage_server.h"
 #include "proxy/resp_parser.h"
 #include "storage/offline_peers.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 
 namespace cidrel {
 namespace {
@@ -68,14 +68,14 @@ class Benchmark {
  public:
   Benchmark(const std::string& directory, uint64_t account_count)
       : generator_(commands_, account_count),
-        storage_(*ReplicatedStorage::open({.file_system = *file_system_,
-                                           .runner_factory = runner_factory_,
-                                           .peers = peers_,
-                                           .state_machine = ledger_,
-                                           .directory = directory,
-                                           .cluster_id = "benchmark",
-                                           .request_id_key = "0123456789abcdef"},
-                                          {}, {}, {.retention_bytes = uint64_t{256} << 20})) {}
+        storage_(*StorageEngine::open({.file_system = *file_system_,
+                                       .runner_factory = runner_factory_,
+                                       .peers = peers_,
+                                       .state_machine = ledger_,
+                                       .directory = directory,
+                                       .cluster_id = "benchmark",
+                                       .request_id_key = "0123456789abcdef"},
+                                      {}, {}, {.retention_bytes = uint64_t{256} << 20})) {}
 
   void run(uint64_t batch_size, uint64_t queued_batch_count, uint64_t command_count) {
     std::vector<double> costs;
@@ -148,7 +148,7 @@ class Benchmark {
   OfflinePeers peers_;
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create(PollMode::kOff);
   ThreadTaskRunnerFactory runner_factory_{*loop_};
-  std::unique_ptr<ReplicatedStorage> storage_;
+  std::unique_ptr<StorageEngine> storage_;
   StorageServer server_{*storage_};
   StorageClient client_{server_.get_queues()};
   Histogram slice_times_;

@@ -5,8 +5,8 @@ target_link_libraries(state_benchmark
 add_executable(table_benchmark table_benchmark.cc)
 target_link_libraries(table_benchmark PRIVATE cidrel_state)
 
-# The mangled name of ReplicatedStorage::open(). If its signature changes, the link fails.
-string(CONCAT open_symbol "_ZN6cidrel17ReplicatedStorage4openERKNS_18StorageEnvironmentE"
+# The mangled name of StorageEngine::open(). If its signature changes, the link fails.
+string(CONCAT open_symbol "_ZN6cidrel13StorageEngine4openERKNS_18StorageEnvironmentE"
   "RKNS_14StorageOptionsERKNS_12DedupOptionsERKNS_14HistoryOptionsE")
 add_executable(cidrel_gated
   ${PROJECT_SOURCE_DIR}/src/cli/main.cc gated_storage.cc gated_runner_factory.cc)

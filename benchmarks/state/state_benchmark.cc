@@ -19,7 +19,7 @@
 #include "node/heap_prefaulter.h"
 #include "os/entropy.h"
 #include "storage/offline_peers.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 #include "support/metric_table.h"
 #include "wal/segmented_wal.h"
 
@@ -39,7 +39,7 @@ struct Settings {
 double convert_to_microseconds(Duration duration) { return convert_to_seconds(duration) * 1e6; }
 
 // Shows which background work a measurement has included.
-void print_background_work(const ReplicatedStorage& storage) {
+void print_background_work(const StorageEngine& storage) {
   fmt::print("since the start:");
   for (const auto& [name, value] : collect_metric_table(storage)) {
     if (name == "checkpoints_total" || name == "state_files" ||
@@ -158,15 +158,15 @@ class Benchmark {
     const MonotonicTime start = read_monotonic_time();
     HistoryOptions history_options;
     history_options.retention_bytes = uint64_t{256} << 20;
-    storage_ = *ReplicatedStorage::open({.file_system = *file_system_,
-                                         .runner_factory = select_runner_factory(),
-                                         .peers = peers_,
-                                         .state_machine = ledger_,
-                                         .directory = settings_.directory,
-                                         .cluster_id = "benchmark",
-                                         .request_id_key = "0123456789abcdef",
-                                         .boot_nonce = generate_random_integer()},
-                                        settings_.storage, {}, history_options);
+    storage_ = *StorageEngine::open({.file_system = *file_system_,
+                                     .runner_factory = select_runner_factory(),
+                                     .peers = peers_,
+                                     .state_machine = ledger_,
+                                     .directory = settings_.directory,
+                                     .cluster_id = "benchmark",
+                                     .request_id_key = "0123456789abcdef",
+                                     .boot_nonce = generate_random_integer()},
+                                    settings_.storage, {}, history_options);
     const MonotonicTime opened = read_monotonic_time();
     index_ = storage_->get_checkpoint().point.index;
     if (auto payload = storage_->propose_control_payload()) {
@@ -352,7 +352,7 @@ class Benchmark {
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create({});
   ThreadTaskRunnerFactory runner_factory_{*loop_};
   GatedRunnerFactory gated_runner_factory_{runner_factory_};
-  std::unique_ptr<ReplicatedStorage> storage_;
+  std::unique_ptr<StorageEngine> storage_;
   MonotonicTime next_poll_time_;
   LogIndex index_;
   Bytes results_;

@@ -4,7 +4,7 @@
 
 #include "history/history_tools.h"
 #include "storage/checkpoint_download.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 
 namespace cidrel {
 namespace {

@@ -3,7 +3,7 @@
 #include "history/history_tools.h"
 #include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 #include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
 

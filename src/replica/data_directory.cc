@@ -7,7 +7,7 @@
 #include "protocol/wal_replay.h"
 #include "replica/founding_record.h"
 #include "storage/queued_task_runner.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 #include "wal/segmented_wal.h"
 
 namespace cidrel {

@@ -39,8 +39,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     const std::scoped_lock lock(node.log_identity_mutex_);
     return node.log_identity_;
   };
-  CIDREL_ASSIGN_OR_RETURN(node->storage_, ReplicatedStorage::open(scoped_storage, options.storage,
-                                                                  options.dedup, options.history));
+  CIDREL_ASSIGN_OR_RETURN(node->storage_, StorageEngine::open(scoped_storage, options.storage,
+                                                              options.dedup, options.history));
   node->storage_server_ = std::make_unique<StorageServer>(*node->storage_, environment.wake_owner);
   node->execution_ = std::make_unique<StorageClient>(node->storage_server_->get_queues(),
                                                      environment.wake_execution);

@@ -14,7 +14,7 @@
 #include "replica/directory_origin.h"
 #include "replica/log_page_service.h"
 #include "replica/log_salvager.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 #include "wal/segmented_wal.h"
 
 namespace cidrel {
@@ -77,7 +77,7 @@ class ReplicaNode {
   SegmentedWal& get_wal() const { return *wal_; }
   // For the execution thread.
   StorageServer& get_storage_server() const { return *storage_server_; }
-  ReplicatedStorage& get_application() const { return *storage_; }
+  StorageEngine& get_application() const { return *storage_; }
   History& get_history() const { return storage_->get_history(); }
 
  private:
@@ -92,7 +92,7 @@ class ReplicaNode {
   std::optional<LogIdentity> log_identity_;  // Of `stored_log_id_`.
   std::optional<LogRpcClient> peers_;
   std::shared_ptr<SegmentedLog> stored_log_;
-  std::unique_ptr<ReplicatedStorage> storage_;
+  std::unique_ptr<StorageEngine> storage_;
   std::unique_ptr<StorageServer> storage_server_;
   std::unique_ptr<StorageClient> execution_;
   std::unique_ptr<SegmentedWal> wal_;

@@ -16,7 +16,7 @@ uint64_t count_entries_to_copy(const History& history) {
 }  // namespace
 
 void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
-  const ReplicatedStorage& storage = node_.get_application();
+  const StorageEngine& storage = node_.get_application();
   const StateDigest digest = storage.get_newest_digest();
   // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
   // the missing entries.

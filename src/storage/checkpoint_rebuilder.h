@@ -43,6 +43,7 @@ class CheckpointRebuilder {
   // Lets the next attempt succeed without the request IDs that it cannot recover.
   Status accept_request_id_loss();
 
+  Duration get_retry_delay() const { return retry_delay_; }
   const std::optional<RebuildFailure>& get_failure() const { return failure_; }
 
  private:

@@ -76,18 +76,18 @@ Status OfflineStorage::open(Parameters parameters) {
   parameters.history_options.scrub_interval = kNoScrub;
   parameters.storage_options.transfer.scrub_interval = kNoScrub;
   time_step_ = parameters.storage_options.maintenance_interval;
-  CIDREL_ASSIGN_OR_RETURN(
-      storage_, ReplicatedStorage::open({.file_system = parameters.file_system,
-                                         .runner_factory = runner_factory_,
-                                         .peers = peers_,
-                                         .state_machine = parameters.state_machine,
-                                         .directory = parameters.directory,
-                                         .cluster_id = parameters.cluster_id,
-                                         .request_id_key = parameters.request_id_key,
-                                         .boot_nonce = parameters.unique_seed,
-                                         .keeps_manifest_copy = false},
-                                        parameters.storage_options, parameters.dedup_options,
-                                        parameters.history_options));
+  CIDREL_ASSIGN_OR_RETURN(storage_,
+                          StorageEngine::open({.file_system = parameters.file_system,
+                                               .runner_factory = runner_factory_,
+                                               .peers = peers_,
+                                               .state_machine = parameters.state_machine,
+                                               .directory = parameters.directory,
+                                               .cluster_id = parameters.cluster_id,
+                                               .request_id_key = parameters.request_id_key,
+                                               .boot_nonce = parameters.unique_seed,
+                                               .keeps_manifest_copy = false},
+                                              parameters.storage_options, parameters.dedup_options,
+                                              parameters.history_options));
   // The history lacks the changes of the deduplication window, and may reuse a forgotten ID.
   storage_->disable_deduplication();
   index_ = storage_->get_checkpoint().point.index;

@@ -2,7 +2,7 @@
 
 #include "storage/offline_peers.h"
 #include "storage/queued_task_runner.h"
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 
 namespace cidrel {
 
@@ -23,7 +23,7 @@ class OfflineStorage {
   };
 
   Status open(Parameters parameters);
-  const ReplicatedStorage& get_storage() const { return *storage_; }
+  const StorageEngine& get_storage() const { return *storage_; }
 
   Status set_dedup_retention(const DedupRetention& retention);
   // Executes the writes through `last_position`, and fails unless each gets its recorded reply.
@@ -37,7 +37,7 @@ class OfflineStorage {
 
   QueuedTaskRunnerFactory runner_factory_;
   OfflinePeers peers_;
-  std::unique_ptr<ReplicatedStorage> storage_;
+  std::unique_ptr<StorageEngine> storage_;
   MonotonicTime now_;
   Duration time_step_{};
   LogIndex index_;

@@ -17,18 +17,18 @@ struct StorageHarness {
     close_storage();
     file_system.restart();
     fatal_status = {};
-    CIDREL_ASSIGN_OR_RETURN(
-        storage, ReplicatedStorage::open({.file_system = file_system,
-                                          .runner_factory = runner_factory,
-                                          .peers = peers,
-                                          .state_machine = ledger,
-                                          .directory = directory,
-                                          .cluster_id = "test",
-                                          .request_id_key = Bytes(request_id_key),
-                                          .replica_count = replica_count,
-                                          .boot_nonce = scheduler.get_random().draw_bits(),
-                                          .probe_memory = [this] { return memory; }},
-                                         options.storage, options.dedup, options.history));
+    CIDREL_ASSIGN_OR_RETURN(storage,
+                            StorageEngine::open({.file_system = file_system,
+                                                 .runner_factory = runner_factory,
+                                                 .peers = peers,
+                                                 .state_machine = ledger,
+                                                 .directory = directory,
+                                                 .cluster_id = "test",
+                                                 .request_id_key = Bytes(request_id_key),
+                                                 .replica_count = replica_count,
+                                                 .boot_nonce = scheduler.get_random().draw_bits(),
+                                                 .probe_memory = [this] { return memory; }},
+                                                options.storage, options.dedup, options.history));
     storage->register_methods(servers.get_server(0));
     executed_index = storage->get_checkpoint().point.index;
     return {};
@@ -120,7 +120,7 @@ struct StorageHarness {
   LedgerExecutor reference;
   std::vector<std::pair<SharedBytes, Lines>> log;
 
-  std::unique_ptr<ReplicatedStorage> storage;
+  std::unique_ptr<StorageEngine> storage;
   LogIndex executed_index;
   Status fatal_status;
 };

@@ -48,14 +48,14 @@ enum class StorageLifecycle {
 
 // The Application of a replica: the executor, the deduplication index, the history and their
 // checkpoints. See docs/storage.md. It belongs to the execution thread.
-class ReplicatedStorage final : public Application, private CommitObserver {
+class StorageEngine final : public Application, private CommitObserver {
  public:
   // Loads the checkpoint, and blocks. If that is damaged, execution waits for its repair.
-  static Result<std::unique_ptr<ReplicatedStorage>> open(const StorageEnvironment& environment,
-                                                         const StorageOptions& options,
-                                                         const DedupOptions& dedup_options,
-                                                         const HistoryOptions& history_options);
-  ~ReplicatedStorage() override;
+  static Result<std::unique_ptr<StorageEngine>> open(const StorageEnvironment& environment,
+                                                     const StorageOptions& options,
+                                                     const DedupOptions& dedup_options,
+                                                     const HistoryOptions& history_options);
+  ~StorageEngine() override;
 
   void register_methods(RpcRegistry& registry);
   Result<MonotonicTime> poll(MonotonicTime now) override;
@@ -93,9 +93,9 @@ class ReplicatedStorage final : public Application, private CommitObserver {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  ReplicatedStorage(const StorageEnvironment& environment, const StorageOptions& options,
-                    const DedupOptions& dedup_options, const HistoryOptions& history_options,
-                    std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
+  StorageEngine(const StorageEnvironment& environment, const StorageOptions& options,
+                const DedupOptions& dedup_options, const HistoryOptions& history_options,
+                std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
 
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
                     uint32_t command_offset, ByteView reply) override;

@@ -1,4 +1,4 @@
-#include "storage/replicated_storage.h"
+#include "storage/storage_engine.h"
 
 #include <algorithm>
 
@@ -84,9 +84,10 @@ std::vector<ReplicaIndex> list_peers(const StorageEnvironment& environment) {
 
 }  // namespace
 
-Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
-    const StorageEnvironment& environment, const StorageOptions& options,
-    const DedupOptions& dedup_options, const HistoryOptions& history_options) {
+Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironment& environment,
+                                                           const StorageOptions& options,
+                                                           const DedupOptions& dedup_options,
+                                                           const HistoryOptions& history_options) {
   const std::string directory = join_path(environment.directory, kCheckpointDirectoryName);
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(directory));
   auto store = std::make_unique<CheckpointStore>(
@@ -116,7 +117,7 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
            .get_log_identity = environment.get_log_identity,
            .stored_log = environment.stored_log},
           history_options, manifest.summary.position));
-  std::unique_ptr<ReplicatedStorage> storage(new ReplicatedStorage(
+  std::unique_ptr<StorageEngine> storage(new StorageEngine(
       environment, options, dedup_options, history_options, std::move(store), std::move(history)));
   storage->install_state(manifest, std::move(checkpoint.table));
   for (const CheckpointFile& file : checkpoint.damaged_files) {
@@ -127,12 +128,11 @@ Result<std::unique_ptr<ReplicatedStorage>> ReplicatedStorage::open(
   return storage;
 }
 
-ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
-                                     const StorageOptions& options,
-                                     const DedupOptions& dedup_options,
-                                     const HistoryOptions& history_options,
-                                     std::unique_ptr<CheckpointStore> store,
-                                     std::unique_ptr<History> history)
+StorageEngine::StorageEngine(const StorageEnvironment& environment, const StorageOptions& options,
+                             const DedupOptions& dedup_options,
+                             const HistoryOptions& history_options,
+                             std::unique_ptr<CheckpointStore> store,
+                             std::unique_ptr<History> history)
     : options_(options),
       runner_factory_(environment.runner_factory),
       commands_(environment.state_machine),
@@ -171,14 +171,14 @@ ReplicatedStorage::ReplicatedStorage(const StorageEnvironment& environment,
       space_monitor_(options_, environment.file_system, environment.directory,
                      environment.probe_memory, *short_task_runner_) {}
 
-ReplicatedStorage::~ReplicatedStorage() = default;
+StorageEngine::~StorageEngine() = default;
 
-void ReplicatedStorage::register_methods(RpcRegistry& registry) {
+void StorageEngine::register_methods(RpcRegistry& registry) {
   history_->register_methods(registry);
   exchange_.get_source().register_methods(registry);
 }
 
-void ReplicatedStorage::install_state(const Manifest& manifest, std::unique_ptr<StateTable> table) {
+void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<StateTable> table) {
   ++generation_;
   lifecycle_ = StorageLifecycle::kServing;
   rebuilder_.cancel();
@@ -201,15 +201,14 @@ void ReplicatedStorage::install_state(const Manifest& manifest, std::unique_ptr<
   }
 }
 
-void ReplicatedStorage::replace_table(std::unique_ptr<StateTable> table,
-                                      const StateSummary& summary) {
+void StorageEngine::replace_table(std::unique_ptr<StateTable> table, const StateSummary& summary) {
   // The task's capture unmaps the old table in the background.
   long_task_runner_->submit(
       [old_table = std::shared_ptr(executor_.reset(std::move(table), summary))] {}, {});
   committed_dedup_window_ = executor_.get_table().find(kDedupWindowKey).value_or("");
 }
 
-bool ReplicatedStorage::can_execute() const {
+bool StorageEngine::can_execute() const {
   // A replacement for a damaged checkpoint is adopted when execution has reached its index.
   const bool awaits_replacement =
       transferred_ && transferred_->replaces_damage &&
@@ -220,9 +219,9 @@ bool ReplicatedStorage::can_execute() const {
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
 
-void ReplicatedStorage::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
+void StorageEngine::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
 
-bool ReplicatedStorage::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
+bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
   store_->get_file_system().get_io_scheduler().set_leading(results != nullptr);
   is_execution_blocked_ = !can_execute();
   if (is_execution_blocked_) {
@@ -232,30 +231,30 @@ bool ReplicatedStorage::execute(const LogPoint& point, const SharedBytes& payloa
   return executor_.execute(point, payload, results, deduplication_);
 }
 
-uint64_t ReplicatedStorage::get_wait_progress() const {
+uint64_t StorageEngine::get_wait_progress() const {
   if (!is_execution_blocked_) return dedup_index_.count_disk_lookups();
   return history_->get_written_segment_count() + checkpointer_.get_step_count() +
          dedup_index_.count_filter_updates() + dedup_index_.count_merge_steps();
 }
 
-void ReplicatedStorage::commit(LogIndex index, View view) {
+void StorageEngine::commit(LogIndex index, View view) {
   commit_view_ = view;
   executor_.commit(index, *this);
 }
 
-void ReplicatedStorage::roll_back(LogIndex index) {
+void StorageEngine::roll_back(LogIndex index) {
   if (auto memory = executor_.roll_back(index)) {
     long_task_runner_->submit([memory = std::move(memory)] {}, {});
   }
 }
 
-void ReplicatedStorage::handle_write(Position position, int64_t wall_time_us, ByteView command,
-                                     uint32_t command_offset, ByteView reply) {
+void StorageEngine::handle_write(Position position, int64_t wall_time_us, ByteView command,
+                                 uint32_t command_offset, ByteView reply) {
   history_->append(position, {wall_time_us, command, reply},
                    {executor_.get_committed().point.index + 1, command_offset});
 }
 
-void ReplicatedStorage::handle_entry(const StateSummary& summary, ByteView mutations) {
+void StorageEngine::handle_entry(const StateSummary& summary, ByteView mutations) {
   checkpointer_.add_mutations(mutations);
   if (const auto first = Mutation::take_first(mutations);
       first && first->get_key() == kDedupWindowKey) {
@@ -268,7 +267,7 @@ void ReplicatedStorage::handle_entry(const StateSummary& summary, ByteView mutat
   if (is_boundary || checkpointer_.exceeds_memory_bound(summary)) start_checkpoint();
 }
 
-void ReplicatedStorage::start_checkpoint() {
+void StorageEngine::start_checkpoint() {
   last_started_index_ = executor_.get_committed().point.index;
   checkpointer_.start_checkpoint({.state_machine_name = identity_.state_machine_name,
                                   .key_fingerprint = identity_.key_fingerprint,
@@ -278,30 +277,30 @@ void ReplicatedStorage::start_checkpoint() {
                                   .streams = executor_.get_streams().list_committed_records()});
 }
 
-std::optional<Bytes> ReplicatedStorage::propose_control_payload() {
+std::optional<Bytes> StorageEngine::propose_control_payload() {
   if (!has_table()) return std::nullopt;
   return executor_.propose_retention(options_.dedup_retention);
 }
 
-CheckpointExchange::LocalState ReplicatedStorage::get_local_state() const {
+CheckpointExchange::LocalState StorageEngine::get_local_state() const {
   return {executor_.get_committed().point.index, executor_.get_executed().point.index,
           transferred_ || lifecycle_ == StorageLifecycle::kLoading ||
               lifecycle_ == StorageLifecycle::kDiscarding,
           lifecycle_ == StorageLifecycle::kRepairing};
 }
 
-void ReplicatedStorage::request_state_transfer(LogIndex minimum_index,
-                                               const std::vector<ReplicaIndex>& sources) {
+void StorageEngine::request_state_transfer(LogIndex minimum_index,
+                                           const std::vector<ReplicaIndex>& sources) {
   exchange_.request_transfer(minimum_index, sources, get_local_state());
 }
 
-bool ReplicatedStorage::is_obsolete(const FetchedCheckpoint& fetched) const {
+bool StorageEngine::is_obsolete(const FetchedCheckpoint& fetched) const {
   const LogPoint& committed = executor_.get_committed().point;
   return fetched.manifest->get_index() <= committed.index &&
          !(fetched.replaces_damage && fetched.manifest->summary.point == committed);
 }
 
-void ReplicatedStorage::offer_transferred_checkpoint(const FetchedCheckpoint& fetched) {
+void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetched) {
   const Status status = identity_.check_manifest(*fetched.manifest);
   if (!status) fatal_status_ = make_error("state transfer: {}", status.get_error().message);
   if (!status || get_local_state().is_installing || is_obsolete(fetched)) {
@@ -320,13 +319,13 @@ void ReplicatedStorage::offer_transferred_checkpoint(const FetchedCheckpoint& fe
                                     });
 }
 
-void ReplicatedStorage::drop_transferred_checkpoint() {
+void StorageEngine::drop_transferred_checkpoint() {
   if (!transferred_ || is_publishing_transferred_) return;
   // While it is the published checkpoint, the store's own pin keeps its files.
   store_->retire_files(std::exchange(transferred_, std::nullopt)->new_files);
 }
 
-std::optional<CheckpointPoint> ReplicatedStorage::get_transferred_checkpoint() const {
+std::optional<CheckpointPoint> StorageEngine::get_transferred_checkpoint() const {
   if (!transferred_ || is_publishing_transferred_ ||
       transferred_->manifest->get_index() <= executor_.get_committed().point.index) {
     return std::nullopt;
@@ -334,12 +333,12 @@ std::optional<CheckpointPoint> ReplicatedStorage::get_transferred_checkpoint() c
   return transferred_->manifest->get_checkpoint();
 }
 
-std::optional<CheckpointPoint> ReplicatedStorage::take_transferred_checkpoint() {
+std::optional<CheckpointPoint> StorageEngine::take_transferred_checkpoint() {
   if (!get_transferred_checkpoint()) return std::nullopt;
   return adopt_transferred_checkpoint();
 }
 
-CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
+CheckpointPoint StorageEngine::adopt_transferred_checkpoint() {
   CIDREL_PROBE("storage.transfer_adopted");
   const CheckpointPin manifest = std::exchange(transferred_, std::nullopt)->manifest;
   // A load of the whole state can outlast the leader's log, and then another transfer follows. Its
@@ -359,9 +358,9 @@ CheckpointPoint ReplicatedStorage::adopt_transferred_checkpoint() {
   return manifest->get_checkpoint();
 }
 
-void ReplicatedStorage::start_table_load(const CheckpointPin& manifest,
-                                         std::unique_ptr<StateTable> old_table,
-                                         size_t shared_file_count) {
+void StorageEngine::start_table_load(const CheckpointPin& manifest,
+                                     std::unique_ptr<StateTable> old_table,
+                                     size_t shared_file_count) {
   lifecycle_ = StorageLifecycle::kLoading;
   submit_with_result(
       *long_task_runner_,
@@ -392,7 +391,7 @@ void ReplicatedStorage::start_table_load(const CheckpointPin& manifest,
       });
 }
 
-void ReplicatedStorage::discard_state() {
+void StorageEngine::discard_state() {
   CIDREL_PROBE("storage.state_discarded");
   // This blocks for one directory sync. The replica's next records describe another log, and a
   // restart must never combine them with the old checkpoint.
@@ -409,105 +408,7 @@ void ReplicatedStorage::discard_state() {
   });
 }
 
-void ReplicatedStorage::handle_merge_error(const Error& error) {
-  // EIO may have come from a sync, which is fatal.
-  if (!indicates_damage(error) || error.error_number == EIO) {
-    fatal_status_ = error;
-    return;
-  }
-  for (const CheckpointFile& file : state_files_.get_files()) {
-    exchange_.get_scrubber().report_live_damage(file);
-  }
-}
-
-void ReplicatedStorage::report_damaged_dedup_files() {
-  for (const DedupFile& file : dedup_index_.take_damaged_files()) {
-    // A first report may be older than the file's repair.
-    const bool is_repeated = exchange_.get_scrubber().list_damaged_names().contains(file.name);
-    exchange_.get_scrubber().report_live_damage(file);
-    const CheckpointPin published = store_->pin_published();
-    if (!is_repeated || !has_table() || exchange_.has_peers() ||
-        (published && std::ranges::count(published->dedup_files, file) > 0))
-      continue;
-    fatal_status_ = make_system_error(EBADMSG, "cannot read {}, which a restart will write again",
-                                      store_->get_path(file.name));
-  }
-}
-
-void ReplicatedStorage::advance_repair(MonotonicTime now) {
-  if (lifecycle_ == StorageLifecycle::kRewriting) return rewrite_state_files();
-  std::set<std::string> damaged_names = exchange_.get_scrubber().list_damaged_names();
-  const auto is_damaged = [&](const CheckpointFile& file) {
-    return damaged_names.contains(file.name);
-  };
-  if (lifecycle_ == StorageLifecycle::kServing &&
-      std::ranges::any_of(state_files_.get_files(), is_damaged)) {
-    // The table in memory may be the last copy.
-    if (transferred_ || !exchange_.has_exhausted_peers() || now < next_rewrite_time_) return;
-    next_rewrite_time_ = now + kRetryDelaysPerRebuild * options_.transfer.retry_delay;
-    lifecycle_ = StorageLifecycle::kRewriting;
-  } else if (damaged_names.empty()) {
-    rebuilder_.cancel();
-    // A published replacement has no damaged file either, but is loaded only by its adoption.
-    if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
-      start_table_load(store_->pin_published());
-  } else if (!transferred_ && exchange_.has_exhausted_peers() && now >= next_rewrite_time_) {
-    rebuilder_.start_due_attempt(now, std::move(damaged_names),
-                                 lifecycle_ != StorageLifecycle::kRepairing,
-                                 std::bind_front(&ReplicatedStorage::handle_rebuild, this));
-  }
-}
-
-void ReplicatedStorage::rewrite_state_files() {
-  if (is_writing_table_ || checkpointer_.get_pending_count() > 0 ||
-      executor_.get_executed().point.index > executor_.get_committed().point.index) {
-    return;
-  }
-  is_writing_table_ = true;
-  // A replaced table is changed or freed only by a later task of the same runner.
-  submit_with_result(
-      *long_task_runner_,
-      [&table = executor_.get_table(), file_bytes = options_.checkpoint_interval_bytes,
-       target = StateFileTarget{*store_, options_.state_block_bytes}] {
-        return write_whole_table(table, target, file_bytes);
-      },
-      [this, generation = generation_](const Result<std::vector<CheckpointFile>>& files) {
-        is_writing_table_ = false;
-        if (generation != generation_) return files ? store_->retire_files(*files) : void();
-        lifecycle_ = StorageLifecycle::kServing;
-        if (!files) {
-          return log_event(LogLevel::kError, "checkpoint_rebuild_failed", "{}",
-                           files.get_error().message);
-        }
-        log_event(LogLevel::kWarning, "checkpoint_rebuilt",
-                  "wrote the state files again from memory");
-        state_files_.reset(*files);
-        exchange_.get_scrubber().drop_unpublished_files();
-        start_checkpoint();
-      });
-}
-
-void ReplicatedStorage::handle_rebuild(const std::optional<FetchedCheckpoint>& replacement) {
-  if (!replacement) return exchange_.get_scrubber().recheck_damaged_files();
-  if (lifecycle_ == StorageLifecycle::kRepairing) return offer_transferred_checkpoint(*replacement);
-  // The live state is ahead of the replacement, and only a start replays the log in between.
-  checkpointer_.set_suspended(true);
-  checkpointer_.publish_transferred(replacement->manifest, [this](const Status& status) {
-    fatal_status_ = status ? make_error("start the replica again, to load its rebuilt checkpoint")
-                           : status.get_error();
-  });
-}
-
-std::string ReplicatedStorage::describe_damage() const {
-  if (const auto& failure = rebuilder_.get_failure()) {
-    return fmt::format("no reachable replica can repair the checkpoint: {}", failure->description);
-  }
-  return lifecycle_ == StorageLifecycle::kRepairing
-             ? "the checkpoint is damaged, and is being repaired from the peers or from the history"
-             : "";
-}
-
-Result<MonotonicTime> ReplicatedStorage::poll(MonotonicTime now) {
+Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   CIDREL_RETURN_IF_ERROR(dedup_index_.get_fatal_status());
   CIDREL_RETURN_IF_ERROR(exchange_.get_fatal_status());
@@ -535,7 +436,7 @@ Result<MonotonicTime> ReplicatedStorage::poll(MonotonicTime now) {
   return std::min({history_time, checkpoint_time, exchange_time, next_maintenance_time_});
 }
 
-void ReplicatedStorage::run_maintenance(MonotonicTime now) {
+void StorageEngine::run_maintenance(MonotonicTime now) {
   report_damaged_dedup_files();
   dedup_index_.expire_reservations(now);
   if (exchange_.get_scrubber().list_damaged_names().empty()) state_files_.resume_merges();
@@ -568,7 +469,7 @@ void ReplicatedStorage::run_maintenance(MonotonicTime now) {
       });
 }
 
-void ReplicatedStorage::supply_spare_chunk() {
+void StorageEngine::supply_spare_chunk() {
   if (is_preparing_chunk_ || !executor_.get_table().get_arena().needs_spare_chunk()) return;
   is_preparing_chunk_ = true;
   submit_with_result(
@@ -584,7 +485,7 @@ void ReplicatedStorage::supply_spare_chunk() {
       });
 }
 
-void ReplicatedStorage::report_metrics(MetricSink& sink) const {
+void StorageEngine::report_metrics(MetricSink& sink) const {
   executor_.report_metrics(sink);
   dedup_index_.report_metrics(sink);
   history_->report_metrics(sink);

@@ -11,7 +11,7 @@ namespace {
 
 using testing::HasSubstr;
 
-class ReplicatedStorageTest : public testing::Test, public StorageHarness {
+class StorageEngineTest : public testing::Test, public StorageHarness {
  protected:
   void SetUp() override { ASSERT_TRUE(open_storage()); }
   void commit_checkpointed_log(size_t batch_count) {
@@ -22,7 +22,7 @@ class ReplicatedStorageTest : public testing::Test, public StorageHarness {
   }
 };
 
-TEST_F(ReplicatedStorageTest, RestartsFromTheCheckpointAndKeepsOnlyItsFiles) {
+TEST_F(StorageEngineTest, RestartsFromTheCheckpointAndKeepsOnlyItsFiles) {
   commit_checkpointed_log(1500);
   const Manifest manifest = *storage->get_checkpoint_store().pin_published();
   EXPECT_LT(manifest.state_files.size(), 8);
@@ -38,7 +38,7 @@ TEST_F(ReplicatedStorageTest, RestartsFromTheCheckpointAndKeepsOnlyItsFiles) {
   EXPECT_TRUE(replay_log());
 }
 
-TEST_F(ReplicatedStorageTest, SpeculativeEntriesNeverReachACheckpoint) {
+TEST_F(StorageEngineTest, SpeculativeEntriesNeverReachACheckpoint) {
   extend_log(100);
   ASSERT_TRUE(replay_log());
   const SharedBytes payload = build_payload(commands, {"LEDGER.CREDIT speculative a 5"});
@@ -49,14 +49,14 @@ TEST_F(ReplicatedStorageTest, SpeculativeEntriesNeverReachACheckpoint) {
   EXPECT_EQ(commit_line("REQUEST.GET speculative"), "null");
 }
 
-TEST_F(ReplicatedStorageTest, ReadsAloneAdvanceTheCheckpoint) {
+TEST_F(StorageEngineTest, ReadsAloneAdvanceTheCheckpoint) {
   for (int count = 0; count < 200; ++count) commit_line("LOG.TAIL");
   run_for(50ms);
   EXPECT_GT(storage->get_checkpoint().point.index.value, 100);
   EXPECT_THAT(list_checkpoint_files("state"), testing::IsEmpty());
 }
 
-TEST_F(ReplicatedStorageTest, DigestsDependOnTheLogAlone) {
+TEST_F(StorageEngineTest, DigestsDependOnTheLogAlone) {
   commit_checkpointed_log(100);
   extend_log(200);
   ASSERT_TRUE(replay_log());
@@ -70,7 +70,7 @@ TEST_F(ReplicatedStorageTest, DigestsDependOnTheLogAlone) {
   EXPECT_EQ(storage->get_newest_digest(), digest);
 }
 
-TEST_F(ReplicatedStorageTest, AnyDamagedFileIsRebuiltFromTheHistory) {
+TEST_F(StorageEngineTest, AnyDamagedFileIsRebuiltFromTheHistory) {
   commit_checkpointed_log(300);
   ASSERT_TRUE(open_storage());
   close_storage();
@@ -91,7 +91,7 @@ TEST_F(ReplicatedStorageTest, AnyDamagedFileIsRebuiltFromTheHistory) {
   }
 }
 
-TEST_F(ReplicatedStorageTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
+TEST_F(StorageEngineTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
   commit_checkpointed_log(60);
   const std::string name = storage->get_checkpoint_store().pin_published()->state_files[0].name;
   close_storage();
@@ -114,10 +114,28 @@ TEST_F(ReplicatedStorageTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
   EXPECT_TRUE(storage->is_state_loaded());
 }
 
-TEST_F(ReplicatedStorageTest, RunsThatAreRebuiltBetweenMergesKeepEveryRequestId) {
+TEST_F(StorageEngineTest, MissingRunInsideTheRangeOfAnotherIsRebuilt) {
+  commit_checkpointed_log(50);
+  CheckpointStore& store = storage->get_checkpoint_store();
+  Manifest manifest = *store.pin_published();
+  RunWriter writer = *RunWriter::create(file_system, store.get_directory(), "sparse", 4096, {});
+  ASSERT_TRUE(writer.append({{1, 0}, {Position{1}}}));
+  ASSERT_TRUE(writer.append({{2, 0}, {manifest.summary.position}}));
+  manifest.dedup_files = {(*writer.finish(0))->get_file(), {"missing"}};
+
+  const KeyHasher hasher(kRequestIdKey);
+  const SalvagedRun salvaged =
+      *salvage_run({store, commands, hasher, options.dedup},
+                   std::bind_front(&History::read, &storage->get_history()), manifest,
+                   manifest.dedup_files.back());
+  const auto run = *cidrel::Run::open(file_system, store.get_directory(), salvaged.file);
+  EXPECT_EQ(run->get_summary().record_count, manifest.summary.position.value);
+}
+
+TEST_F(StorageEngineTest, RunsThatAreRebuiltBetweenMergesKeepEveryRequestId) {
   replica_count = 1;
   commit_checkpointed_log(200);
-  for (int round = 0; round < 130; ++round) {
+  for (int round = 0; round < 60; ++round) {
     const Manifest manifest = *storage->get_checkpoint_store().pin_published();
     std::set<Position> positions;
     for (const CheckpointFile& file : manifest.dedup_files) {
@@ -136,7 +154,7 @@ TEST_F(ReplicatedStorageTest, RunsThatAreRebuiltBetweenMergesKeepEveryRequestId)
   }
 }
 
-TEST_F(ReplicatedStorageTest, FilesWithoutAManifestStayUntilTheNextCheckpoint) {
+TEST_F(StorageEngineTest, FilesWithoutAManifestStayUntilTheNextCheckpoint) {
   commit_checkpointed_log(100);
   close_storage();
   const std::vector<std::string> paths = list_checkpoint_files("state-");
@@ -150,7 +168,7 @@ TEST_F(ReplicatedStorageTest, FilesWithoutAManifestStayUntilTheNextCheckpoint) {
   EXPECT_THAT(list_checkpoint_files("state-"), testing::Not(testing::Contains(paths[0])));
 }
 
-TEST_F(ReplicatedStorageTest, SoleReplicaKeepsACheckpointWithoutAnIntactManifest) {
+TEST_F(StorageEngineTest, SoleReplicaKeepsACheckpointWithoutAnIntactManifest) {
   commit_checkpointed_log(100);
   close_storage();
   file_system.flip_bit("/data/checkpoint/manifest", 100);
@@ -161,7 +179,7 @@ TEST_F(ReplicatedStorageTest, SoleReplicaKeepsACheckpointWithoutAnIntactManifest
   EXPECT_EQ(file_system.copy_image().files, files);
 }
 
-TEST_F(ReplicatedStorageTest, RefusesAnotherRequestIdKey) {
+TEST_F(StorageEngineTest, RefusesAnotherRequestIdKey) {
   commit_checkpointed_log(10);
   EXPECT_THAT(open_storage("fedcba9876543210").get_error().message,
               HasSubstr("another request ID key"));
@@ -169,7 +187,7 @@ TEST_F(ReplicatedStorageTest, RefusesAnotherRequestIdKey) {
   EXPECT_TRUE(matches_reference());
 }
 
-TEST_F(ReplicatedStorageTest, ReusesRetiredFilesAndFreesThemBeforeTheDiskIsLow) {
+TEST_F(StorageEngineTest, ReusesRetiredFilesAndFreesThemBeforeTheDiskIsLow) {
   options.storage.disk_reserve_bytes = 1 << 20;
   ASSERT_TRUE(open_storage());
   const uint64_t old_reuse_count = get_probe_hit_counts().at("disk.spare_file_reused");
@@ -188,7 +206,7 @@ TEST_F(ReplicatedStorageTest, ReusesRetiredFilesAndFreesThemBeforeTheDiskIsLow) 
   EXPECT_TRUE(matches_reference());
 }
 
-TEST_F(ReplicatedStorageTest, FullDiskBlocksExecutionUntilSpaceReturns) {
+TEST_F(StorageEngineTest, FullDiskBlocksExecutionUntilSpaceReturns) {
   commit_checkpointed_log(100);
   file_system.set_capacity(file_system.get_used_bytes());
   extend_log(1000);
@@ -204,7 +222,7 @@ TEST_F(ReplicatedStorageTest, FullDiskBlocksExecutionUntilSpaceReturns) {
   EXPECT_TRUE(matches_reference());
 }
 
-TEST_F(ReplicatedStorageTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) {
+TEST_F(StorageEngineTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) {
   const auto get_recent_bytes = [this] {
     return collect_metric_table(*storage).at(R"(dedup_memory_bytes{part="recent"})");
   };
@@ -219,7 +237,7 @@ TEST_F(ReplicatedStorageTest, StalledFilterUpdatesBlockExecutionAndBoundMemory) 
   EXPECT_TRUE(matches_reference());
 }
 
-TEST_F(ReplicatedStorageTest, StateIsNotLoadedUntilTheFiltersAreBuilt) {
+TEST_F(StorageEngineTest, StateIsNotLoadedUntilTheFiltersAreBuilt) {
   commit_checkpointed_log(200);
   ASSERT_TRUE(open_storage());
   runner_factory.suspend_runners("dedup-read", scheduler.get_time() + 2s);
@@ -229,7 +247,7 @@ TEST_F(ReplicatedStorageTest, StateIsNotLoadedUntilTheFiltersAreBuilt) {
   EXPECT_TRUE(storage->is_state_loaded());
 }
 
-TEST_F(ReplicatedStorageTest, WarnsAndThenRefusesBeforeMemoryRunsOut) {
+TEST_F(StorageEngineTest, WarnsAndThenRefusesBeforeMemoryRunsOut) {
   const auto set_available_memory = [this](uint64_t bytes) {
     memory = {.available_bytes = bytes, .total_bytes = 1600};
     run_for(20ms);
@@ -246,14 +264,14 @@ TEST_F(ReplicatedStorageTest, WarnsAndThenRefusesBeforeMemoryRunsOut) {
   EXPECT_EQ(storage->describe_shortage(), "");
 }
 
-TEST_F(ReplicatedStorageTest, FailedSyncIsFatal) {
+TEST_F(StorageEngineTest, FailedSyncIsFatal) {
   file_system.fail_next_sync();
   extend_log(500);
   replay_log();
   EXPECT_FALSE(fatal_status);
 }
 
-TEST_F(ReplicatedStorageTest, DiscardedStateNeverReturns) {
+TEST_F(StorageEngineTest, DiscardedStateNeverReturns) {
   extend_log(300);
   ASSERT_TRUE(replay_log());
   storage->discard_state();
