@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kLazySyncInterval = 1ms;
 // A sync costs a packet to and from each follower. A command waits half the interval between two,
-// which is 2% of the commit latency.
-constexpr int kSyncsPerCommitLatency = 24;
+// which is 4% of the commit latency.
+constexpr int kSyncsPerCommitLatency = 12;
 constexpr Duration kMinSyncInterval = 20us;
 constexpr Duration kMaxSyncInterval = 250us;
 constexpr uint64_t kMaxKeysPerSync = 256;
