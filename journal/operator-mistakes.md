@@ -1,0 +1,85 @@
+# Operator mistakes
+
+An independent check of the fixes for configuration mismatches, log identity, salvage and old disks. The question: does
+a further mistake still lose, repeat or change an acknowledged write, and does each error name its cause?
+
+## Method
+
+Real processes on loopback: 3 replicas (5 where stated), one proxy, 64 KiB between checkpoints where files mattered. Each
+case recorded every acknowledged `LEDGER.CREDIT` with its reply. After the mistake it compared the balance, `REQUEST.GET`
+of every ID, and `LOG.READ` from position 1 with that record. No load ran during a mistake. Archives were directories.
+The binary was built shortly before 1632f1e, so it had no reference segments.
+
+The 48 tests in `test_agreement`, `test_log_identity`, `test_old_disks`, `test_salvage`, `test_answer_accuracy` and
+`test_archive_faults` passed. Not repeated: a ledger proxy against key-value replicas, and resends by ioredis itself.
+
+## Faults found
+
+A serving cluster never had a wrong balance or request ID, except after a confirmed `accept-loss`. All four faults
+concern the history, and three have one cause: segments and archive objects do not name their log.
+
+| # | Mistake | Result |
+|---|---|---|
+| 1 | `restore` (a drill, then the real one) or `format` is repeated with one `cluster_id` and archive | Every node is ready, but archives nothing and only logs a warning. `verify --archive-of` says intact. `restore --archive-of` exits 0 with 3,000 writes of the earlier log instead of the acknowledged ones |
+| 2 | `accept-loss` runs while the disks are unmounted, and they are mounted again later. Or it runs on a clone that shares the archive | The fork of the other log hides the archive. `LOG.READ` returns that log's entries under the original `log_id` |
+| 3 | Replicas restart with a stale file that has `log.retention_bytes` but no archive | They are ready, log no warning, and delete 3,900 unarchived entries. With another `archive_dir`, archived entries are `TRIMMED`, and the first archive has a gap afterwards |
+| 4 | One replica's `history/` is copied from another cluster with the same segment boundaries | `verify` says intact, and `LOG.READ` returns 6,000 foreign entries. A backup with a foreign `history/` passes `verify` too |
+
+The first try of 4 passed, because the foreign history ended before the checkpoint.
+
+Lesser faults:
+
+- The plan of `accept-loss` keeps position 0 without saying that the archive has 5,000.
+- `verify` passes an older backup that was copied over a newer one: checkpoint at 4,800, log through 4,000.
+- `backup --to` a directory inside a replica's `checkpoint/` succeeds, and that replica then fails to start.
+- Without `settings` files and before the first checkpoint, one start with a wrong request ID key records that key. The
+  original is refused afterwards. Every reply stayed right.
+- After `restore` into a reused directory, `replica-0` logged `the disk is an old one` in 12 of 12 starts, and recovered.
+- Messages that miss the cause: `accept-loss` against 0.1.0 nodes prints a JSON exception; `backup` with reordered
+  replicas or 0.1.0 nodes says only that no majority is reachable; `2 other replicas must confirm ...; 2 have answered`;
+  `accept-loss` on a mix of formatted and restored replicas says that the cluster recovers, though it never starts.
+
+## Mistakes that did no harm
+
+| Kind | Tried |
+|---|---|
+| Configuration | A proxy lists 3 or 1 of 5 replicas, with 2 running; swapped names; swapped addresses; two names for one address; `durability` changed after `kill -9`, both ways; 3 of 5 replaced machines return with a stale file (two followers lost their leader for a time) |
+| Keys | Rotation steps early and twice; retiring the last key; `SIGHUP` with a stale or empty ring; a wrong request ID key, also during an upgrade |
+| Running cluster | `format`, `init`, `restore`, `verify`, `accept-loss`, `doctor`, a second `replica` or `proxy`, `cluster start` with other settings, `backup` twice or onto a data directory, wrong node names |
+| `format` | One replica while the only other holder of a write is down; a majority; killed after 5 to 40 ms; mixed with `restore` |
+| `backup`, `restore` | Killed; resumed from another backup; onto the source; onto a majority of a cluster that has served; past the end; with another cluster's archive. Of 33 deletions, truncations and bit flips in a backup, `verify` reported 32; without `bounds`, the restore was complete |
+| `accept-loss` | Killed after 10 to 40 ms and repeated; two at once; a replica returns with the writes that were given up |
+| Directories | Swapped; swapped `wal/`; an old copy with 2 of 5 lagging; `wal/`, its segments, `checkpoint/`, its manifest, `history/` or `identity` deleted on one replica or on all. On all, `wal/` needs `accept-loss` and `history/` makes `LOG.READ` fail |
+| Archives | Two clusters with different IDs; a running clone with the same ID, which logs a warning |
+| 0.1.0 | Its nodes and commands beside new ones; its replicas on new data, which they refuse and leave usable |
+
+## Edits to earlier fault tests
+
+From reading the changes between 5e8094c and 788f95e. No mutation was run.
+
+| Edit | Verdict |
+|---|---|
+| `CatchUpScenario`: 34,000 accounts, not 30,000; `dedup.run_retained` no longer expected | **Weaker.** The count was raised to avoid a merge between two transfers, and a later commit removed the assertion. A unit test covers `reset()`, but no scenario asserts that a repeated transfer keeps its runs. Run both counts, and assert at 34,000 |
+| `vote_checker.cc` | As strict for the super quorum. It takes the designated quorum from the message under test, and should assert that it is a majority with the leader. Results without a hash create no ballot |
+| `invariant_checker.cc` | Narrower by necessity: followers now relay results without a hash. `GroupResults` is checked instead, and two mutations target the responder |
+| `cluster.cc` | Narrower: it skips replicas with an unrelated log, and resets the checker when an epoch is reused. `seed_run.cc` requires those replicas to stop |
+| `forwarding_scenarios.cc` | The deleted test covered a removed option. The remaining one keeps its limits. The case of one delayed follower has no direct replacement in this file |
+| `S16` | Stricter limits, but each seed now takes only one of the two ways to catch up |
+| `S13` | Unchanged |
+| `seed_run.cc`, `workload.cc` | Stricter: no pause of the load, no client backoff, no faster disks |
+| `test_rollback_of_all_disks_is_reported` | As strict. It tests the checker, and needs a loss that the replica cannot detect |
+| `SecondCopyOfABatch...`, `S04`, the congestion scenario | As strict. Each edit establishes a precondition, and the assertions are unchanged |
+| `test_background_kills`, `test_execution_thread` | As strict. The second now also runs on 2 cores |
+| Mutations | Five keep their bug. `write-follows-read-in-batch` is replaced by `repeated-read-sees-later-write` |
+
+## What is not promised
+
+| Item in `docs/guarantees.md` | Could a design promise it? |
+|---|---|
+| A disk rolled back in place across a reboot | No, short of trusted hardware or of waiting for more than a majority |
+| Prompt detection of corrupted history blocks | No: only a read finds them. A full read at each start would only shorten the interval |
+| Dishonest nodes | Not with 2f+1 replicas |
+| Transactions | Yes, and `LEDGER.TRANSACTION` exists. That a pipeline is not atomic belongs in the command reference |
+| The archive's own durability | Not the durability. But "is not scrubbed afterwards" is a choice: replicas could detect damage |
+
+Faults 1 to 4 do not belong in that list, since a design can prevent each.
