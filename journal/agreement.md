@@ -32,6 +32,9 @@ the configured one may be a name that several hosts share.
 Replicas of release 0.1.0 answer no message of another version, so a newer proxy would see only silence. It sends
 silent replicas a `Probe` of version 4, whose reply reveals the version.
 
+Both directions were tried with the binary of 0.1.0. With the comparison disabled, scenarios S20 and S21 fail, and
+so do 2 of 100 random seeds.
+
 ## When to record the settings
 
 Recording at a directory's first start, as 0.1.0 did for the state machine, makes a typing error permanent. Recording

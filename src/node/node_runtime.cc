@@ -329,7 +329,7 @@ class NodeRuntime::Implementation {
   // Blocks, so it runs off the loop's thread.
   Result<Config> reload_files() {
     const std::lock_guard lock(reload_mutex_);
-    CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(config_.path));
+    CIDREL_ASSIGN_OR_RETURN(Config config, load_config(config_.path));
     CIDREL_RETURN_IF_ERROR(check_same_cluster(config_, config));
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
     // The service goes first, because nothing may change if it refuses the file.
