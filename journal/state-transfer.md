@@ -248,3 +248,13 @@ A thread now reads one chunk of each file ahead, and state merges wait for the l
 The target of 200 MB/s allows 8.5 s, and is still missed. The load takes 1.5 s of CPU time, mostly in `StateTable::apply` and the
 merge of the files. With its replay, that leaves about 3.3 s after the copy, or at most 170 MB/s. Fetching the state files first
 and loading them during the rest of the copy should meet the target, and was not built.
+
+## Catching up on busy hosts
+
+`measure_catch_up.py`, release 0.1.0, single runs:
+
+| Options | Checkpoint and compressed history | Transfer | Until current | p99 before and meanwhile |
+|---|---|---|---|---|
+| `--durability disk`, contended host | 1,046 + 605 MB | 7.3 s, 225 MB/s | 11.0 s, 150 MB/s | 25 and 91 ms |
+| The same, a second run | 1,064 + 644 MB | 8.3 s, 205 MB/s | 13.1 s, 131 MB/s | 15 and 25 ms |
+| `--durability disk`, slow host | 1,069 + 568 MB | 9.0 s, 181 MB/s | 15.8 s, 104 MB/s | Not recorded, and 46 ms |

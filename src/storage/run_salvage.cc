@@ -39,7 +39,7 @@ class RunSalvager {
     if (const auto page = history_({positions.first, 1}); page && page->is_trimmed) {
       positions.first = page->oldest_position;
     }
-    const Status status =
+    Status status =
         visit_history(history_, positions, [&](Position position, const HistoryEntry& entry) {
           return add_history_record(ranges, position, entry);
         });
