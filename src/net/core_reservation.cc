@@ -6,10 +6,11 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <array>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <span>
 
 #include "os/threads.h"
@@ -17,13 +18,15 @@
 namespace cidrel {
 namespace {
 
-// Guards the set and every change of affinity.
+// The threads that choose their own affinity. No system call is made under the mutex: its holder
+// could be moved to a saturated core, and a polling thread would wait for it.
 std::mutex placement_mutex;
-std::set<pid_t> pinned_threads;
+std::map<pid_t, std::vector<int>> pinned_cores;
 size_t last_shared_core_count = 0;
 
 constexpr std::string_view kReservedName = "core";
-constexpr std::string_view kPooledName = "pool";
+// Several members hold one each, so that a core stays pooled while they come and go.
+constexpr std::array<std::string_view, 3> kPooledNames{"pool-a", "pool-b", "pool-c"};
 
 // `call` is bind() or connect().
 bool call_with_core_name(const Descriptor& socket, std::string_view name, int core,
@@ -42,6 +45,13 @@ Descriptor bind_core_name(std::string_view name, int core) {
   return socket;
 }
 
+Descriptor bind_pooled_name(int core) {
+  for (const std::string_view name : kPooledNames) {
+    if (Descriptor socket = bind_core_name(name, core); socket.is_open()) return socket;
+  }
+  return {};
+}
+
 std::vector<int> remove_named_cores(std::string_view name, std::vector<int> cores) {
   const Descriptor socket = open_local_socket();
   std::erase_if(cores, [&](int core) { return call_with_core_name(socket, name, core, connect); });
@@ -57,9 +67,12 @@ std::vector<int> list_free_cores() {
 
 std::optional<int> choose_pooled_core(const CorePool& pool) {
   const std::vector<int> cores = list_free_cores();
-  const size_t skipped_count =
-      std::max(pool.background_core_count, kUnpolledCoreCount) - kUnpolledCoreCount;
-  const size_t core_count = std::max(cores.size(), skipped_count) - skipped_count;
+  const size_t unreserved_count =
+      cores.size() +
+      remove_named_cores(kReservedName, {list_usable_cores().front(), list_usable_cores().back()})
+          .size();
+  const size_t core_count = std::min(
+      cores.size(), unreserved_count - std::min(unreserved_count, pool.background_core_count));
   if (pool.member_count > core_count * kMaxMembersPerPooledCore) return std::nullopt;
   return cores[pool.member_index % core_count];
 }
@@ -68,6 +81,23 @@ void set_affinity(pid_t thread, std::span<const int> cores) {
   cpu_set_t set{};
   for (const int core : cores) CPU_SET(core, &set);
   sched_setaffinity(thread, sizeof(set), &set);
+}
+
+// With no `cores`, the calling thread is subject to avoid_reserved_cores() again.
+void pin_thread(const std::vector<int>& cores) {
+  const pid_t thread = gettid();
+  if (const std::lock_guard lock(placement_mutex); cores.empty()) {
+    pinned_cores.erase(thread);
+  } else {
+    pinned_cores[thread] = cores;
+  }
+  set_affinity(thread, cores.empty() ? list_usable_cores() : cores);
+}
+
+std::vector<int> get_pinned_cores(pid_t thread) {
+  const std::lock_guard lock(placement_mutex);
+  const auto entry = pinned_cores.find(thread);
+  return entry == pinned_cores.end() ? std::vector<int>() : entry->second;
 }
 
 }  // namespace
@@ -92,41 +122,31 @@ std::unique_ptr<CoreReservation> CoreReservation::try_acquire_core(int core) {
 std::unique_ptr<CoreReservation> CoreReservation::join_pool(const CorePool& pool) {
   const std::optional<int> core = choose_pooled_core(pool);
   if (!core) return nullptr;
-  return std::unique_ptr<CoreReservation>(
-      new CoreReservation(*core, bind_core_name(kPooledName, *core)));
+  return std::unique_ptr<CoreReservation>(new CoreReservation(*core, bind_pooled_name(*core)));
 }
 
 CoreReservation::CoreReservation(int core, Descriptor socket)
     : core_(core), socket_(std::move(socket)) {
-  const std::lock_guard lock(placement_mutex);
-  pinned_threads.insert(gettid());
-  set_affinity(0, {&core, 1});
+  pin_thread({core});
 }
 
 bool CoreReservation::renew(const CorePool& pool) {
-  // One member holds a core's name, and it may have left.
-  if (!socket_.is_open()) socket_ = bind_core_name(kPooledName, core_);
-  return choose_pooled_core(pool) == core_;
+  if (!socket_.is_open()) socket_ = bind_pooled_name(core_);
+  return choose_pooled_core(pool) == core_ && sched_getcpu() == core_;
 }
 
-CoreReservation::~CoreReservation() {
-  const std::lock_guard lock(placement_mutex);
-  pinned_threads.erase(gettid());
-  set_affinity(0, list_usable_cores());
-}
+CoreReservation::~CoreReservation() { pin_thread({}); }
 
 void call_with_full_affinity(const std::function<void()>& function) {
-  const std::lock_guard lock(placement_mutex);
-  cpu_set_t previous_set{};
-  sched_getaffinity(0, sizeof(previous_set), &previous_set);
-  set_affinity(0, list_usable_cores());
+  pin_thread(list_usable_cores());
   function();
-  sched_setaffinity(0, sizeof(previous_set), &previous_set);
+  pin_thread({});
 }
 
 void avoid_reserved_cores() {
-  const std::vector<int> shared_cores =
-      remove_named_cores(kPooledName, remove_named_cores(kReservedName, list_usable_cores()));
+  std::vector<int> shared_cores = remove_named_cores(kReservedName, list_usable_cores());
+  for (const std::string_view name : kPooledNames)
+    shared_cores = remove_named_cores(name, shared_cores);
   // Processes with other affinities can have taken all of them.
   if (shared_cores.empty()) return;
   const size_t usable_count = list_usable_cores().size();
@@ -139,8 +159,11 @@ void avoid_reserved_cores() {
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end;
        !error && entry != end; entry.increment(error)) {
     const pid_t thread = std::stoi(entry->path().filename());
-    const std::lock_guard lock(placement_mutex);
-    if (!pinned_threads.contains(thread)) set_affinity(thread, shared_cores);
+    if (!get_pinned_cores(thread).empty()) continue;
+    set_affinity(thread, shared_cores);
+    // The thread may have pinned itself meanwhile.
+    if (const std::vector<int> cores = get_pinned_cores(thread); !cores.empty())
+      set_affinity(thread, cores);
   }
 }
 

@@ -61,11 +61,16 @@ void PollPolicy::prepare_to_sleep(MonotonicTime now) {
 // A saturated thread never waits, and needs a core most of all.
 void PollPolicy::record_activity(MonotonicTime now) {
   last_activity_time_ = now;
-  if (mode_ == PollMode::kShared || now < next_reservation_time_ || !has_spare_cores(now)) return;
+  if (mode_ != PollMode::kShared && now >= next_reservation_time_ && has_spare_cores(now))
+    update_reservation(now);
+}
+
+bool PollPolicy::update_reservation(MonotonicTime now) {
   next_reservation_time_ = now + kReservationRetryInterval;
-  if (reservation_ && (!pool_ || reservation_->renew(*pool_))) return;
+  if (reservation_ && (!pool_ || reservation_->renew(*pool_))) return false;
   reservation_.reset();
   reservation_ = pool_ ? CoreReservation::join_pool(*pool_) : CoreReservation::try_acquire();
+  return true;
 }
 
 MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
@@ -74,7 +79,10 @@ MonotonicTime PollPolicy::yield_core(MonotonicTime now) {
     next_yield_time_ = now + kReservedYieldInterval;
   }
   const MonotonicTime end_time = read_monotonic_time();
-  record_yield(now, end_time);
+  // If another thread has reserved the pooled core, the member moves instead of backing off.
+  const bool has_moved = pool_ && reservation_ && end_time - now > kLostPooledCoreThreshold &&
+                         update_reservation(end_time);
+  if (!has_moved) record_yield(now, end_time);
   return end_time;
 }
 

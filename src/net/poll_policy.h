@@ -37,6 +37,9 @@ class PollPolicy {
   uint64_t get_backoff_count() const { return backoff_count_; }
 
  private:
+  // Returns false if the thread keeps its core.
+  bool update_reservation(MonotonicTime now);
+
   PollMode mode_;
   std::optional<CorePool> pool_;
   MonotonicTime last_activity_time_{};

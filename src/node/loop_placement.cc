@@ -31,9 +31,10 @@ std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig&
     return std::nullopt;
   const auto own_entry = std::ranges::find(config.proxies, node.name, &NodeConfig::name);
   const size_t local_index = count_local_nodes({config.proxies.begin(), own_entry}, node);
+  // Each follower executes on the shared cores.
   return CorePool{.member_index = local_index,
                   .member_count = proxy_count,
-                  .background_core_count = replica_count};
+                  .background_core_count = std::max<size_t>(replica_count, 1) - 1};
 }
 
 }  // namespace cidrel

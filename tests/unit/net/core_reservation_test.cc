@@ -129,7 +129,6 @@ TEST_F(CoreReservationTest, KeepsAPooledCoreReservedAfterItsFirstThreadLeaves) {
     second = CoreReservation::join_pool(kPool);
     ASSERT_THAT(list_thread_cores(), testing::SizeIs(1));
   }
-  EXPECT_TRUE(second->renew(kPool));
   std::thread([] {
     avoid_reserved_cores();
     EXPECT_THAT(list_thread_cores(), testing::SizeIs(list_usable_cores().size() - 1));
@@ -142,6 +141,7 @@ TEST_F(CoreReservationTest, APoolYieldsToReservationsAndNeedsEnoughCores) {
             nullptr);
   EXPECT_EQ(CoreReservation::join_pool({.member_count = 100 * core_count}), nullptr);
   const auto member = CoreReservation::join_pool(kPool);
+  EXPECT_TRUE(member->renew(kPool));
   const ReservingThread thread;
   EXPECT_EQ(thread.get_reserved_cores(), list_thread_cores());
   EXPECT_FALSE(member->renew(kPool));
