@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -22,7 +23,9 @@ namespace {
 // could be moved to a saturated core, and a polling thread would wait for it.
 std::mutex placement_mutex;
 std::map<pid_t, std::vector<int>> pinned_cores;
-size_t last_shared_core_count = 0;
+// Whether a thread has been pinned since the last avoid_reserved_cores().
+std::atomic<bool> has_pinned_thread = false;
+std::vector<int> last_shared_cores;
 
 constexpr std::string_view kReservedName = "core";
 // Several members hold one each, so that a core stays pooled while they come and go.
@@ -92,6 +95,7 @@ void pin_thread(const std::vector<int>& cores) {
     pinned_cores[thread] = cores;
   }
   set_affinity(thread, cores.empty() ? list_usable_cores() : cores);
+  has_pinned_thread = true;
 }
 
 std::vector<int> get_pinned_cores(pid_t thread) {
@@ -149,17 +153,17 @@ void avoid_reserved_cores() {
     shared_cores = remove_named_cores(name, shared_cores);
   // Processes with other affinities can have taken all of them.
   if (shared_cores.empty()) return;
-  const size_t usable_count = list_usable_cores().size();
-  if (std::exchange(last_shared_core_count, shared_cores.size()) == usable_count &&
-      shared_cores.size() == usable_count) {
-    return;
-  }
-  // A new thread inherits the affinity of its creator, so every thread is set each time.
+  // A new thread inherits the affinity of its creator, which may be pinned.
+  if (!has_pinned_thread.exchange(false) && shared_cores == last_shared_cores) return;
+  last_shared_cores = shared_cores;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/task", error), end;
        !error && entry != end; entry.increment(error)) {
     const pid_t thread = std::stoi(entry->path().filename());
-    if (!get_pinned_cores(thread).empty()) continue;
+    if (!get_pinned_cores(thread).empty()) {
+      has_pinned_thread = true;
+      continue;
+    }
     set_affinity(thread, shared_cores);
     // The thread may have pinned itself meanwhile.
     if (const std::vector<int> cores = get_pinned_cores(thread); !cores.empty())
