@@ -77,3 +77,34 @@ and 208 ms, and a view change). So a pooled core takes at most six proxies, a bo
 Linux schedules each session as a group, and a yield gives way only within the group. So `cluster start`
 leaves proxies in its caller's session. Where they are in separate groups anyway, they lose whole time
 slices to each other, and the back-off rule should return them to sleeping; we did not measure that.
+
+## A pool without fractions
+
+The pool's size came from three fractions of the core count, fitted to a leader with four polling threads. I/O threads come and
+go, so the pool is now whatever nobody has reserved, less one core for each local follower. Its members look every 50 ms.
+
+`customer` with `memory`, p50 in us, three alternating runs of 2 s each. The first had 0.2 to 0.8 cores of steal time.
+
+| Variant | p50 | Verdict |
+|---|---|---|
+| 5 cores left for background work, pool of 10 | 1,327; 975; 926 | |
+| 4 left, pool of 11 | 1,130; 975; 844 | Chosen |
+| 5 left; a member yields after each iteration, not only when idle | 1,130; 1,008; 975 | No gain |
+| 4 left, that yield, and two I/O threads for a pool of 12 | 1,065; 1,040; 991 | The wait moves to the leader |
+
+Three faults made the first version collapse or stall. They share a cause: the scheduler divides a session's weight among its
+running threads, so a proxy's thread on a shared core has a small fraction of the weight of a replica's, and waits tens of milliseconds.
+
+| Fault | Fix |
+|---|---|
+| In a saturated pool, the other members' long turns counted as a lost core. Members backed off 200 to 340 times in a run, and crowded the shared cores. | A member's own work is credited against its losses. Back-offs fell to under 10. |
+| A member waited 73 ms for the placement mutex, we infer, whose holder had just moved to a shared core. | No system call is made under it. |
+| A core lost its pooled name when one member left, so background threads could take it. | Three members hold a name each. |
+
+**The interrupt core stays.** We meant to remove its poller, as a mechanism for one host. But `customer` with `disk` had a p50 of 1,819,
+2,523, 2,589 and 4,391 us with it, and 2,196, 2,785, 3,310 and 5,046 us in the runs beside those without. It lost in two more pairs, in
+which the generator fell behind.
+
+**A passive follower still polls.** In `customer` only one follower is passive, and its loop is 30 to 90% busy, since it is often made
+active. A sleeping one would keep its reservation, so we expect no core from it. Our one attempt never detected passivity, and
+measured nothing.

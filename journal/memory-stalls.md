@@ -56,3 +56,27 @@ a window of 4 million IDs. From 80 s on, the history stayed between 320 and 368 
 log at 305 MB. Checkpoints grew to 1.2 to 1.3 GB and memory to about 960 MB, and both had stopped growing
 only in the last 40 s. The index also keeps the 20 million IDs of the maximum batch age, and accounts
 were still being created, so the run was too short to show that they are flat.
+
+## A p99 over 50 ms with steal time
+
+`peak` with `memory` sometimes had a p99 over 50 ms and high steal time. We suspected first touches, since a replica's memory grows by up
+to 85 MB/s early in a run. That guess was wrong.
+
+A first touch of memory that the hypervisor does not back costs 2.5 to 4 s/GB, or up to 16 ms for a huge page. But it counts as CPU time.
+Six processes that touched 3 GB in 2.1 s, and then freed it, left the steal time at 0.02 to 0.03 cores, against 0.04 before.
+
+To force first touches on a run, another process held all memory that the machine had ever used. Runs of 4 s, p99 in us, with the steal time in cores:
+
+| | First touches | Memory used before |
+|---|---|---|
+| Release 0.1.0 | 3,506 (0.68); 1,229 (0.07); 1,655 (0.01) | 3,572 (0.76); 827 (0.05); 598 (0.01) |
+| With batch groups and I/O threads | 10,355 (0.79); 1,458 (0.05); 991 (0.01) | 3,965 (1.00); 1,098 (0.01); 926 (0.03) |
+
+So on a quiet host first touches add up to 1 ms. The tail follows the steal time instead. In one series of `customer`, the same two binaries
+had 2 to 6 cores of steal time and a p99 of 114 to 254 ms, and two minutes later under 0.1 cores and 1.5 to 3.4 ms. We infer other tenants of the
+host. A run polls on 27 vCPUs and a command needs eight of them in turn, each 70 to 95% busy, so a stolen time slice takes many times its length
+to drain. A system that polls on fewer vCPUs has less to steal. We found no fix in the product, and `cidrel bench` now prints the steal time.
+
+The search did find a stall of our own. Each time a proxy's connections passed a power of two, its loop blocked once for 30 to 60 ms, while the
+kernel grew the descriptor table and waited for an RCU grace period. A node now sizes that table before it starts any thread. A start of `customer`
+logged 56 to 94 stalls and warnings before, and up to 23 afterwards.

@@ -1,5 +1,7 @@
 # Sender threads
 
+[I/O threads](io-threads.md) have replaced these.
+
 ## Problem
 
 A leader sends about 130,000 times a second at 4 to 5 us each. That is 60% of its one ordering
