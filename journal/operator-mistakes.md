@@ -8,14 +8,15 @@ a further mistake still lose, repeat or change an acknowledged write, and does e
 Real processes on loopback: 3 replicas (5 where stated), one proxy, 64 KiB between checkpoints where files mattered. Each
 case recorded every acknowledged `LEDGER.CREDIT` with its reply. After the mistake it compared the balance, `REQUEST.GET`
 of every ID, and `LOG.READ` from position 1 with that record. No load ran during a mistake. Archives were directories.
-The binary was built shortly before 1632f1e, so it had no reference segments.
+Each case ran on a build from before reference segments, and again on 75f8f78, where the old copy with 5 replicas failed
+in its setup. The cases with reference segments ran only on the second build, and the tests below only on the first.
 
 The 48 tests in `test_agreement`, `test_log_identity`, `test_old_disks`, `test_salvage`, `test_answer_accuracy` and
 `test_archive_faults` passed. Not repeated: a ledger proxy against key-value replicas, and resends by ioredis itself.
 
 ## Faults found
 
-A serving cluster never had a wrong balance or request ID, except after a confirmed `accept-loss`. All four faults
+A serving cluster never had a wrong balance or request ID, except after a confirmed `accept-loss`. Faults 1 to 4
 concern the history, and three have one cause: segments and archive objects do not name their log.
 
 | # | Mistake | Result |
@@ -24,6 +25,7 @@ concern the history, and three have one cause: segments and archive objects do n
 | 2 | `accept-loss` runs while the disks are unmounted, and they are mounted again later. Or it runs on a clone that shares the archive | The fork of the other log hides the archive. `LOG.READ` returns that log's entries under the original `log_id` |
 | 3 | Replicas restart with a stale file that has `log.retention_bytes` but no archive | They are ready, log no warning, and delete 3,900 unarchived entries. With another `archive_dir`, archived entries are `TRIMMED`, and the first archive has a gap afterwards |
 | 4 | One replica's `history/` is copied from another cluster with the same segment boundaries | `verify` says intact, and `LOG.READ` returns 6,000 foreign entries. A backup with a foreign `history/` passes `verify` too |
+| 5 | Two `accept-loss` commands run at once | In 1 of 6 pairs, the only replica with data accepted the second plan while it led the first, and stopped as `diverged`. Both commands hung for 20 s, and a third resumed with every write |
 
 The first try of 4 passed, because the foreign history ended before the checkpoint.
 
@@ -48,8 +50,9 @@ Lesser faults:
 | Running cluster | `format`, `init`, `restore`, `verify`, `accept-loss`, `doctor`, a second `replica` or `proxy`, `cluster start` with other settings, `backup` twice or onto a data directory, wrong node names |
 | `format` | One replica while the only other holder of a write is down; a majority; killed after 5 to 40 ms; mixed with `restore` |
 | `backup`, `restore` | Killed; resumed from another backup; onto the source; onto a majority of a cluster that has served; past the end; with another cluster's archive. Of 33 deletions, truncations and bit flips in a backup, `verify` reported 32; without `bounds`, the restore was complete |
-| `accept-loss` | Killed after 10 to 40 ms and repeated; two at once; a replica returns with the writes that were given up |
+| `accept-loss` | Killed after 10 to 40 ms and repeated; a replica returns with the writes that were given up |
 | Directories | Swapped; swapped `wal/`; an old copy with 2 of 5 lagging; `wal/`, its segments, `checkpoint/`, its manifest, `history/` or `identity` deleted on one replica or on all. On all, `wal/` needs `accept-loss` and `history/` makes `LOG.READ` fail |
+| Reference segments | The oldest log segment, or `wal/`, deleted on each replica in turn; a backup; a restore from a data directory |
 | Archives | Two clusters with different IDs; a running clone with the same ID, which logs a warning |
 | 0.1.0 | Its nodes and commands beside new ones; its replicas on new data, which they refuse and leave usable |
 
@@ -82,4 +85,4 @@ From reading the changes between 5e8094c and 788f95e. No mutation was run.
 | Transactions | Yes, and `LEDGER.TRANSACTION` exists. That a pipeline is not atomic belongs in the command reference |
 | The archive's own durability | Not the durability. But "is not scrubbed afterwards" is a choice: replicas could detect damage |
 
-Faults 1 to 4 do not belong in that list, since a design can prevent each.
+Faults 1 to 5 do not belong in that list, since a design can prevent each.
