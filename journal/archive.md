@@ -49,10 +49,16 @@ the proxy asks again. `restore` and `verify` use one connection, and read 220,00
 
 ## Accepted losses
 
-Deleting the abandoned objects would need a further permission, fails under Object Lock, and destroys their last copy. A
-directory for each log would make every reader need the lineage. A fork object needs neither: its name says from which
-position a new directory counts. It is written at the first upload, when everything before has been compared. Written at
-once, by a replica with an empty disk, it could hide entries that the others have already trimmed.
+Deleting the abandoned objects would need a further permission, fails under Object Lock, and destroys their last copy.
+
+My first design kept one sequence of forks, which every reader followed, so that none needed a lineage. That assumed that the
+newest `accept-loss` is the real one. Trials of operator mistakes disproved it: after an `accept-loss` on unmounted disks, or on
+a staging copy, the real cluster served the fork's entries. And a second restore with one configuration archived nothing,
+while `restore --archive-of` returned the first one's writes.
+
+Now each log writes only to its own directory, and its fork names its parent. Replicas follow their own lineage. The tools
+cannot know which log is real, so they ask. A fork is written at the first upload, when everything before has been compared.
+Written at once, by a replica with an empty disk, it could hide entries that the others have already trimmed.
 
 ## What only a real server showed
 

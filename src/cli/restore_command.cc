@@ -15,6 +15,7 @@ struct RestoreArguments {
   std::vector<std::string> node_names;
   std::optional<std::string> source_directory;
   std::optional<std::string> archive_config_path;
+  std::optional<std::string> log_id;
   std::optional<uint64_t> position;
   std::optional<uint64_t> history_from;
 };
@@ -22,6 +23,9 @@ struct RestoreArguments {
 Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArguments& arguments) {
   if (!arguments.source_directory && !arguments.archive_config_path) {
     return make_error("--from or --archive-of is required");
+  }
+  if (arguments.log_id && !arguments.archive_config_path) {
+    return make_error("--log-id needs --archive-of");
   }
   RestoreSource source;
   if (arguments.position) source.position = Position{*arguments.position};
@@ -39,8 +43,8 @@ Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArgument
     }
     source.cluster_id = config.cluster_id;
     CIDREL_ASSIGN_OR_RETURN(
-        source.archive,
-        open_history_archive(file_system, config.history.archive, config.cluster_id));
+        source.archive, open_history_archive(file_system, config.history.archive, config.cluster_id,
+                                             arguments.log_id));
   }
   return source;
 }
@@ -95,6 +99,7 @@ void register_restore_command(CliCommand& root, const CliContext& context) {
                      "A backup, or the data directory of a stopped replica");
   command.add_option("--archive-of", &arguments->archive_config_path,
                      "The source cluster's configuration, whose archive supplies further writes");
+  command.add_option("--log-id", &arguments->log_id, "The log to read, if the archive has several");
   command.add_option("--position", &arguments->position,
                      "The last write to restore (default: the end of the backup)");
   command.add_option("--log-from", &arguments->history_from,

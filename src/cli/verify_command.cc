@@ -10,6 +10,7 @@ namespace {
 struct VerifyArguments {
   std::optional<std::string> directory;
   std::optional<std::string> archive_config_path;
+  std::optional<std::string> log_id;
 };
 
 std::string describe_range(const PositionRange& range) {
@@ -36,11 +37,12 @@ Status verify_directory(FileSystem& file_system, const std::string& directory,
   return {};
 }
 
-Status verify_archive(FileSystem& file_system, const std::string& config_path) {
+Status verify_archive(FileSystem& file_system, const std::string& config_path,
+                      const std::optional<std::string>& log_id) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(config_path));
   CIDREL_ASSIGN_OR_RETURN(
       const HistorySource archive,
-      open_history_archive(file_system, config.history.archive, config.cluster_id));
+      open_history_archive(file_system, config.history.archive, config.cluster_id, log_id));
   CIDREL_ASSIGN_OR_RETURN(const PositionRange range, verify_history(archive));
   fmt::print("intact archive of cluster {:?}: {}\n", config.cluster_id, describe_range(range));
   return {};
@@ -55,14 +57,17 @@ void register_verify_command(CliCommand& root, const CliContext& context) {
                      "A backup, or the data directory of a stopped replica");
   command.add_option("--archive-of", &arguments->archive_config_path,
                      "The configuration of the cluster whose archive to check");
+  command.add_option("--log-id", &arguments->log_id,
+                     "The log to check, if the archive has several");
   command.set_action([arguments, &state_machine = context.state_machine]() -> Status {
     if (arguments->directory.has_value() == arguments->archive_config_path.has_value()) {
       return make_error("expected either a directory or --archive-of");
     }
+    if (arguments->log_id && arguments->directory) return make_error("--log-id needs --archive-of");
     const auto file_system = create_posix_file_system();
     return arguments->directory
                ? verify_directory(*file_system, *arguments->directory, state_machine)
-               : verify_archive(*file_system, *arguments->archive_config_path);
+               : verify_archive(*file_system, *arguments->archive_config_path, arguments->log_id);
   });
 }
 

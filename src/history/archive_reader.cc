@@ -67,8 +67,11 @@ class ArchiveReader::ObjectFile final : public File {
   mutable std::vector<std::pair<uint64_t, Bytes>> parts_;  // With their offsets.
 };
 
-ArchiveReader::ArchiveReader(const HistoryArchive& archive, TaskRunnerFactory* runner_factory)
-    : archive_(archive), loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
+ArchiveReader::ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
+                             TaskRunnerFactory* runner_factory)
+    : archive_(archive),
+      get_log_identity_(std::move(get_log_identity)),
+      loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
   for (size_t index = 0; runner_factory != nullptr && index < kLoaderCount; ++index) {
     loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kLookup);
   }
@@ -173,7 +176,9 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
   if (status && *status) return HistoryPage{};
   if (status && status->get_error().error_number == EAGAIN) return status->get_error();
 
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.list_forks(runner));
+  const std::optional<LogIdentity> log = get_log_identity_();
+  if (!log) return make_error("the history is not known to belong to a log");
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(*log, runner));
   CIDREL_ASSIGN_OR_RETURN(auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();

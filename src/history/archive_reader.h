@@ -13,8 +13,8 @@ namespace cidrel {
 class ArchiveReader {
  public:
   // Without `runner_factory`, every read waits.
-  explicit ArchiveReader(const HistoryArchive& archive,
-                         TaskRunnerFactory* runner_factory = nullptr);
+  ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
+                TaskRunnerFactory* runner_factory = nullptr);
   ~ArchiveReader();
 
   // Returns no entry after `last_position`. A position before the oldest object is trimmed, and any
@@ -63,6 +63,7 @@ class ArchiveReader {
                                                const Download& download, Loader* loader);
 
   const HistoryArchive& archive_;
+  const LogIdentitySource get_log_identity_;
   MonotonicTime expiry_time_;  // Used by the caller of expire_outcomes().
   std::mutex mutex_;
   uint64_t generation_ = 0;

@@ -106,13 +106,14 @@ void Archiver::start_round(Position due_position, Position last_position) {
 Result<Archiver::Round> Archiver::plan_round(Position due_position, Position last_position,
                                              std::optional<Rejection> rejection) {
   const Position first = catalog_.get_summary().archived_position + 1;
+  const std::optional<LogIdentity> log = get_log_identity_();
   // An unreadable entry awaits backfill or repair.
-  if (first > due_position || !get_log_identity_() || !local_source_({first, 1})) return Round{};
+  if (first > due_position || !log || !local_source_({first, 1})) return Round{};
   if (rejection && !rejection->range.contains(first)) rejection.reset();
 
   Round round;
   TaskRunner* runner = planner_.runner.get();
-  CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.list_forks(runner));
+  CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(*log, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(round.forks, first, runner));
   Position next = first;
   for (const ArchiveObject& object : objects) {
@@ -128,7 +129,6 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
     waited_round_count_ = 0;
     return round;
   }
-  const bool has_other_entries = rejection && rejection->has_other_entries;
   if (!rejection && waited_round_count_ < takeover_round_count_) {
     ++waited_round_count_;
     return round;
@@ -138,32 +138,19 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
   for (const ArchiveObject& object : objects) {
     if (object.range.first > first) gap.last = std::min(gap.last, object.range.first - 1);
   }
-  CIDREL_RETURN_IF_ERROR(claim_position(round.forks, first, has_other_entries));
+  if (const uint64_t archived_id = round.forks.empty() ? 0 : round.forks.back().log_id;
+      archived_id != log->id) {
+    if (archived_id != 0) CIDREL_PROBE("history.archive_forked");
+    round.forks.push_back({log->id, first, archived_id});
+    CIDREL_RETURN_IF_ERROR(archive_.add_fork(round.forks.back(), runner));
+  } else if (rejection && rejection->has_other_entries) {
+    return make_error(
+        "the archive {} holds different entries than this replica from position {} on; does a copy "
+        "of this cluster use it too?",
+        archive_.get_location(), first);
+  }
   CIDREL_ASSIGN_OR_RETURN(round.objects, split_into_objects(gap));
   return round;
-}
-
-// An accepted loss gives positions other entries, and the archive may hold the earlier ones. So the
-// new log's first upload begins a fork, which hides them.
-Status Archiver::claim_position(ArchiveForks& forks, Position position, bool has_other_entries) {
-  const std::optional<LogIdentity> log = get_log_identity_();
-  if (!log) return make_error("this replica's log has changed");
-  const uint64_t archived_epoch = forks.empty() ? 0 : forks.back().log.epoch;
-  if (log->epoch > archived_epoch) {
-    CIDREL_PROBE("history.archive_forked");
-    return archive_.add_fork(forks.emplace_back(ArchiveFork{*log, position}),
-                             planner_.runner.get());
-  }
-  if (!forks.empty() && forks.back().log != *log) {
-    return make_error(
-        "the archive {} continues another accept-loss than this replica; if that log has been "
-        "given "
-        "up, delete the object {}",
-        archive_.get_location(), archive_.get_fork_key(forks.back()));
-  }
-  if (!has_other_entries) return {};
-  return make_error("the archive {} holds different entries than this replica from position {} on",
-                    archive_.get_location(), position);
 }
 
 Result<std::vector<ArchiveObject>> Archiver::split_into_objects(PositionRange range) const {

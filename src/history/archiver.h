@@ -45,10 +45,9 @@ class Archiver {
   Position get_archived_position() const;
   void update_backlog(MonotonicTime now, Position durable_position);
   void start_round(Position due_position, Position last_position);
-  // These three block, on the planner's thread.
+  // These two block, on the planner's thread.
   Result<Round> plan_round(Position due_position, Position last_position,
                            std::optional<Rejection> rejection);
-  Status claim_position(ArchiveForks& forks, Position position, bool has_other_entries);
   Result<std::vector<ArchiveObject>> split_into_objects(PositionRange range) const;
   void start_task(Worker& worker);
   void finish_task(size_t index, Result<Position> result);

@@ -66,7 +66,7 @@ class OpenHistory final : public History {
                    options_.scrub_interval, options_.retry_interval),
         download_(staging_, repair_, environment.runner_factory, options_) {
     if (!archive_) return;
-    archive_reader_.emplace(*archive_, &environment.runner_factory);
+    archive_reader_.emplace(*archive_, environment.get_log_identity, &environment.runner_factory);
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
                       environment.get_log_identity, options_, environment.replica_index,
                       environment.runner_factory);

@@ -46,27 +46,93 @@ uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second
 
 }  // namespace
 
-std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
-  return fmt::format("{}/forks/{:07}-{:016x}-{:020}.fork", cluster_id_, fork.log.epoch, fork.log.id,
-                     fork.first_position.value);
+std::string HistoryArchive::get_log_directory(uint64_t log_id) const {
+  return fmt::format("{}/log-{:016x}", cluster_id_, log_id);
 }
 
-Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
+std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
+  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}.fork", cluster_id_, fork.log_id,
+                     fork.first_position.value, fork.parent_id);
+}
+
+Result<std::map<uint64_t, ArchiveFork>> HistoryArchive::list_forks(TaskRunner* runner) const {
   const std::string directory = join_path(cluster_id_, "forks");
   CIDREL_ASSIGN_OR_RETURN(const auto keys,
                           store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
-  ArchiveForks forks;
+  std::map<uint64_t, ArchiveFork> forks;
   for (const std::string& key : keys) {
     ArchiveFork fork;
     char separator = 0;
-    std::istringstream(key.substr(key.rfind('/') + 1)) >> fork.log.epoch >> separator >> std::hex >>
-        fork.log.id >> separator >> std::dec >> fork.first_position.value;
-    if (get_fork_key(fork) != key) continue;
-    // Replicas may add the same fork at once. Each has compared all before its own position.
-    if (!forks.empty() && forks.back().log == fork.log) forks.pop_back();
-    forks.push_back(fork);
+    std::istringstream(key.substr(key.rfind('/') + 1)) >> std::hex >> fork.log_id >> separator >>
+        std::dec >> fork.first_position.value >> separator >> std::hex >> fork.parent_id;
+    // Replicas may add a fork at once. Each has compared all before its position, so the last
+    // holds.
+    if (get_fork_key(fork) == key) forks[fork.log_id] = fork;
   }
   return forks;
+}
+
+Result<ArchiveForks> HistoryArchive::find_forks(const LogIdentity& log, TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(auto stored_forks, list_forks(runner));
+  ArchiveForks forks;
+  auto replaced_id = log.replaced_ids.begin();
+  for (uint64_t id = log.id; id != 0;) {
+    if (const auto stored = stored_forks.extract(id)) {
+      id = forks.emplace_back(stored.mapped()).parent_id;
+      continue;
+    }
+    // A lifecycle rule expires the fork's object before the log's segments.
+    CIDREL_ASSIGN_OR_RETURN(const auto objects,
+                            list_objects({{id, Position{1}}}, Position{1}, runner));
+    if (!objects.empty()) forks.push_back({id, objects.front().range.first});
+    id = forks.empty() && replaced_id != log.replaced_ids.end() ? *replaced_id++ : 0;
+  }
+  std::ranges::reverse(forks);
+  return forks;
+}
+
+Result<std::vector<uint64_t>> HistoryArchive::list_log_ids() const {
+  for (std::vector<uint64_t> ids{0};;) {
+    // A directory's subdirectories have decimal names.
+    CIDREL_ASSIGN_OR_RETURN(
+        const auto keys,
+        store_->list_keys(cluster_id_, get_log_directory(ids.back()) + "/z", 1, nullptr));
+    const std::string prefix = cluster_id_ + "/log-";
+    uint64_t id = 0;
+    if (!keys.empty() && keys.front().starts_with(prefix)) {
+      std::istringstream(keys.front().substr(prefix.size())) >> std::hex >> id;
+    }
+    if (id <= ids.back()) return ids;
+    ids.push_back(id);
+  }
+}
+
+Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) const {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
+  if (log_id && std::ranges::count(ids, *log_id) > 0) return LogIdentity{.id = *log_id};
+  std::map<uint64_t, Position> last_positions;
+  for (const uint64_t id : ids) {
+    CIDREL_ASSIGN_OR_RETURN(last_positions[id], find_last_position({.id = id}));
+  }
+  // A log whose entries are all part of a later one is no alternative to that.
+  for (const uint64_t id : ids) {
+    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks({.id = id}, nullptr));
+    for (const ArchiveFork& fork : forks) {
+      const auto parent = last_positions.find(fork.parent_id);
+      if (parent != last_positions.end() && parent->second < fork.first_position) {
+        last_positions.erase(parent);
+      }
+    }
+  }
+  if (!log_id && last_positions.size() == 1)
+    return LogIdentity{.id = last_positions.begin()->first};
+  std::string choices;
+  for (const auto& [id, position] : last_positions) {
+    choices +=
+        fmt::format("{}{:016x} through position {}", choices.empty() ? "" : ", ", id, position);
+  }
+  return make_error("the archive {} {}; choose one with --log-id: {}", get_location(),
+                    log_id ? "lacks that log" : "holds several logs", choices);
 }
 
 Status HistoryArchive::add_fork(const ArchiveFork& fork, TaskRunner* runner) {
@@ -78,8 +144,7 @@ HistoryArchive::Branch HistoryArchive::find_branch(const ArchiveForks& forks,
   Branch branch{cluster_id_, {{1}, kMaxPosition}};
   for (const ArchiveFork& fork : forks) {
     if (fork.first_position <= position) {
-      branch = {fmt::format("{}/log-{:016x}", cluster_id_, fork.log.id),
-                {fork.first_position, kMaxPosition}};
+      branch = {get_log_directory(fork.log_id), {fork.first_position, kMaxPosition}};
     } else {
       branch.range.last = std::min(branch.range.last, fork.first_position - 1);
     }
@@ -114,8 +179,8 @@ Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveFor
 }
 
 // An exponential search, since a day at peak adds more than half a million objects.
-Result<Position> HistoryArchive::find_last_position() const {
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
+Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) const {
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(log, nullptr));
   Position last_position;
   for (Position absent_position = kMaxPosition + 1; last_position + 1 < absent_position;) {
     const Position probe =

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,12 +11,13 @@
 
 namespace cidrel {
 
-// The position from which the log that an accepted loss has begun replaces the earlier ones.
+// Each log uploads to a directory of its own. Its entries before `first_position` are its parent's.
 struct ArchiveFork {
-  LogIdentity log;
+  uint64_t log_id = 0;
   Position first_position;
+  uint64_t parent_id = 0;
 };
-using ArchiveForks = std::vector<ArchiveFork>;  // Oldest first.
+using ArchiveForks = std::vector<ArchiveFork>;
 
 struct ArchiveObject {
   std::string key;
@@ -35,16 +37,19 @@ class HistoryArchive {
   std::string get_location() const { return join_path(store_->get_location(), cluster_id_); }
   uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
 
-  Result<ArchiveForks> list_forks(TaskRunner* runner) const;
+  // Returns the forks that lead to `log`, oldest first. Before its first upload, they lead to the
+  // newest log that it replaces. The other functions see only the entries of that path.
+  Result<ArchiveForks> find_forks(const LogIdentity& log, TaskRunner* runner) const;
+  // For a reader that belongs to no log. Without `log_id`, it fails unless one log has every entry.
+  Result<LogIdentity> choose_log(std::optional<uint64_t> log_id) const;
   // The caller has compared every archived entry before the fork with its own log.
   Status add_fork(const ArchiveFork& fork, TaskRunner* runner);
-  std::string get_fork_key(const ArchiveFork& fork) const;
 
   // Returns the first objects that end at or after `position`, by their last position.
   Result<std::vector<ArchiveObject>> list_objects(const ArchiveForks& forks, Position position,
                                                   TaskRunner* runner) const;
   // Returns 0 if the archive is empty.
-  Result<Position> find_last_position() const;
+  Result<Position> find_last_position(const LogIdentity& log) const;
 
   // Compresses `range` of `source` into objects of at most about `max_raw_bytes` of entries,
   // uploads each, and reads it back.
@@ -62,6 +67,11 @@ class HistoryArchive {
     PositionRange range;
   };
 
+  std::string get_log_directory(uint64_t log_id) const;
+  std::string get_fork_key(const ArchiveFork& fork) const;
+  Result<std::map<uint64_t, ArchiveFork>> list_forks(TaskRunner* runner) const;
+  // Returns 0, and the logs that have a directory.
+  Result<std::vector<uint64_t>> list_log_ids() const;
   Branch find_branch(const ArchiveForks& forks, Position position) const;
 
   const std::shared_ptr<ObjectStore> store_;

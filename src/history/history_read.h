@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string_view>
+#include <vector>
 
 #include "base/codec.h"
 #include "base/peer_rpc.h"
@@ -27,9 +28,8 @@ struct PositionRange {
 
 // The log that a history belongs to.
 struct LogIdentity {
-  uint64_t epoch = 0;  // The number of accepted losses.
-  uint64_t id = 0;
-  bool operator==(const LogIdentity&) const = default;
+  uint64_t id = 0;                     // 0 stands for the entries from before a log had an ID.
+  std::vector<uint64_t> replaced_ids;  // Newest first.
 };
 // Thread-safe. Returns nothing while the stored entries are not known to belong to a log.
 using LogIdentitySource = std::function<std::optional<LogIdentity>()>;

@@ -1,6 +1,7 @@
 #include "history/history_tools.h"
 
 #include <algorithm>
+#include <charconv>
 #include <thread>
 
 #include "history/archive_reader.h"
@@ -39,14 +40,24 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
 }
 
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
-                                           const std::string& cluster_id) {
+                                           const std::string& cluster_id,
+                                           const std::optional<std::string>& log_id) {
+  std::optional<uint64_t> id;
+  if (log_id) {
+    const char* const end = log_id->data() + log_id->size();
+    const auto parsed = std::from_chars(log_id->data(), end, id.emplace(), 16);
+    if (parsed.ptr != end || parsed.ec != std::errc()) {
+      return make_error("--log-id is {:?}, expected 16 hexadecimal digits", *log_id);
+    }
+  }
   CIDREL_ASSIGN_OR_RETURN(const auto store,
                           create_object_store(file_system, options, "", kStoreRetryTimeout));
   if (!store) return make_error("neither log.archive_dir nor log.archive_s3_url is set");
   const auto archive = std::make_shared<HistoryArchive>(store, cluster_id);
-  CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position());
+  CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, archive->choose_log(id));
+  CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
   return bound_source(
-      [archive, reader = std::make_shared<ArchiveReader>(*archive),
+      [archive, reader = std::make_shared<ArchiveReader>(*archive, [log] { return log; }),
        last_position](const HistoryReadRequest& request) {
         for (int retry_count = 0;; ++retry_count) {
           Result<HistoryPage> page = reader->read(request, last_position);

@@ -16,9 +16,11 @@ class StoredLog;
 // the replica's.
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
                                              const std::shared_ptr<StoredLog>& log = nullptr);
-// Reads the archive of the cluster `cluster_id`.
+// Reads the archive of the cluster `cluster_id`. One with several logs needs `log_id`, in
+// hexadecimal.
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
-                                           const std::string& cluster_id);
+                                           const std::string& cluster_id,
+                                           const std::optional<std::string>& log_id = std::nullopt);
 // Reads from a running cluster, trying `replicas` in order until one has the requested position.
 HistorySource create_cluster_history_source(PeerRpcClient& client,
                                             std::vector<ReplicaIndex> replicas);

@@ -135,7 +135,12 @@ void ReplicaNode::publish_log_id() {
   stored_log_id_ = id;
   const std::scoped_lock lock(log_identity_mutex_);
   log_identity_.reset();
-  if (id != LogId{}) log_identity_ = {get_epoch(replica_->get_status().view), id.value};
+  if (id == LogId{}) return;
+  log_identity_ = LogIdentity{.id = id.value};
+  const ReplicaStatus status = replica_->get_status();
+  for (const LogId replaced : status.lineage.replaced_ids) {
+    log_identity_->replaced_ids.push_back(replaced.value);
+  }
 }
 
 void ReplicaNode::receive_storage_events() {

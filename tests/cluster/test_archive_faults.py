@@ -3,6 +3,7 @@
 import concurrent.futures
 import itertools
 import re
+import shutil
 import threading
 
 import pytest
@@ -37,6 +38,8 @@ def wait_for_trim(cluster, position):
 
 
 def parse_range(key):
+    if key.endswith(".fork"):
+        return range(0, 1)
     last, first = re.search(r"(\d+)-(\d+)\.segment", key).groups()
     return range(int(first), int(last) + 1)
 
@@ -207,14 +210,41 @@ def test_accepted_loss_replaces_the_archived_entries(start_archiving_cluster, st
     wait_for_position(cluster, 1500, "replica-0")
     wait_until(lambda: cluster.get_metric("replica-0", "history_unarchived_entries") <= 500)
 
-    output = run_cidrel("verify", "--archive-of", cluster.config_path).stdout
+    archive = ("--archive-of", cluster.config_path,
+               "--log-id", cluster.get_node_status("replica-0")["log_id"])
+    output = run_cidrel("verify", *archive).stdout
     assert 1000 <= int(re.search(r"positions 1 to (\d+)", output)[1]) <= 1500
     target = create_restore_target(start_cluster)
     copy_key(backup / "request-id.key", target)
-    arguments = ("restore", "--archive-of", cluster.config_path, "--position", 1000,
+    arguments = ("restore", *archive, "--position", 1000,
                  *(f"--name=replica-{index}" for index in range(3)))
     assert "different logs" in target.run_with_config(*arguments, "--from", backup,
                                                       check=False).stderr
     target.run_with_config(*arguments)
     target.start()
     assert read_request_ids(target) == request_ids[:1000]
+
+
+def test_second_founding_archives_apart_from_the_first(start_archiving_cluster, start_cluster):
+    cluster = start_archiving_cluster()
+    append_named_entries(cluster, "drill", 2000)
+    wait_until(lambda: cluster.get_metric("replica-0", "history_uploaded_bytes_total") > 0)
+    log_ids = [cluster.get_node_status("replica-0")["log_id"]]
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    for name in cluster.list_node_names("replicas"):
+        cluster.run_with_config("format", "--name", name)
+    cluster.start()
+    append_entries(cluster, 1, 1500)
+    wait_for_trim(cluster, 1000)
+    check_log(cluster, 1, 1500)
+    log_ids.append(cluster.get_node_status("replica-0")["log_id"])
+
+    target = create_restore_target(start_cluster)
+    arguments = ("restore", "--archive-of", cluster.config_path, "--position", 300,
+                 *(f"--name=replica-{index}" for index in range(3)))
+    error = target.run_with_config(*arguments, check=False).stderr
+    assert "several logs" in error and all(log_id in error for log_id in log_ids)
+    target.run_with_config(*arguments, "--log-id", log_ids[1])
+    target.start()
+    check_log(target, 1, 300)

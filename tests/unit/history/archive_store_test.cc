@@ -78,30 +78,38 @@ TEST_F(ArchiveStoreTest, UploadsAndComparesTwiceThePeakRate) {
   EXPECT_EQ(get_metric(1, "history_uploaded_bytes_total"), 0);
 }
 
-TEST_F(ArchiveStoreTest, ForkHidesTheEntriesThatAnAcceptedLossGaveUp) {
+// The second log replaces the first, which nevertheless goes on. The third is unrelated.
+TEST_F(ArchiveStoreTest, EachLogReadsOnlyItsOwnEntries) {
   options.retention_bytes = 40 << 10;
   enable_archive();
+  replicas[0].log = {.id = 9};
+  replicas[1].log = {.id = 7, .replaced_ids = {9}};
+  replicas[2].log = {.id = 8};
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000) && wait_for_archive(0));
-  replicas[1].log = {.epoch = 1, .id = 7};
   ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 333) && commit_checkpoint(1, 2000, 1));
-  ASSERT_TRUE(wait_for_archive(1) &&
-              wait_until([&] { return get_first_local_position(1) > 1000; }));
+  ASSERT_TRUE(open_replica(2) && commit_checkpoint(2, 2500, 2) && commit_checkpoint(0, 4000));
+  EXPECT_THAT(open_history_archive(archive_disk, {"/archive"}, "cluster").get_error().message,
+              testing::HasSubstr("holds several logs"));
 
-  // Neither the earlier log nor an unrelated one of the same epoch can add to the archive.
-  const simulation::DiskImage image = archive_disk.copy_image();
-  replicas[2].log = {.epoch = 1, .id = 8};
-  ASSERT_TRUE(commit_checkpoint(0, 4000) && open_replica(2) && commit_checkpoint(2, 500, 2));
-  run_for(200ms);
-  EXPECT_EQ(archive_disk.copy_image().files, image.files);
-  for (const ReplicaIndex index : {0, 2})
-    EXPECT_EQ(get_metric(index, "history_archive_failing"), 1);
+  const auto check_log = [&](ReplicaIndex index, PositionRange own_range) {
+    ASSERT_TRUE(wait_for_archive(index) &&
+                wait_until([&] { return get_first_local_position(index) > 1000; }));
+    const HistorySource archive = *open_history_archive(archive_disk, {"/archive"}, "cluster",
+                                                        std::to_string(replicas[index].log.id));
+    EXPECT_EQ(*verify_history(archive), (PositionRange{{1}, own_range.last}));
+    for (const HistorySource& source : {archive, get_source(index)}) {
+      EXPECT_TRUE(check_entries(source, {{1}, own_range.first - 1}));
+      EXPECT_TRUE(check_entries(source, own_range, index));
+    }
+  };
+  check_log(0, {{1}, {4000}});
+  check_log(1, {{334}, {2000}});
+  check_log(2, {{1}, {2500}});
 
-  const HistorySource archive = *open_history_archive(archive_disk, {"/archive"}, "cluster");
-  EXPECT_EQ(*verify_history(archive), (PositionRange{{1}, {2000}}));
-  for (const HistorySource& source : {archive, get_source(1)}) {
-    EXPECT_TRUE(check_entries(source, {{1}, {333}}));
-    EXPECT_TRUE(check_entries(source, {{334}, {2000}}, 1));
-  }
+  // These objects are the first to expire.
+  ASSERT_TRUE(remove_recursively(archive_disk, "/archive/cluster/forks"));
+  ASSERT_TRUE(open_replica(2) && commit_checkpoint(2, 3500, 2));
+  check_log(2, {{1}, {3500}});
 }
 
 TEST(DirectoryStoreTest, IsSharedWithExactlyThoseWhoMayWriteToIt) {
