@@ -43,6 +43,25 @@ std::shared_ptr<GuardedStore> create_guarded_store(const HistoryEnvironment& env
                                         environment.peers, list_peers(environment));
 }
 
+// With an outdated configuration, a replica would trim entries that its archive never gets.
+Status check_archive_change(const HistoryEnvironment& environment, const ArchiveOptions& options,
+                            const SegmentCatalog& catalog) {
+  const std::string& location = catalog.get_archive_location();
+  if (location.empty() || location == options.abandoned_location) return {};
+  Status status = make_error("the configuration has no archive");
+  if (environment.archive_store) {
+    const HistoryArchive archive(environment.archive_store, environment.cluster_id);
+    const Position position = catalog.get_summary().archived_position;
+    if (archive.get_location() == location || position == Position()) return {};
+    status = archive.check_position(position);
+  }
+  if (status) return {};
+  return make_error(
+      "this replica archives to {}, but {}; correct the configuration, copy the archive, or set "
+      "log.abandoned_archive = {:?}",
+      location, status.get_error().message, location);
+}
+
 class OpenHistory final : public History {
  public:
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
@@ -72,8 +91,9 @@ class OpenHistory final : public History {
                       environment.runner_factory);
   }
 
-  Status load_catalog() {
+  Status load_catalog(const HistoryEnvironment& environment) {
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
+    CIDREL_RETURN_IF_ERROR(check_archive_change(environment, options_.archive, catalog_));
     CIDREL_RETURN_IF_ERROR(staging_.load());
     return catalog_.truncate(get_last_position(), archive_ ? archive_->get_location() : "",
                              options_.block_bytes);
@@ -375,7 +395,7 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);
-  CIDREL_RETURN_IF_ERROR(history->load_catalog());
+  CIDREL_RETURN_IF_ERROR(history->load_catalog(completed));
   return history;
 }
 

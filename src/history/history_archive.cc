@@ -178,6 +178,15 @@ Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveFor
   return objects;
 }
 
+Status HistoryArchive::check_position(Position position) const {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
+  for (const uint64_t id : ids) {
+    CIDREL_ASSIGN_OR_RETURN(const Position last_position, find_last_position({.id = id}));
+    if (last_position >= position) return {};
+  }
+  return make_error("{} does not reach position {}", get_location(), position);
+}
+
 // An exponential search, since a day at peak adds more than half a million objects.
 Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) const {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(log, nullptr));

@@ -48,6 +48,8 @@ class HistoryArchive {
   // Returns the first objects that end at or after `position`, by their last position.
   Result<std::vector<ArchiveObject>> list_objects(const ArchiveForks& forks, Position position,
                                                   TaskRunner* runner) const;
+  // Fails unless some log reaches `position`.
+  Status check_position(Position position) const;
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
 

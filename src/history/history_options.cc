@@ -36,6 +36,9 @@ void HistoryOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_string({"log.archive_s3_ca_file",
                         "PEM certificates that verify the S3 server, in place of the system's."},
                        archive.s3_ca_file);
+  visitor.visit_string({"log.abandoned_archive",
+                        "An archive that the replicas may stop using, as their error names it."},
+                       archive.abandoned_location);
 }
 
 }  // namespace cidrel

@@ -14,6 +14,7 @@ struct ArchiveOptions {
   std::string s3_region = "us-east-1";
   std::string s3_credentials_file;
   std::string s3_ca_file;
+  std::string abandoned_location;
 
   bool is_enabled() const { return !directory.empty() || !s3_url.empty(); }
 };

@@ -86,6 +86,8 @@ class SegmentCatalog {
   // The sizes in the summary as they would be without the segment `oldest`.
   CatalogSummary get_summary_without(const SegmentInfo& oldest) const;
   CatalogSummary get_summary() const;
+  // For use before truncate(): the archive of the previous start, or empty.
+  const std::string& get_archive_location() const { return bounds_.archive_location; }
   // Returns the segment that contains `position`, or else the next one.
   std::optional<CatalogEntry> find_at_or_after(Position position) const;
   // Returns the first range in [`from`, `through`] that is a damaged segment or in no segment.

@@ -91,7 +91,14 @@ TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
   ASSERT_TRUE(disk.create_directories("/archive/cluster"));
   EXPECT_TRUE(wait_for_trim(0, 2000));
 
-  options.archive.directory = "/new-archive";
+  for (const char* directory : {"", "/new-archive"}) {
+    options.archive.directory = directory;
+    const Status status = open_replica(0);
+    ASSERT_FALSE(status);
+    EXPECT_THAT(status.get_error().message,
+                testing::HasSubstr(R"(log.abandoned_archive = "/archive/cluster")"));
+  }
+  options.archive.abandoned_location = "/archive/cluster";
   EXPECT_TRUE(open_replica(0) && commit_checkpoint(0, 5000) && wait_for_trim(0, 4000));
 }
 
