@@ -95,6 +95,15 @@ void InvariantChecker::check_message(const ReplicaHost& source, const Message& m
         })) {
       check_leader(source, reply->view);
     }
+    for (const BatchResult& result : reply->results) {
+      const ReplicaMask members = result.designated_quorum;
+      if (members != 0 && (count_replicas(members) != majority_ ||
+                           !contains_replica(members, source.get_index()))) {
+        world_.report_violation(
+            "the designated quorum {:b} of view {} is not a majority with its leader", members,
+            reply->view);
+      }
+    }
     for (const LogPoint& point : votes_.record_reply(source, *reply, fast_quorum_)) {
       record_commit(source, reply->view, point);
     }

@@ -12,7 +12,9 @@ namespace cidrel::simulation {
 class InvariantChecker {
  public:
   InvariantChecker(World& world, uint32_t replica_count)
-      : world_(world), fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1) {}
+      : world_(world),
+        majority_(replica_count / 2 + 1),
+        fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1) {}
 
   // Committed prefixes and state digests agree on all replicas and never change. A normal replica
   // has the highest incarnation that it ever took, so no stray message can make it recover.
@@ -46,6 +48,7 @@ class InvariantChecker {
   ViewRecord& check_leader(const ReplicaHost& source, View view);
 
   World& world_;
+  uint32_t majority_;
   uint32_t fast_quorum_;
   VoteChecker votes_{world_};
   PerReplica<ReplicaRecord> replicas_;
