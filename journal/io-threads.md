@@ -48,12 +48,16 @@ Only the chosen options were built.
 | | The same, with syncs 40 us apart instead of 20 | 203; 315 | 5.4 |
 | `peak` | Sender threads | 291; 324; 397 | 4.4 |
 | | I/O threads, fixed, on every replica | 283; 291; one run collapsed, with two view changes whose cause we did not find | 5.4 |
+| `peak` | Release 0.1.0, at 87,000 batches/s | 274; 291 | 4.4 |
+| | Batch groups, and I/O threads on the leader, at 143,000 batches/s | 291; 307 | 5.4 |
 | `customer` | Sender threads | 1,196; 1,229 | 4.3 |
 | | I/O threads, on the leader only | 1,130 | 5.4 |
 | | At most two | 942; 1,130 | 4.4 |
 
 So the rate and the core limit are met. The median is about 100 us above that at 10,000/s, against a target of 50. Part of that is
 not queueing: at 10,000/s a batch commits on the fast path in two hops, and a forwarded one takes four.
+
+`peak` gained nothing. Its eight proxies take 160 of its 300 us, and what they no longer wait for their spacing, they spend on more batches.
 
 ## Wrong guess: every busy replica should have them
 
