@@ -10,6 +10,8 @@ namespace {
 
 // A long suffix is 1 MiB by default, which takes a few milliseconds to execute.
 constexpr uint64_t kLongSuffixDivisor = 128;
+// Bounds the memory of the entries that have been read from disk and not yet executed.
+constexpr uint64_t kMaxPendingPages = 4;
 
 // The end of the longest log that a fast quorum has, judging by the followers' lengths. A view
 // change may drop what follows it, and the new leader would then begin with a rollback.
@@ -68,6 +70,10 @@ bool LogExecutor::submit_stored_entries() {
     if (!pipeline_.has_capacity()) return false;
     if (!stored_reader_ || stored_reader_->get_next_index() != index) {
       stored_reader_.emplace(context_, index);
+    }
+    if (index - pipeline_.get_collected_index() >
+        kMaxPendingPages * stored_reader_->get_entries_per_page()) {
+      return false;
     }
     const LogPageEntry* entry = stored_reader_->read_entry();
     if (entry == nullptr) return false;

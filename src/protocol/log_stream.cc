@@ -36,6 +36,10 @@ void LogStream::poll(LogIndex last_index) {
     end_index_ = end_index_ + entry_count;
   }
   for (size_t index = 0; index < std::min(slots_.size(), kMaxActiveSlots); ++index) {
+    // The estimate may have fallen since the slot was added.
+    if (!slots_[index].page && !slots_[index].outcome) {
+      split_slot(index, slots_[index].first_index + entries_per_page_ - 1);
+    }
     Slot& slot = slots_[index];
     if (!slot.page && !slot.outcome && context_.is_due(slot.retry_time)) start_read(slot);
     if (!slot.page && slot.failed_round_count > 0) break;
@@ -70,10 +74,14 @@ void LogStream::collect_read(size_t slot_index) {
       (range.last.index - range.previous.index) * get_page_bytes() * 3 / 4 / page->entries.size(),
       1);
   slot.page = *std::move(page);
-  if (range.last.index < slot.last_index) {
-    const Slot remainder{range.last.index + 1, slot.last_index};
-    slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(slot_index) + 1, remainder);
-  }
+  split_slot(slot_index, range.last.index);
+}
+
+void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
+  Slot& slot = slots_[slot_index];
+  if (last_index >= slot.last_index) return;
+  const Slot remainder{last_index + 1, std::exchange(slot.last_index, last_index)};
+  slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(slot_index) + 1, remainder);
 }
 
 void LogStream::start_read(Slot& slot) {

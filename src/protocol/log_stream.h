@@ -40,6 +40,8 @@ class LogStream {
   uint64_t get_page_bytes() const;
   ReplicaMask find_holders(LogIndex index) const;
   void collect_read(size_t slot_index);
+  // Moves the entries after `last_index`, if any, to a new slot.
+  void split_slot(size_t slot_index, LogIndex last_index);
   void start_read(Slot& slot);
 
   ReplicaContext& context_;

@@ -17,6 +17,7 @@ class StoredEntryReader {
   // Returns null while the next entry is being read. The result is valid until the next call.
   const LogPageEntry* read_entry();
   bool is_unavailable() const { return stream_.is_unavailable(); }
+  uint64_t get_entries_per_page() const { return stream_.get_entries_per_page(); }
 
  private:
   ReplicaContext& context_;
