@@ -1,0 +1,27 @@
+"""A replica with an intact disk fetches only the log that it missed."""
+
+from harness import wait_until
+from test_state_transfer import SMALL_LOG, append_entries, make_leader
+
+
+def test_lagging_follower_is_not_ready_and_needs_no_checkpoint(start_cluster):
+    cluster = start_cluster(*SMALL_LOG, "--replicas", 3, "--enable-faults")
+    name = cluster.list_followers()[0]
+    others = [other for other in cluster.list_node_names("replicas", "proxies") if other != name]
+    cluster.inject_fault("partition", name, ",".join(others))
+    replies = append_entries(cluster, 20_000)
+
+    # It hears how far the others are, and cannot ask them for anything.
+    cluster.inject_fault("network", name, "all", "--loss", 1)
+    cluster.inject_fault("heal")
+    wait_until(lambda: cluster.get_node_status(name)["lag_commands"] == 20_000)
+    wait_until(lambda: not cluster.get_node_status(name)["ready"])
+    assert cluster.get_metric(name, "replica_lag_commands") == 20_000
+
+    cluster.inject_fault("clear")
+    cluster.kill_nodes(cluster.wait_for_leader())
+    cluster.wait_until_ready(name)
+    make_leader(cluster, name)
+    assert append_entries(cluster, 20_000) == replies
+    assert cluster.get_metric(name, "replica_catch_up_bytes_total") > 0
+    assert cluster.get_metric(name, "transfer_received_bytes_total") == 0
