@@ -4,6 +4,12 @@
 #include "base/logging.h"
 
 namespace cidrel {
+namespace {
+
+// A slow disk takes less to write a segment.
+constexpr Duration kMaxPageInterval = 500ms;
+
+}  // namespace
 
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index) {
   if (!context.is_due(context.next_transfer_request_time)) return;
@@ -50,6 +56,7 @@ std::optional<LogPage> CatchUp::poll() {
     context_.wal.set_bulk_mode(true);
     start_index_ = commit_point;
     start_time_ = context_.now.monotonic;
+    deferral_end_time_ = start_time_ + kMaxPageInterval;
     start_bytes_ = context_.counters.streamed_bytes;
   }
   const LogIndex end_index = find_stored_end();
@@ -83,12 +90,14 @@ std::optional<LogPage> CatchUp::take_next_page() {
   has_contradiction_ = page->range.previous != committed;
   if (has_contradiction_) return std::nullopt;
   CIDREL_PROBE("protocol.log_page_streamed");
+  if (should_defer_execution()) deferral_end_time_ = context_.now.monotonic + kMaxPageInterval;
   context_.counters.streamed_bytes += page->entries.size();
   return page;
 }
 
 void CatchUp::cancel() {
   stream_.reset();
+  deferral_end_time_ = MonotonicTime::min();
   context_.wal.set_bulk_mode(false);
   context_.catch_up_index = {};
   has_contradiction_ = needs_checkpoint_ = false;

@@ -19,6 +19,9 @@ class CatchUp {
   void cancel();
 
   bool is_active() const { return stream_.has_value(); }
+  // Execution would take half of the disk, and no vote needs it. It resumes for good once the
+  // pages stop, since the log may be waiting for a checkpoint.
+  bool should_defer_execution() const { return context_.now.monotonic < deferral_end_time_; }
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // The peers' committed entries do not continue this replica's.
   bool has_contradiction() const { return has_contradiction_; }
@@ -31,6 +34,7 @@ class CatchUp {
   std::optional<LogStream> stream_;
   LogIndex start_index_;
   MonotonicTime start_time_;
+  MonotonicTime deferral_end_time_ = MonotonicTime::min();
   uint64_t start_bytes_ = 0;
   bool has_contradiction_ = false;
   bool needs_checkpoint_ = false;

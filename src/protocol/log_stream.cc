@@ -37,7 +37,8 @@ void LogStream::poll(LogIndex last_index) {
   }
   for (size_t index = 0; index < std::min(slots_.size(), kMaxActiveSlots); ++index) {
     // The estimate may have fallen since the slot was added.
-    if (!slots_[index].page && !slots_[index].outcome) {
+    if (!slots_[index].page && !slots_[index].outcome &&
+        slots_[index].last_index - slots_[index].first_index > 2 * entries_per_page_) {
       split_slot(index, slots_[index].first_index + entries_per_page_ - 1);
     }
     Slot& slot = slots_[index];

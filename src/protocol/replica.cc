@@ -49,6 +49,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   if (now.monotonic >= next_tick_time_) tick();
   poll_role();
   poll_catch_up();
+  executor_.defer_stored_entries(catch_up_.should_defer_execution());
   recovery_responder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),

@@ -18,8 +18,9 @@ constexpr size_t kUrgentWriteBytes = 2 << 20;
 constexpr Duration kRetryDelay = 100ms;
 // The free space, which bounds the segments kept for peers, is checked this often.
 constexpr Duration kTrimInterval = 250ms;
-// Freeing a segment can stall the disk, so surplus ones are removed at this rate.
-constexpr uint64_t kRemovedBytesPerSecond = uint64_t{256} << 20;
+// Freeing a segment can stall the disk, so surplus ones are removed slowly while there is room.
+constexpr Duration kRemovalInterval = 2s;
+constexpr uint64_t kUrgentRemovalCount = 4;
 
 }  // namespace
 
@@ -121,11 +122,18 @@ void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
       return seal_segments(first_segment, progress.last_chunk_index);
     });
   }
+  const bool needs_segment =
+      append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block() &&
+      get_end_block() < (first_segment_ + max_segment_count_) * blocks_per_segment_ &&
+      content_.empty();
   if (oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index() &&
-      (*oldest_sealed_index_ < progress.first_peer_index || now >= next_trim_time_)) {
+      (now >= next_trim_time_ ||
+       (needs_segment && *oldest_sealed_index_ < progress.first_peer_index))) {
     next_trim_time_ = now + kTrimInterval;
+    const bool is_removal_due = now >= next_removal_time_;
+    if (is_removal_due) next_removal_time_ = now + kRemovalInterval;
     return start_task(
-        [this, runner = runner_.get(), progress] { return trim_segments(*runner, progress); });
+        [this, progress, is_removal_due] { return trim_segments(progress, is_removal_due); });
   }
 
   if (!content_.empty()) return create_segment(content_);
@@ -179,7 +187,7 @@ Status SegmentSupply::seal_segments(uint64_t first_segment, LogIndex last_index)
   return {};
 }
 
-Status SegmentSupply::trim_segments(TaskRunner& runner, const LogProgress& progress) {
+Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal_due) {
   // Segments that only peers need, and spare ones, give way as the disk nears its reserve, which is
   // twice `min_free_bytes`.
   CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, store_.get_available_bytes());
@@ -188,10 +196,10 @@ Status SegmentSupply::trim_segments(TaskRunner& runner, const LogProgress& progr
       (std::max(available_bytes / 2, limits_.min_free_bytes) - limits_.min_free_bytes) /
       segment_bytes;
   SealedSegments& sealed = log_.get_sealed_segments();
+  const uint64_t history_count = sealed.count_needed_from(log_.get_retained_index());
   const uint64_t kept_count =
-      std::max(sealed.count_needed_from(log_.get_retained_index()),
-               std::min({sealed.count_needed_from(progress.first_peer_index), affordable_count,
-                         limits_.catch_up_bytes / segment_bytes}));
+      std::max(history_count, std::min({sealed.count_needed_from(progress.first_peer_index),
+                                        affordable_count, limits_.catch_up_bytes / segment_bytes}));
 
   const WalManifest& manifest = store_.get_manifest();
   const uint64_t max_count =
@@ -199,18 +207,18 @@ Status SegmentSupply::trim_segments(TaskRunner& runner, const LogProgress& progr
                    std::clamp(affordable_count, kMinRingSegments, kMaxRecycledSegments),
                max_segment_count_);
   const uint64_t listed_count = manifest.end_segment - manifest.first_segment;
+  // Content that waits for free space must become the next segment.
+  const uint64_t reused_count =
+      content_.empty() ? max_count - std::min(listed_count, max_count) : 0;
+  const uint64_t optional_count = sealed.count_needed_from({}) - history_count;
+  const uint64_t removed_count =
+      optional_count > affordable_count ? kUrgentRemovalCount : (is_removal_due ? 1 : 0);
   std::vector<SealedSegment> trimmed;
   while (sealed.count_needed_from({}) > kept_count &&
-         (trimmed.empty() || listed_count + trimmed.size() < max_count)) {
+         trimmed.size() < reused_count + removed_count) {
     trimmed.push_back(sealed.take_oldest());
   }
-  if (trimmed.empty()) return {};
-  // Content that waits for free space must become the next segment.
-  CIDREL_RETURN_IF_ERROR(store_.recycle_segments(trimmed, content_.empty() ? max_count : 0));
-  if (listed_count >= max_count) {
-    runner.pause_for(Duration(1s) * segment_bytes / kRemovedBytesPerSecond);
-  }
-  return {};
+  return trimmed.empty() ? Status() : store_.recycle_segments(trimmed, listed_count + reused_count);
 }
 
 void SegmentSupply::start_task(std::function<Status()> change_store) {

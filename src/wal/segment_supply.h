@@ -69,7 +69,7 @@ class SegmentSupply {
   void start_task(std::function<Status()> change_store);
   Status add_segment(TaskRunner& runner, bool is_paced, bool is_spare);
   Status seal_segments(uint64_t first_segment, LogIndex last_index);
-  Status trim_segments(TaskRunner& runner, const LogProgress& progress);
+  Status trim_segments(const LogProgress& progress, bool is_removal_due);
   TaskResult open_new_segments(uint64_t first_segment) const;
   void adopt_result(TaskResult& result);
 
@@ -86,6 +86,7 @@ class SegmentSupply {
   std::deque<SegmentStart> segment_starts_;
   std::optional<LogIndex> oldest_sealed_index_;  // Its SealedSegment::last_index.
   MonotonicTime next_trim_time_;
+  MonotonicTime next_removal_time_;
   uint64_t created_count_ = 0;
   std::vector<ByteView> content_;  // Constant while a task runs.
   bool is_bulk_ = false;

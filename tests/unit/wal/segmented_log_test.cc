@@ -159,7 +159,7 @@ TEST_F(SegmentedLogTest, KeepsEntriesForPeerUntilItHasThem) {
   EXPECT_EQ(read_entries(1, 1), ENOENT);
   EXPECT_EQ(read_entries(450, 1200), 0);
   wal->retain_for_peers({1201});
-  ASSERT_TRUE(run_for(50ms));
+  ASSERT_TRUE(run_for(300ms));
   EXPECT_EQ(stored_->count_sealed_bytes_from({}), 0);
 }
 
