@@ -25,7 +25,7 @@ intact records with it: a dictionary of proxies (16 bytes), and sync markers tha
 
 ## Catching up
 
-A fetched page of 1 MiB is appended as one record, and its end becomes the base of the log in memory, as a checkpoint's
+A fetched page of 1.5 MB is appended as one record, and its end becomes the base of the log in memory, as a checkpoint's
 would. So the ordering thread does nothing for each entry, and memory does not depend on the lag. Execution reads
 the pages back from the replica's own disk with the same `LogStream`, and turns to a peer if they are damaged.
 

@@ -15,7 +15,8 @@ struct LogPageRequest {
   CIDREL_FIELDS(first_index, last_index, max_bytes)
 };
 
-inline constexpr uint64_t kMaxLogPageBytes = uint64_t{1} << 20;
+// With one more entry, a page must still fit in a record of the write-ahead log.
+inline constexpr uint64_t kMaxLogPageBytes = 1664 << 10;
 inline constexpr size_t kMaxPageReadsPerReplica = 4;
 
 // Reads the StoredLog of any replica, the caller's included, in the background.

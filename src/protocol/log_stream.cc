@@ -72,7 +72,7 @@ void LogStream::collect_read(size_t slot_index) {
   const LogRange range = page->range;
   // A page should end at its last index, and not at its size, which takes another read.
   entries_per_page_ = std::max<uint64_t>(
-      (range.last.index - range.previous.index) * get_page_bytes() * 3 / 4 / page->entries.size(),
+      (range.last.index - range.previous.index) * get_page_bytes() * 7 / 8 / page->entries.size(),
       1);
   slot.page = *std::move(page);
   split_slot(slot_index, range.last.index);

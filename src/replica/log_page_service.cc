@@ -4,8 +4,15 @@
 
 #include "base/background_task.h"
 #include "protocol/options.h"
+#include "protocol/write_ahead_log.h"
 
 namespace cidrel {
+namespace {
+
+constexpr size_t kMaxReceivedBytes = kMaxLogPageBytes + kMaxPayloadBytes * 5 / 4;
+static_assert(kMaxReceivedBytes + 2 * sizeof(LogRange) < kMaxWalRecordBytes);
+
+}  // namespace
 
 void LogPageService::register_methods(RpcRegistry& registry) {
   registry.register_method(kReadLogPageMethod, [this](ByteView bytes) -> Result<Bytes> {
@@ -28,7 +35,7 @@ Result<LogPage> LogPageService::fetch_page(ReplicaIndex replica,
   std::optional<LogPage> page = decode_value<LogPage>(response);
   if (!page || page->range.previous.index + 1 != request.first_index ||
       page->range.last.index > request.last_index || page->entries.empty() ||
-      page->entries.size() > kMaxLogPageBytes + 2 * kMaxPayloadBytes || !page->decode_entries()) {
+      page->entries.size() > kMaxReceivedBytes || !page->decode_entries()) {
     return make_system_error(EBADMSG, "replica {} sent an invalid page for the entries {} to {}",
                              replica, request.first_index, request.last_index);
   }

@@ -17,7 +17,7 @@ constexpr uint64_t kPageBytesPerToleratedBlock = 16 * kWalBlockBytes;
 // A page of a sparse log ends early, after this many times its size in blocks.
 constexpr uint64_t kMaxReadAmplification = 8;
 
-uint64_t choose_blocks_per_read(uint64_t tolerance) { return 2 + 8 * tolerance; }
+uint64_t choose_blocks_per_read(uint64_t tolerance) { return 2 + 4 * tolerance; }
 
 class ChunkFinder final : public WalReplayHandler {
  public:
