@@ -54,6 +54,7 @@ std::optional<LogPage> CatchUp::poll() {
               commit_point, find_stored_end());
     stream_.emplace(context_, commit_point + 1);
     context_.wal.set_bulk_mode(true);
+    log_id_ = context_.get_log_id();
     start_index_ = commit_point;
     start_time_ = context_.now.monotonic;
     deferral_end_time_ = start_time_ + kMaxPageInterval;
@@ -93,6 +94,16 @@ std::optional<LogPage> CatchUp::take_next_page() {
   if (should_defer_execution()) deferral_end_time_ = context_.now.monotonic + kMaxPageInterval;
   context_.counters.streamed_bytes += page->entries.size();
   return page;
+}
+
+void CatchUp::handle_role_change(ReplicaState next_state) {
+  const bool will_follow =
+      (next_state == ReplicaState::kNormal || next_state == ReplicaState::kViewChange) &&
+      context_.get_leader() != context_.self;
+  if (!will_follow || log_id_ != context_.get_log_id() ||
+      get_epoch(context_.get_commit_view()) != get_epoch(context_.get_view())) {
+    cancel();
+  }
 }
 
 void CatchUp::cancel() {

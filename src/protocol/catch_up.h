@@ -16,6 +16,8 @@ class CatchUp {
 
   // Returns a page that starts after the commit point, for ReplicaLog::append_page().
   std::optional<LogPage> poll();
+  // It continues through a view change, which may be waiting for it, unless this replica will lead.
+  void handle_role_change(ReplicaState next_state);
   void cancel();
 
   bool is_active() const { return stream_.has_value(); }
@@ -32,6 +34,7 @@ class CatchUp {
 
   ReplicaContext& context_;
   std::optional<LogStream> stream_;
+  LogId log_id_;
   LogIndex start_index_;
   MonotonicTime start_time_;
   MonotonicTime deferral_end_time_ = MonotonicTime::min();

@@ -190,7 +190,7 @@ void Replica::end_role(ReplicaState next_state) {
   CIDREL_ASSERT(
       context_.state != ReplicaState::kDiverged && next_state != ReplicaState::kRestarting,
       "state {} after state {}", static_cast<int>(next_state), static_cast<int>(context_.state));
-  catch_up_.cancel();
+  catch_up_.handle_role_change(next_state);
   leader_.reset();
   follower_.reset();
   view_change_.reset();
@@ -326,6 +326,7 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
   CIDREL_PROBE("protocol.checkpoint_adopted");
   log_event(LogLevel::kInfo, "state_transferred", "adopting a checkpoint at index {}",
             checkpoint.point.index);
+  catch_up_.cancel();
   context_.late_buffer.abandon_full_backlog(context_.now.monotonic);
   restart_role(checkpoint.view, [&] {
     context_.log.take_rollback_index();
