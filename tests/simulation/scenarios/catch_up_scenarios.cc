@@ -10,7 +10,7 @@ class CatchUpScenario : public Scenario {
   ReplicaHost& get_subject() { return get_replica(2); }
 
   // Without `catch_up_bytes`, the logs of the leader and the subject hold a second of the load.
-  void start_load_on_large_state(uint64_t catch_up_bytes = 0) {
+  void start_load_on_large_state(int account_count, uint64_t catch_up_bytes = 0) {
     options_.replica_count = 3;
     ReplicaNodeOptions& replica = options_.replica;
     replica.wal.catch_up_bytes = catch_up_bytes;
@@ -25,8 +25,7 @@ class CatchUpScenario : public Scenario {
                      .block_bytes = 256};
     start_cluster();
     // A merge at 32,768 IDs replaces every run, and must not fall between two transfers.
-    constexpr int kAccountCount = 34'000;
-    for (int number = 1; number <= kAccountCount; ++number) {
+    for (int number = 1; number <= account_count; ++number) {
       const std::string name = fmt::format("account-{}", number);
       const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", name, name, "1"});
       if (number % 500 == 0) wait_for_reply(attempt);
@@ -49,20 +48,30 @@ class CatchUpScenario : public Scenario {
     wait_until("replica 2 to catch up", has_stayed_current, 40s);
     get_subject().get_disk().set_read_time_per_byte({});
   }
+
+  void expect_catch_up_in_several_transfers(int account_count) {
+    start_load_on_large_state(account_count);
+    get_subject().wipe_disk();
+    get_subject().start();
+    wait_for_catch_up();
+    EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
+    EXPECT_GT(count_probe_hits("storage.table_updated_incrementally"), 0);
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, CatchUpScenario, testing::Values(1), testing::PrintToStringParamName());
 
 TEST_P(CatchUpScenario, EmptyReplicaCatchesUpAlthoughLoadingOutlastsTheLog) {
-  start_load_on_large_state();
-  get_subject().wipe_disk();
-  get_subject().start();
-  wait_for_catch_up();
-  EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
-  EXPECT_GT(count_probe_hits("storage.table_updated_incrementally"), 0);
+  expect_catch_up_in_several_transfers(30'000);
+}
+
+// With other sizes, a merge may replace every run between two transfers.
+TEST_P(CatchUpScenario, RepeatedTransferKeepsTheLoadedRuns) {
+  expect_catch_up_in_several_transfers(34'000);
+  EXPECT_GT(count_probe_hits("dedup.run_retained"), 0);
 }
 
 TEST_P(CatchUpScenario, EmptyReplicaNeedsOneCheckpointIfItsPeersKeepTheLog) {
-  start_load_on_large_state(WalOptions().catch_up_bytes);
+  start_load_on_large_state(30'000, WalOptions().catch_up_bytes);
   get_subject().wipe_disk();
   get_subject().start();
   wait_until(

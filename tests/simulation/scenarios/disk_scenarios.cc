@@ -174,6 +174,8 @@ TEST_P(Scenario, S13_ReplicaRejoinsAfterItsDiskWasFullThroughTwoCheckpoints) {
   start_load();
   ReplicaHost& replica = get_replica(2);
   replica.limit_free_space(0);
+  // The disk stays full although the replica deletes spare log segments.
+  replica.get_disk().set_capacity(0);
   const auto get_checkpoint_index = [](const ReplicaHost& host) {
     return host.get_node()->get_application().get_checkpoint().point.index;
   };
