@@ -29,7 +29,18 @@ A fetched page of 1.5 MB is appended as one record, and its end becomes the base
 would. So the ordering thread does nothing for each entry, and memory does not depend on the lag. Execution reads
 the pages back from the replica's own disk with the same `LogStream`, and turns to a peer if they are damaged.
 
-@@CATCHUP@@
+`zone-return` needs about 230 MB/s for each of two replicas. With five replicas on one virtual disk, which saturates at about 1.4 GB/s:
+
+| Step, each with the earlier ones | Machine | MB/s for each | Longest gap |
+|---|---|---|---|
+| First version | Quiet, three runs | 120-150 | 2.8-4.1 s |
+| Segments created with their records, in writes of 2 MiB; four reads for each peer; coarser searches | Contended host, three runs | 90-130 in the gap | 1.9-3.2 s |
+| Ranges split when entries grow; execution and the removal of segments deferred | Busy, one run | 100 in the gap | 2.9 s |
+| The same on tmpfs | Busy, one run | 350-360 | 41 ms |
+| Pages of 1.5 MB instead of 0.8, and reads of 264 KiB instead of 520: a peer reads 1.4 times what it sends, instead of over twice | Busy, one run | 220 | 0.74 s |
+
+The steps in one row were not measured apart. In the last run a view change ended the stream, and the rest came by datagrams;
+the stream now continues.
 
 **Readiness** is measured in the replica's own time. A leader's heartbeat echoes a timestamp, and the replica is current
 as of that timestamp once it has stored and executed what the heartbeat reports. Comparing indexes alone fails after a
