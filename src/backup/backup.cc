@@ -64,9 +64,9 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
       .history = {std::min(request.history_from.value_or(stored.first), checkpoint_position + 1),
                   std::max({stored.last, checkpoint_position, request.min_position})},
       .has_checkpoint = manifest != nullptr};
-  CIDREL_RETURN_IF_ERROR(copy_history(create_cluster_history_source(peers, request.sources),
-                                      description.history, file_system,
-                                      join_path(request.directory, kHistoryDirectoryName)));
+  CIDREL_RETURN_IF_ERROR(copy_history(
+      create_cluster_history_source(peers, request.sources), description.history, file_system,
+      join_path(request.directory, kHistoryDirectoryName), request.cluster_id));
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system,
                                              join_path(request.directory, kDescriptionFileName),
                                              kBackupFormat, encode_values(description)));

@@ -85,7 +85,8 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& history, P
   }
   if (status)
     status = copy_history(history, range, file_system,
-                          join_path(target.directory, kHistoryDirectoryName));
+                          join_path(target.directory, kHistoryDirectoryName),
+                          target.identity.cluster_id);
   if (status) return {};
   return make_error("cannot copy the log before the checkpoint, which --log-from can leave out: {}",
                     status.get_error().message);

@@ -31,7 +31,8 @@ std::string StoredState::get_checkpoint_directory() const {
 Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
   CIDREL_ASSIGN_OR_RETURN(const auto log,
                           SegmentedLog::open(file_system, join_path(directory, kWalDirectoryName)));
-  return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName), log);
+  return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName),
+                                cluster_id, log);
 }
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory) {
@@ -54,6 +55,11 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
   }
   const Manifest manifest = loaded.manifest.value_or(Manifest());
   VerificationReport report{manifest.summary.position, loaded.table->get_record_count()};
+  if (state.backup && report.checkpoint_position > state.backup->history.last) {
+    return make_error(
+        "{} mixes two backups: its checkpoint is at position {}, but its log ends at {}",
+        state.directory, report.checkpoint_position, state.backup->history.last);
+  }
   if (!state.backup) {
     CIDREL_RETURN_IF_ERROR(verify_wal(file_system, join_path(state.directory, kWalDirectoryName),
                                       manifest.get_checkpoint()));

@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <thread>
 
 #include "backup/backup.h"
@@ -80,6 +81,18 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
   }
 }
 
+// A replica deletes or refuses files that it does not know.
+Status check_outside_data_directories(FileSystem& file_system, const std::string& directory) {
+  std::error_code error;
+  for (auto path =
+           std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error);
+       path.has_relative_path(); path = path.parent_path()) {
+    if (read_directory_identity(file_system, path))
+      return make_error("--to {} is inside the data directory {}", directory, path.string());
+  }
+  return {};
+}
+
 Status run_backup(const BackupArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(config.request_id_key_file));
@@ -91,6 +104,7 @@ Status run_backup(const BackupArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(config, *client, request));
 
   const auto file_system = create_posix_file_system();
+  CIDREL_RETURN_IF_ERROR(check_outside_data_directories(*file_system, arguments.directory));
   CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.directory));
   CIDREL_RETURN_IF_ERROR(create_empty_directory(*file_system, arguments.directory));
   CIDREL_RETURN_IF_ERROR(write_text_file(get_backup_key_path(arguments.directory), key_text, 0600));

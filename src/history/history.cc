@@ -7,6 +7,7 @@
 #include "history/archiver.h"
 #include "history/background_job.h"
 #include "history/guarded_store.h"
+#include "history/history_owner.h"
 #include "history/history_repair.h"
 #include "history/history_retention.h"
 #include "history/history_writer.h"
@@ -67,7 +68,8 @@ class OpenHistory final : public History {
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
               Position checkpoint_position)
       : options_(fit_segments_to_retention(options)),
-        catalog_(environment.file_system, environment.directory, environment.stored_log),
+        catalog_(environment.file_system, environment.directory, environment.cluster_id,
+                 environment.stored_log),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
@@ -394,6 +396,8 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
                             kStoreRetryTimeout));
   }
   CIDREL_RETURN_IF_ERROR(environment.file_system.create_directories(environment.directory));
+  CIDREL_RETURN_IF_ERROR(claim_history_directory(environment.file_system, environment.directory,
+                                                 environment.cluster_id));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);
   CIDREL_RETURN_IF_ERROR(history->load_catalog(completed));
   return history;

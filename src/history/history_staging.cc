@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "history/history_owner.h"
 
 namespace cidrel {
 namespace {
@@ -20,7 +21,7 @@ HistoryStaging::HistoryStaging(SegmentCatalog& catalog, HistoryRepair& repair,
     : catalog_(catalog),
       repair_(repair),
       options_(options),
-      staged_(catalog.get_file_system(), std::move(directory)) {}
+      staged_(catalog.get_file_system(), std::move(directory), catalog.get_cluster_id()) {}
 
 Status HistoryStaging::load() {
   const Result<Bytes> epoch = read_metadata_file(
@@ -58,6 +59,8 @@ Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position, T
   FileSystem& file_system = staged_.get_file_system();
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(staged_.get_directory()));
   CIDREL_RETURN_IF_ERROR(staged_.clear({&runner}));
+  CIDREL_RETURN_IF_ERROR(
+      claim_history_directory(file_system, staged_.get_directory(), staged_.get_cluster_id()));
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system,
                                              join_path(staged_.get_directory(), kEpochName),
                                              kEpochFormat, encode_values(epoch)));

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "history/archive_reader.h"
+#include "history/history_owner.h"
 #include "history/segment_catalog.h"
 
 namespace cidrel {
@@ -27,8 +28,11 @@ HistorySource bound_source(HistorySource source, Position last_position) {
 }  // namespace
 
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
+                                             const std::string& cluster_id,
                                              const std::shared_ptr<StoredLog>& log) {
-  const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory, log.get());
+  CIDREL_RETURN_IF_ERROR(check_history_owner(file_system, directory, cluster_id));
+  const auto catalog =
+      std::make_shared<SegmentCatalog>(file_system, directory, cluster_id, log.get());
   CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true));
   const CatalogSummary summary = catalog->get_summary();
   return bound_source(
@@ -116,9 +120,10 @@ Result<PositionRange> verify_history(const HistorySource& source) {
 }
 
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
-                    const std::string& directory) {
+                    const std::string& directory, const std::string& cluster_id) {
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
-  SegmentCatalog catalog(file_system, directory);
+  CIDREL_RETURN_IF_ERROR(claim_history_directory(file_system, directory, cluster_id));
+  SegmentCatalog catalog(file_system, directory, cluster_id);
   CIDREL_RETURN_IF_ERROR(catalog.load(/*is_strict=*/true));
   if (const CatalogSummary summary = catalog.get_summary(); summary.segment_count == 0) {
     CIDREL_RETURN_IF_ERROR(catalog.trim_before(range.first, {}));

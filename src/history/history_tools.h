@@ -15,6 +15,7 @@ class StoredLog;
 // Reads the history directory of a stopped replica or of a backup, without changing it. `log` is
 // the replica's.
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
+                                             const std::string& cluster_id,
                                              const std::shared_ptr<StoredLog>& log = nullptr);
 // Reads the archive of the cluster `cluster_id`. One with several logs needs `log_id`, in
 // hexadecimal.
@@ -37,7 +38,7 @@ Result<PositionRange> verify_history(const HistorySource& source);
 // Durably copies `range` into the history directory `directory`, which is new, or ends in or just
 // before `range`. In a new directory, earlier positions count as trimmed.
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
-                    const std::string& directory);
+                    const std::string& directory, const std::string& cluster_id);
 
 // Adds `range` to the archive of the cluster `cluster_id`, and compares all of it with `source`,
 // also what an earlier call has uploaded. For `writer_name`, see create_directory_store().

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "history/history_owner.h"
 #include "protocol/stored_log.h"
 
 namespace cidrel {
@@ -194,7 +195,7 @@ Status SegmentCatalog::clear(const IoPacing& pacing) {
   CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus(pacing));
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
-    if (name == kArchiveMarkerName) continue;
+    if (name == kArchiveMarkerName || name == kOwnerFileName) continue;
     CIDREL_RETURN_IF_ERROR(
         remove_file_gradually(file_system_, join_path(directory_, name), pacing));
   }
@@ -306,7 +307,12 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
   const std::string path = get_path(segment);
   CIDREL_ASSIGN_OR_RETURN(holder->file,
                           file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
-  return SegmentReader::open({holder, holder->file.get()}, path, segment, log_);
+  CIDREL_ASSIGN_OR_RETURN(SegmentReader reader,
+                          SegmentReader::open({holder, holder->file.get()}, path, segment, log_));
+  if (reader.get_owner().empty() || reader.get_owner() == cluster_id_) return reader;
+  return Error{
+      fmt::format("{} belongs to cluster {:?}, not to {:?}", path, reader.get_owner(), cluster_id_),
+      EBADMSG};
 }
 
 Status SegmentCatalog::retire_file(const SegmentInfo& segment, const IoPacing& pacing) {

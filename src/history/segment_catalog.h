@@ -55,10 +55,12 @@ class SegmentCatalog {
   static constexpr size_t kTrailersPerCheck = 128;
 
   // The catalog makes `log`, unless it is null, retain what the reference segments need.
-  SegmentCatalog(FileSystem& file_system, std::string directory, StoredLog* log = nullptr)
+  SegmentCatalog(FileSystem& file_system, std::string directory, std::string cluster_id,
+                 StoredLog* log = nullptr)
       : file_system_(file_system),
         log_(log),
         directory_(std::move(directory)),
+        cluster_id_(std::move(cluster_id)),
         spare_files_(file_system, directory_) {}
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
@@ -79,6 +81,7 @@ class SegmentCatalog {
   Status clear(const IoPacing& pacing);
 
   FileSystem& get_file_system() const { return file_system_; }
+  const std::string& get_cluster_id() const { return cluster_id_; }
   const std::string& get_directory() const { return directory_; }
   std::string get_path(const SegmentInfo& segment) const;
   std::string get_path(PositionRange range) const { return get_path(SegmentInfo{range}); }
@@ -133,6 +136,7 @@ class SegmentCatalog {
   FileSystem& file_system_;
   StoredLog* const log_;
   const std::string directory_;
+  const std::string cluster_id_;
   std::mutex bounds_file_mutex_;
   mutable std::mutex mutex_;
   HistoryBounds bounds_;

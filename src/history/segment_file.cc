@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "history/history_owner.h"
 #include "history/log_references.h"
 
 namespace cidrel {
@@ -67,7 +68,9 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::
       join_path(directory, fmt::format("from-{}{}", first_position, name_suffix));
   CIDREL_ASSIGN_OR_RETURN(
       auto output, BlockFileWriter::create(file_system, path, kSegmentFormat, pacing, reused_path));
-  return SegmentWriter(std::move(output), directory, first_position);
+  SegmentWriter writer(std::move(output), directory, first_position);
+  writer.owner_ = read_history_owner(file_system, directory);
+  return writer;
 }
 
 SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_position) {
@@ -81,6 +84,7 @@ Result<SegmentWriter> SegmentWriter::create_for_references(
                           BlockFileWriter::create(file_system, join_path(directory, "references"),
                                                   kReferenceFormat, pacing, reused_path));
   SegmentWriter writer(std::move(output), directory, first_position);
+  writer.owner_ = read_history_owner(file_system, directory);
   writer.referenced_log_ = log;
   return writer;
 }
@@ -111,8 +115,9 @@ Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_
 Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix) {
   SegmentInfo segment{range_, 0, referenced_log_};
   const std::string path = join_path(directory_, segment.format_name().append(suffix));
-  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
-                          output_.finish(encode_values(SegmentIndex{range_.first, blocks_}), path));
+  CIDREL_ASSIGN_OR_RETURN(
+      const BlockFileDigest digest,
+      output_.finish(encode_values(SegmentIndex{range_.first, blocks_}) + owner_, path));
   segment.file_bytes = digest.size;
   return segment;
 }
@@ -131,14 +136,16 @@ Result<SegmentReader> SegmentReader::open(std::shared_ptr<const File> file, cons
       BlockFileReader::open(std::move(file), name,
                             segment.referenced_log ? kReferenceFormat : kSegmentFormat));
   CIDREL_ASSIGN_OR_RETURN(const Bytes metadata, input.read_metadata());
-  auto index = decode_value<SegmentIndex>(metadata);
-  if (!index || !is_valid_index(*index, range)) {
+  ByteReader fields(metadata);
+  SegmentIndex index;
+  if (!fields.read(index) || !is_valid_index(index, range)) {
     return Error{fmt::format("{} does not hold positions {} to {}", name, range.first, range.last),
                  EBADMSG};
   }
-  SegmentReader reader(std::move(input), name, range, std::move(index->blocks));
+  SegmentReader reader(std::move(input), name, range, std::move(index.blocks));
   reader.referenced_log_ = segment.referenced_log;
   reader.log_ = log;
+  reader.owner_ = fields.get_remainder();
   return reader;
 }
 

@@ -67,6 +67,7 @@ class SegmentWriter {
 
   BlockFileWriter output_;
   std::string directory_;
+  std::string owner_;
   PositionRange range_;
   std::optional<ReferencedLog> referenced_log_;
   uint64_t raw_bytes_ = 0;
@@ -89,6 +90,8 @@ class SegmentReader {
                                     const SegmentInfo& segment, const StoredLog* log);
 
   PositionRange get_range() const { return range_; }
+  // The cluster ID that follows the index, or an empty string. See history_owner.h.
+  const std::string& get_owner() const { return owner_; }
   const std::vector<SegmentBlock>& get_blocks() const { return blocks_; }
   // Returns entries from `request.from`, which is in the range, up to the end of the segment. A
   // damaged block ends the page; it is an Error if it holds the first entry.
@@ -109,6 +112,7 @@ class SegmentReader {
 
   BlockFileReader input_;
   std::string name_;
+  std::string owner_;
   PositionRange range_;
   std::vector<SegmentBlock> blocks_;
   std::optional<ReferencedLog> referenced_log_;

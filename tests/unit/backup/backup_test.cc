@@ -55,6 +55,7 @@ TEST_F(BackupTest, RestoreKeepsTheStateTheRequestIdsAndTheLog) {
   file_system.restart();
   EXPECT_EQ(verify_directory("/restored")->history, (PositionRange{{1}, reference.get_tail()}));
   directory = "/restored";
+  own_cluster_id = "new";
   ASSERT_TRUE(open_storage());
   EXPECT_EQ(executed_index, LogIndex{1});
   for (int count = 0; count < 500; ++count) {
@@ -127,8 +128,10 @@ TEST_F(BackupTest, VerifyFindsEveryDamagedOrMissingFile) {
     file_system.flip_bit(path, scheduler.get_random().draw_below(8 * content.size()));
     EXPECT_FALSE(verify_directory("/backup")) << path;
     ASSERT_TRUE(file_system.remove_file(path));
-    // The history's bounds say only where it starts, which the description repeats.
-    EXPECT_EQ(verify_directory("/backup").is_ok(), path == "/backup/history/bounds") << path;
+    // The description repeats the history's start and its cluster.
+    EXPECT_EQ(verify_directory("/backup").is_ok(),
+              path == "/backup/history/bounds" || path == "/backup/history/cluster")
+        << path;
   }
   EXPECT_GE(file_count, 5);
 }

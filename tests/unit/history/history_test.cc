@@ -267,19 +267,19 @@ TEST_F(HistoryTest, CopyFromClusterOpensAsHistoryOfNewReplica) {
   simulation::SimulatedFileSystem& disk = replicas[0].disk;
   disk.restart();
   disk.wipe();
-  ASSERT_TRUE(copy_history(cluster, {{50}, {200}}, disk, "/history"));
-  EXPECT_FALSE(copy_history(cluster, {{202}, {400}}, disk, "/history"));
-  ASSERT_TRUE(copy_history(cluster, {{201}, {400}}, disk, "/history"));
-  EXPECT_EQ(*verify_history(*open_history_directory(disk, "/history")),
+  ASSERT_TRUE(copy_history(cluster, {{50}, {200}}, disk, "/history", "cluster"));
+  EXPECT_FALSE(copy_history(cluster, {{202}, {400}}, disk, "/history", "cluster"));
+  ASSERT_TRUE(copy_history(cluster, {{201}, {400}}, disk, "/history", "cluster"));
+  EXPECT_EQ(*verify_history(*open_history_directory(disk, "/history", "cluster")),
             (PositionRange{{50}, {400}}));
-  EXPECT_FALSE(copy_history(cluster, {{401}, {501}}, disk, "/history"));
+  EXPECT_FALSE(copy_history(cluster, {{401}, {501}}, disk, "/history", "cluster"));
 
   replicas[0].checkpoint_position = {400};
   ASSERT_TRUE(open_replica(0));
   EXPECT_EQ(get_first_local_position(0), 50);
   EXPECT_TRUE(check_entries(get_source(0), {{50}, {400}}));
   disk.flip_bit(list_segments(disk)[1], 1000);
-  EXPECT_FALSE(verify_history(*open_history_directory(disk, "/history")));
+  EXPECT_FALSE(verify_history(*open_history_directory(disk, "/history", "cluster")));
 }
 
 TEST(HistoryReadTest, PageContinuesAcrossSegmentsAndIntoMemory) {

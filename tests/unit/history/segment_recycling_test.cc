@@ -39,7 +39,7 @@ class SegmentRecyclingTest : public testing::Test {
 
   TemporaryDirectory directory;
   std::unique_ptr<FileSystem> file_system = create_posix_file_system();
-  SegmentCatalog catalog{*file_system, directory.get_path()};
+  SegmentCatalog catalog{*file_system, directory.get_path(), "cluster"};
 };
 
 TEST_F(SegmentRecyclingTest, AShorterSegmentOverwritesTheTrimmedFile) {

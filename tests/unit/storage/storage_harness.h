@@ -23,7 +23,7 @@ struct StorageHarness {
                                                  .peers = peers,
                                                  .state_machine = ledger,
                                                  .directory = directory,
-                                                 .cluster_id = "test",
+                                                 .cluster_id = own_cluster_id,
                                                  .request_id_key = Bytes(request_id_key),
                                                  .replica_count = replica_count,
                                                  .boot_nonce = scheduler.get_random().draw_bits(),
@@ -113,6 +113,7 @@ struct StorageHarness {
   Ledger ledger;
   CommandTable commands{ledger};
   ReplicaNodeOptions options = ReplicaNodeOptions::make_tiny();
+  std::string own_cluster_id = "test";
   std::string directory = "/data";
   uint32_t replica_count = 3;
   MemorySpace memory;
