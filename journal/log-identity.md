@@ -37,6 +37,9 @@ members, one failed, and the replicas that had been absent could not join. So a 
 joined it, and one member's word is enough, unless a majority serves the replica's own log. A late `accept-loss` never gets
 that flag.
 
+Two concurrent commands once stopped the only replica with data: the second had surveyed in the middle of the first. Now a
+replica refuses a plan while its own log has a majority, and waits 10 s for the command to reach the others before it stops.
+
 ## Founding
 
 Directories are formatted separately, yet need one ID that a later founding does not repeat.

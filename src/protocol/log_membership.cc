@@ -1,6 +1,12 @@
 #include "protocol/log_membership.h"
 
 namespace cidrel {
+namespace {
+
+// An accept-loss reaches the replicas one after the other.
+constexpr Duration kAcceptanceTimeout = 10s;
+
+}  // namespace
 
 LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
     : context_(context), peers_(peers) {
@@ -70,6 +76,22 @@ uint32_t LogMembership::count_participants(LogId id) const {
   return count;
 }
 
+bool LogMembership::can_log_serve() const {
+  if (context_.get_log_id() == LogId{}) return false;
+  // The echo tells a current heartbeat from a delayed one.
+  const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_participating() && peer.has_answered && peer.heartbeat.echo &&
+           context_.now.monotonic - peer.heartbeat.echo->sent < kPeerTimeout;
+  });
+  const ReplicaMask installed_peers = peers & context_.peers.select([&](const Peer& peer) {
+    return get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context_.get_view());
+  });
+  const bool is_normal = context_.state == ReplicaState::kNormal;
+  const bool is_participating = is_normal || context_.state == ReplicaState::kViewChange;
+  return count_replicas(peers) + is_participating >= context_.quorums.get_majority() &&
+         (is_normal || installed_peers != 0);
+}
+
 void LogMembership::update_establishment() {
   const LogLineage& own = context_.metadata.get_lineage();
   if (own.is_established || own.id == LogId{} || get_epoch(context_.get_view()) == 0) return;
@@ -100,7 +122,10 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
       majority = {.lineage = peer.lineage, .view = peer.view};
     }
   });
-  if (!majority) return std::nullopt;
+  if (!majority || (context_.metadata.get_lineage().replaces_log(majority->lineage.id) &&
+                    join_time_ > context_.now.monotonic - kAcceptanceTimeout)) {
+    return std::nullopt;
+  }
 
   const uint64_t own_epoch = get_epoch(context_.get_view());
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
@@ -116,6 +141,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
 }
 
 void LogMembership::join_log(const LogLineage& lineage) {
+  join_time_ = context_.now.monotonic;
   context_.metadata.set_lineage(lineage);
   context_.outbox.set_log_id(lineage.id);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {

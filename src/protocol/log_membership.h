@@ -34,6 +34,8 @@ class LogMembership {
   // Returns another log that a majority serves. Unless a majority serves this replica's log, one
   // peer's word that an established log has replaced it is enough.
   std::optional<MajorityLog> find_majority_log() const;
+  // Whether a majority takes part in this replica's log, and one of them has installed it.
+  bool can_log_serve() const;
   void update_establishment();
   // The change reaches the disk with the next metadata record.
   void join_log(const LogLineage& lineage);
@@ -57,6 +59,7 @@ class LogMembership {
   ReplicaContext& context_;
   PeerTable& peers_;
   PerReplica<PeerLog> peer_logs_;
+  std::optional<MonotonicTime> join_time_;
 };
 
 }  // namespace cidrel

@@ -79,6 +79,16 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
                       status.last_normal_view, status.sync_point, status.last_index);
   });
 
+  for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {
+    const std::optional<ReplicaStatus>& status = statuses[replica];
+    if (status && status->state == ReplicaState::kDiverged &&
+        status->last_index > statuses[source]->last_index) {
+      return make_error(
+          "replica {} has diverged, but holds a longer log than the others; restart it, or stop it "
+          "to give that log up",
+          replica);
+    }
+  }
   std::ranges::stable_sort(reachable, std::greater(),
                            [&](ReplicaIndex replica) { return statuses[replica]->view; });
   CIDREL_RETURN_IF_ERROR(check_logs_are_related(statuses, reachable));

@@ -60,6 +60,13 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
     return make_error("replica {} has log_id {:?} and view {}, which the plan does not replace",
                       context_.self, format_log_id(log_id), metadata.view);
   }
+  // The plan may come from a survey in the middle of another accept-loss, or before a disk
+  // returned.
+  if (!has_joined && membership_.can_log_serve()) {
+    return make_error(
+        "replica {} is connected to a majority of log_id {:?}, which recovers without a loss",
+        context_.self, format_log_id(log_id));
+  }
   log_event(LogLevel::kWarning, "loss_accepted",
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);

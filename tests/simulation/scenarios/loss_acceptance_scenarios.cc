@@ -117,11 +117,16 @@ TEST_P(LossScenario, S22_LateAcceptanceDoesNotReplaceAServingMajority) {
                 .lineage = {.id = make_log_id(1)}};
   plan.lineage.add_replaced_log(get_replica(4).get_status().lineage.id);
   cluster_->mark_log_unrelated(plan.lineage.id);
+  EXPECT_FALSE(get_replica(4).accept_loss(plan));
   const RuleId partition = get_network().isolate_hosts(get_replica_mask(4));
   commit_credits(0, "kept", 20);
+  world_.run_for(1s);  // Now it cannot tell that the others serve.
   ASSERT_TRUE(get_replica(4).accept_loss(plan));
   world_.run_for(10ms);
   get_network().remove_rule(partition);
+  // The command may yet reach the others.
+  world_.run_for(1s);
+  EXPECT_NE(get_replica(4).get_status().state, ReplicaState::kDiverged);
 
   wait_until("replica 4 to stop",
              [&] { return get_replica(4).get_status().state == ReplicaState::kDiverged; });

@@ -64,5 +64,12 @@ TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
   EXPECT_EQ(choose_source(), 0);
 }
 
+TEST(LossAcceptance, DoesNotIgnoreTheLongerLogOfADivergedReplica) {
+  const ReplicaStatus empty{.state = ReplicaState::kRecovering};
+  const ReplicaStatus diverged{.state = ReplicaState::kDiverged, .last_index = {10}};
+  EXPECT_FALSE(plan_loss_acceptance({empty, empty, diverged}, 8));
+  EXPECT_TRUE(plan_loss_acceptance({empty, empty, std::nullopt}, 8));
+}
+
 }  // namespace
 }  // namespace cidrel
