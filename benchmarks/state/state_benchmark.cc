@@ -230,11 +230,8 @@ class Benchmark {
     constexpr Duration kWarmup = 4s;
     constexpr uint64_t kMaxRetainedBytes = uint64_t{64} << 20;
     const std::string wal_directory = join_path(settings_.directory, "wal");
-    // This thread always polls, so it needs no notification.
-    const auto wal_file_system =
-        create_posix_file_system(DescriptorWatcher{[](int) { return Status{}; }, [](int) {}});
     IgnoredReplay replay;
-    auto wal = *SegmentedWal::open({*wal_file_system, runner_factory_, wal_directory}, {}, replay);
+    auto wal = *SegmentedWal::open({*file_system_, runner_factory_, wal_directory}, {}, replay);
     // As in a replica, the polling thread and the disk's interrupts have cores of their own.
     InterruptCorePoller interrupt_core_poller(runner_factory_);
     const auto reservation = CoreReservation::try_acquire();
@@ -347,7 +344,9 @@ class Benchmark {
   const Ledger ledger_;
   const CommandTable commands_{ledger_};
   Workload workload_;
-  std::unique_ptr<FileSystem> file_system_ = create_posix_file_system();
+  // The log's thread always polls, so it needs no notification.
+  std::unique_ptr<FileSystem> file_system_ =
+      create_posix_file_system(DescriptorWatcher{[](int) { return Status{}; }, [](int) {}});
   OfflinePeers peers_;
   std::unique_ptr<EventLoop> loop_ = *EventLoop::create({});
   ThreadTaskRunnerFactory runner_factory_{*loop_};
