@@ -178,8 +178,7 @@ class Benchmark {
       removal_runner_->submit(
           [this, obsolete = index_->take_obsolete_files()] {
             for (const DedupFile& file : obsolete) {
-              std::ignore = remove_file_gradually(*file_system_, join_path(directory_, file.name),
-                                                  {removal_runner_.get()});
+              std::ignore = remove_file_gradually(*file_system_, join_path(directory_, file.name));
             }
           },
           {});

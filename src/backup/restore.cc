@@ -55,16 +55,16 @@ Result<std::optional<Manifest>> choose_checkpoint(FileSystem& file_system,
 
 Status copy_checkpoint(FileSystem& file_system, const std::string& from, const std::string& to,
                        const Manifest& manifest) {
-  const IoPacing pacing{.chunk_bytes = kBulkChunkBytes};
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(to));
   for (const CheckpointFile& file : manifest.list_files()) {
     CIDREL_ASSIGN_OR_RETURN(const BlockFileReader reader,
                             open_checkpoint_file(file_system, from, file, {}));
-    CIDREL_ASSIGN_OR_RETURN(const auto writer, SequentialFileWriter::create(
-                                                   file_system, join_path(to, file.name), pacing));
-    for (uint64_t offset = 0; offset < file.digest.size; offset += pacing.chunk_bytes) {
+    CIDREL_ASSIGN_OR_RETURN(
+        const auto writer,
+        SequentialFileWriter::create(file_system, join_path(to, file.name), {}, kBulkChunkBytes));
+    for (uint64_t offset = 0; offset < file.digest.size; offset += kBulkChunkBytes) {
       CIDREL_ASSIGN_OR_RETURN(const Bytes chunk,
-                              read_file_range(reader.get_file(), offset, pacing.chunk_bytes));
+                              read_file_range(reader.get_file(), offset, kBulkChunkBytes));
       CIDREL_RETURN_IF_ERROR(writer->append(chunk));
     }
     CIDREL_RETURN_IF_ERROR(writer->finish());

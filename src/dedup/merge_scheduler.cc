@@ -40,9 +40,9 @@ struct MergeScheduler::Job {
                                space.available_bytes);
     }
     const uint32_t block_bytes = context.get_options().get_block_bytes(output_tier);
-    CIDREL_ASSIGN_OR_RETURN(
-        auto output, RunWriter::create(file_system, context.get_directory(), output_name,
-                                       block_bytes, {}, context.take_spare_path(input_bytes)));
+    CIDREL_ASSIGN_OR_RETURN(auto output,
+                            RunWriter::create(file_system, context.get_directory(), output_name,
+                                              block_bytes, context.take_spare_path(input_bytes)));
     merger.emplace(inputs, std::move(output), output_tier, kIoChunkBytes);
     return {};
   }

@@ -129,10 +129,10 @@ Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& mat
 
 Result<RunWriter> RunWriter::create(FileSystem& file_system, const std::string& directory,
                                     const std::string& name, uint32_t block_bytes,
-                                    const IoPacing& pacing, const std::string& reused_path) {
+                                    const std::string& reused_path) {
   CIDREL_ASSIGN_OR_RETURN(
-      auto output, BlockFileWriter::create(file_system, join_path(directory, name), kRunFormat,
-                                           pacing, reused_path));
+      auto output,
+      BlockFileWriter::create(file_system, join_path(directory, name), kRunFormat, reused_path));
   return RunWriter(file_system, directory, name, block_bytes, std::move(output));
 }
 
@@ -201,7 +201,7 @@ Result<std::shared_ptr<const Run>> RunWriter::finish(uint32_t tier) {
 }
 
 RecordCursor::RecordCursor(std::shared_ptr<const Run> run, size_t chunk_bytes)
-    : run_(std::move(run)), scanner_(run_->get_reader(), {.chunk_bytes = chunk_bytes}) {}
+    : run_(std::move(run)), scanner_(run_->get_reader(), chunk_bytes) {}
 
 Result<bool> RecordCursor::advance() {
   const BlockIndex& blocks = run_->get_summary().record_blocks;

@@ -97,7 +97,7 @@ class RunWriter {
  public:
   static Result<RunWriter> create(FileSystem& file_system, const std::string& directory,
                                   const std::string& name, uint32_t block_bytes,
-                                  const IoPacing& pacing, const std::string& reused_path = {});
+                                  const std::string& reused_path = {});
 
   // Entries arrive in the order of precedes_in_run(). Only the first of each key is written.
   Status append(const KeyedRecord& entry);

@@ -75,7 +75,7 @@ RunResult write_run(const BackgroundContext& context, const std::string& name,
   SortedRecords sorted(ranges);
   CIDREL_ASSIGN_OR_RETURN(
       auto writer, RunWriter::create(context.get_file_system(), context.get_directory(), name,
-                                     context.get_options().block_bytes, {},
+                                     context.get_options().block_bytes,
                                      context.take_spare_path(sorted.get_byte_count())));
   for (std::vector<KeyedRecord> records; sorted.take_group(records);) {
     for (const KeyedRecord& record : records) CIDREL_RETURN_IF_ERROR(writer.append(record));

@@ -66,10 +66,10 @@ BlockFileWriter::BlockFileWriter(std::unique_ptr<SequentialFileWriter> output,
 }
 
 Result<BlockFileWriter> BlockFileWriter::create(FileSystem& file_system, const std::string& path,
-                                                const BlockFormat& format, const IoPacing& pacing,
+                                                const BlockFormat& format,
                                                 const std::string& reused_path) {
   CIDREL_ASSIGN_OR_RETURN(auto output,
-                          SequentialFileWriter::create(file_system, path, pacing, reused_path));
+                          SequentialFileWriter::create(file_system, path, reused_path));
   return BlockFileWriter(std::move(output), format);
 }
 
@@ -169,11 +169,11 @@ Result<Bytes> BlockFileReader::read_block(BlockLocation location) const {
   return block;
 }
 
-Status BlockFileReader::verify(const IoPacing& pacing) const {
+Status BlockFileReader::verify(size_t chunk_bytes) const {
   // The scanner treats the metadata block as a data block of this copy.
   BlockFileReader extended = *this;
   extended.metadata_offset_ = digest_.size - kTrailerBytes;
-  BlockScanner scanner(std::move(extended), pacing);
+  BlockScanner scanner(std::move(extended), chunk_bytes);
   while (true) {
     CIDREL_ASSIGN_OR_RETURN(const auto payload, scanner.read_next());
     if (!payload) break;
@@ -182,8 +182,11 @@ Status BlockFileReader::verify(const IoPacing& pacing) const {
   return {};
 }
 
-BlockScanner::BlockScanner(BlockFileReader reader, const IoPacing& pacing, uint64_t offset)
-    : reader_(std::move(reader)), pacing_(pacing), offset_(offset), buffer_offset_(offset) {}
+BlockScanner::BlockScanner(BlockFileReader reader, size_t chunk_bytes, uint64_t offset)
+    : reader_(std::move(reader)),
+      chunk_bytes_(chunk_bytes),
+      offset_(offset),
+      buffer_offset_(offset) {}
 
 Result<std::optional<ByteView>> BlockScanner::read_next() {
   if (offset_ >= reader_.get_data_end()) return std::optional<ByteView>();
@@ -207,10 +210,9 @@ Result<ByteView> BlockScanner::load_bytes(size_t size) {
     buffer_offset_ = offset_;
     CIDREL_ASSIGN_OR_RETURN(
         const Bytes chunk,
-        read_file_range(*reader_.file_, buffer_offset_ + buffer_.size(), pacing_.chunk_bytes));
+        read_file_range(*reader_.file_, buffer_offset_ + buffer_.size(), chunk_bytes_));
     if (chunk.empty()) return make_damage_error(reader_.name_, "block", offset_);
     buffer_ += chunk;
-    CIDREL_RETURN_IF_ERROR(pacing_.pause_after(chunk.size()));
   }
   return ByteView(buffer_).substr(offset_ - buffer_offset_, size);
 }
@@ -251,16 +253,15 @@ bool BlockStreamVerifier::append(ByteView bytes) {
   return offset_ + partial_unit_.size() < digest_.size || partial_unit_.empty();
 }
 
-Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path,
-                                          const IoPacing& pacing) {
+Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path) {
   CIDREL_ASSIGN_OR_RETURN(const auto reader, BlockFileReader::open(file_system, path, {}));
-  CIDREL_RETURN_IF_ERROR(reader.verify(pacing));
+  CIDREL_RETURN_IF_ERROR(reader.verify());
   return reader.get_digest();
 }
 
 Status write_metadata_file(FileSystem& file_system, const std::string& path,
                            const BlockFormat& format, ByteView metadata) {
-  CIDREL_ASSIGN_OR_RETURN(auto writer, BlockFileWriter::create(file_system, path, format, {}));
+  CIDREL_ASSIGN_OR_RETURN(auto writer, BlockFileWriter::create(file_system, path, format));
   CIDREL_RETURN_IF_ERROR(writer.finish(metadata));
   return {};
 }

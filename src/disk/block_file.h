@@ -51,7 +51,7 @@ struct BlockFileDigest {
 class BlockFileWriter {
  public:
   static Result<BlockFileWriter> create(FileSystem& file_system, const std::string& path,
-                                        const BlockFormat& format, const IoPacing& pacing,
+                                        const BlockFormat& format,
                                         const std::string& reused_path = {});
   // Appends to `content`, which is empty and outlives the writer, instead of to a file.
   static BlockFileWriter create_in_memory(Bytes& content, const BlockFormat& format);
@@ -97,7 +97,7 @@ class BlockFileReader {
   // Returns the payload, with one read.
   Result<Bytes> read_block(BlockLocation location) const;
   // Checks every byte of the file against the trailer.
-  Status verify(const IoPacing& pacing = {}) const;
+  Status verify(size_t chunk_bytes = kChunkBytes) const;
 
  private:
   friend class BlockScanner;
@@ -112,10 +112,11 @@ class BlockFileReader {
   uint64_t running_checksum_ = 0;
 };
 
-// Reads the data blocks in order, from the block at `offset`, in chunks of `pacing.chunk_bytes`.
+// Reads the data blocks in order, from the block at `offset`, in chunks of `chunk_bytes`.
 class BlockScanner {
  public:
-  explicit BlockScanner(BlockFileReader reader, const IoPacing& pacing = {}, uint64_t offset = 0);
+  explicit BlockScanner(BlockFileReader reader, size_t chunk_bytes = kChunkBytes,
+                        uint64_t offset = 0);
 
   // Returns the next payload, valid until the next call, or nothing after the last data block.
   Result<std::optional<ByteView>> read_next();
@@ -128,7 +129,7 @@ class BlockScanner {
   Result<ByteView> load_bytes(size_t size);
 
   BlockFileReader reader_;
-  IoPacing pacing_;
+  size_t chunk_bytes_;
   uint64_t offset_;
   uint64_t buffer_offset_;
   uint64_t running_checksum_ = 0;
@@ -157,8 +158,7 @@ class BlockStreamVerifier {
 };
 
 // Opens a file of any kind, verifies all of it and returns its digest.
-Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path,
-                                          const IoPacing& pacing = {});
+Result<BlockFileDigest> verify_block_file(FileSystem& file_system, const std::string& path);
 
 // A small file that consists of metadata alone, such as a manifest. The write is atomic and
 // durable.

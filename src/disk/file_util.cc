@@ -12,37 +12,17 @@ std::string get_temporary_path(const std::string& path) {
   return path + std::string(kTemporarySuffix);
 }
 
-Status truncate_gradually(File& file, uint64_t final_size, const IoPacing& pacing) {
+Status truncate_gradually(File& file, uint64_t final_size) {
   CIDREL_ASSIGN_OR_RETURN(uint64_t size, file.get_size());
   while (size > final_size) {
     // An unaligned size would make the file system read and rewrite the last block.
     size = std::max(round_up(size, kTruncationStepBytes) - kTruncationStepBytes, final_size);
     CIDREL_RETURN_IF_ERROR(file.resize(size));
-    if (size > final_size) CIDREL_RETURN_IF_ERROR(pacing.pause_after(kTruncationStepBytes));
   }
   return {};
 }
 
 }  // namespace
-
-Status IoPacing::pause_after(uint64_t byte_count) const {
-  if (runner == nullptr) return {};
-  const uint64_t rate = bytes_per_second * (rate_factor != nullptr ? rate_factor->load() : 1);
-  const std::chrono::duration<double> seconds(static_cast<double>(byte_count) /
-                                              static_cast<double>(rate));
-  if (runner->pause_for(std::chrono::duration_cast<Duration>(seconds))) return {};
-  return make_system_error(ECANCELED, "background I/O was interrupted by shutdown");
-}
-
-IoPacing make_unlimited_pacing(TaskRunner* runner, size_t chunk_bytes) {
-  return {runner, uint64_t{1} << 60, chunk_bytes};
-}
-
-IoPacing pace_by_backlog(TaskRunner& runner, uint64_t bytes_per_second, uint64_t backlog_count) {
-  constexpr uint64_t kMaxPacedBacklog = 3;
-  if (backlog_count > kMaxPacedBacklog) return {};
-  return {&runner, bytes_per_second << (2 * backlog_count)};
-}
 
 bool is_resource_exhaustion(const Error& error) {
   const int number = error.error_number;
@@ -59,19 +39,16 @@ std::string get_parent_path(std::string_view path) {
   return std::string(path.substr(0, std::max<size_t>(separator_index, 1)));
 }
 
-Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path,
-                              const IoPacing& pacing) {
+Result<Bytes> read_whole_file(FileSystem& file_system, const std::string& path) {
   CIDREL_ASSIGN_OR_RETURN(auto file,
                           file_system.open_file(path, OpenMode::kRead, Caching::kDirect));
   CIDREL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
   Bytes content;
   content.reserve(size);
   while (content.size() < size) {
-    CIDREL_ASSIGN_OR_RETURN(const Bytes chunk,
-                            read_file_range(*file, content.size(), pacing.chunk_bytes));
+    CIDREL_ASSIGN_OR_RETURN(const Bytes chunk, read_file_range(*file, content.size(), kChunkBytes));
     if (chunk.empty()) break;
     content += chunk;
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(chunk.size()));
   }
   return content;
 }
@@ -86,13 +63,12 @@ Result<Bytes> read_file_range(const File& file, uint64_t offset, size_t size) {
 }
 
 Status replace_file_atomically(FileSystem& file_system, const std::string& path, ByteView content) {
-  CIDREL_ASSIGN_OR_RETURN(auto writer, SequentialFileWriter::create(file_system, path, {}));
+  CIDREL_ASSIGN_OR_RETURN(auto writer, SequentialFileWriter::create(file_system, path));
   CIDREL_RETURN_IF_ERROR(writer->append(content));
   return writer->finish();
 }
 
-Status remove_file_gradually(FileSystem& file_system, const std::string& path,
-                             const IoPacing& pacing) {
+Status remove_file_gradually(FileSystem& file_system, const std::string& path) {
   auto file = file_system.open_file(path, OpenMode::kUpdate, Caching::kBuffered);
   CIDREL_RETURN_IF_ERROR(file_system.remove_file(path));
   if (!file || (*file)->has_more_links_than(0)) return {};
@@ -100,7 +76,7 @@ Status remove_file_gradually(FileSystem& file_system, const std::string& path,
   if (size <= kTruncationStepBytes) return {};
   // Otherwise a power loss could bring back the name with truncated content.
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(get_parent_path(path)));
-  return truncate_gradually(**file, kTruncationStepBytes, pacing);
+  return truncate_gradually(**file, kTruncationStepBytes);
 }
 
 Status remove_recursively(FileSystem& file_system, const std::string& path) {
@@ -123,8 +99,8 @@ Status remove_temporary_files(FileSystem& file_system, const std::string& direct
 }
 
 Result<std::unique_ptr<SequentialFileWriter>> SequentialFileWriter::create(
-    FileSystem& file_system, const std::string& path, const IoPacing& pacing,
-    const std::string& reused_path) {
+    FileSystem& file_system, const std::string& path, const std::string& reused_path,
+    size_t chunk_bytes) {
   const std::string temporary_path = get_temporary_path(path);
   const bool is_reused =
       !reused_path.empty() && file_system.rename_file(reused_path, temporary_path);
@@ -132,16 +108,15 @@ Result<std::unique_ptr<SequentialFileWriter>> SequentialFileWriter::create(
       auto file,
       file_system.open_file(temporary_path, is_reused ? OpenMode::kUpdate : OpenMode::kCreate,
                             Caching::kDirect));
-  return std::make_unique<SequentialFileWriter>(file_system, path, std::move(file), pacing);
+  return std::make_unique<SequentialFileWriter>(file_system, path, std::move(file), chunk_bytes);
 }
 
 SequentialFileWriter::SequentialFileWriter(FileSystem& file_system, std::string path,
-                                           std::unique_ptr<File> file, const IoPacing& pacing)
+                                           std::unique_ptr<File> file, size_t chunk_bytes)
     : file_system_(file_system),
       path_(std::move(path)),
       file_(std::move(file)),
-      pacing_(pacing),
-      buffer_(pacing.chunk_bytes) {}
+      buffer_(chunk_bytes) {}
 
 SequentialFileWriter::~SequentialFileWriter() {
   // A file that cannot be removed now is removed by remove_temporary_files() at the next start.
@@ -157,7 +132,6 @@ Status SequentialFileWriter::append(ByteView data) {
     data.remove_prefix(copied_bytes);
     if (buffered_bytes_ == buffer.size()) {
       CIDREL_RETURN_IF_ERROR(write_buffer());
-      CIDREL_RETURN_IF_ERROR(pacing_.pause_after(buffer.size()));
     }
   }
   return {};
@@ -173,7 +147,7 @@ Status SequentialFileWriter::write_buffer() {
 
 Status SequentialFileWriter::finish(const std::string& path) {
   if (buffered_bytes_ > 0) CIDREL_RETURN_IF_ERROR(write_buffer());
-  CIDREL_RETURN_IF_ERROR(truncate_gradually(*file_, written_bytes_, pacing_));
+  CIDREL_RETURN_IF_ERROR(truncate_gradually(*file_, written_bytes_));
   CIDREL_RETURN_IF_ERROR(file_->sync());
   CIDREL_RETURN_IF_ERROR(
       file_system_.rename_file(get_temporary_path(path_), path.empty() ? path_ : path));

@@ -32,8 +32,10 @@ constexpr auto kPolicies = std::to_array<SharePolicy>({
 constexpr size_t kMinBulkBytes = size_t{32} << 10;
 // The log lags if it could fill 16 of its largest writes.
 constexpr uint64_t kMaxUnflushedBytes = uint64_t{4} << 20;
-// A priority counts as active, and the log as lagging, for this long after a request.
-constexpr Duration kActivityTimeout = 100ms;
+// The log counts as active, or as lagging, for this long after a write.
+constexpr Duration kLogActivityTimeout = 100ms;
+// Beside an idle log, other work issues its requests back to back, so a longer gap ends it.
+constexpr Duration kQueueActivityTimeout = 2ms;
 // One stalled request must not stop its priority for seconds.
 constexpr Duration kMaxPause = 250ms;
 // A pause that ended late shortens the next ones by up to this much.
@@ -42,9 +44,9 @@ constexpr Duration kMaxCredit = 1ms;
 }  // namespace
 
 void IoScheduler::record_log_write(MonotonicTime now, uint64_t unflushed_bytes) {
-  log_active_until_.store(now + kActivityTimeout, std::memory_order_relaxed);
+  log_active_until_.store(now + kLogActivityTimeout, std::memory_order_relaxed);
   if (unflushed_bytes <= kMaxUnflushedBytes) return;
-  log_lagging_until_.store(now + kActivityTimeout, std::memory_order_relaxed);
+  log_lagging_until_.store(now + kLogActivityTimeout, std::memory_order_relaxed);
 }
 
 double IoScheduler::compute_share(TaskPriority priority, MonotonicTime now) const {
@@ -94,7 +96,7 @@ void IoScheduler::charge_request(const Grant& grant, size_t byte_count) {
   ++queue.request_count;
   queue.share = grant.share;
   const std::lock_guard lock(mutex_);
-  queue.active_until = now + kActivityTimeout;
+  queue.active_until = now + kQueueActivityTimeout;
   queue.due_time = grant.share < 1
                        ? std::min(std::max(queue.due_time, grant.start_time - kMaxCredit) + cost,
                                   now + kMaxPause)

@@ -37,15 +37,14 @@ bool SpareFilePool::exceeds_limits() const {
   return byte_count_ > capacity_bytes_ || files_.size() > kMaxFileCount;
 }
 
-Status SpareFilePool::recycle_file(const std::string& path, const IoPacing& pacing) {
+Status SpareFilePool::recycle_file(const std::string& path) {
   std::string spare_path = join_path(directory_, format_spare_name(++name_count_));
   if (!file_system_.rename_file(path, spare_path)) {
-    return remove_file_gradually(file_system_, path, pacing);
+    return remove_file_gradually(file_system_, path);
   }
   // After the rename, no further link to `path` can appear.
   const std::optional<uint64_t> size = get_reusable_size(file_system_, spare_path);
-  if (!size || *size > capacity_bytes_)
-    return remove_file_gradually(file_system_, spare_path, pacing);
+  if (!size || *size > capacity_bytes_) return remove_file_gradually(file_system_, spare_path);
   // Otherwise a power loss could bring back the name with other content.
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   const std::lock_guard lock(mutex_);
@@ -69,9 +68,9 @@ bool SpareFilePool::adopt_file(const std::string& name) {
   return true;
 }
 
-Status SpareFilePool::remove_surplus(const IoPacing& pacing) {
+Status SpareFilePool::remove_surplus() {
   for (std::string path; !(path = take_surplus_path()).empty();) {
-    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, path, pacing));
+    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, path));
   }
   return {};
 }

@@ -28,12 +28,12 @@ class SpareFilePool {
   // Blocks. Moves `path` into the pool, or removes it if it exceeds the capacity or has another
   // link. A reader that still has the file open may get the blocks of another file, so only one
   // that verifies the digest of the whole file may remain.
-  Status recycle_file(const std::string& path, const IoPacing& pacing);
+  Status recycle_file(const std::string& path);
   // Blocks. Returns whether `name` is a reusable spare file of an earlier process, and adds it if
   // so. The directory has been synced.
   bool adopt_file(const std::string& name);
   // Blocks. Removes the oldest spare files while has_surplus().
-  Status remove_surplus(const IoPacing& pacing);
+  Status remove_surplus();
 
   // Returns a `reused_path` for SequentialFileWriter: the largest spare file that exceeds
   // `expected_bytes` by at most an eighth, or an empty path.

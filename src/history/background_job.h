@@ -17,8 +17,7 @@ class BackgroundJob {
 
   // `name` is a constant that names the thread. `idle_pause` follows a step that returned false.
   BackgroundJob(TaskRunnerFactory& factory, std::string_view name, std::string_view failure_event,
-                Duration idle_pause, Duration failure_pause,
-                TaskPriority priority = TaskPriority::kBackground);
+                Duration idle_pause, Duration failure_pause, TaskPriority priority);
 
   bool is_running() const { return is_running_; }
   bool is_failing() const { return is_failing_; }

@@ -19,7 +19,6 @@ namespace {
 constexpr uint64_t kMaxUnwrittenSegments = 3;
 constexpr Duration kStoreRetryTimeout = 2s;
 constexpr uint64_t kMinSegmentsPerRetention = 4;
-constexpr uint64_t kScrubBytesPerSecond = uint64_t{16} << 20;
 
 HistoryOptions fit_segments_to_retention(HistoryOptions options) {
   if (options.retention_bytes > 0) {
@@ -79,12 +78,11 @@ class OpenHistory final : public History {
                 kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
         // Staged entries are unreadable until this job has promoted them.
         repair_job_(environment.runner_factory, "history-repair", "history_repair_failed",
-                    options_.retry_interval, options_.retry_interval,
-                    TaskPriority::kLatencySensitive),
+                    options_.retry_interval, options_.retry_interval, TaskPriority::kCatchUp),
         retention_job_(environment.runner_factory, "history-retain", "history_trim_failed",
-                       options_.retry_interval, options_.retry_interval),
+                       options_.retry_interval, options_.retry_interval, TaskPriority::kMerge),
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
-                   options_.scrub_interval, options_.retry_interval),
+                   options_.scrub_interval, options_.retry_interval, TaskPriority::kScrub),
         download_(staging_, repair_, environment.runner_factory, options_) {
     if (!archive_) return;
     archive_reader_.emplace(*archive_, environment.get_log_identity, &environment.runner_factory);
@@ -177,12 +175,12 @@ class OpenHistory final : public History {
       archive_reader_->expire_outcomes(now);
     }
     if (is_due(retention_job_)) {
-      retention_job_.start_step([this](TaskRunner& runner) {
-        return run_retention_step(catalog_, options_, archive_ != nullptr, runner);
+      retention_job_.start_step([this](TaskRunner& /*runner*/) {
+        return run_retention_step(catalog_, options_, archive_ != nullptr);
       });
     }
     if (is_due(scrub_job_)) {
-      scrub_job_.start_step([this](TaskRunner& runner) { return scrub_next_segment(runner); });
+      scrub_job_.start_step([this](TaskRunner& /*runner*/) { return scrub_next_segment(); });
     }
     return wake_time;
   }
@@ -307,26 +305,24 @@ class OpenHistory final : public History {
   }
 
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
-    CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position, runner));
-    CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments(runner));
+    CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position));
+    CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
     if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
-      CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_,
-                              catalog_.remove_orphans(durable_position, {&runner}));
+      CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_, catalog_.remove_orphans(durable_position));
     }
     return has_repaired;
   }
 
   // Returns false at the end of a pass.
-  Result<bool> scrub_next_segment(TaskRunner& runner) {
+  Result<bool> scrub_next_segment() {
     const auto segment = catalog_.find_at_or_after(scrub_position_);
     scrub_position_ = segment ? segment->range.last + 1 : Position{1};
     // The catalog records and logs damage.
-    if (segment)
-      std::ignore = catalog_.verify_segment(segment->range, {&runner, kScrubBytesPerSecond});
+    if (segment) std::ignore = catalog_.verify_segment(segment->range);
     return segment.has_value();
   }
 
@@ -337,10 +333,10 @@ class OpenHistory final : public History {
       return;
     }
     writer_.finish_discard(
-        [this](TaskRunner& runner) -> Result<bool> {
-          CIDREL_RETURN_IF_ERROR(catalog_.clear({&runner}));
+        [this](TaskRunner& /*runner*/) -> Result<bool> {
+          CIDREL_RETURN_IF_ERROR(catalog_.clear());
           if (archive_reader_) archive_reader_->clear_cache();
-          CIDREL_RETURN_IF_ERROR(staging_.clear(runner));
+          CIDREL_RETURN_IF_ERROR(staging_.clear());
           return true;
         },
         [this](const Result<bool>& result) {

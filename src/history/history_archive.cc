@@ -237,7 +237,7 @@ Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
   const auto reader =
       SegmentReader::open(std::make_shared<MemoryFile>(std::move(part.content)),
                           join_path(store_->get_location(), object.key), object.stored_range);
-  if (const Status status = reader ? reader->verify({}) : reader.get_error(); !status) {
+  if (const Status status = reader ? reader->verify() : reader.get_error(); !status) {
     const Error& error = status.get_error();
     return Error{error.message, error.error_number == EBADMSG ? kUnavailableObjectError : 0};
   }

@@ -78,13 +78,15 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runn
     if (page && page->is_trimmed && request.from == missing.range.first) {
       oldest_position = page->oldest_position;
     }
+    if (page && !runner.pause_for(Duration(page->entries.size() * 1'000'000'000 /
+                                           options_.backfill_bytes_per_second))) {
+      page = make_system_error(ECANCELED, "the repair was interrupted by shutdown");
+    }
     return page;
   };
   const SegmentCopyOptions copy_options{
       options_.block_bytes,
-      missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes),
-      {&runner, options_.backfill_bytes_per_second},
-      {&runner, 4 * options_.backfill_bytes_per_second}};
+      missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes)};
   const auto segment = copy_to_segment(source, missing.range, catalog_.get_file_system(),
                                        catalog_.get_directory(), copy_options);
   if (segment) {
@@ -105,7 +107,7 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runn
     return segment.get_error();
   }
   CIDREL_PROBE("history.backfill_trimmed");
-  return catalog_.trim_before(std::min(*oldest_position, missing.range.last + 1), {&runner});
+  return catalog_.trim_before(std::min(*oldest_position, missing.range.last + 1));
 }
 
 Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {

@@ -13,6 +13,6 @@ namespace cidrel {
 //
 // Returns whether it did either. Blocks.
 Result<bool> run_retention_step(SegmentCatalog& catalog, const HistoryOptions& options,
-                                bool has_archive, TaskRunner& runner);
+                                bool has_archive);
 
 }  // namespace cidrel

@@ -11,8 +11,6 @@ namespace {
 
 constexpr BlockFormat kEpochFormat{"epoch", 1};
 constexpr std::string_view kEpochName = "epoch";
-// The replica casts no votes that large writes could delay.
-constexpr size_t kWriteBytes = 512 << 10;
 
 }  // namespace
 
@@ -34,9 +32,9 @@ Status HistoryStaging::load() {
   return staged_.load(/*is_strict=*/false);
 }
 
-Status HistoryStaging::clear(TaskRunner& runner) {
+Status HistoryStaging::clear() {
   if (!epoch_) return {};
-  CIDREL_RETURN_IF_ERROR(staged_.clear({&runner}));
+  CIDREL_RETURN_IF_ERROR(staged_.clear());
   epoch_.reset();
   return {};
 }
@@ -47,9 +45,9 @@ bool HistoryStaging::contains(Position position) const {
 }
 
 // After an accepted loss, the same positions hold other entries.
-Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position, TaskRunner& runner) {
+Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position) {
   if (epoch_ == epoch) return {};
-  CIDREL_RETURN_IF_ERROR(promote_segments(durable_position, runner));
+  CIDREL_RETURN_IF_ERROR(promote_segments(durable_position));
   const std::scoped_lock removal_lock(removal_mutex_);
   epoch_.reset();
   {
@@ -58,7 +56,7 @@ Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position, T
   }
   FileSystem& file_system = staged_.get_file_system();
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(staged_.get_directory()));
-  CIDREL_RETURN_IF_ERROR(staged_.clear({&runner}));
+  CIDREL_RETURN_IF_ERROR(staged_.clear());
   CIDREL_RETURN_IF_ERROR(
       claim_history_directory(file_system, staged_.get_directory(), staged_.get_cluster_id()));
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system,
@@ -78,7 +76,7 @@ Position HistoryStaging::get_oldest_peer_position() const {
   return oldest_peer_position_;
 }
 
-Status HistoryStaging::drop_trimmed_segments(TaskRunner& runner) {
+Status HistoryStaging::drop_trimmed_segments() {
   const std::scoped_lock lock(removal_mutex_);
   while (options_.retention_bytes > 0 && get_file_bytes() > options_.retention_bytes) {
     const PositionRange oldest = staged_.find_at_or_after(Position{1})->range;
@@ -88,24 +86,23 @@ Status HistoryStaging::drop_trimmed_segments(TaskRunner& runner) {
       if (!page || !page->is_trimmed) break;
       record_trimmed_page(*page);
     }
-    CIDREL_RETURN_IF_ERROR(staged_.remove_segment(oldest, {&runner}));
+    CIDREL_RETURN_IF_ERROR(staged_.remove_segment(oldest));
   }
   return {};
 }
 
 Result<std::vector<PositionRange>> HistoryStaging::list_missing_ranges(PositionRange range,
                                                                        uint64_t epoch,
-                                                                       Position durable_position,
-                                                                       TaskRunner& runner) {
+                                                                       Position durable_position) {
   std::vector<PositionRange> ranges;
   range.first = std::max(range.first, durable_position + 1);
   if (range.get_count() == 0) return ranges;
-  CIDREL_RETURN_IF_ERROR(select_epoch(epoch, durable_position, runner));
+  CIDREL_RETURN_IF_ERROR(select_epoch(epoch, durable_position));
   range.first = std::max(range.first, get_oldest_peer_position());
   while (const auto missing = staged_.find_missing(range.first, range.last)) {
     if (missing->is_damaged) {
       const std::scoped_lock lock(removal_mutex_);
-      CIDREL_RETURN_IF_ERROR(staged_.remove_segment(missing->range, {&runner}));
+      CIDREL_RETURN_IF_ERROR(staged_.remove_segment(missing->range));
     } else {
       ranges.push_back(missing->range);
       range.first = missing->range.last + 1;
@@ -115,14 +112,13 @@ Result<std::vector<PositionRange>> HistoryStaging::list_missing_ranges(PositionR
 }
 
 Result<FetchedBlocks> HistoryStaging::fetch_blocks(PositionRange range,
-                                                   std::optional<SegmentWriter>& writer,
-                                                   TaskRunner& runner) {
+                                                   std::optional<SegmentWriter>& writer) {
   range.first = std::max(range.first, get_oldest_peer_position());
   if (writer && writer->get_range().last + 1 != range.first) {
     CIDREL_RETURN_IF_ERROR(publish_segment(writer));
   }
   Result<FetchedBlocks> fetched =
-      range.get_count() > 0 ? append_blocks(range, writer, runner) : FetchedBlocks{range.first};
+      range.get_count() > 0 ? append_blocks(range, writer) : FetchedBlocks{range.first};
   if (writer && (!fetched || fetched->next_position > range.last)) {
     CIDREL_RETURN_IF_ERROR(publish_segment(writer));
   }
@@ -130,8 +126,7 @@ Result<FetchedBlocks> HistoryStaging::fetch_blocks(PositionRange range,
 }
 
 Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
-                                                    std::optional<SegmentWriter>& writer,
-                                                    TaskRunner& runner) {
+                                                    std::optional<SegmentWriter>& writer) {
   std::vector<CopiedBlock> blocks = repair_.read_blocks_from_peer(range);
   if (blocks.empty()) {
     // Reading entries tries every peer, and finds those that are trimmed or in no segment yet.
@@ -157,8 +152,7 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
     if (!writer) {
       CIDREL_ASSIGN_OR_RETURN(
           writer, SegmentWriter::create(staged_.get_file_system(), staged_.get_directory(),
-                                        fetched.next_position,
-                                        make_unlimited_pacing(&runner, kWriteBytes)));
+                                        fetched.next_position));
     }
     if (const Status appended = writer->append_copied_block(block); !appended) {
       writer.reset();
@@ -179,7 +173,7 @@ Status HistoryStaging::publish_segment(std::optional<SegmentWriter>& writer) {
   return staged_.add_segment(segment);
 }
 
-Status HistoryStaging::promote_segments(Position durable_position, TaskRunner& runner) {
+Status HistoryStaging::promote_segments(Position durable_position) {
   while (true) {
     const std::scoped_lock lock(removal_mutex_);
     const auto staged = staged_.find_at_or_after(Position{1});
@@ -190,22 +184,22 @@ Status HistoryStaging::promote_segments(Position durable_position, TaskRunner& r
     const auto missing = catalog_.find_missing(range.first, range.last);
     if (!missing || missing->is_damaged || staged->is_damaged) {
       if (!is_passed) return {};
-      CIDREL_RETURN_IF_ERROR(staged_.remove_segment(staged->range, {&runner}));
+      CIDREL_RETURN_IF_ERROR(staged_.remove_segment(staged->range));
     } else if (missing->range == staged->range) {
-      CIDREL_RETURN_IF_ERROR(promote_segment(*staged, runner));
+      CIDREL_RETURN_IF_ERROR(promote_segment(*staged));
     } else {
       CIDREL_PROBE("history.staged_segment_split");
       CIDREL_ASSIGN_OR_RETURN(
           const SegmentInfo segment,
           copy_to_segment([this](const auto& request) { return staged_.read(request); },
                           missing->range, catalog_.get_file_system(), catalog_.get_directory(),
-                          {options_.block_bytes, std::nullopt, {}, {&runner}}));
+                          {options_.block_bytes}));
       CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment));
     }
   }
 }
 
-Status HistoryStaging::promote_segment(const CatalogEntry& staged, TaskRunner& runner) {
+Status HistoryStaging::promote_segment(const CatalogEntry& staged) {
   FileSystem& file_system = catalog_.get_file_system();
   Status renamed =
       file_system.rename_file(staged_.get_path(staged.range), catalog_.get_path(staged.range));
@@ -215,7 +209,7 @@ Status HistoryStaging::promote_segment(const CatalogEntry& staged, TaskRunner& r
   } else if (renamed.get_error().error_number != ENOENT) {
     return renamed;
   }
-  return staged_.remove_segment(staged.range, {&runner});
+  return staged_.remove_segment(staged.range);
 }
 
 }  // namespace cidrel

@@ -24,33 +24,30 @@ class HistoryStaging {
                  const HistoryOptions& options);
 
   Status load();
-  Status clear(TaskRunner& runner);
+  Status clear();
   uint64_t get_file_bytes() const { return staged_.get_summary().file_bytes; }
   bool contains(Position position) const;
 
   // Returns the parts of `range`, of a log of `epoch`, that are not staged.
   Result<std::vector<PositionRange>> list_missing_ranges(PositionRange range, uint64_t epoch,
-                                                         Position durable_position,
-                                                         TaskRunner& runner);
+                                                         Position durable_position);
   // Appends one reply, from the start of `range`, to `writer`. Concurrent calls have disjoint
   // ranges. `writer` is published and reset whenever it is full, at the end of `range`, which may
   // be empty, and after an Error.
-  Result<FetchedBlocks> fetch_blocks(PositionRange range, std::optional<SegmentWriter>& writer,
-                                     TaskRunner& runner);
+  Result<FetchedBlocks> fetch_blocks(PositionRange range, std::optional<SegmentWriter>& writer);
   // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
-  Status drop_trimmed_segments(TaskRunner& runner);
+  Status drop_trimmed_segments();
   // Moves the staged entries that the catalog lacks through `durable_position` into it, and deletes
   // the segments that are then redundant.
-  Status promote_segments(Position durable_position, TaskRunner& runner);
+  Status promote_segments(Position durable_position);
 
  private:
-  Status select_epoch(uint64_t epoch, Position durable_position, TaskRunner& runner);
+  Status select_epoch(uint64_t epoch, Position durable_position);
   void record_trimmed_page(const HistoryPage& page);
   Position get_oldest_peer_position() const;
-  Result<FetchedBlocks> append_blocks(PositionRange range, std::optional<SegmentWriter>& writer,
-                                      TaskRunner& runner);
+  Result<FetchedBlocks> append_blocks(PositionRange range, std::optional<SegmentWriter>& writer);
   Status publish_segment(std::optional<SegmentWriter>& writer);
-  Status promote_segment(const CatalogEntry& staged, TaskRunner& runner);
+  Status promote_segment(const CatalogEntry& staged);
 
   SegmentCatalog& catalog_;
   HistoryRepair& repair_;

@@ -126,7 +126,7 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
   SegmentCatalog catalog(file_system, directory, cluster_id);
   CIDREL_RETURN_IF_ERROR(catalog.load(/*is_strict=*/true));
   if (const CatalogSummary summary = catalog.get_summary(); summary.segment_count == 0) {
-    CIDREL_RETURN_IF_ERROR(catalog.trim_before(range.first, {}));
+    CIDREL_RETURN_IF_ERROR(catalog.trim_before(range.first));
   } else if (summary.last_position + 1 >= range.first && summary.last_position <= range.last) {
     range.first = summary.last_position + 1;
   } else {

@@ -8,8 +8,6 @@ namespace {
 
 // Paused execution resumes after each step, so this bounds the commit gap under overload.
 constexpr uint64_t kMaxWriteStepBytes = uint64_t{2} << 20;
-// The writer must outpace the highest commit rate, so its pauses only separate the chunks.
-constexpr uint64_t kWriteBytesPerSecond = uint64_t{2} << 30;
 constexpr uint64_t kDensitySamplesPerSegment = 4;
 
 }  // namespace
@@ -22,7 +20,8 @@ HistoryWriter::HistoryWriter(RecentEntries& recent, SegmentCatalog& catalog, con
       log_(options.allows_references() ? log : nullptr),
       options_(options),
       max_unwritten_bytes_(max_unwritten_bytes),
-      job_(runner_factory, "history-write", "history_write_failed", {}, options.retry_interval) {}
+      job_(runner_factory, "history-write", "history_write_failed", {}, options.retry_interval,
+           TaskPriority::kCheckpoint) {}
 
 Result<MonotonicTime> HistoryWriter::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(status_);
@@ -88,9 +87,12 @@ void HistoryWriter::start_step(const std::optional<ReferencedLog>& referenced_lo
   const bool ends_segment = chunks.back()->ends_segment;
   // Execution would pause if the backlog went on growing.
   const bool is_urgent = get_unwritten_bytes() > max_unwritten_bytes_ / 2;
+  backlog_.set_amount(
+      get_unwritten_bytes() - std::min(get_unwritten_bytes(), options_.segment_bytes),
+      options_.segment_bytes);
   job_.start_step(
-      [this, is_urgent, referenced_log, chunks = std::move(chunks)](TaskRunner& runner) {
-        Result<bool> result = write_chunks(chunks, referenced_log, is_urgent, runner);
+      [this, is_urgent, referenced_log, chunks = std::move(chunks)](TaskRunner& /*runner*/) {
+        Result<bool> result = write_chunks(chunks, referenced_log, is_urgent);
         if (!result || chunks.back()->ends_segment) writer_.reset();
         return result;
       },
@@ -110,9 +112,8 @@ void HistoryWriter::start_step(const std::optional<ReferencedLog>& referenced_lo
 
 Result<bool> HistoryWriter::write_chunks(const Chunks& chunks,
                                          const std::optional<ReferencedLog>& referenced_log,
-                                         bool is_urgent, TaskRunner& runner) {
+                                         bool is_urgent) {
   if (!writer_) {
-    const IoPacing pacing{is_urgent ? nullptr : &runner, kWriteBytesPerSecond};
     FileSystem& file_system = catalog_.get_file_system();
     const Position first_position = chunks.front()->get_first_position();
     // A checkpoint ends a segment early, so whole and partial segments often alternate.
@@ -120,9 +121,9 @@ Result<bool> HistoryWriter::write_chunks(const Chunks& chunks,
     CIDREL_ASSIGN_OR_RETURN(
         writer_, referenced_log ? SegmentWriter::create_for_references(
                                       file_system, catalog_.get_directory(), first_position,
-                                      *referenced_log, pacing, spare_path)
+                                      *referenced_log, spare_path)
                                 : SegmentWriter::create(file_system, catalog_.get_directory(),
-                                                        first_position, pacing, spare_path));
+                                                        first_position, spare_path));
   }
   for (const auto& chunk : chunks) {
     recent_.get_pool().refill_buffers();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/io_scheduler.h"
 #include "history/background_job.h"
 #include "history/history_options.h"
 #include "history/recent_entries.h"
@@ -44,8 +45,7 @@ class HistoryWriter {
   // `referenced_log` is set in the first step of a reference segment.
   void start_step(const std::optional<ReferencedLog>& referenced_log);
   Result<bool> write_chunks(const Chunks& chunks,
-                            const std::optional<ReferencedLog>& referenced_log, bool is_urgent,
-                            TaskRunner& runner);
+                            const std::optional<ReferencedLog>& referenced_log, bool is_urgent);
 
   RecentEntries& recent_;
   SegmentCatalog& catalog_;
@@ -62,6 +62,8 @@ class HistoryWriter {
   bool is_log_dense_ = false;
   MonotonicTime log_wait_deadline_ = kNever;
   Status status_;
+  // What exceeds one segment, since a reference segment is written only once it is finished.
+  IoBacklog backlog_{catalog_.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint};
 
   // Used by the background steps.
   std::optional<SegmentWriter> writer_;

@@ -77,7 +77,7 @@ class DirectoryStore final : public ObjectStore {
     }
     std::string temporary_path = join_path(parent, temporary_name);
     CIDREL_ASSIGN_OR_RETURN(auto writer,
-                            SequentialFileWriter::create(file_system_, temporary_path, {}));
+                            SequentialFileWriter::create(file_system_, temporary_path));
     file_system_.share_with_writers(temporary_path.append(kTemporarySuffix), directory_);
     CIDREL_RETURN_IF_ERROR(writer->append(content));
     return writer->finish(path);

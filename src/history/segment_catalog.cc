@@ -74,7 +74,7 @@ Status SegmentCatalog::check_segment(const SegmentInfo& segment) {
   const std::optional<ReferencedLog>& referenced = segment.referenced_log;
   if (!referenced || log_->has_whole_files(referenced->first_index, referenced->last_index))
     return {};
-  return reader.verify({});
+  return reader.verify();
 }
 
 Result<bool> SegmentCatalog::check_next_trailers() {
@@ -168,15 +168,14 @@ void SegmentCatalog::update_retained_index() {
                         : std::min(first_orphan_index_, first_indexes_.begin()->second));
 }
 
-Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position,
-                                                               const IoPacing& pacing) {
+Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position) {
   CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
   std::optional<Position> next_position;
   for (const SegmentInfo& orphan : orphans) {
     const auto [first, last] = orphan.range;
     if (last <= position && !find_missing(std::max(first, get_summary().first_position), last)) {
       CIDREL_RETURN_IF_ERROR(
-          remove_file_gradually(file_system_, get_path(orphan).append(kOrphanSuffix), pacing));
+          remove_file_gradually(file_system_, get_path(orphan).append(kOrphanSuffix)));
     } else if (!next_position) {
       next_position = std::max(last, position + 1);
     }
@@ -185,19 +184,18 @@ Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position
   return next_position;
 }
 
-Status SegmentCatalog::clear(const IoPacing& pacing) {
+Status SegmentCatalog::clear() {
   {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
     bounds_ = {.archive_location = bounds_.archive_location};
   }
   spare_files_.set_capacity(0);
-  CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus(pacing));
+  CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus());
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
     if (name == kArchiveMarkerName || name == kOwnerFileName) continue;
-    CIDREL_RETURN_IF_ERROR(
-        remove_file_gradually(file_system_, join_path(directory_, name), pacing));
+    CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, join_path(directory_, name)));
   }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   return retain_log_of_orphans();
@@ -279,12 +277,12 @@ Status SegmentCatalog::add_segment(const SegmentInfo& segment, bool is_checked) 
   return obsolete ? file_system_.remove_file(get_path(*obsolete)) : Status();
 }
 
-Status SegmentCatalog::remove_segment(PositionRange range, const IoPacing& pacing) {
+Status SegmentCatalog::remove_segment(PositionRange range) {
   {
     const std::scoped_lock lock(mutex_);
     erase_entry(range.last);
   }
-  Status status = remove_file_gradually(file_system_, get_path(range), pacing);
+  Status status = remove_file_gradually(file_system_, get_path(range));
   return !status && status.get_error().error_number == ENOENT ? Status{} : status;
 }
 
@@ -315,20 +313,20 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
       EBADMSG};
 }
 
-Status SegmentCatalog::retire_file(const SegmentInfo& segment, const IoPacing& pacing) {
+Status SegmentCatalog::retire_file(const SegmentInfo& segment) {
   const std::string path = get_path(segment);
   const std::string retired_path = path + std::string(kTemporarySuffix);
   if (!file_system_.rename_file(path, retired_path)) {
-    return remove_file_gradually(file_system_, path, pacing);
+    return remove_file_gradually(file_system_, path);
   }
   std::unique_lock lock(mutex_);
   const bool has_reader = open_segments_.contains(segment.range.last);
   lock.unlock();
   // A reader could take a block of the next content for one of its own segment.
-  if (has_reader) return remove_file_gradually(file_system_, retired_path, pacing);
+  if (has_reader) return remove_file_gradually(file_system_, retired_path);
   CIDREL_PROBE("history.segment_recycled");
-  CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(retired_path, pacing));
-  return spare_files_.remove_surplus(pacing);
+  CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(retired_path));
+  return spare_files_.remove_surplus();
 }
 
 Result<HistoryPage> SegmentCatalog::read(const HistoryReadRequest& request) {
@@ -353,12 +351,12 @@ Result<std::vector<CopiedBlock>> SegmentCatalog::read_blocks(PositionRange range
   return blocks;
 }
 
-Status SegmentCatalog::verify_segment(PositionRange range, const IoPacing& pacing) {
+Status SegmentCatalog::verify_segment(PositionRange range) {
   const auto entry = find_at_or_after(range.last);
   if (!entry || entry->range != range)
     return Error{fmt::format("position {} is missing from {}", range.last, directory_), ENOENT};
   const Result<SegmentReader> reader = open_segment(*entry);
-  Status status = reader ? reader->verify(pacing) : reader.get_error();
+  Status status = reader ? reader->verify() : reader.get_error();
   if (!status) record_failure(*entry, status.get_error());
   return status;
 }
@@ -377,8 +375,7 @@ bool SegmentCatalog::record_failure(const SegmentInfo& segment, const Error& err
   return true;
 }
 
-Status SegmentCatalog::trim_before(Position first_position, const IoPacing& pacing,
-                                   uint64_t max_spare_bytes) {
+Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_bytes) {
   spare_files_.set_capacity(max_spare_bytes);
   std::vector<SegmentInfo> trimmed;
   {
@@ -398,8 +395,8 @@ Status SegmentCatalog::trim_before(Position first_position, const IoPacing& paci
     update_retained_index();
   }
   for (const SegmentInfo& segment : trimmed) {
-    CIDREL_RETURN_IF_ERROR(stored ? retire_file(segment, pacing)
-                                  : remove_file_gradually(file_system_, get_path(segment), pacing));
+    CIDREL_RETURN_IF_ERROR(stored ? retire_file(segment)
+                                  : remove_file_gradually(file_system_, get_path(segment)));
   }
   return stored ? stored : store_bounds();
 }

@@ -76,9 +76,9 @@ class SegmentCatalog {
                   uint64_t block_bytes);
   // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
   // Returns the `position` at which to call again, unless no orphan remains.
-  Result<std::optional<Position>> remove_orphans(Position position, const IoPacing& pacing);
+  Result<std::optional<Position>> remove_orphans(Position position);
   // Deletes every segment, and resets the bounds.
-  Status clear(const IoPacing& pacing);
+  Status clear();
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_cluster_id() const { return cluster_id_; }
@@ -99,17 +99,17 @@ class SegmentCatalog {
   // Adds a published file, or replaces the one with the same range.
   Status add_segment(const SegmentInfo& segment, bool is_checked = true);
   // Forgets a segment, and deletes its file if that still exists.
-  Status remove_segment(PositionRange range, const IoPacing& pacing);
+  Status remove_segment(PositionRange range);
   // Reads from one segment. An Error other than a shortage marks it as damaged. A position in no
   // segment gives ENOENT.
   Result<HistoryPage> read(const HistoryReadRequest& request);
   // See SegmentReader::read_blocks(). Returns none for a position in no segment.
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes);
-  Status verify_segment(PositionRange range, const IoPacing& pacing);
+  Status verify_segment(PositionRange range);
 
   // Deletes the segments before `first_position`, which is not inside a segment. It keeps up to
   // `max_spare_bytes` of deleted files as spare files.
-  Status trim_before(Position first_position, const IoPacing& pacing, uint64_t max_spare_bytes = 0);
+  Status trim_before(Position first_position, uint64_t max_spare_bytes = 0);
   // See SpareFilePool::take_path().
   std::string take_spare_path(uint64_t expected_bytes) {
     return spare_files_.take_path(expected_bytes);
@@ -120,7 +120,7 @@ class SegmentCatalog {
   std::optional<CatalogEntry> find_last_unchecked();
   Status check_segment(const SegmentInfo& segment);
   Result<SegmentReader> open_segment(const SegmentInfo& segment);
-  Status retire_file(const SegmentInfo& segment, const IoPacing& pacing);
+  Status retire_file(const SegmentInfo& segment);
   // Returns false if `segment` has been replaced or trimmed, which explains the failure.
   bool record_failure(const SegmentInfo& segment, const Error& error);
   void insert_entry(const CatalogEntry& entry);

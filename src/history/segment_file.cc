@@ -61,13 +61,12 @@ SegmentWriter::SegmentWriter(BlockFileWriter output, std::string directory, Posi
       compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}
 
 Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::string& directory,
-                                            Position first_position, const IoPacing& pacing,
-                                            const std::string& reused_path,
+                                            Position first_position, const std::string& reused_path,
                                             std::string_view name_suffix) {
   const std::string path =
       join_path(directory, fmt::format("from-{}{}", first_position, name_suffix));
-  CIDREL_ASSIGN_OR_RETURN(
-      auto output, BlockFileWriter::create(file_system, path, kSegmentFormat, pacing, reused_path));
+  CIDREL_ASSIGN_OR_RETURN(auto output,
+                          BlockFileWriter::create(file_system, path, kSegmentFormat, reused_path));
   SegmentWriter writer(std::move(output), directory, first_position);
   writer.owner_ = read_history_owner(file_system, directory);
   return writer;
@@ -77,12 +76,14 @@ SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_pos
   return {BlockFileWriter::create_in_memory(content, kSegmentFormat), "", first_position};
 }
 
-Result<SegmentWriter> SegmentWriter::create_for_references(
-    FileSystem& file_system, const std::string& directory, Position first_position,
-    const ReferencedLog& log, const IoPacing& pacing, const std::string& reused_path) {
+Result<SegmentWriter> SegmentWriter::create_for_references(FileSystem& file_system,
+                                                           const std::string& directory,
+                                                           Position first_position,
+                                                           const ReferencedLog& log,
+                                                           const std::string& reused_path) {
   CIDREL_ASSIGN_OR_RETURN(auto output,
                           BlockFileWriter::create(file_system, join_path(directory, "references"),
-                                                  kReferenceFormat, pacing, reused_path));
+                                                  kReferenceFormat, reused_path));
   SegmentWriter writer(std::move(output), directory, first_position);
   writer.owner_ = read_history_owner(file_system, directory);
   writer.referenced_log_ = log;
@@ -160,14 +161,13 @@ std::optional<ReferenceResolver> SegmentReader::create_resolver(uint64_t entry_c
   return std::make_optional<ReferenceResolver>(*log_, referenced_log_->last_index, expected_bytes);
 }
 
-Status SegmentReader::verify(const IoPacing& pacing) const {
-  CIDREL_RETURN_IF_ERROR(input_.verify(pacing));
+Status SegmentReader::verify() const {
+  CIDREL_RETURN_IF_ERROR(input_.verify());
   auto resolver = create_resolver(range_.get_count(), UINT64_MAX);
   if (!resolver) return {};
   Position first = range_.first;
   for (const SegmentBlock& block : blocks_) {
     CIDREL_ASSIGN_OR_RETURN(const Bytes entries, read_entries(block, first, resolver));
-    CIDREL_RETURN_IF_ERROR(pacing.pause_after(entries.size()));
     first = block.last_position + 1;
   }
   return {};
@@ -208,7 +208,7 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
         static_cast<uint32_t>(std::min(block->last_position, range.last) - range.first + 1);
     if (count == block->last_position - first + 1) {
       if (!scanner || scanner->get_offset() != block->location.offset) {
-        scanner.emplace(input_, IoPacing{.chunk_bytes = kCopyReadBytes}, block->location.offset);
+        scanner.emplace(input_, kCopyReadBytes, block->location.offset);
       }
       CIDREL_ASSIGN_OR_RETURN(const std::optional<ByteView> frame, scanner->read_next());
       if (!frame)
@@ -254,14 +254,12 @@ Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange r
   // The first read precedes the creation of the file, because a failed one is often repeated.
   Result<HistoryPage> page = read_next_entries(source, range);
   CIDREL_RETURN_IF_ERROR(page);
-  CIDREL_ASSIGN_OR_RETURN(
-      auto writer, SegmentWriter::create(file_system, directory, range.first, options.write_pacing,
-                                         {}, options.name_suffix));
+  CIDREL_ASSIGN_OR_RETURN(auto writer, SegmentWriter::create(file_system, directory, range.first,
+                                                             {}, options.name_suffix));
   for (; page; page = read_next_entries(source, range)) {
     for (const CopiedBlock& block : split_into_blocks(page->entries, options.block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
       range.first = range.first + block.entry_count;
-      CIDREL_RETURN_IF_ERROR(options.read_pacing.pause_after(block.content.size()));
       if (range.get_count() == 0 ||
           writer.get_raw_bytes() >= options.max_raw_bytes.value_or(UINT64_MAX)) {
         return writer.finish(options.name_suffix);

@@ -42,14 +42,15 @@ class SegmentWriter {
  public:
   // `name_suffix` tells concurrent writers with one `first_position` apart.
   static Result<SegmentWriter> create(FileSystem& file_system, const std::string& directory,
-                                      Position first_position, const IoPacing& pacing,
-                                      const std::string& reused_path = {},
+                                      Position first_position, const std::string& reused_path = {},
                                       std::string_view name_suffix = {});
   static SegmentWriter create_in_memory(Bytes& content, Position first_position);
   // append_block() then takes blocks of references.
-  static Result<SegmentWriter> create_for_references(
-      FileSystem& file_system, const std::string& directory, Position first_position,
-      const ReferencedLog& log, const IoPacing& pacing, const std::string& reused_path);
+  static Result<SegmentWriter> create_for_references(FileSystem& file_system,
+                                                     const std::string& directory,
+                                                     Position first_position,
+                                                     const ReferencedLog& log,
+                                                     const std::string& reused_path);
 
   PositionRange get_range() const { return range_; }
   bool takes_references() const { return referenced_log_.has_value(); }
@@ -100,7 +101,7 @@ class SegmentReader {
   // blocks of a full segment stay compressed.
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes) const;
   // Includes the referenced commands.
-  Status verify(const IoPacing& pacing) const;
+  Status verify() const;
 
  private:
   SegmentReader(BlockFileReader input, std::string name, PositionRange range,
@@ -123,8 +124,6 @@ struct SegmentCopyOptions {
   uint64_t block_bytes = 0;
   // If set, the segment may end early: at this uncompressed size, or where the source fails.
   std::optional<uint64_t> max_raw_bytes;
-  IoPacing read_pacing;
-  IoPacing write_pacing;
   std::string_view name_suffix;
 };
 

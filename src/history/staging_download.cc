@@ -12,7 +12,7 @@ StagingDownload::StagingDownload(HistoryStaging& staging, HistoryRepair& repair,
     : staging_(staging), repair_(repair), rate_limiter_(options.backfill_bytes_per_second) {
   for (Stream& stream : streams_) {
     // A state transfer waits for the streams, and the rate limit bounds their CPU time.
-    stream.runner = runner_factory.create_runner("history-fetch", TaskPriority::kLatencySensitive);
+    stream.runner = runner_factory.create_runner("history-fetch", TaskPriority::kCatchUp);
   }
 }
 
@@ -59,9 +59,8 @@ void StagingDownload::start_planning(Position durable_position) {
   stream.is_busy = true;
   submit_with_result(
       *stream.runner,
-      [this, range = attempt_->range, epoch = attempt_->epoch, durable_position,
-       runner = stream.runner.get()] {
-        return staging_.list_missing_ranges(range, epoch, durable_position, *runner);
+      [this, range = attempt_->range, epoch = attempt_->epoch, durable_position] {
+        return staging_.list_missing_ranges(range, epoch, durable_position);
       },
       [&stream, attempt = attempt_](const Result<std::vector<PositionRange>>& ranges) {
         stream.is_busy = false;
@@ -103,7 +102,7 @@ void StagingDownload::start_step(Stream& stream) {
   submit_with_result(
       *stream.runner,
       [this, &stream, range = *stream.range] {
-        return staging_.fetch_blocks(range, stream.writer, *stream.runner);
+        return staging_.fetch_blocks(range, stream.writer);
       },
       [this, &stream](const Result<FetchedBlocks>& fetched) {
         stream.is_busy = false;

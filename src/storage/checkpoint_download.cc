@@ -62,7 +62,7 @@ Status FileDownload::copy_chunk(Result<Bytes> response) {
   const size_t size = chunk.size();
   if (verifier_ && !verifier_->append(chunk)) verifier_.reset();
   // Small writes let the write-ahead log's writes in between.
-  const AlignedBuffer buffer(std::min<size_t>(size, IoPacing().chunk_bytes));
+  const AlignedBuffer buffer(std::min<size_t>(size, kChunkBytes));
   for (size_t offset = 0; offset < size; offset += buffer.get_bytes().size()) {
     const size_t piece_bytes =
         chunk.copy(buffer.get_bytes().data(), buffer.get_bytes().size(), offset);
@@ -96,7 +96,7 @@ Status FileDownload::finish_file() {
   CIDREL_PROBE("transfer.damaged_copy");
   std::ignore =
       call_checkpoint_source(environment_.peers, source_, ReportDamageRequest{target_.digest});
-  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path(), {}));
+  CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path()));
   return make_system_error(EBADMSG, "the copy from replica {} is invalid ({})", source_,
                            digest ? "another checksum" : digest.get_error().message);
 }
@@ -149,7 +149,7 @@ Status remove_staged_files(const DownloadEnvironment& environment,
     const std::string complete_name = name.substr(0, name.find(kPartialSuffix));
     if (kept_paths.contains(join_path(environment.staging_directory, complete_name))) continue;
     CIDREL_RETURN_IF_ERROR(
-        remove_file_gradually(file_system, join_path(environment.staging_directory, name), {}));
+        remove_file_gradually(file_system, join_path(environment.staging_directory, name)));
   }
   return {};
 }

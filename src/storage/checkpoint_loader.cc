@@ -38,8 +38,7 @@ std::vector<std::pair<CheckpointFile, Error>> find_damaged_files(FileSystem& fil
     content_bytes += file.digest.size;
     const auto reader = open_checkpoint_file(file_system, directory, file, {});
     if (reader && content_bytes > max_content_bytes) continue;
-    const Status status =
-        reader ? reader->verify({.chunk_bytes = kBulkChunkBytes}) : reader.get_error();
+    const Status status = reader ? reader->verify(kBulkChunkBytes) : reader.get_error();
     if (!status) damaged_files.emplace_back(file, status.get_error());
   }
   return damaged_files;

@@ -16,7 +16,7 @@ Result<Bytes> read_range(FileSystem& file_system, const std::string& path, uint6
   Bytes content;
   content.reserve(size);
   // Small reads let the write-ahead log's writes in between.
-  for (const size_t piece_bytes = IoPacing().chunk_bytes; content.size() < size;) {
+  for (const size_t piece_bytes = kChunkBytes; content.size() < size;) {
     CIDREL_ASSIGN_OR_RETURN(const Bytes piece,
                             read_file_range(*file, offset + content.size(),
                                             std::min(piece_bytes, size - content.size())));

@@ -171,11 +171,11 @@ Status CheckpointStore::remove_retired_files() {
   IoBacklog backlog(file_system_.get_io_scheduler(), TaskPriority::kMerge);
   while (true) {
     backlog.set_amount(count_retired_bytes(), kMaxRemovalBacklogBytes);
-    CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus({}));
+    CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus());
     const std::string name = take_removable_name();
     if (name.empty()) return {};
     CIDREL_PROBE("storage.retired_file_removed");
-    CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(get_path(name), {}));
+    CIDREL_RETURN_IF_ERROR(spare_files_.recycle_file(get_path(name)));
   }
 }
 

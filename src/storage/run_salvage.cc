@@ -182,7 +182,7 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
   CIDREL_ASSIGN_OR_RETURN(RunWriter writer,
                           RunWriter::create(store.get_file_system(), store.get_directory(),
                                             store.generate_file_name("dedup-salvaged"),
-                                            environment.dedup_options.get_block_bytes(tier), {}));
+                                            environment.dedup_options.get_block_bytes(tier)));
   RunSalvager salvager(environment, history, positions, writer);
   CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager)
                              : rebuild_all_blocks(damaged.digest.size, salvager));

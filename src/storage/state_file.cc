@@ -153,7 +153,7 @@ Result<CheckpointFile> create_state_file(const StateFileTarget& target, uint64_t
   CIDREL_ASSIGN_OR_RETURN(
       BlockFileWriter output,
       BlockFileWriter::create(target.store.get_file_system(), target.store.get_path(name),
-                              kStateFileFormat, {},
+                              kStateFileFormat,
                               target.store.get_spare_files().take_path(expected_bytes)));
   StateFileWriter writer(std::move(output), target.block_bytes);
   CIDREL_RETURN_IF_ERROR(add_mutations(writer));

@@ -20,7 +20,7 @@ Result<StateFileIndex> read_state_file_index(const BlockFileReader& reader) {
     return make_format_error(reader.get_name(), "index");
   }
   StateFileIndex index;
-  for (BlockScanner scanner(reader, {.chunk_bytes = kBulkChunkBytes});;) {
+  for (BlockScanner scanner(reader, kBulkChunkBytes);;) {
     const uint64_t offset = scanner.get_offset();
     CIDREL_ASSIGN_OR_RETURN(std::optional<ByteView> block, scanner.read_next());
     if (!block) return index;
@@ -54,7 +54,7 @@ Result<BlockFileDigest> StateFileWriter::finish() {
 StateFileCursor::StateFileCursor(const BlockFileReader& reader, uint64_t offset, size_t chunk_bytes,
                                  ZSTD_DCtx& decompressor)
     : name_(reader.get_name()),
-      scanner_(reader, {.chunk_bytes = chunk_bytes}, offset),
+      scanner_(reader, chunk_bytes, offset),
       decompressor_(reader.get_version() > 1 ? &decompressor : nullptr) {}
 
 Status StateFileCursor::read_block() {

@@ -40,13 +40,13 @@ void StateFileSet::reset(std::vector<CheckpointFile> files) {
   ++generation_;
 }
 
-void StateFileSet::add_file(CheckpointFile file) {
-  files_.push_back(std::move(file));
-  if (is_merging_)
-    backlog_.set_amount(++waiting_file_count_, options_.merge_fan_in * options_.merge_fan_in);
-}
+void StateFileSet::add_file(CheckpointFile file) { files_.push_back(std::move(file)); }
 
 void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
+  // Merges that keep up leave about this many files.
+  const uint64_t usual_count = 2 * options_.merge_fan_in;
+  backlog_.set_amount(is_merging_ ? std::max(files_.size(), usual_count) - usual_count : 0,
+                      4 * usual_count);
   if (is_merging_ || has_damaged_file_) return;
   const MergePlan plan = plan_merge(files_, options_.merge_fan_in);
   const auto inputs = std::span(files_).subspan(plan.begin, plan.end - plan.begin);
@@ -60,7 +60,6 @@ void StateFileSet::start_due_merge(uint64_t usable_disk_bytes) {
       },
       [this, plan, generation = generation_](const Result<CheckpointFile>& output) {
         is_merging_ = false;
-        backlog_.set_amount(waiting_file_count_ = 0, 1);
         if (generation == generation_) {
           finish_merge(plan, output);
         } else if (output) {

@@ -53,7 +53,6 @@ class StateFileSet {
   bool is_merging_ = false;
   bool has_damaged_file_ = false;
   uint64_t merged_bytes_ = 0;
-  uint64_t waiting_file_count_ = 0;  // Added since the start of the running merge.
   IoBacklog backlog_;
   std::unique_ptr<TaskRunner> runner_;
 };

@@ -8,6 +8,10 @@
 namespace cidrel {
 namespace {
 
+// With small writes, the creation of segments would bound the rate of a catch-up.
+constexpr size_t kUrgentWriteBytes = 2 << 20;
+// About one flush. The scheduler never delays the log, because flushes stop without segments.
+constexpr Duration kChunkPause = 300us;
 constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr uint64_t kMaxSegmentCount = uint64_t{1} << 20;
 constexpr uint64_t kMaxBlockNumber = uint64_t{1} << 47;
@@ -114,7 +118,7 @@ Status SegmentStore::set_tail_token(uint64_t token) {
   return store_manifest(manifest);
 }
 
-Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes,
+Status SegmentStore::add_segment(TaskRunner* pausing_runner, uint64_t min_free_bytes,
                                  std::span<const ByteView> content) {
   CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, get_available_bytes());
   if (available_bytes < get_segment_bytes() + min_free_bytes) {
@@ -125,10 +129,16 @@ Status SegmentStore::add_segment(const IoPacing& pacing, uint64_t min_free_bytes
   WalManifest manifest = manifest_;
   CIDREL_ASSIGN_OR_RETURN(
       auto writer,
-      SequentialFileWriter::create(file_system_, get_segment_path(manifest.end_segment++), pacing));
+      SequentialFileWriter::create(file_system_, get_segment_path(manifest.end_segment++), {},
+                                   pausing_runner != nullptr
+                                       ? kChunkBytes
+                                       : std::min(kUrgentWriteBytes, get_segment_bytes())));
   for (const ByteView blocks : content) CIDREL_RETURN_IF_ERROR(writer->append(blocks));
   while (writer->get_size() < get_segment_bytes()) {
     CIDREL_RETURN_IF_ERROR(writer->append(get_empty_block()));
+    if (pausing_runner != nullptr && writer->get_size() % kChunkBytes == 0) {
+      pausing_runner->pause_for(kChunkPause);
+    }
   }
   CIDREL_RETURN_IF_ERROR(writer->finish());
   return store_manifest(manifest);

@@ -36,7 +36,8 @@ class SegmentStore {
   Status set_tail_token(uint64_t token);
   // Creates the next segment, from `content` and then empty blocks. Fails with ENOSPC unless that
   // leaves `min_free_bytes`.
-  Status add_segment(const IoPacing& pacing, uint64_t min_free_bytes = 0,
+  // With `pausing_runner`, the caller's, it leaves room for flushes between its writes.
+  Status add_segment(TaskRunner* pausing_runner, uint64_t min_free_bytes = 0,
                      std::span<const ByteView> content = {});
   Result<uint64_t> get_available_bytes() const;
   // Unlists the segments before `first_segment`, which are sealed from then on.

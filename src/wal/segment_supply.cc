@@ -13,8 +13,6 @@ constexpr uint64_t kMaxSpareSegments = 16;
 constexpr uint64_t kMinRingSegments = 4;
 // One checkpoint releases up to 32 segments, which the log needs again before the next.
 constexpr uint64_t kMaxRecycledSegments = 48;
-// With small writes, the creation of segments would bound the rate of a catch-up.
-constexpr size_t kUrgentWriteBytes = 2 << 20;
 constexpr Duration kRetryDelay = 100ms;
 // The free space, which bounds the segments kept for peers, is checked this often.
 constexpr Duration kTrimInterval = 250ms;
@@ -165,10 +163,8 @@ void SegmentSupply::create_segment(std::vector<ByteView> content) {
 }
 
 Status SegmentSupply::add_segment(TaskRunner& runner, bool is_paced, bool is_spare) {
-  Status added = store_.add_segment(
-      is_paced ? IoPacing{.runner = &runner}
-               : IoPacing{.chunk_bytes = std::min(kUrgentWriteBytes, store_.get_segment_bytes())},
-      is_spare ? limits_.min_free_bytes : 0, content_);
+  Status added = store_.add_segment(is_paced ? &runner : nullptr,
+                                    is_spare ? limits_.min_free_bytes : 0, content_);
   const bool was_out_of_space =
       std::exchange(is_out_of_space_, !added && is_resource_exhaustion(added.get_error()));
   if (!is_out_of_space_) return added;

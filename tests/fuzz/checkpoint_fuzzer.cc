@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   CIDREL_ASSERT(file_system.create_directories("/checkpoint").is_ok());
   CheckpointStore store(file_system, "/checkpoint", 1);
   const BlockFormat format{kStateFileFormat.kind, static_cast<uint32_t>(1 + size % 2)};
-  auto writer = *BlockFileWriter::create(file_system, store.get_path("input"), format, {});
+  auto writer = *BlockFileWriter::create(file_system, store.get_path("input"), format);
   CIDREL_ASSERT(writer.append_block(input).is_ok());
   const CheckpointFile file{"input", *writer.finish(input)};
   const Manifest manifest{.state_files = {file, file}};

@@ -29,7 +29,7 @@ void load_run(ByteReader& input) {
   input.read(tier, record_count);
   IndexModel model(1);
   DedupFile file{"run"};
-  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), kRunFormat, {});
+  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), kRunFormat);
   RunSummary summary{tier, record_count, Position{1}, Position{1}};
   uint8_t flags = 0;
   for (ByteView payload; input.read(flags, payload);) {

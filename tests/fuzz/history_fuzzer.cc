@@ -18,7 +18,7 @@ void read_segment(Bytes content, PositionRange range) {
   const auto reader =
       SegmentReader::open(std::make_shared<MemoryFile>(std::move(content)), "", range);
   if (!reader) return;
-  std::ignore = reader->verify({});
+  std::ignore = reader->verify();
   check_page(reader->read({range.first}));
   check_page(reader->read({range.last}));
 }
@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   simulation::Scheduler scheduler;
   simulation::SimulatedFileSystem disk(scheduler);
-  auto writer = *BlockFileWriter::create(disk, "/file", {"history", 1}, {.chunk_bytes = 4096});
+  auto writer = *BlockFileWriter::create(disk, "/file", {"history", 1});
   ByteReader reader(input);
   ByteView index;
   reader.read(index);

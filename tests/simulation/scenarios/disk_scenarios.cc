@@ -179,11 +179,22 @@ TEST_P(Scenario, S13_ReplicaRejoinsAfterItsDiskWasFullThroughTwoCheckpoints) {
   const auto get_checkpoint_index = [](const ReplicaHost& host) {
     return host.get_node()->get_application().get_checkpoint().point.index;
   };
-  workload_->require_progress(500);
+  // The replica frees files of its own, and another writer takes that space at once.
+  const auto wait_with_full_disk = [&](std::string_view goal,
+                                       const std::function<bool()>& condition) {
+    wait_until(goal, [&] {
+      replica.limit_free_space(0);
+      return condition();
+    });
+  };
+  const uint64_t target_count = workload_->get_acknowledged_count() + 500;
+  wait_with_full_disk("500 commits",
+                      [&] { return workload_->get_acknowledged_count() >= target_count; });
   const LogIndex stuck_index = get_checkpoint_index(replica);
   for (int count = 0; count < 2; ++count) {
     const LogIndex index = get_checkpoint_index(get_replica(0));
-    wait_until("a checkpoint", [&] { return get_checkpoint_index(get_replica(0)) > index; });
+    wait_with_full_disk("a checkpoint",
+                        [&] { return get_checkpoint_index(get_replica(0)) > index; });
   }
   ASSERT_EQ(get_checkpoint_index(replica), stuck_index);
 

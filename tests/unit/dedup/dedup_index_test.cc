@@ -418,7 +418,7 @@ TEST(DedupIndexTest, FailedSyncIsFatal) {
 TEST(DedupIndexTest, UnknownRunVersionIsFatal) {
   IndexModel model(1);
   DedupFile file{"future"};
-  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), {"dedup", 99}, {});
+  auto writer = BlockFileWriter::create(model.disk, IndexModel::get_path(file), {"dedup", 99});
   file.digest = *writer->finish({});
   model.index->reset({file});
   ASSERT_TRUE(model.wait_until_idle());

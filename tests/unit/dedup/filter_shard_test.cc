@@ -41,7 +41,7 @@ class FilterShardTest : public testing::Test {
     for (DedupKey& key : keys) key.low = scheduler_.get_random().draw_bits() >> zero_bits;
     std::ranges::sort(keys);
     ASSERT_TRUE(disk_.create_directories("/index"));
-    auto writer = RunWriter::create(disk_, "/index", std::to_string(runs_.size()), 8192, {});
+    auto writer = RunWriter::create(disk_, "/index", std::to_string(runs_.size()), 8192);
     for (const DedupKey& key : keys) ASSERT_TRUE(writer->append({key, {Position{1}}}));
     runs_.push_back({runs_.size(), *writer->finish(0)});
     std::optional<ReadFailure> failure;

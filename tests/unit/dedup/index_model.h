@@ -154,7 +154,7 @@ class IndexModel {
   void remove_obsolete_files() {
     for (const DedupFile& file : index->take_obsolete_files()) obsolete_files_.push_back(file);
     std::erase_if(obsolete_files_, [this](const DedupFile& file) {
-      return !is_checkpointed(file) && remove_file_gradually(disk, get_path(file), {}).is_ok();
+      return !is_checkpointed(file) && remove_file_gradually(disk, get_path(file)).is_ok();
     });
   }
 

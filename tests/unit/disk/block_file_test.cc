@@ -13,13 +13,12 @@ namespace {
 using testing::HasSubstr;
 
 constexpr BlockFormat kFormat{"test", 3};
-constexpr IoPacing kSmallChunks{.chunk_bytes = kIoAlignment};
+constexpr size_t kSmallChunks = kIoAlignment;
 
 class BlockFileTest : public testing::Test {
  protected:
   Result<BlockFileDigest> write_file(const std::vector<Bytes>& payloads) {
-    CIDREL_ASSIGN_OR_RETURN(auto writer,
-                            BlockFileWriter::create(disk_, "/file", kFormat, kSmallChunks));
+    CIDREL_ASSIGN_OR_RETURN(auto writer, BlockFileWriter::create(disk_, "/file", kFormat));
     locations_.clear();
     for (const Bytes& payload : payloads) {
       CIDREL_ASSIGN_OR_RETURN(locations_.emplace_back(), writer.append_block(payload));

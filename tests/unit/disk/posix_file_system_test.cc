@@ -56,8 +56,8 @@ TEST_P(PosixFileSystemTest, FileWithAnotherLinkIsNotRecycled) {
   std::filesystem::create_symlink(get_path("target"), get_path("symbolic"));
   SpareFilePool pool(*file_system_, directory_.get_path());
   pool.set_capacity(100);
-  ASSERT_TRUE(pool.recycle_file(get_path("hard"), {}));
-  ASSERT_TRUE(pool.recycle_file(get_path("symbolic"), {}));
+  ASSERT_TRUE(pool.recycle_file(get_path("hard")));
+  ASSERT_TRUE(pool.recycle_file(get_path("symbolic")));
   EXPECT_THAT(*file_system_->list_directory(directory_.get_path()), ElementsAre("target"));
   EXPECT_EQ(*read_whole_file(*file_system_, get_path("target")), "x");
 }
@@ -77,10 +77,10 @@ TEST(DiskQuotaTest, LowestLimitBoundsTheSpace) {
 TEST_P(PosixFileSystemTest, GradualRemovalShortensOpenFile) {
   const auto file = *file_system_->open_file(get_path("f"), OpenMode::kCreate, Caching::kBuffered);
   ASSERT_TRUE(file->resize(uint64_t{100} << 20));
-  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("f"), {}));
+  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("f")));
   EXPECT_LE(*file->get_size(), uint64_t{16} << 20);
   EXPECT_THAT(*file_system_->list_directory(directory_.get_path()), testing::IsEmpty());
-  EXPECT_TRUE(remove_file_gradually(*file_system_, get_path("f"), {}));
+  EXPECT_TRUE(remove_file_gradually(*file_system_, get_path("f")));
 }
 
 TEST_P(PosixFileSystemTest, GradualRemovalLeavesLinkedContentIntact) {
@@ -89,8 +89,8 @@ TEST_P(PosixFileSystemTest, GradualRemovalLeavesLinkedContentIntact) {
   std::filesystem::resize_file(get_path("f"), kSize);
   std::filesystem::create_hard_link(get_path("f"), get_path("copy"));
   std::filesystem::create_symlink(get_path("copy"), get_path("symlink"));
-  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("f"), {}));
-  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("symlink"), {}));
+  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("f")));
+  ASSERT_TRUE(remove_file_gradually(*file_system_, get_path("symlink")));
   EXPECT_THAT(*file_system_->list_directory(directory_.get_path()), ElementsAre("copy"));
   EXPECT_EQ(std::filesystem::file_size(get_path("copy")), kSize);
 }

@@ -19,7 +19,7 @@ class SpareFilePoolTest : public testing::Test {
 
   void recycle_new_file(size_t size) {
     ASSERT_TRUE(replace_file_atomically(disk_, "/files/old", Bytes(size, 'x')));
-    ASSERT_TRUE(pool_.recycle_file("/files/old", {}));
+    ASSERT_TRUE(pool_.recycle_file("/files/old"));
   }
 
   simulation::Scheduler scheduler_;
@@ -37,12 +37,12 @@ TEST_F(SpareFilePoolTest, ReturnsTheLargestFileThatNeedsLittleTruncation) {
 
 TEST_F(SpareFilePoolTest, RemovesTheOldestFilesBeyondTheCapacity) {
   for (const size_t size : {5000, 6000, 10'001}) recycle_new_file(size);
-  ASSERT_TRUE(pool_.remove_surplus({}));
+  ASSERT_TRUE(pool_.remove_surplus());
   EXPECT_EQ(disk_.get_used_bytes(), 6000);
   EXPECT_FALSE(pool_.has_surplus());
   pool_.set_capacity(0);
   EXPECT_TRUE(pool_.has_surplus());
-  ASSERT_TRUE(pool_.remove_surplus({}));
+  ASSERT_TRUE(pool_.remove_surplus());
   EXPECT_THAT(disk_.list_files(), IsEmpty());
 }
 
@@ -59,7 +59,7 @@ TEST_F(SpareFilePoolTest, AdoptsOnlySpareFilesAndNeverReusesTheirNames) {
 
 TEST_F(SpareFilePoolTest, BoundsTheFileCount) {
   for (size_t count = 0; count <= SpareFilePool::kMaxFileCount; ++count) recycle_new_file(1);
-  ASSERT_TRUE(pool_.remove_surplus({}));
+  ASSERT_TRUE(pool_.remove_surplus());
   EXPECT_EQ(disk_.list_files().size(), SpareFilePool::kMaxFileCount);
 }
 

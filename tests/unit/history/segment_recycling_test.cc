@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/task_context.h"
 #include "disk/posix_file_system.h"
 #include "history/segment_catalog.h"
 #include "support/temporary_directory.h"
@@ -28,7 +29,7 @@ class SegmentRecyclingTest : public testing::Test {
   PositionRange write_segment(uint64_t first, int block_count, ByteView command,
                               const std::string& reused_path = {}) {
     auto writer =
-        *SegmentWriter::create(*file_system, catalog.get_directory(), {first}, {}, reused_path);
+        *SegmentWriter::create(*file_system, catalog.get_directory(), {first}, reused_path);
     for (int count = 0; count < block_count; ++count) {
       EXPECT_TRUE(writer.append_block(encode_values(HistoryEntry{.command = command}), 1));
     }
@@ -44,12 +45,12 @@ class SegmentRecyclingTest : public testing::Test {
 
 TEST_F(SegmentRecyclingTest, AShorterSegmentOverwritesTheTrimmedFile) {
   write_segment(1, 1000, "old");
-  ASSERT_TRUE(catalog.trim_before({1001}, {}, kMaxSpareBytes));
+  ASSERT_TRUE(catalog.trim_before({1001}, kMaxSpareBytes));
   const std::string spare_path = catalog.take_spare_path(kMaxSpareBytes);
   ASSERT_TRUE(std::filesystem::exists(spare_path));
   const PositionRange range = write_segment(1001, 2, "new", spare_path);
   EXPECT_FALSE(std::filesystem::exists(spare_path));
-  EXPECT_TRUE(catalog.verify_segment(range, {}));
+  EXPECT_TRUE(catalog.verify_segment(range));
   const Bytes entry = encode_values(HistoryEntry{.command = "new"});
   EXPECT_EQ(catalog.read({range.first})->entries, entry + entry);
 }
@@ -59,7 +60,7 @@ TEST_F(SegmentRecyclingTest, FullAndPartialSegmentsEachGetAFileOfTheirSize) {
       std::filesystem::file_size(catalog.get_path(write_segment(1, 1000, "old")));
   const uint64_t partial_bytes =
       std::filesystem::file_size(catalog.get_path(write_segment(1001, 300, "old")));
-  ASSERT_TRUE(catalog.trim_before({1301}, {}, kMaxSpareBytes));
+  ASSERT_TRUE(catalog.trim_before({1301}, kMaxSpareBytes));
   for (const uint64_t file_bytes : {partial_bytes, full_bytes}) {
     EXPECT_EQ(std::filesystem::file_size(catalog.take_spare_path(file_bytes)), file_bytes);
   }
@@ -68,7 +69,7 @@ TEST_F(SegmentRecyclingTest, FullAndPartialSegmentsEachGetAFileOfTheirSize) {
 TEST_F(SegmentRecyclingTest, AFileWithAHardLinkIsNotReused) {
   const std::string path = catalog.get_path(write_segment(1, 10, "old"));
   std::filesystem::create_hard_link(path, path + ".link");
-  ASSERT_TRUE(catalog.trim_before({11}, {}, kMaxSpareBytes));
+  ASSERT_TRUE(catalog.trim_before({11}, kMaxSpareBytes));
   EXPECT_EQ(catalog.take_spare_path(kMaxSpareBytes), "");
   EXPECT_TRUE(verify_block_file(*file_system, path + ".link"));
 }
@@ -76,8 +77,9 @@ TEST_F(SegmentRecyclingTest, AFileWithAHardLinkIsNotReused) {
 TEST_F(SegmentRecyclingTest, AFileWithAReaderIsNotReused) {
   const PositionRange range = write_segment(1, 10, "old");
   InterruptingRunner runner;
-  runner.interruption = [&] { EXPECT_TRUE(catalog.trim_before({11}, {}, kMaxSpareBytes)); };
-  EXPECT_TRUE(catalog.verify_segment(range, {&runner}));
+  runner.interruption = [&] { EXPECT_TRUE(catalog.trim_before({11}, kMaxSpareBytes)); };
+  const TaskContext context(runner, TaskPriority::kScrub);
+  EXPECT_TRUE(catalog.verify_segment(range));
   EXPECT_EQ(catalog.get_summary().segment_count, 0);
   EXPECT_EQ(catalog.take_spare_path(kMaxSpareBytes), "");
 }

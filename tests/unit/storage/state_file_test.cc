@@ -69,7 +69,7 @@ TEST(StateFileTest, LoadInPartsJoinsFilesOfBothVersionsIntoAUsableTable) {
     }
     return buffer;
   };
-  auto old_writer = *BlockFileWriter::create(file_system, "/old", {"state", 1}, {});
+  auto old_writer = *BlockFileWriter::create(file_system, "/old", {"state", 1});
   ASSERT_TRUE(mutate_keys(2, "old").visit_newest([&](Mutation mutation) -> Status {
     CIDREL_RETURN_IF_ERROR(old_writer.append_block(mutation.get_encoding()));
     return {};
