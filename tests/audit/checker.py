@@ -95,7 +95,7 @@ class Checker:
         expiry = position + self._record.dedup_retention
         if self._ledger.holds.get_value(request_id, position) is None:
             return expiry
-        return max(expiry, self._ledger.holds.find_next_change(request_id, position) or never)
+        return max(expiry, self._ledger.holds.find_next_reset(request_id, position) or never)
 
     def _check_duplicates(self) -> None:
         for request_id, positions in self._positions_by_id.items():

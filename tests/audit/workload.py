@@ -4,7 +4,7 @@ import random
 from typing import Any
 
 from .connection import Command, make_command
-from .model import CANCEL, MAX_AMOUNT
+from .model import CANCEL, MAX_AMOUNT, MAX_OPERATION_COUNT, TRANSACTION, ParsedWrite
 
 ACCOUNT_SUFFIXES = (b"a", b"A", b"b", b"c", b"\x00\r\n\xff", b"x" * 100, b"large-0", b"large-1")
 INVALID_AMOUNTS = (b"12.50", b"1e3", b"+5", b"-5", b"0", b"000", b"", b" 5", b"%d" % 2**63)
@@ -47,25 +47,48 @@ class Workload:
             return self._random.randbytes(self._random.choice((65536, 20000)))
         return self._random.randbytes(self._random.choice((0, 1, 8, 30, 150, 150, 1500)))
 
-    def draw_write(self, request_id: bytes | None = None) -> Command:
-        request_id = request_id or self._make_request_id(self._client_index, len(self.writes))
+    def _draw_operation(self, hold_id: bytes | None = None) -> tuple[Any, ...]:
+        """Returns an operation of a transaction. Without `hold_id`, it draws one if it needs it."""
         account, other_account = self._random.sample(self.accounts, 2)
         amount = self._draw_amount(account)
         templates: list[tuple[Any, ...]] = [
-            ("LOG.APPEND", self._draw_payload()),
-            ("LEDGER.CREDIT", account, amount),
-            ("LEDGER.DEBIT", account, amount),
-            ("LEDGER.TRANSFER", account, other_account, amount),
-            ("LEDGER.HOLD", account, amount),
-            ("LEDGER.CAPTURE", amount),
-            ("LEDGER.CAPTURE", amount, "TO", other_account),
-            ("LEDGER.RELEASE",),
+            ("CREDIT", account, amount),
+            ("DEBIT", account, amount),
+            ("TRANSFER", account, other_account, amount),
+            ("ADJUSTHOLD", amount),
+            ("CAPTURE", amount),
+            ("CAPTURE", amount, "KEEP"),
+            ("CAPTURE", amount, "TO", other_account),
+            ("CAPTURE", amount, "TO", other_account, "KEEP"),
+            ("RELEASE",),
         ]
-        name, *arguments = self._random.choices(templates, (2, 3, 3, 3, 3, 1, 2, 2))[0]
-        if name in ("LEDGER.CAPTURE", "LEDGER.RELEASE"):
-            arguments.insert(0, self._draw_hold_id())
-        elif name == "LEDGER.HOLD":
+        name, *arguments = self._random.choices(templates, (6, 6, 6, 3, 1, 1, 2, 2, 3))[0]
+        if name in ("ADJUSTHOLD", "CAPTURE", "RELEASE"):
+            arguments.insert(0, hold_id or self._draw_hold_id())
+        return name, *arguments
+
+    def _draw_transaction_arguments(self) -> list[Any]:
+        operation_count, = self._random.choices((1, 2, 3, 5, MAX_OPERATION_COUNT), (3, 9, 6, 3, 1))
+        # Operations on one hold depend on each other's uncommitted changes.
+        hold_id = self._draw_hold_id()
+        return [word for index in range(operation_count)
+                for word in self._draw_operation(None if index == 2 else hold_id)]
+
+    def draw_write(self, request_id: bytes | None = None) -> Command:
+        request_id = request_id or self._make_request_id(self._client_index, len(self.writes))
+        kind = self._random.randrange(10)
+        arguments: list[Any]
+        if kind < 1:
+            name, arguments = "LOG.APPEND", [self._draw_payload()]
+        elif kind < 3:
+            account = self._random.choice(self.accounts)
+            name, arguments = "LEDGER.HOLD", [account, self._draw_amount(account)]
             self._hold_ids.append(request_id)
+        elif kind < 5:
+            name, arguments = TRANSACTION.decode(), self._draw_transaction_arguments()
+        else:
+            operation_name, *arguments = self._draw_operation()
+            name = f"LEDGER.{operation_name}"
         if name != "LOG.APPEND" and self._random.random() < 0.3:
             arguments += ["MEMO", self._draw_payload()]
         self.writes.append(make_command(name, request_id, *arguments))
@@ -76,14 +99,16 @@ class Workload:
         return self.writes[-self._random.randint(1, min(distance, len(self.writes)))]
 
     def draw_equivalent_write(self, command: Command) -> Command:
-        """Changes only the case of the name and keywords, and the leading zeros of the amount."""
+        """Changes only the case of the name and keywords, and the leading zeros of amounts."""
         if self._random.random() < 0.5:
             return command
-        words = [command[0].lower(), *command[1:]]
-        amount_index = 4 if command[0] == b"LEDGER.TRANSFER" else 3
-        if command[0] not in (b"LOG.APPEND", b"LEDGER.RELEASE", CANCEL):
-            words[amount_index] = b"0" * self._random.randint(1, 30) + words[amount_index]
-        return tuple(word.title() if word in (b"TO", b"MEMO") else word for word in words)
+        words = list(command)
+        for index, kind in enumerate(ParsedWrite(command).kinds):
+            if kind == "k":
+                words[index] = self._random.choice((bytes.lower, bytes.title))(words[index])
+            elif kind == "n":
+                words[index] = b"0" * self._random.randint(1, 30) + words[index]
+        return tuple(words)
 
     def draw_conflicting_write(self, command: Command) -> Command:
         if command[0] == b"LOG.APPEND" or self._random.random() < 0.5:
