@@ -61,7 +61,8 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
   CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, archive->choose_log(id));
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
   return bound_source(
-      [archive, reader = std::make_shared<ArchiveReader>(*archive, [log] { return log; }),
+      [archive,
+       reader = std::make_shared<ArchiveReader>(*archive, [log] { return std::optional(log); }),
        last_position](const HistoryReadRequest& request) {
         for (int retry_count = 0;; ++retry_count) {
           Result<HistoryPage> page = reader->read(request, last_position);
