@@ -29,8 +29,8 @@ rare, and carry the values themselves. The same exchange tells a replica the nam
 `status`, `reload` and `key` find proxies that a file lacks. They call the source address of its datagrams, because
 the configured one may be a name that several hosts share.
 
-Replicas of release 0.1.0 answer no message of another version, so a newer proxy would see only silence. It sends
-silent replicas a `Probe` of version 4, whose reply reveals the version.
+Replicas of release 0.1.0 answer no message of another version, so a newer proxy would see only silence. At first it sent
+silent replicas a `Probe` of version 4, whose reply revealed the version. The [proxy key](least-privilege.md) ended that.
 
 Both directions were tried with the binary of 0.1.0. With the comparison disabled, scenarios S20 and S21 fail, and
 so do 2 of 100 random seeds.

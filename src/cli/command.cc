@@ -68,6 +68,11 @@ CommandOption& CommandOption::require() {
   return *this;
 }
 
+CommandOption& CommandOption::bind_environment_variable(const std::string& name) {
+  option_->envname(name);
+  return *this;
+}
+
 CommandOption& CommandOption::restrict_to_range(double minimum, double maximum) {
   const std::string range = fmt::format("{} to {}", minimum, maximum);
   const auto check_range = [=, name = option_->get_name()](const std::string& text) {

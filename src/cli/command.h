@@ -40,6 +40,8 @@ class CommandOption {
   explicit CommandOption(CLI::Option* option) : option_(option) {}
 
   CommandOption& require();
+  // The variable `name` supplies the value if the command line lacks the option.
+  CommandOption& bind_environment_variable(const std::string& name);
   CommandOption& restrict_to_range(double minimum, double maximum);
   CommandOption& restrict_to_choices(const std::vector<std::string>& choices);
 

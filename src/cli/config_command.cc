@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "config/config.h"
+#include "config/port_conflicts.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
 #include "history/object_store.h"
@@ -13,10 +14,13 @@ namespace {
 Status check_node_settings(const Config& config, const std::string& name) {
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
   if (config.find_replica_index(name)) {
+    CIDREL_RETURN_IF_ERROR(load_key_ring(config));
+    CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
     const auto file_system = create_posix_file_system();
     CIDREL_RETURN_IF_ERROR(create_object_store(*file_system, config.history.archive, name));
     return {};
   }
+  CIDREL_RETURN_IF_ERROR(load_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node.client_address));
   CIDREL_RETURN_IF_ERROR(check_client_security(config, address));
   CIDREL_RETURN_IF_ERROR(load_tls_context(config.proxy));
@@ -25,9 +29,13 @@ Status check_node_settings(const Config& config, const std::string& name) {
 
 Status check_config(const std::string& path, const std::optional<std::string>& name) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
-  CIDREL_RETURN_IF_ERROR(load_key_ring(config));
-  CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
-  if (name) CIDREL_RETURN_IF_ERROR(check_node_settings(config, *name));
+  CIDREL_RETURN_IF_ERROR(check_port_conflicts(config));
+  if (name) {
+    CIDREL_RETURN_IF_ERROR(check_node_settings(config, *name));
+  } else {
+    CIDREL_RETURN_IF_ERROR(check_proxy_key_ring(config));
+    CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
+  }
   fmt::print("valid: {} replicas, {} proxies, {} users\n", config.replicas.size(),
              config.proxies.size(), config.users.size());
   if (!name) fmt::print("not checked without --name NODE: passwords, TLS and the archive\n");
@@ -43,8 +51,9 @@ void register_config_command(CliCommand& root, const CliContext&) {
   CliCommand check = config.add_subcommand("check", "Validate the file and its secrets");
   check.add_config_option(*path);
   auto name = std::make_shared<std::optional<std::string>>();
-  check.add_option("--name", name.get(),
-                   "Also check this proxy's passwords and TLS, or this replica's archive");
+  check.add_option(
+      "--name", name.get(),
+      "Check this proxy's keys, passwords and TLS, or this replica's keys and archive");
   check.set_action([path, name] { return check_config(*path, *name); });
 
   CliCommand show = config.add_subcommand("show", "Print the file as it was understood");

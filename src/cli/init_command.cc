@@ -62,11 +62,13 @@ Status initialize_cluster(InitArguments arguments) {
   warn_of_majority(layout.replicas, "zone", &NodePlacement::zone);
   warn_of_majority(layout.replicas, "host", &NodePlacement::host);
   fmt::print(
-      "Wrote {}\n      {}\n      {}\n"
+      "Wrote {}\n      {}\n      {}\n      {}\n"
       "1. For proxies beyond loopback, add [[users]] and the TLS files of [proxy].\n"
-      "2. Copy the files to every host, and keep a copy of the request ID key with the backups.\n"
+      "2. Copy the files to each replica, but only the first two to each proxy. Keep a copy of "
+      "the\n"
+      "   request ID key with the backups.\n"
       "3. Run `cidrel format` once for each replica, then start the nodes.\n",
-      config.path, config.key_ring_file, config.request_id_key_file);
+      config.path, config.proxy_key_ring_file, config.key_ring_file, config.request_id_key_file);
   return {};
 }
 
@@ -78,7 +80,8 @@ void register_init_command(CliCommand& root, const CliContext&) {
   command.add_option("--dir", &arguments->layout.directory, "Output directory").require();
   command.add_option("--replica", &arguments->replicas, "HOST,ZONE; once for each replica")
       .require();
-  command.add_option("--proxy", &arguments->proxies, "HOST,ZONE; once for each proxy").require();
+  command.add_option("--proxy", &arguments->proxies,
+                     "HOST,ZONE; once for each proxy with a fixed host");
   command.add_option("--data-root", &arguments->layout.data_root,
                      "Parent of the data directory on each replica's host");
   command.add_option("--base-port", &arguments->layout.base_port,

@@ -1,5 +1,5 @@
 // Rotation of the key between nodes: add, activate, retire. Each step edits the local key ring
-// file, which the operator then distributes and reloads. A step is refused until every node has
+// files, which the operator then distributes and reloads. A step is refused until every node has
 // loaded the previous one, so no two nodes ever lack a common key.
 
 #include <algorithm>
@@ -70,7 +70,9 @@ Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
     if (!has_fingerprint(loaded, planned.front()) || !has_fingerprint(planned, loaded.front())) {
       return make_error(
           "{} sends with key {} and accepts {}; copy {} to its host and run `cidrel reload` first",
-          name, loaded.front(), fmt::join(loaded, ", "), file.config.key_ring_file);
+          name, loaded.front(), fmt::join(loaded, ", "),
+          node.data_directory.empty() ? file.config.proxy_key_ring_file
+                                      : file.config.key_ring_file);
     }
   }
   return save_key_ring(file.config, file.keys);
@@ -86,6 +88,12 @@ Status list_keys(KeyFile& file, const KeyArguments&) {
   add_row("(file)", file.list_fingerprints());
   for (const auto& [node, status] : nodes) add_row(node.name, get_node_fingerprints(status));
   fmt::print("{}", format_text_table(table));
+  return {};
+}
+
+Status derive_proxy_keys(KeyFile& file, const KeyArguments&) {
+  CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(file.config));
+  fmt::print("{}\n", file.config.proxy_key_ring_file);
   return {};
 }
 
@@ -133,6 +141,7 @@ void register_key_command(CliCommand& root, const CliContext&) {
     return command;
   };
   add_subcommand("list", "Show the keys of the file and of each node", list_keys);
+  add_subcommand("derive", "Write the proxies' key file, and print its path", derive_proxy_keys);
   add_subcommand("add", "Add a random key to the file, and print its fingerprint", add_key);
   for (CliCommand command :
        {add_subcommand("activate", "Make a key the sending key in the file", activate_key),

@@ -160,6 +160,7 @@ Error describe_failed_start(const Config& config, const std::vector<nlohmann::js
 }
 
 Status start_nodes_until_serving(const Config& config) {
+  CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   NodeLauncher launcher(config);
   const std::vector<NodeConfig> nodes = config.list_nodes();
@@ -212,6 +213,7 @@ Result<Config> start_local_cluster(const LocalClusterOptions& options) {
 Status start_local_node(const std::string& directory, const std::string& name) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(get_config_path(directory)));
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
+  CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   NodeLauncher launcher(config);
   const MonotonicTime deadline = read_monotonic_time() + kNodeResponseTimeout;

@@ -60,10 +60,18 @@ Status check_reload(const Config& config, const std::vector<std::string>& key_fi
                     fmt::join(differences, "; "), node.address);
 }
 
+// A proxy's systemd unit reloads it from its own host, which lacks the cluster key.
+KeyScope get_required_scope(const Config& config, const std::vector<std::string>& names) {
+  const auto is_proxy = [&](const std::string& name) { return config.find_proxy(name).is_ok(); };
+  return !names.empty() && std::ranges::all_of(names, is_proxy) ? KeyScope::kProxy
+                                                                : KeyScope::kCluster;
+}
+
 Status reload_nodes(const ReloadArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
-  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
-  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  const KeyScope scope = get_required_scope(config, arguments.node_names);
+  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config, scope));
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config, scope));
   CIDREL_ASSIGN_OR_RETURN(const auto nodes, select_nodes(*client, config, arguments.node_names));
   const auto results = client->call_all(nodes, "reload", nlohmann::json::object(), kReloadTimeout);
   const bool is_for_all_nodes = arguments.node_names.empty();

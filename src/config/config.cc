@@ -34,12 +34,15 @@ void Config::visit_options(OptionVisitor& visitor) {
                      durability, {"disk", "memory"});
   visitor.visit_boolean({"enable_faults", "Lets `cidrel fault` inject faults. For tests only."},
                         enable_faults);
-  visitor.visit_string({"secrets.key_ring_file",
-                        "Keys that protect traffic between nodes and administrative calls. Mode "
-                        "0600. `cidrel key` rotates them."},
-                       key_ring_file);
+  visitor.visit_string(
+      {"secrets.key_ring_file", "Keys of replicas and administrators. `cidrel key` rotates them."},
+      key_ring_file);
+  visitor.visit_string({"secrets.proxy_key_ring_file",
+                        "Keys of proxies, which can only submit commands and read the log. `cidrel "
+                        "key` derives them."},
+                       proxy_key_ring_file);
   visitor.visit_string({"secrets.request_id_key_file",
-                        "Key under which request IDs are hashed. Mode 0600. It never changes, and "
+                        "Key under which request IDs are hashed. It never changes, and "
                         "a restore needs it."},
                        request_id_key_file);
   protocol.visit_options(visitor);
@@ -72,7 +75,7 @@ void UserConfig::visit_options(OptionVisitor& visitor) {
   visitor.visit_string({"password_hash", "Required. The output of `cidrel hash-password`."},
                        password_hash);
   visitor.visit_enum({"role", "Each role includes the ones before it."}, role,
-                     {"read", "write", "admin"});
+                     {kRoleNames.begin(), kRoleNames.end()});
 }
 
 Result<ReplicaIndex> Config::find_replica_index(std::string_view name) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -34,7 +35,8 @@ struct NodeConfig {
 };
 
 // Each role includes the ones before it.
-enum class UserRole : uint8_t { kRead, kWrite, kAdmin };
+enum class UserRole : uint8_t { kRead, kTransfer, kWrite, kAdmin };
+inline constexpr std::array<std::string_view, 4> kRoleNames{"read", "transfer", "write", "admin"};
 
 struct UserConfig {
   std::string name;
@@ -53,6 +55,7 @@ struct Config {
   Durability durability = Durability::kDisk;
   bool enable_faults = false;
   std::string key_ring_file = "secrets/cluster.keys";
+  std::string proxy_key_ring_file = "secrets/proxy.keys";
   std::string request_id_key_file = "secrets/request-id.key";
 
   std::vector<NodeConfig> replicas;  // Indexed by ReplicaIndex.
@@ -87,6 +90,9 @@ Status check_replica_count(uint64_t count);
 Result<Config> load_config(const std::string& path);
 // As load_config(), for `text` that belongs at `path`.
 Result<Config> parse_config(std::string_view text, const std::string& path);
+
+// Appends a proxy that the file does not list, after the checks of a [[proxies]] table.
+Status add_unlisted_proxy(Config& config, const NodeConfig& proxy);
 
 // Returns TOML that parses to `config`. Options in sections are omitted at their defaults.
 std::string format_config(const Config& config);

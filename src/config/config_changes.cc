@@ -29,7 +29,7 @@ SettingValues list_startup_settings(Config config, std::string_view name) {
   OptionList options(config.get_directory());
   config.visit_options(options);
   for (const OptionEntry& entry : options.get_entries()) {
-    if (entry.key != "secrets.key_ring_file" && !entry.key.starts_with("proxy.tls_") &&
+    if (!entry.key.ends_with("key_ring_file") && !entry.key.starts_with("proxy.tls_") &&
         !entry.key.starts_with("proxy.allow_")) {
       values[entry.key] = entry.literal;
     }

@@ -152,6 +152,28 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   return config;
 }
 
+Status add_unlisted_proxy(Config& config, const NodeConfig& proxy) {
+  if (config.find_node(proxy.name)) {
+    return make_error("{} already lists {}; choose another name, or give no zone and no addresses",
+                      config.path, proxy.name);
+  }
+  NodeRegistry registry;
+  for (const NodeConfig& node : config.list_nodes()) {
+    registry.names.insert(node.name);
+    registry.zones.insert(node.zone);
+    registry.addresses.insert(node.address);
+  }
+  const toml::table table{{"name", proxy.name},
+                          {"zone", proxy.zone},
+                          {"address", proxy.address},
+                          {"client_address", proxy.client_address},
+                          {"metrics_address", proxy.metrics_address}};
+  const Result<NodeConfig> node = read_node(table, config, NodeKind::kProxy, registry);
+  if (!node) return make_error("proxy {}: {}", quote_string(proxy.name), node.get_error().message);
+  config.proxies.push_back(*node);
+  return {};
+}
+
 Status apply_setting(Config& config, std::string_view assignment) {
   const size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "net/key_ring.h"
 #include "os/entropy.h"
 #include "os/text_file.h"
 
@@ -24,9 +25,11 @@ Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, s
   CIDREL_ASSIGN_OR_RETURN(std::string text, read_text_file(path));
   struct stat attributes{};
   if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot stat {}", path);
-  if ((attributes.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
-    return make_error("{} has mode {:04o}, which lets other users access it; run chmod 600 on it",
-                      path, attributes.st_mode & ALLPERMS);
+  if ((attributes.st_mode & (S_IWGRP | S_IXGRP | S_IRWXO)) != 0) {
+    return make_error(
+        "{} has mode {:04o}, which lets other users access it; run chmod 600 on it, or chmod 440 "
+        "to let its group read it",
+        path, attributes.st_mode & ALLPERMS);
   }
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
@@ -66,6 +69,11 @@ Status create_key_if_missing(const std::string& path, size_t key_size) {
   return save_keys(path, {generate_random_bytes(key_size)});
 }
 
+Result<std::vector<Bytes>> derive_proxy_keys(const Config& config) {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> keys, load_key_ring(config));
+  return KeyRing(config.cluster_id, keys).export_proxy_keys();
+}
+
 }  // namespace
 
 Result<std::vector<Bytes>> load_key_ring(const Config& config) {
@@ -73,7 +81,37 @@ Result<std::vector<Bytes>> load_key_ring(const Config& config) {
 }
 
 Status save_key_ring(const Config& config, const std::vector<Bytes>& keys) {
-  return save_keys(config.key_ring_file, keys);
+  CIDREL_RETURN_IF_ERROR(save_keys(config.key_ring_file, keys));
+  return update_proxy_key_ring(config);
+}
+
+Result<std::vector<Bytes>> load_proxy_key_ring(const Config& config) {
+  auto keys = load_keys(config.proxy_key_ring_file, KeyRing::kProxyKeyBytes, kMaxKeyRingSize);
+  if (keys || keys.get_error().error_number != ENOENT) return keys;
+  return make_error(
+      "{}; run `cidrel key derive` on a host with the cluster key, and copy the file that it "
+      "writes to each proxy",
+      keys.get_error().message);
+}
+
+Status check_proxy_key_ring(const Config& config) {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> expected_keys, derive_proxy_keys(config));
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> keys, load_proxy_key_ring(config));
+  if (keys == expected_keys) return {};
+  return make_error("{} does not match {} and cluster_id; run `cidrel key derive`",
+                    config.proxy_key_ring_file, config.key_ring_file);
+}
+
+Status update_proxy_key_ring(const Config& config) {
+  if (check_proxy_key_ring(config)) return {};
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> keys, derive_proxy_keys(config));
+  for (const std::string& path : {config.key_ring_file, config.request_id_key_file}) {
+    std::error_code ignored;  // A missing file is equivalent to none.
+    if (std::filesystem::equivalent(path, config.proxy_key_ring_file, ignored)) {
+      return make_error("secrets.proxy_key_ring_file would overwrite the secret {}", path);
+    }
+  }
+  return save_keys(config.proxy_key_ring_file, keys);
 }
 
 Result<Bytes> load_request_id_key(const Config& config) {
@@ -83,7 +121,8 @@ Result<Bytes> load_request_id_key(const Config& config) {
 
 Status create_missing_secrets(const Config& config) {
   CIDREL_RETURN_IF_ERROR(create_key_if_missing(config.key_ring_file, kClusterKeyBytes));
-  return create_key_if_missing(config.request_id_key_file, kRequestIdKeyBytes);
+  CIDREL_RETURN_IF_ERROR(create_key_if_missing(config.request_id_key_file, kRequestIdKeyBytes));
+  return update_proxy_key_ring(config);
 }
 
 std::string generate_cluster_id() { return encode_hexadecimal(generate_random_bytes(16)); }

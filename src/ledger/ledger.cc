@@ -204,7 +204,9 @@ constexpr ArgumentSpec declare_account(std::string_view name, std::string_view k
 CommandSpec declare_write(Opcode opcode, std::string_view name, std::string_view summary,
                           std::vector<ArgumentSpec> arguments) {
   arguments.push_back({"memo", ArgumentType::kBytes, 0, kMaxOpaqueBytes, "MEMO"});
-  return {opcode, name, CommandKind::kWrite, summary, std::move(arguments)};
+  CommandSpec spec{opcode, name, CommandKind::kWrite, summary, std::move(arguments)};
+  spec.allows_transfer_role = opcode != kCredit;
+  return spec;
 }
 
 }  // namespace
@@ -263,7 +265,8 @@ std::vector<CommandSpec> Ledger::list_commands() const {
     transaction.operations.push_back(
         {.opcode = command.opcode,
          .name = command.name.substr(command.name.find('.') + 1),
-         .arguments = {command.arguments.begin(), command.arguments.end() - 1}});
+         .arguments = {command.arguments.begin(), command.arguments.end() - 1},
+         .allows_transfer_role = command.allows_transfer_role});
   }
   commands.push_back(std::move(transaction));
   return commands;

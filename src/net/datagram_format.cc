@@ -26,7 +26,8 @@ std::array<uint8_t, 3> get_short_cluster_tag(const KeyRing& key_ring) {
 
 DerivedKey derive_session_key(const ClusterKey& cluster_key, const DatagramHeader& header) {
   return cluster_key.derive_key(
-      "datagram", encode_values(header.session, header.sender, header.get_key_epoch()));
+      header.get_key_scope(), "datagram",
+      encode_values(header.session, header.sender, header.get_key_epoch()));
 }
 
 DatagramCipher::DatagramCipher(const DerivedKey& key)

@@ -87,14 +87,16 @@ DatagramCipher& DatagramSender::prepare_cipher() {
   // One send has one key, so the last sequences of a key epoch are skipped.
   if (static_cast<uint32_t>(header_.sequence) >= UINT32_MAX - UdpSocket::kMaxSegmentCount) {
     header_.sequence = (uint64_t{header_.get_key_epoch()} + 1) << 32;
-    cipher_.reset();
+    ciphers_ = {};
   }
   const KeyRing& key_ring = key_ring_.get_key_ring();
   const ClusterKey& key = key_ring.get_sending_key();
-  if (cipher_ && header_.key_id == key.id) return *cipher_;
+  if (header_.key_id != key.id) ciphers_ = {};
+  std::optional<DatagramCipher>& cipher = ciphers_[static_cast<size_t>(header_.get_key_scope())];
+  if (cipher) return *cipher;
   header_.cluster_tag = get_short_cluster_tag(key_ring);
   header_.key_id = key.id;
-  return cipher_.emplace(derive_session_key(key, header_));
+  return cipher.emplace(derive_session_key(key, header_));
 }
 
 }  // namespace cidrel

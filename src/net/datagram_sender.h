@@ -67,8 +67,8 @@ class DatagramSender {
   FramePacker packer_;
   size_t datagram_size_;
   size_t max_send_frame_bytes_;
-  DatagramHeader header_;  // Holds the next unused sequence.
-  std::optional<DatagramCipher> cipher_;
+  DatagramHeader header_;                                 // Holds the next unused sequence.
+  std::array<std::optional<DatagramCipher>, 2> ciphers_;  // Indexed by KeyScope.
   // The first `outbox_count_` are in use. The others keep their buffers.
   std::vector<Outbox> outboxes_;
   size_t outbox_count_ = 0;

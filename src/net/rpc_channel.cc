@@ -31,7 +31,10 @@ void set_cork(asio::ip::tcp::socket& socket, bool is_corked) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
 }
 
-// The identity of a pre-shared key is "cidrel/<version>/<cluster tag>/<key ID>".
+// The identity of a pre-shared key is "cidrel/<version>/<cluster tag>/<key ID>", followed by
+// kProxyScopeSuffix for a proxy secret.
+constexpr std::string_view kProxyScopeSuffix = "/proxy";
+
 std::string format_version_prefix() { return fmt::format("cidrel/{}/", kRpcVersion); }
 
 std::string format_cluster_prefix(const KeyRing& key_ring) {
@@ -67,10 +70,12 @@ unsigned RpcChannel::supply_client_key(SSL* ssl, const char* /*hint*/, char* ide
                                        unsigned /*key_capacity*/) {
   RpcChannel& channel = get_channel(ssl);
   const ClusterKey& cluster_key = channel.key_ring_->get_sending_key();
-  *fmt::format_to_n(identity, identity_capacity - 1, "{}{:08x}",
-                    format_cluster_prefix(*channel.key_ring_), cluster_key.id)
+  const KeyScope scope = channel.key_ring_->get_scope();
+  *fmt::format_to_n(identity, identity_capacity - 1, "{}{:08x}{}",
+                    format_cluster_prefix(*channel.key_ring_), cluster_key.id,
+                    scope == KeyScope::kProxy ? kProxyScopeSuffix : "")
        .out = '\0';
-  return channel.select_key(cluster_key, key);
+  return channel.select_key(cluster_key, scope, key);
 }
 
 unsigned RpcChannel::supply_server_key(SSL* ssl, const char* identity, unsigned char* key,
@@ -78,24 +83,29 @@ unsigned RpcChannel::supply_server_key(SSL* ssl, const char* identity, unsigned 
   RpcChannel& channel = get_channel(ssl);
   const std::string_view text(identity);
   const std::string prefix = format_cluster_prefix(*channel.key_ring_);
+  const KeyScope scope = text.ends_with(kProxyScopeSuffix) ? KeyScope::kProxy : KeyScope::kCluster;
   if (!text.starts_with(format_version_prefix())) {
     channel.refusal_ = fmt::format("it does not use RPC version {}", kRpcVersion);
   } else if (!text.starts_with(prefix)) {
     channel.refusal_ = "it has a different cluster_id";
+  } else if (scope == KeyScope::kCluster && channel.key_ring_->get_scope() == KeyScope::kProxy) {
+    channel.refusal_ = "it expects a replica at this proxy's address, or runs release 0.1.0";
   } else {
     const auto key_id = static_cast<uint32_t>(std::strtoul(identity + prefix.size(), nullptr, 16));
     if (const ClusterKey* cluster_key = channel.key_ring_->find_key(key_id)) {
-      return channel.select_key(*cluster_key, key);
+      return channel.select_key(*cluster_key, scope, key);
     }
     channel.refusal_ = fmt::format("its key {:08x} is not in this node's key ring", key_id);
   }
   return 0;
 }
 
-unsigned RpcChannel::select_key(const ClusterKey& cluster_key, unsigned char* output) {
+unsigned RpcChannel::select_key(const ClusterKey& cluster_key, KeyScope scope,
+                                unsigned char* output) {
   static_assert(sizeof(DerivedKey) <= PSK_MAX_PSK_LEN);
   key_id_ = cluster_key.id;
-  const DerivedKey key = cluster_key.derive_key("rpc");
+  key_scope_ = scope;
+  const DerivedKey key = cluster_key.derive_key(scope, "rpc");
   std::memcpy(output, key.data(), key.size());
   return key.size();
 }

@@ -40,6 +40,8 @@ class RpcChannel {
   asio::awaitable<void> perform_handshake(asio::ssl::stream_base::handshake_type side);
   // The key that the handshake used.
   uint32_t get_key_id() const { return key_id_; }
+  // The scope of the client's key ring.
+  KeyScope get_key_scope() const { return key_scope_; }
   // On a server, why the client's identity was refused, or empty.
   const std::string& get_refusal() const { return refusal_; }
 
@@ -56,7 +58,7 @@ class RpcChannel {
                                     unsigned key_capacity);
   static unsigned supply_server_key(SSL* ssl, const char* identity, unsigned char* key,
                                     unsigned key_capacity);
-  unsigned select_key(const ClusterKey& cluster_key, unsigned char* output);
+  unsigned select_key(const ClusterKey& cluster_key, KeyScope scope, unsigned char* output);
 
   // A frame is the sizes of `label` and `body`, then both.
   asio::awaitable<void> write_frame(std::string_view label, ByteView body);
@@ -64,6 +66,7 @@ class RpcChannel {
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
   std::shared_ptr<const KeyRing> key_ring_;
   uint32_t key_id_ = 0;
+  KeyScope key_scope_ = KeyScope::kProxy;
   std::string refusal_;
 };
 

@@ -197,7 +197,9 @@ class RpcServer::Implementation {
       Result<Bytes> response = make_error("this node has no method '{}'", method);
       if (!is_started_) {
         response = Error{refusal_reason_, EBUSY};
-      } else if (const Status status = check_caller_(method, caller_settings); !status) {
+      } else if (const Status status =
+                     check_caller_(method, channel.get_key_scope(), caller_settings);
+                 !status) {
         response = status.get_error();
       } else if (const auto entry = methods_.find(method); entry != methods_.end()) {
         ThreadPool& pool = entry->second.is_administrative ? admin_pool_ : bulk_pool_;
@@ -229,7 +231,7 @@ class RpcServer::Implementation {
 
   const std::shared_ptr<asio::ssl::context> tls_context_ = create_rpc_tls_context();
   std::map<std::string, Method> methods_;  // Constant once `is_started_` is set.
-  CallerCheck check_caller_ = [](std::string_view, ByteView) { return Status(); };
+  CallerCheck check_caller_ = [](std::string_view, KeyScope, ByteView) { return Status(); };
   std::atomic<bool> is_started_ = false;
   bool is_accepting_ = false;
   std::string refusal_reason_;

@@ -29,7 +29,8 @@ class RpcServer final : public RpcRegistry {
   void register_method(std::string_view method, RpcHandler handler) override;
   void register_admin_method(std::string_view method, RpcHandler handler);
   // Before start(). `check` precedes each handler, and its Error refuses the call.
-  using CallerCheck = std::function<Status(std::string_view method, ByteView caller_settings)>;
+  using CallerCheck =
+      std::function<Status(std::string_view method, KeyScope scope, ByteView caller_settings)>;
   void set_caller_check(CallerCheck check);
 
   // Answers every call with `reason` and EBUSY until start(). At most one call, before start().

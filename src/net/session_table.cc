@@ -20,7 +20,8 @@ constexpr std::array<RejectionText, 8> kRejectionTexts{{
     {R"(reason="wrong_cluster")", "its sender has a different cluster_id"},
     {R"(reason="unknown_key")", "its key is not in this node's key ring"},
     {R"(reason="wrong_destination")", ""},
-    {R"(reason="not_authentic")", "its authentication tag is wrong"},
+    {R"(reason="not_authentic")",
+     "its authentication tag is wrong, or its sender runs release 0.1.0"},
     {R"(reason="replayed")", ""},
     {R"(reason="malformed")", "its sender index or its frames are invalid"},
 }};

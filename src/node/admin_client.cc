@@ -8,9 +8,10 @@
 
 namespace cidrel {
 
-Result<KeyRing> load_cluster_key_ring(const Config& config) {
-  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> keys, load_key_ring(config));
-  return KeyRing(config.cluster_id, keys);
+Result<KeyRing> load_cluster_key_ring(const Config& config, KeyScope scope) {
+  const auto load_keys = scope == KeyScope::kProxy ? load_proxy_key_ring : load_key_ring;
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<Bytes> keys, load_keys(config));
+  return KeyRing(config.cluster_id, keys, scope);
 }
 
 bool requires_agreement(std::string_view method) {
@@ -20,10 +21,11 @@ bool requires_agreement(std::string_view method) {
 AdminClient::AdminClient(const KeyRing& key_ring, ClusterSettings settings)
     : settings_(std::move(settings)),
       rpc_client_(key_ring, encode_values(settings_)),
-      diagnostic_client_(key_ring) {}
+      diagnostic_client_(key_ring),
+      proxy_client_(key_ring.derive_proxy_ring(), encode_values(settings_)) {}
 
-Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config) {
-  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
+Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config, KeyScope scope) {
+  CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config, scope));
   // A concurrent call needs four descriptors, and a cluster may have hundreds of proxies.
   raise_open_file_limit();
   ClusterDefinition definition{list_replica_names(config)};
@@ -34,7 +36,8 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config) {
 
 Result<nlohmann::json> AdminClient::call(const NodeConfig& node, std::string_view method,
                                          const nlohmann::json& request, Duration timeout) {
-  RpcClient& client = requires_agreement(method) ? rpc_client_ : diagnostic_client_;
+  RpcClient& replica_client = requires_agreement(method) ? rpc_client_ : diagnostic_client_;
+  RpcClient& client = node.data_directory.empty() ? proxy_client_ : replica_client;
   CIDREL_ASSIGN_OR_RETURN(const Bytes response,
                           client.call(node.address, method, format_json(request), timeout));
   return parse_json(response);

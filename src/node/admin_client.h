@@ -12,8 +12,8 @@
 
 namespace cidrel {
 
-// Reads the key ring file of `config`.
-Result<KeyRing> load_cluster_key_ring(const Config& config);
+// Reads the key ring file of `config`, or for KeyScope::kProxy its proxy key ring file.
+Result<KeyRing> load_cluster_key_ring(const Config& config, KeyScope scope = KeyScope::kCluster);
 
 // Tells whether a node serves `method` only to callers with its own ClusterSettings. The others
 // are needed to diagnose a mismatch, or to inject faults around it.
@@ -33,8 +33,9 @@ bool requires_agreement(std::string_view method);
 // A proxy also has `trace`; see proxy/command_tracer.h.
 class AdminClient {
  public:
-  // Reads the key ring of `config`.
-  static Result<std::unique_ptr<AdminClient>> create(const Config& config);
+  // Reads the key ring of `config`. With KeyScope::kProxy, only proxies serve the calls.
+  static Result<std::unique_ptr<AdminClient>> create(const Config& config,
+                                                     KeyScope scope = KeyScope::kCluster);
   AdminClient(const KeyRing& key_ring, ClusterSettings settings);
 
   const ClusterSettings& get_settings() const { return settings_; }
@@ -55,6 +56,7 @@ class AdminClient {
   const ClusterSettings settings_;
   RpcClient rpc_client_;
   RpcClient diagnostic_client_;  // Sends no settings, so that release 0.1.0 answers too.
+  RpcClient proxy_client_;       // A proxy can verify only the proxy secret.
 };
 
 }  // namespace cidrel

@@ -27,10 +27,6 @@ struct Announcement {
   CIDREL_FIELDS(marker, needs_answer, name, zone, settings)
 };
 
-// A Probe of message version 4 with all fields zero.
-constexpr std::array<char, 20> kVersion4ProbeBytes{4, 1};
-constexpr ByteView kVersion4Probe(kVersion4ProbeBytes.data(), kVersion4ProbeBytes.size());
-
 uint64_t compute_fingerprint(ClusterSettings settings, bool is_between_replicas) {
   if (!is_between_replicas) std::erase_if(settings, std::mem_fn(&ClusterSetting::is_replica_only));
   return compute_checksum(encode_values(settings));
@@ -77,7 +73,6 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
   const bool is_agreed =
       decode_value<uint64_t>(bytes.substr(message_size)) == get_fingerprint(source);
   if (!is_agreed) [[unlikely]] {
-    if (bytes == kVersion4Probe) return std::nullopt;
     if (is_announcement(bytes)) {
       handle_announcement(now, source, peer, bytes);
       return std::nullopt;
@@ -137,15 +132,12 @@ void AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& pee
   peer.mismatch_expiry_time = now + kMismatchTimeout;
 }
 
-void AgreementGate::probe_silent_replicas(MonotonicTime now) {
-  if (parameters_.is_replica || now < next_probe_time_) return;
-  // At the first call, no replica has had the time to answer.
-  if (!std::exchange(next_probe_time_, now + kAnnouncementInterval)) return;
+void AgreementGate::announce_exit() {
+  // Replicas do not list a sender that has no zone.
+  const Bytes announcement =
+      encode_values(Announcement{.name = parameters_.name, .settings = parameters_.settings});
   for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
-    const auto entry = peers_.find(replica);
-    if (entry == peers_.end() || now - entry->second.last_receive_time > kAnnouncementInterval) {
-      transport_.send(PeerId{replica}, kVersion4Probe);
-    }
+    transport_.send(PeerId{replica}, announcement);
   }
 }
 

@@ -34,7 +34,7 @@ class AgreementGate final : public MessageSender {
   };
 
   struct KnownProxy {
-    std::string name;  // Empty for a proxy of release 0.1.0.
+    std::string name;  // Empty until its announcement arrives.
     std::string zone;
     std::string address;
   };
@@ -46,8 +46,9 @@ class AgreementGate final : public MessageSender {
   void multicast(ReplicaMask destinations, ByteView message) override;
   // Returns the message for the node, if `bytes` from the transport hold one that it may handle.
   std::optional<ByteView> admit_message(MonotonicTime now, PeerId source, ByteView bytes);
-  // Lets a proxy detect replicas of release 0.1.0, which ignore other versions. Call it regularly.
-  void probe_silent_replicas(MonotonicTime now);
+  // Removes this proxy from the replicas' list_proxies(). The address of a deleted host refuses no
+  // connection, so the proxy would otherwise appear partitioned for kProxyRetention.
+  void announce_exit();
 
   // Describes each peer that currently disagrees: replicas, then proxies if `includes_proxies`.
   std::vector<std::string> list_mismatches(MonotonicTime now, bool includes_proxies) const;
@@ -80,7 +81,6 @@ class AgreementGate final : public MessageSender {
   const uint64_t proxy_fingerprint_;                 // For messages to and from proxies.
   const uint64_t replica_fingerprint_;               // For messages to and from replicas.
   boost::unordered_flat_map<uint32_t, Peer> peers_;  // By PeerId.
-  std::optional<MonotonicTime> next_probe_time_;
   Bytes buffer_;
 };
 

@@ -8,6 +8,7 @@
 #include "config/address.h"
 #include "config/config_changes.h"
 #include "config/secrets.h"
+#include "history/history_read.h"
 #include "net/rpc_server.h"
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"
@@ -84,7 +85,7 @@ class NodeRuntime::Implementation {
   }
 
   Status open_components() {
-    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_));
+    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_, key_scope_));
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
     const std::optional<CorePool> pool = choose_core_pool(config_, node_, count_available_cores());
     CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(config_.network.poll_mode, pool));
@@ -140,11 +141,11 @@ class NodeRuntime::Implementation {
       transport_->deliver_messages();
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
-      gate_->probe_silent_replicas(now.monotonic);
       const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
       return std::min(wake_time, transport_time);
     });
+    if (kind_ == NodeKind::kProxy) gate_->announce_exit();
     transport_->flush_messages();
     rpc_server_->stop();
     if (exit_status_) {
@@ -255,7 +256,11 @@ class NodeRuntime::Implementation {
   }
 
   // On the RPC server's I/O thread.
-  Status check_caller(std::string_view method, ByteView caller_settings) {
+  Status check_caller(std::string_view method, KeyScope scope, ByteView caller_settings) {
+    if (kind_ == NodeKind::kReplica && scope == KeyScope::kProxy && method != kHistoryReadMethod) {
+      return make_error("method {:?} of {} needs the cluster key, not the proxy key", method,
+                        node_.name);
+    }
     if (!requires_agreement(method)) return {};
     // Release 0.1.0 sends no settings.
     const ClusterSettings settings = decode_value<ClusterSettings>(caller_settings)
@@ -331,7 +336,8 @@ class NodeRuntime::Implementation {
     const std::lock_guard lock(reload_mutex_);
     CIDREL_ASSIGN_OR_RETURN(Config config, load_config(config_.path));
     CIDREL_RETURN_IF_ERROR(check_same_cluster(config_, config));
-    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
+    if (!config.find_node(node_.name)) config.proxies.push_back(node_);
+    CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config, key_scope_));
     // The service goes first, because nothing may change if it refuses the file.
     const auto apply_on_loop = [this, config, key_ring]() -> Status {
       CIDREL_RETURN_IF_ERROR(service_->reload_config(config));
@@ -355,6 +361,7 @@ class NodeRuntime::Implementation {
   const Config config_;
   const NodeConfig node_;
   const NodeKind kind_;
+  const KeyScope key_scope_ = kind_ == NodeKind::kProxy ? KeyScope::kProxy : KeyScope::kCluster;
   const ClusterSettings settings_;
   // Tells processes apart that have the same name and PID on different hosts.
   const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());

@@ -1,5 +1,6 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
+#include "protocol/leader_payload.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
@@ -59,6 +60,10 @@ void Replica::note_proxy_message(std::optional<PeerId> source, const ProxyHeader
 }
 
 void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& submit) {
+  if (is_leader_payload(submit.payload)) [[unlikely]] {
+    ++context_.counters.invalid_messages;
+    return;
+  }
   note_proxy_message(source, submit.header);
   ++context_.counters.received_batches;
   note_waiting_batch();

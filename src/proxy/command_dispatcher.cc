@@ -10,6 +10,12 @@ bool ends_transaction(std::optional<LocalCommand> command) {
          command == LocalCommand::kQuit;
 }
 
+UserRole get_required_role(const CommandSpec& spec) {
+  if (!spec.is_write()) return UserRole::kRead;
+  return spec.allows_transfer_role || spec.opcode < kFirstApplicationOpcode ? UserRole::kTransfer
+                                                                            : UserRole::kWrite;
+}
+
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(const CommandTable& commands, const CommandCatalog& catalog,
@@ -80,7 +86,7 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
   }
 
   if (const CommandSpec* spec = commands_.find_command(arguments_[0])) {
-    const UserRole role = spec->is_write() ? UserRole::kWrite : UserRole::kRead;
+    const UserRole role = get_required_role(*spec);
     if (!connection_commands_.authorize(connection, role, spec->name, writer)) return {};
     return queue_request(now, connection, *spec, std::span(arguments_).subspan(1), writer);
   }
@@ -123,6 +129,11 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
                                         RespWriter& writer) {
   Request& request = connections_.allocate_request();
   Status status = commands_.encode_command(spec, words, request.bytes);
+  if (status && !spec.operations.empty() &&
+      !authorize_operations(connection, request.bytes, writer)) {
+    connections_.release_request(request);
+    return {};
+  }
   if (!status || connections_.is_queue_full()) {
     connections_.release_request(request);
     if (status) {
@@ -137,6 +148,19 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
                            std::max(request.bytes.size(), get_max_result_bytes(spec)));
   batcher_.enqueue_request(now, request);
   return {};
+}
+
+bool CommandDispatcher::authorize_operations(const Connection& connection, ByteView canonical,
+                                             RespWriter& writer) const {
+  if (!connection.user || connection.user->config.role >= UserRole::kWrite) return true;
+  ParsedCommand command;
+  CIDREL_ASSERT(commands_.decode_command(canonical, command));
+  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+    if (operation->spec->allows_transfer_role) continue;
+    const std::string name = fmt::format("{} in {}", operation->spec->name, command.spec->name);
+    return connection_commands_.authorize(connection, UserRole::kWrite, name, writer);
+  }
+  return true;
 }
 
 }  // namespace cidrel

@@ -29,6 +29,9 @@ class CommandDispatcher {
                                 RespWriter& writer);
   Status queue_request(MonotonicTime now, Connection& connection, const CommandSpec& spec,
                        std::span<const ByteView> words, RespWriter& writer);
+  // Returns false, after writing NOPERM, unless the user may run every operation of `canonical`.
+  bool authorize_operations(const Connection& connection, ByteView canonical,
+                            RespWriter& writer) const;
 
   const CommandTable& commands_;
   const CommandCatalog& catalog_;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::string_view kDefaultUser = "default";
 constexpr size_t kMaxClientNameBytes = 256;
-constexpr std::array<std::string_view, 3> kRoleNames = {"read", "write", "admin"};
 
 std::string_view get_role_name(UserRole role) { return kRoleNames[static_cast<size_t>(role)]; }
 

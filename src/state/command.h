@@ -61,8 +61,10 @@ struct CommandSpec {
   // A bound on the encoded reply: see kMaxEncodedIntegerBytes in reply.h. For a write it is at
   // most kMaxWriteReplyBytes.
   size_t max_reply_bytes = kMaxWriteReplyBytes;
-  // For an argument of ArgumentType::kOperations. Only their opcodes, names and arguments are set.
+  // For an argument of ArgumentType::kOperations. Their kinds and reply bounds are unused.
   std::vector<CommandSpec> operations = {};
+  // Lets users with the role `transfer` run this write or operation. It must create no money.
+  bool allows_transfer_role = false;
 
   bool is_write() const { return kind == CommandKind::kWrite; }
   bool has_request_id() const { return is_write() || opcode == kRequestGetOpcode; }

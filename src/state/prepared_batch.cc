@@ -2,10 +2,13 @@
 
 #include "base/prefetch.h"
 #include "protocol/batch_group.h"
+#include "protocol/leader_payload.h"
 #include "protocol/options.h"
 
 namespace cidrel {
 namespace {
+
+static_assert(static_cast<char>(BatchKind::kControl) == kControlPayloadKind);
 
 // Another core wrote the payload, and each command's address depends on the previous command.
 constexpr size_t kPrefetchBytes = 2048;

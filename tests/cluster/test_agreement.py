@@ -151,7 +151,7 @@ def test_key_rotation_waits_for_an_unlisted_proxy(cluster_and_host):
     host.signal_node("proxy-new", signal.SIGCONT)
     assert "cannot check the keys of proxy-new" in result.stderr
 
-    shutil.copy(cluster.directory / "secrets/cluster.keys", host.directory / "secrets")
+    shutil.copy(cluster.directory / "secrets/proxy.keys", host.directory / "secrets")
     cluster.run_with_config("reload", "proxy-new")
     cluster.run_with_config("key", "activate", new_key)
     host.stop()

@@ -95,7 +95,8 @@ def test_each_role_permits_only_its_commands(protected_cluster):
         assert client.call_command("AUTH", "reader", PASSWORDS["reader"]) == "OK"
         for words in [("LOG.APPEND", "id", "x"), ("LEDGER.CREDIT", "id", "a", 1),
                       ("REQUEST.CANCEL", "id")]:
-            assert_error(client.call_command(*words), "NOPERM", words[0], "write")
+            assert_error(client.call_command(*words), "NOPERM", words[0],
+                         "write" if words[0] == "LEDGER.CREDIT" else "transfer")
         assert client.call_pipeline([("REQUEST.GET", "id"), ("LOG.READ", 1, 1)]) == [None, []]
 
         hello = client.call_command("HELLO", 3, "AUTH", "writer", PASSWORDS["writer"])

@@ -50,7 +50,7 @@ def test_init_warns_if_one_zone_holds_a_majority(tmp_path, zones, has_warning):
     assert ("zone a holds a majority" in result.stderr) == has_warning
     replicas = tomllib.loads((tmp_path / "cluster.toml").read_text())["replicas"]
     assert [node["address"] for node in replicas] == [f"{host}:8300" for host in hosts]
-    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("secrets/*")] == [0o600] * 2
+    assert [path.stat().st_mode & 0o777 for path in tmp_path.glob("secrets/*")] == [0o600] * 3
 
 
 def test_init_refuses_bad_hosts_and_an_existing_file(create_cluster):
@@ -88,6 +88,16 @@ def test_config_check_validates_the_settings_of_a_named_node(create_cluster, nam
     assert "not checked" in cluster.run_with_config("config", "check").stdout
     result = cluster.run_with_config("config", "check", "--name", name, check=False)
     assert result.returncode == 1 and expected_error in result.stderr
+
+
+def test_config_check_names_both_addresses_of_a_port_conflict(tmp_path):
+    run_cidrel("init", "--dir", tmp_path, "--replica=127.0.0.1,a", "--proxy=localhost,a")
+    path = tmp_path / "cluster.toml"
+    path.write_text(path.read_text().replace("localhost:7400", "0.0.0.0:8310"))
+    result = run_cidrel("config", "check", "--config", path, check=False)
+    assert result.returncode == 1
+    assert ("metrics_address 127.0.0.1:8310 of replica-0 and "
+            "client_address 0.0.0.0:8310 of proxy-0") in result.stderr
 
 
 @pytest.mark.parametrize("arguments", [["stauts"], ["cluster", "strat"], ["status", "--confg"]])

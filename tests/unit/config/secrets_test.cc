@@ -25,6 +25,7 @@ class SecretsTest : public testing::Test {
 
   const std::string directory_ = testing::TempDir() + "cidrel-" + generate_cluster_id();
   const Config config_{.key_ring_file = directory_ + "/ring",
+                       .proxy_key_ring_file = directory_ + "/proxy",
                        .request_id_key_file = directory_ + "/request"};
 };
 
@@ -36,6 +37,17 @@ TEST_F(SecretsTest, CreationKeepsExistingKeys) {
   EXPECT_EQ(load_request_id_key(config_)->size(), kRequestIdKeyBytes);
 }
 
+TEST_F(SecretsTest, ProxyKeysNeverOverwriteAnotherSecret) {
+  ASSERT_TRUE(create_missing_secrets(config_).is_ok());
+  for (const std::string& path : {config_.key_ring_file, config_.request_id_key_file}) {
+    Config config = config_;
+    config.proxy_key_ring_file = path;
+    const std::string expected_text = *read_text_file(path);
+    EXPECT_FALSE(update_proxy_key_ring(config).is_ok());
+    EXPECT_EQ(*read_text_file(path), expected_text);
+  }
+}
+
 TEST_F(SecretsTest, AcceptsEditorsLineEndings) {
   EXPECT_EQ(get_load_error("\xEF\xBB\xBF" + std::string(64, 'A') + " \r\n\r\n"), "");
   EXPECT_EQ(*load_key_ring(config_), std::vector<Bytes>{Bytes(32, '\xaa')});
@@ -43,7 +55,9 @@ TEST_F(SecretsTest, AcceptsEditorsLineEndings) {
 
 TEST_F(SecretsTest, RefusesBadFilesWithoutQuotingThem) {
   const std::string key(64, 'a');
-  EXPECT_THAT(get_load_error(key, 0640), HasSubstr("mode 0640"));
+  EXPECT_EQ(get_load_error(key, 0440), "");
+  EXPECT_THAT(get_load_error(key, 0660), HasSubstr("mode 0660"));
+  EXPECT_THAT(get_load_error(key, 0604), HasSubstr("mode 0604"));
   EXPECT_THAT(get_load_error(""), HasSubstr("holds 0 keys"));
   for (const std::string& bad_key : {key + "aa", key.substr(2), key.substr(1) + "x"}) {
     const std::string error = get_load_error(fmt::format("{}\n{}", key, bad_key));

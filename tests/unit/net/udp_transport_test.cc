@@ -168,6 +168,27 @@ TEST_P(UdpTransportTest, RepliesToAProxyAndGivesARestartedOneANewPeerId) {
   EXPECT_NE(replica.sources[0], replica.sources[1]);
 }
 
+TEST_P(UdpTransportTest, ProxySecretAuthenticatesNoDatagramBetweenReplicas) {
+  const KeyRing proxy_ring("cluster", create_key_ring("a").export_proxy_keys(), KeyScope::kProxy);
+  TestNode& replica = add_node(0);
+  TestNode& proxy = add_node(kProxy, proxy_ring);
+  proxy.transport->send(PeerId{0}, "request");
+  wait_for_messages(replica, 1);
+  replica.transport->send(replica.sources.at(0), "reply");
+  wait_for_messages(proxy, 1);
+
+  ClusterKey key = proxy_ring.get_sending_key();
+  key.cluster_secret = key.proxy_secret;
+  const DatagramHeader header{.cluster_tag = get_short_cluster_tag(proxy_ring),
+                              .key_id = key.id,
+                              .sender = 1,
+                              .destination = 1};
+  Bytes datagram(kDatagramOverheadBytes, '\0');
+  DatagramCipher(derive_session_key(key, header)).encrypt_datagram(header, {}, datagram.data());
+  inject_datagram(replica, datagram);
+  wait_for_rejections(replica, "not_authentic", 1);
+}
+
 TEST_P(UdpTransportTest, DeliversTheLargestMessageByResendsUnderLoss) {
   TestNode& receiver = add_node(0);
   TestNode& sender = add_node(1);

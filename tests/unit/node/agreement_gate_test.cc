@@ -55,22 +55,12 @@ TEST(AgreementGateTest, ReplicaListsTheNewestProxyAtAnAddressUntilTheRetentionEn
   EXPECT_THAT(replica.gate.list_proxies(now + 1s), IsEmpty());
 }
 
-TEST(AgreementGateTest, ProxyNamesASilentReplicaOfMessageVersion4) {
-  TestNode proxy("proxy-0", false);
-  proxy.gate.probe_silent_replicas(kStartTime);
-  EXPECT_THAT(proxy.sent_messages, IsEmpty());
-  const MonotonicTime now = kStartTime + 1s;
-  proxy.gate.probe_silent_replicas(now);
-  EXPECT_THAT(proxy.sent_messages, ElementsAre("\x04\x01" + Bytes(18, '\0')));
-
-  TestNode current_replica("replica-0", true);
-  EXPECT_THAT(proxy.deliver_messages(now, kProxy, current_replica), IsEmpty());
-  EXPECT_THAT(current_replica.gate.list_mismatches(now, true), IsEmpty());
-
-  EXPECT_FALSE(proxy.gate.admit_message(now, kReplica, "\x04\x02" + Bytes(60, '\0')));
-  EXPECT_THAT(proxy.gate.list_mismatches(now, false),
-              ElementsAre(HasSubstr("127.0.0.1:1 has message version 4, but proxy-0 has")));
-  EXPECT_THAT(proxy.gate.list_mismatches(now + 1min, false), IsEmpty());
+TEST(AgreementGateTest, ReplicaNamesAPeerOfMessageVersion4) {
+  TestNode replica("replica-1", true);
+  EXPECT_FALSE(replica.gate.admit_message(kStartTime, kReplica, "\x04\x02" + Bytes(60, '\0')));
+  EXPECT_THAT(replica.gate.list_mismatches(kStartTime, false),
+              ElementsAre(HasSubstr("127.0.0.1:1 has message version 4, but replica-1 has")));
+  EXPECT_THAT(replica.gate.list_mismatches(kStartTime + 1min, false), IsEmpty());
 }
 
 }  // namespace

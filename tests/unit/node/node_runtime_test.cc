@@ -7,7 +7,10 @@
 #include <thread>
 
 #include "config/secrets.h"
+#include "history/history_read.h"
 #include "ledger/ledger.h"
+#include "net/rpc_server.h"
+#include "node/admin_client.h"
 #include "node/metric_snapshot.h"
 #include "support/temporary_directory.h"
 
@@ -36,16 +39,53 @@ class LockingSource final : public StatusSource {
   mutable std::mutex mutex;
 };
 
-TEST(NodeRuntimeTest, BlockedStatusSourceFailsTheRequestButDoesNotBlockTheEventLoop) {
-  const TemporaryDirectory directory;
-  const Config config = *parse_config(R"(
+Config create_config(const TemporaryDirectory& directory) {
+  return *parse_config(R"(
       cluster_id = "0123456789abcdef0123456789abcdef"
       [[replicas]]
       name = "replica-0"
       zone = "a"
       address = "127.0.0.1:1"
       data_dir = "replica-0")",
-                                      directory.get_path() + "/cluster.toml");
+                       directory.get_path() + "/cluster.toml");
+}
+
+TEST(NodeRuntimeTest, ReplicaServesOnlyHistoryReadsToTheProxyKey) {
+  const TemporaryDirectory directory;
+  Config config = create_config(directory);
+  ASSERT_TRUE(create_missing_secrets(config));
+  config.replicas[0].address = "127.0.0.1:0";
+  const auto runtime = *NodeRuntime::create(config, "replica-0", Ledger());
+  auto& server = dynamic_cast<RpcServer&>(runtime->get_rpc_registry());
+  for (const std::string_view method : {kHistoryReadMethod, {"checkpoint.pin"}}) {
+    server.register_method(method, [](ByteView) -> Result<Bytes> { return Bytes(); });
+  }
+  const auto call_method = [&](KeyScope scope, std::string_view method) {
+    RpcClient client(*load_cluster_key_ring(config, scope),
+                     encode_values(runtime->get_cluster_settings()));
+    return client.call(server.get_local_address().to_string(), method, "{}", 1min);
+  };
+  std::promise<void> has_started;
+  runtime->get_event_loop().post([&] { has_started.set_value(); });
+  const std::jthread caller([&, future = has_started.get_future()] {
+    future.wait();
+    EXPECT_TRUE(call_method(KeyScope::kProxy, kHistoryReadMethod));
+    EXPECT_TRUE(call_method(KeyScope::kCluster, "checkpoint.pin"));
+    for (const char* method : {"checkpoint.pin", "status", "reload", "fault"}) {
+      const Result<Bytes> response = call_method(KeyScope::kProxy, method);
+      EXPECT_THAT(response ? "" : response.get_error().message,
+                  testing::HasSubstr("needs the cluster key"))
+          << method;
+    }
+    runtime->get_event_loop().stop();
+  });
+  IdleService service;
+  EXPECT_TRUE(runtime->run(service));
+}
+
+TEST(NodeRuntimeTest, BlockedStatusSourceFailsTheRequestButDoesNotBlockTheEventLoop) {
+  const TemporaryDirectory directory;
+  const Config config = create_config(directory);
   ASSERT_TRUE(create_missing_secrets(config));
   Config ephemeral_config = config;
   ephemeral_config.replicas[0].address = "127.0.0.1:0";
