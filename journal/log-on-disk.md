@@ -38,9 +38,12 @@ the pages back from the replica's own disk with the same `LogStream`, and turns 
 | Ranges split when entries grow; execution and the removal of segments deferred | Busy, one run | 100 in the gap | 2.9 s |
 | The same on tmpfs | Busy, one run | 350-360 | 41 ms |
 | Pages of 1.5 MB instead of 0.8, and reads of 264 KiB instead of 520: a peer reads 1.4 times what it sends, instead of over twice | Busy, one run | 220 | 0.74 s |
+| The stream continues through a view change, which had left the rest to datagrams | Overloaded, one run | 135 | 1.8 s |
+| The same on tmpfs, every reply checked | Overloaded, one run | 360 | 21 ms |
 
-The steps in one row were not measured apart. In the last run a view change ended the stream, and the rest came by datagrams;
-the stream now continues.
+The steps in one row were not measured apart. The single runs used 4 proxies and 2,000 pipelined connections. So the gap is under 100 ms
+only where the disk is not the limit, and p99 more than doubles during a catch-up on a shared disk. The last version has no valid
+run on a quiet disk, nor with a disk for each replica.
 
 **Readiness** is measured in the replica's own time. A leader's heartbeat echoes a timestamp, and the replica is current
 as of that timestamp once it has stored and executed what the heartbeat reports. Comparing indexes alone fails after a
