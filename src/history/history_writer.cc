@@ -9,6 +9,7 @@ namespace {
 // Paused execution resumes after each step, so this bounds the commit gap under overload.
 constexpr uint64_t kMaxWriteStepBytes = uint64_t{2} << 20;
 constexpr uint64_t kDensitySamplesPerSegment = 4;
+constexpr uint64_t kSmoothedSampleCount = 16;
 
 }  // namespace
 
@@ -61,8 +62,12 @@ void HistoryWriter::measure_density() {
   if (std::max(entry_bytes, log_bytes) < options_.segment_bytes / kDensitySamplesPerSegment) return;
   measured_entry_bytes_ += entry_bytes;
   measured_log_bytes_ += log_bytes;
+  // Execution trails the log by a varying amount, so one sample says little.
+  smoothed_entry_bytes_ += entry_bytes - smoothed_entry_bytes_ / kSmoothedSampleCount;
+  smoothed_log_bytes_ += log_bytes - smoothed_log_bytes_ / kSmoothedSampleCount;
   // The margin keeps a log near the limit from being referenced and then converted.
-  is_log_dense_ = log_bytes + log_bytes / 8 <= options_.max_log_amplification * entry_bytes;
+  is_log_dense_ = smoothed_log_bytes_ + smoothed_log_bytes_ / 8 <=
+                  options_.max_log_amplification * smoothed_entry_bytes_;
 }
 
 std::optional<ReferencedLog> HistoryWriter::find_referenced_log() const {

@@ -59,6 +59,8 @@ class HistoryWriter {
   Position unreferable_position_;
   uint64_t measured_entry_bytes_ = 0;
   uint64_t measured_log_bytes_ = 0;
+  uint64_t smoothed_entry_bytes_ = 0;
+  uint64_t smoothed_log_bytes_ = 0;
   bool is_log_dense_ = false;
   MonotonicTime log_wait_deadline_ = kNever;
   Status status_;

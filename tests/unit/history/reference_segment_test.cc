@@ -106,6 +106,15 @@ TEST_F(ReferenceSegmentTest, SparseLogIsCopiedAndReleased) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {500}}));
 }
 
+TEST_F(ReferenceSegmentTest, BriefLagOfExecutionCausesNoCopy) {
+  ASSERT_TRUE(open_replica(0) && commit_through(1000));
+  const size_t full_segment_count = count_files(".segment");
+  log.last_index = 600;
+  log.set_durable_index({600});
+  for (uint64_t last = 1050; last <= 1200; last += 50) ASSERT_TRUE(commit_checkpoint(0, last));
+  EXPECT_EQ(count_files(".segment"), full_segment_count);
+}
+
 TEST_F(ReferenceSegmentTest, EntriesThatTheLogHasNotStoredAreCopied) {
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 500));
   EXPECT_EQ(count_files(".references"), 0);
