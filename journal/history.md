@@ -1,5 +1,7 @@
 # A history apart from the write-ahead log
 
+At a retention limit, [reference segments](reference-segments.md) have since replaced the second copy.
+
 **Problem.** By default no entry is ever deleted. Keeping the write-ahead log forever would write
 each payload once. But a log that is never trimmed cannot be recycled, so each flush either changes
 file system metadata, or goes to space that was filled beforehand, which is a second write.

@@ -34,3 +34,16 @@ proxy; a replica that pushed its commit position would remove it.
 Readers of the same range share one fetch, and at most 8 are woken or answered in an iteration. With
 9,999 readers blocked on one position of one proxy, the write that woke them took 0.8 ms, and one
 Python client had read all replies after 201 ms (`benchmarks/proxy/measure_connections.py`).
+
+## Large logs
+
+A page ended at each segment's end. That shifted the consumer's next request off the prefetched ranges, and the unused pages
+could fill the 12 slots for 5 s. Single runs of `benchmarks/history/measure_log.py` on reference segments, at load averages of 30 to 65:
+
+| Change | Entries/s |
+|---|---|
+| None | 361,000 |
+| Pages continue across segments | 537,000; 530,000 to 970,000 in later runs |
+| The proxy keeps page buffers in its heap | No clear change, but 38% less proxy CPU time |
+| 6 pages ahead on 6 threads, and log reads of up to 3 MiB | 820,000 to 1,100,000, against 760,000 to 860,000 |
+| All, on 48.7 million entries, at a load average of 40 | 1,410,000 |

@@ -147,6 +147,7 @@ class OpenHistory final : public History {
     recent_.set_last_position({});
     recent_.drop_oldest_chunks(recent_.get_chunks().size());
     writer_.begin_discard();
+    catalog_.set_discarding(true);
     discard_callbacks_.push_back(std::move(on_durable));
   }
 
@@ -345,6 +346,7 @@ class OpenHistory final : public History {
             return;
           }
           is_discarding_ = false;
+          catalog_.set_discarding(false);
           for (const auto& callback : std::exchange(discard_callbacks_, {})) {
             if (callback) callback();
           }

@@ -362,6 +362,7 @@ Status SegmentCatalog::verify_segment(PositionRange range) {
 }
 
 bool SegmentCatalog::record_failure(const SegmentInfo& segment, const Error& error) {
+  if ((log_ != nullptr && log_->is_discarding()) || is_discarding_) return true;
   {
     const std::scoped_lock lock(mutex_);
     const auto entry = segments_.find(segment.range.last);

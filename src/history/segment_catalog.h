@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -77,6 +78,8 @@ class SegmentCatalog {
   // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
   // Returns the `position` at which to call again, unless no orphan remains.
   Result<std::optional<Position>> remove_orphans(Position position);
+  // While set, a failed read is not damage, because the log has given up its entries.
+  void set_discarding(bool is_discarding) { is_discarding_ = is_discarding; }
   // Deletes every segment, and resets the bounds.
   Status clear();
 
@@ -137,6 +140,7 @@ class SegmentCatalog {
   StoredLog* const log_;
   const std::string directory_;
   const std::string cluster_id_;
+  std::atomic<bool> is_discarding_ = false;
   std::mutex bounds_file_mutex_;
   mutable std::mutex mutex_;
   HistoryBounds bounds_;

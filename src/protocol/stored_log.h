@@ -30,6 +30,13 @@ class StoredLog {
   LogIndex get_durable_index() const { return durable_index_; }
   void set_durable_index(LogIndex index) { durable_index_ = index; }
 
+  // True from when the entries are given up until the storage has taken the request to discard
+  // them.
+  bool is_discarding() const { return is_discarding_; }
+  void set_discarding(bool is_discarding) {
+    is_discarding_.store(is_discarding, std::memory_order_release);
+  }
+
   // Keeps the entries from `index` on, however large they are. Entries after the published
   // checkpoint are kept anyway. It is not durable: call it before the write-ahead log is opened.
   void retain_from(LogIndex index) { retained_index_ = index; }
@@ -43,6 +50,7 @@ class StoredLog {
   virtual uint64_t get_flushed_bytes() const = 0;
 
  private:
+  std::atomic<bool> is_discarding_ = false;
   std::atomic<LogIndex> durable_index_;
   std::atomic<LogIndex> retained_index_ = kRetainNothing;
 };

@@ -117,6 +117,7 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   // With Durability::kMemory, a record is durable as soon as it is appended.
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   publish_log_id();
+  stored_log_->set_discarding(execution_->is_discarding());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
   const ReplicaLog& log = replica_->get_log();
   stored_log_->set_durable_index(log.get_stored_index());

@@ -168,6 +168,14 @@ TEST_F(ReferenceSegmentTest, ScrubFindsDamagedAndForeignCommandsAndPeersRepairTh
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
 }
 
+TEST_F(ReferenceSegmentTest, EntriesOfADiscardedLogAreNotReportedAsDamaged) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  log.set_discarding(true);
+  log.first_index = 1000;
+  EXPECT_FALSE(get_source(0)({{300}}));
+  EXPECT_EQ(replicas[0].history->get_missing_count(), 0);
+}
+
 TEST_F(ReferenceSegmentTest, StartFindsMissingLogSegments) {
   ASSERT_TRUE(open_replica(0) && commit_through(1000));
   log.first_index = 400;
