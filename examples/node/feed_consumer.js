@@ -31,7 +31,7 @@ async function followLog(client, output, newLogId) {
       ['INFO'], ['LOG.READ', position + 1, 1000, 'BLOCK', 2000]);
     const logId = info.match(/^log_id:(\w*)/m)[1];
     if (!logId) continue; // The proxy has only just started.
-    expectedLogId ??= logId;
+    expectedLogId = expectedLogId ?? logId;
     if (logId !== expectedLogId) {
       throw new Error(`log_id changed from ${expectedLogId} to ${logId}: the entries through `
         + `position ${position} may have been replaced`);

@@ -1,0 +1,145 @@
+"""Projects the log into PostgreSQL exactly once, for statements and the expiry of holds.
+
+Usage: statements.py init
+       statements.py follow
+       statements.py statement ACCOUNT START_TIME END_TIME
+       statements.py expire MAX_AGE_SECONDS
+       statements.py rewind NEW_LOG_ID
+
+PGHOST, PGDATABASE and libpq's other variables select the database. See ../README.md.
+"""
+
+import json
+import sys
+import time
+from datetime import timedelta
+from itertools import takewhile
+from pathlib import Path
+
+import psycopg
+from cidrel_client import CidrelClient
+from projection import Database, Entry, parse_entry, project_entry
+
+BATCH_SIZE = 200
+
+
+def read_log(client: CidrelClient, first_position: int, *options: str) -> tuple[str, list[Entry]]:
+    """Returns a log_id, and entries of that log."""
+    while True:
+        # All replies on one connection come from one log.
+        entries, info = client.run_commands(
+            ["LOG.READ", first_position, BATCH_SIZE, *options, "WITHTIME"], ["INFO"])
+        if info["log_id"]:
+            return str(info["log_id"]), [parse_entry(*entry) for entry in entries]
+        time.sleep(0.1)  # The proxy has only just started.
+
+
+def read_entries(client: CidrelClient, expected_log_id: str, first_position: int,
+                 *options: str) -> list[Entry]:
+    log_id, entries = read_log(client, first_position, *options)
+    if log_id != expected_log_id:
+        sys.exit(f"expected log_id {expected_log_id}, got {log_id}; if this is the right cluster, "
+                 f"run: statements.py rewind {log_id}")
+    return entries
+
+
+def create_tables(database: Database, client: CidrelClient) -> None:
+    log_id, _ = read_log(client, 1)
+    with database.transaction():
+        database.execute(Path(__file__).with_suffix(".sql").read_bytes())
+        database.execute("INSERT INTO feed_cursor VALUES (%s, 0)", [log_id])
+
+
+def follow_log(database: Database, client: CidrelClient) -> None:
+    while True:
+        (log_id, position), = database.execute("SELECT * FROM feed_cursor")
+        if not (entries := read_entries(client, log_id, position + 1, "BLOCK", "2000")):
+            continue
+        # The cursor commits with the rows. If another process has moved it, the batch is dropped.
+        with database.transaction():
+            if database.execute(
+                    "UPDATE feed_cursor SET position = %s WHERE log_id = %s AND position = %s",
+                    (entries[-1].position, log_id, position)).rowcount:
+                for entry in entries:
+                    project_entry(database, entry)
+
+
+def print_statement(database: Database, account: bytes, start_time: str, end_time: str) -> None:
+    database.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+    with database.transaction():
+        (log_id, cursor_position), = database.execute("SELECT * FROM feed_cursor")
+        (opening_balance,), = database.execute(
+            "SELECT coalesce(sum(amount), 0) FROM postings WHERE account = %s AND time < %s",
+            (account, start_time))
+        rows = database.execute(
+            "SELECT position, time, command[2], amount "
+            "FROM postings JOIN entries USING (position, time) "
+            "WHERE account = %s AND time >= %s AND time < %s ORDER BY position, posting_index",
+            (account, start_time, end_time)).fetchall()
+    print(json.dumps({
+        "log_id": log_id, "position": cursor_position, "opening_balance": int(opening_balance),
+        "postings": [{"position": position, "time": posting_time.isoformat(),
+                      "request_id": request_id.decode(errors="backslashreplace"), "amount": amount}
+                     for position, posting_time, request_id, amount in rows],
+        "closing_balance": int(opening_balance) + sum(row[-1] for row in rows)}, indent=2))
+
+
+def expire_holds(database: Database, client: CidrelClient, max_age: timedelta) -> None:
+    holds = database.execute(
+        "SELECT log_id, open_holds.position, hold_id FROM feed_cursor, open_holds "
+        "WHERE time < now() - %s ORDER BY open_holds.position", [max_age]).fetchall()
+    for log_id, position, hold_id in holds:
+        read_entries(client, log_id, client.run_command("LOG.TAIL") + 1)  # Verifies the log_id.
+        # hold_id may already have the greatest length of a request ID, so it cannot be a part.
+        request_id = f"expire:{log_id}:{position}"
+        reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
+        print(request_id, reply[1].decode())
+
+
+def find_last_common_position(database: Database, client: CidrelClient, log_id: str,
+                              cursor_position: int) -> int:
+    """An entry that is sent again gets another time, so an equal entry implies an equal prefix."""
+    for last_position in range(cursor_position, 0, -BATCH_SIZE):
+        next_position = first_position = max(1, last_position - BATCH_SIZE + 1)
+        stored_entries = database.execute(
+            "SELECT * FROM entries WHERE position BETWEEN %s AND %s",
+            (first_position, last_position)).fetchall()
+        # LOG.READ may return fewer entries than requested.
+        while common_entries := list(takewhile(lambda entry: entry in stored_entries,
+                                               read_entries(client, log_id, next_position))):
+            next_position = common_entries[-1].position + 1
+        if next_position > first_position:
+            return next_position - 1
+    return 0
+
+
+def rewind_projection(database: Database, client: CidrelClient, new_log_id: str) -> None:
+    with database.transaction():
+        (old_log_id, old_position), = database.execute("SELECT * FROM feed_cursor FOR UPDATE")
+        position = find_last_common_position(database, client, new_log_id, old_position)
+        lost_count = database.execute(
+            "WITH lost AS (DELETE FROM entries WHERE position > %s RETURNING *) "
+            "INSERT INTO lost_entries SELECT %s, * FROM lost", (position, old_log_id)).rowcount
+        database.execute("UPDATE feed_cursor SET log_id = %s, position = %s",
+                         (new_log_id, position))
+    print(f"moved {lost_count} entries after position {position} to lost_entries")
+
+
+def connect_database() -> Database:
+    return psycopg.connect(autocommit=True)
+
+
+if __name__ == "__main__":
+    match sys.argv[1:]:
+        case ["init"]:
+            create_tables(connect_database(), CidrelClient())
+        case ["follow"]:
+            follow_log(connect_database(), CidrelClient())
+        case ["statement", account_name, start, end]:
+            print_statement(connect_database(), account_name.encode(), start, end)
+        case ["expire", seconds] if seconds.isdecimal():
+            expire_holds(connect_database(), CidrelClient(), timedelta(seconds=int(seconds)))
+        case ["rewind", requested_log_id]:
+            rewind_projection(connect_database(), CidrelClient(), requested_log_id)
+        case _:
+            sys.exit(__doc__)

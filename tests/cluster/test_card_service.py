@@ -1,0 +1,139 @@
+"""The card service of each language, while proxies and the leader are killed."""
+
+import contextlib
+import itertools
+import os
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import REPOSITORY, run_command, wait_until
+from test_client_examples import create_environment
+
+pytestmark = pytest.mark.release_only
+
+EXAMPLES = REPOSITORY / "examples"
+DEPOSIT = 2**62 + 1  # A double cannot represent the balances.
+# The examples' clients set timeouts and a reconnection policy. These launchers drop those options.
+PYTHON_DEFAULTS_LAUNCHER = """
+import redis, runpy, sys
+from_url = redis.Redis.from_url
+redis.Redis.from_url = lambda url, **options: from_url(url)
+sys.path.insert(0, sys.argv[1])
+runpy.run_module("card_service", run_name="__main__")
+"""
+NODE_DEFAULTS_LAUNCHER = """
+const redis = require('redis');
+require.cache[require.resolve('redis')].exports =
+  { ...redis, createClient: ({ url }) => redis.createClient({ url }) };
+require(process.argv[1]);
+"""
+
+
+@pytest.fixture(params=["python", "node", "go", "java"])
+def service_commands(request, tmp_path):
+    """The command lines of two instances. At least one has the library's default settings."""
+    directory = EXAMPLES / request.param
+    if request.param == "python":
+        return [[sys.executable, directory / "card_service.py"],
+                [sys.executable, "-c", PYTHON_DEFAULTS_LAUNCHER, directory]]
+    if request.param == "node":
+        script = directory / "card_service.js"
+        return [["node", script], ["node", "-e", NODE_DEFAULTS_LAUNCHER, script]]
+    if request.param == "go":
+        run_command("go", "build", "-o", tmp_path / "card_service", cwd=directory,
+                    env={**os.environ, "GO111MODULE": "off", "GOPATH": "/usr/share/gocode",
+                         "GOCACHE": str(tmp_path / "cache")})
+        return [[tmp_path / "card_service"]] * 2
+    if not (classpath := os.environ.get("CIDREL_JEDIS_CLASSPATH")):
+        pytest.skip("CIDREL_JEDIS_CLASSPATH is not set, and Debian has no Redis client for Java")
+    run_command("javac", "-cp", classpath, "-d", tmp_path, *directory.glob("*.java"))
+    return [["java", "-cp", f"{classpath}:{tmp_path}", "CardService"]] * 2
+
+
+def list_exchanges(customer, round_index):
+    """Returns (event, reply without the position) pairs. A round pays 80, of which 3 are fees."""
+    order, shop = f"{customer}:{round_index}", f"{customer}:shop"
+    before = DEPOSIT - 80 * round_index
+    after = before - 80
+    return [
+        (f"authorize {order}:a {customer} 100", f"ok {before} 100"),
+        (f"increment {order}:1 {order}:a 150", f"ok {before} 150"),
+        (f"increment {order}:2 {order}:a {before + 1}", f"insufficient_funds {before} 150"),
+        (f"capture {order}:3 {order}:a {shop} 70 2", "ok 0"),
+        (f"capture {order}:4 {order}:a {shop} 81 2", "exceeds_hold 1"),
+        (f"capture {order}:5 {order}:a {shop} 1 {DEPOSIT}", "insufficient_funds 2"),
+        (f"capture {order}:6 {order}:a {shop} 50 2", "ok 0"),
+        (f"refund {order}:7 {customer} {shop} 40 1", "ok 0"),
+        (f"authorize {order}:b {customer} 25", f"ok {after} 55"),
+        (f"void {order}:8 {order}:b", f"ok {after} 30"),
+        (f"expire {order}:9 {order}:a", f"ok {after} 0"),
+        (f"capture {order}:10 {order}:a {shop} 1 1", "hold_not_found 1"),
+    ]
+
+
+def send_events(process, customer, transcript, stop_event):
+    """Appends (event, reply) lines to `transcript`, and returns the number of rounds."""
+    for round_index in itertools.count():
+        if stop_event.is_set():
+            return round_index
+        exchanges = list_exchanges(customer, round_index)
+        print(*(event for event, _ in exchanges), sep="\n", file=process.stdin, flush=True)
+        for event, expected in exchanges:
+            reply = process.stdout.readline()
+            assert reply.split()[1:] == expected.split(), event
+            transcript.append((event + "\n", reply))
+
+
+def test_balances_are_exact_after_proxy_and_leader_kills(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 3)
+    environment = create_environment(cluster)
+    commands = dict(zip(("alice", "bob"), service_commands))
+    transcripts = {customer: [] for customer in commands}
+    futures = {}
+    stop_event = threading.Event()
+
+    def wait_for_progress(*customers):
+        for customer in customers or transcripts:
+            transcript = transcripts[customer]
+            target_length = len(transcript) + 24
+            wait_until(lambda: len(transcript) >= target_length or futures[customer].done())
+            assert not futures[customer].done(), futures[customer].result()
+
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        for customer, command in commands.items():
+            cluster.connect_client().execute_command("LEDGER.CREDIT", customer, customer, DEPOSIT)
+            process = stack.enter_context(subprocess.Popen(
+                command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+            stack.callback(process.kill)
+            futures[customer] = pool.submit(
+                send_events, process, customer, transcripts[customer], stop_event)
+        wait_for_progress()
+        # Whichever proxy an instance uses, one of the two rounds kills it.
+        for proxies in (("proxy-0", "proxy-1"), ("proxy-2",)):
+            cluster.kill_nodes(cluster.wait_for_leader(), *proxies)
+            # With default settings, node-redis may wait for its own proxy to return.
+            wait_for_progress("alice")
+            cluster.start()
+            cluster.wait_until_ready()
+            wait_for_progress()
+        cluster.kill_nodes(cluster.wait_for_leader())
+        wait_for_progress()
+        stop_event.set()
+        round_counts = {customer: future.result(timeout=60) for customer, future in futures.items()}
+
+    for customer, command in commands.items():
+        events, replies = map("".join, zip(*transcripts[customer][:48]))
+        result = run_command(*command, input=events + "void x\n", env=environment, check=False)
+        assert (result.returncode, result.stdout) == (1, replies)
+        assert "wrong field count: void x" in result.stderr
+
+    tail = sum(1 + len(transcript) for transcript in transcripts.values())
+    balances = {"fees": 3 * sum(round_counts.values())}
+    for customer, round_count in round_counts.items():
+        balances |= {customer: DEPOSIT - 80 * round_count, f"{customer}:shop": 77 * round_count}
+    client = cluster.connect_client()
+    for account, balance in balances.items():
+        assert client.execute_command("LEDGER.BALANCE", account) == [tail, b"ok", balance, 0]

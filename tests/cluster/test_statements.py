@@ -1,0 +1,211 @@
+"""examples/python/statements.py on a real PostgreSQL, across kills and a change of log_id."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+from harness import REPOSITORY, run_command, wait_until
+from test_client_examples import create_environment, start_example
+from test_log_identity import REPLICAS, accept_loss, replace_disks, wait_for_position
+
+pytestmark = pytest.mark.release_only
+
+COMMAND = (sys.executable, REPOSITORY / "examples/python/statements.py")
+ACCOUNTS = (b"alice", b"MEMO", b"KEEP", b"TO", b"'\x00\xff")
+
+
+class Postgres:
+    """A server that listens only on a Unix socket in `directory`."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.user = "nobody" if os.geteuid() == 0 else None  # PostgreSQL does not run as root.
+        if self.user:
+            shutil.chown(directory, self.user)
+        self.run_pg_ctl("initdb", "-o", "--no-sync --auth=trust --username=test --locale=C -E UTF8")
+
+    def run_pg_ctl(self, *arguments):
+        binary = max(Path("/usr/lib/postgresql").glob("*/bin/pg_ctl"))
+        run_command(binary, "-D", "data", *arguments, user=self.user, cwd=self.directory)
+
+    def start_server(self):
+        self.run_pg_ctl("start", "-l", "log", "-o", f"-h '' -k {self.directory}")
+
+    def crash_server(self):
+        self.run_pg_ctl("stop", "-m", "immediate")
+
+
+@pytest.fixture
+def postgres(monkeypatch):
+    with tempfile.TemporaryDirectory() as directory:
+        for name in [name for name in os.environ if name.startswith("PG")]:
+            monkeypatch.delenv(name)
+        for name, value in (("PGHOST", directory), ("PGUSER", "test"), ("PGDATABASE", "postgres")):
+            monkeypatch.setenv(name, value)
+        server = Postgres(directory)
+        server.start_server()
+        yield server
+        server.crash_server()
+
+
+def fetch_rows(query):
+    with psycopg.connect() as database:
+        return database.execute(query).fetchall()
+
+
+def run_example(cluster, *arguments, **options):
+    return run_command(*COMMAND, *arguments, env=create_environment(cluster), **options)
+
+
+def start_follower(cluster):
+    return start_example(cluster, *COMMAND, "follow")
+
+
+def send_writes(cluster, prefix, count):
+    """Sends `count` random writes of every kind."""
+    generator = random.Random(prefix)
+    hold_ids = ["unknown"]
+
+    def draw_operation():
+        payer, payee = generator.sample(ACCOUNTS, 2)
+        hold_id, amount = generator.choice(hold_ids[-4:]), generator.choice((5, 10, 20))
+        return generator.choice((
+            ("CREDIT", payee, 4 * amount), ("DEBIT", payer, amount), ("RELEASE", hold_id),
+            ("TRANSFER", payer, payee, amount), ("ADJUSTHOLD", hold_id, amount),
+            ("CAPTURE", hold_id, amount, *generator.choice(((), ("TO", payee)))),
+            ("CAPTURE", hold_id, amount, *generator.choice(((), ("TO", payee))), "KEEP")))
+
+    pipeline = cluster.connect_client(2).pipeline(transaction=False)
+    for index in range(count):
+        request_id = f"{prefix}-{index}"
+        name, *arguments = generator.choice((
+            draw_operation(), draw_operation(), ("HOLD", generator.choice(ACCOUNTS), 20),
+            ("TRANSACTION", *draw_operation(), *draw_operation())))
+        if index == 0:
+            pipeline.execute_command("LOG.APPEND", request_id, "CREDIT")
+        elif index == 1:
+            pipeline.execute_command("REQUEST.CANCEL", request_id)
+        else:
+            pipeline.execute_command(f"LEDGER.{name}", request_id, *arguments,
+                                     *generator.choice(((), ("MEMO", "KEEP"))))
+        if name == "HOLD":
+            hold_ids.append(request_id)
+    pipeline.execute()
+
+
+def assert_projection_matches_ledger(cluster):
+    client = cluster.connect_client(2)
+    tail = client.execute_command("LOG.TAIL")
+    wait_until(lambda: fetch_rows("SELECT position FROM feed_cursor") == [(tail,)])
+    assert fetch_rows("SELECT count(*), max(position) FROM entries") == [(tail, tail)]
+    balances = dict(fetch_rows("SELECT account, sum(amount) FROM postings GROUP BY account"))
+    held = dict(fetch_rows("SELECT account, sum(amount) FROM open_holds GROUP BY account"))
+    for account in {*ACCOUNTS, *balances}:
+        assert client.execute_command("LEDGER.BALANCE", account) == [
+            tail, b"ok", balances.get(account, 0), held.get(account, 0)]
+    for hold_id, *hold in fetch_rows("SELECT hold_id, account, amount FROM open_holds"):
+        assert client.execute_command("LEDGER.GETHOLD", hold_id) == [tail, b"ok", *hold]
+
+
+@contextlib.contextmanager
+def start_blocked_follower(cluster):
+    """Yields a follower that has written a part of a batch, and waits for a table lock."""
+    with contextlib.closing(psycopg.connect()) as database:
+        database.execute("LOCK hold_versions")
+        with start_follower(cluster) as follower:
+            wait_until(lambda: fetch_rows("SELECT 1 FROM pg_locks WHERE NOT granted "
+                                          "AND relation = 'hold_versions'::regclass"))
+            yield follower
+
+
+def test_each_entry_is_projected_once_across_kills(postgres, start_cluster):
+    cluster = start_cluster("--replicas", 3)
+    run_example(cluster, "init")
+    send_writes(cluster, "first", 500)
+    with start_blocked_follower(cluster) as follower:
+        follower.kill()
+    with start_blocked_follower(cluster) as follower:
+        postgres.crash_server()
+        postgres.start_server()
+        assert follower.wait(timeout=60) == 1
+    with start_follower(cluster) as first, start_follower(cluster) as second:
+        assert_projection_matches_ledger(cluster)
+        send_writes(cluster, "second", 300)
+        cluster.kill_nodes(cluster.wait_for_leader(), *cluster.list_node_names("proxies"))
+        cluster.start()
+        send_writes(cluster, "third", 100)
+        assert_projection_matches_ledger(cluster)
+        assert (first.poll(), second.poll()) == (None, None)
+
+
+def test_statement_and_expiry(postgres, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    client = cluster.connect_client()
+    run_example(cluster, "init")
+    stale_id = "h" * 255
+    for text in ("CREDIT deposit alice 100", f"HOLD {stale_id} alice 50", "HOLD racing alice 5",
+                 f"TRANSACTION sale CAPTURE {stale_id} 30 TO shop KEEP TRANSFER alice fees 1",
+                 "DEBIT declined alice 1000", "DEBIT late alice 2", "HOLD fresh alice 7"):
+        client.execute_command(*f"LEDGER.{text}".split())
+    with start_follower(cluster):
+        assert_projection_matches_ledger(cluster)
+    times = dict(fetch_rows("SELECT position, time FROM entries"))
+    statement = json.loads(run_example(cluster, "statement", "alice", times[4], times[6]).stdout)
+    assert (statement["opening_balance"], statement["closing_balance"]) == (100, 69)
+    assert statement["postings"] == [
+        {"position": 4, "time": times[4].isoformat(), "request_id": "sale", "amount": amount}
+        for amount in (-30, -1)]
+
+    assert run_example(cluster, "expire", 3600).stdout == ""
+    fetch_rows("UPDATE entries SET time = time - interval '2 hours' WHERE position < 4 RETURNING 1")
+    client.execute_command("LEDGER.CAPTURE", "unprojected", "racing", 5)
+    for _ in range(2):
+        assert run_example(cluster, "expire", 3600).stdout.splitlines() == [
+            f"expire:{statement['log_id']}:2 ok", f"expire:{statement['log_id']}:3 hold_not_found"]
+        assert client.execute_command("LEDGER.BALANCE", "alice") == [10, b"ok", 62, 7]
+    with start_follower(cluster):
+        assert_projection_matches_ledger(cluster)
+    assert run_example(cluster, "expire", 3600).stdout == ""
+
+
+def test_changed_log_id_stops_the_projection_until_a_rewind(postgres, start_cluster):
+    cluster = start_cluster("--replicas", 3)
+    client = cluster.connect_client()
+    run_example(cluster, "init")
+    client.execute_command("LEDGER.CREDIT", "deposit", "bob", 100)
+    client.execute_command("LEDGER.HOLD", "reopened", "bob", 60)
+    send_writes(cluster, "kept", 248)
+    wait_for_position(cluster, 250, *REPLICAS)
+    cluster.stop_node("replica-2")
+    client.execute_command("LEDGER.CAPTURE", "lost-capture", "reopened", 10)
+    send_writes(cluster, "lost", 249)
+    with start_follower(cluster) as follower:
+        assert_projection_matches_ledger(cluster)
+        replace_disks(cluster, "replica-0", "replica-1")
+        cluster.start_node("replica-2")
+        cluster.get_node_status("replica-2")
+        accept_loss(cluster)
+        log_id = cluster.get_node_status("proxy-0")["log_id"]
+        wait_until(lambda: {n.get("log_id") for n in cluster.get_status().values()} == {log_id})
+        # From position 252 on, the new log has the same commands as the old one.
+        cluster.connect_client().execute_command("LEDGER.DEBIT", "new-debit", "bob", 1)
+        send_writes(cluster, "lost", 300)
+        assert follower.wait(timeout=60) == 1
+    for arguments in (["follow"], ["expire", 0], ["rewind", "wrong-id"]):
+        result = run_example(cluster, *arguments, check=False)
+        assert result.returncode == 1 and f"rewind {log_id}" in result.stderr
+    old_entries = fetch_rows("SELECT * FROM entries WHERE position > 250 ORDER BY position")
+
+    assert "250 entries after position 250" in run_example(cluster, "rewind", log_id).stdout
+    lost_rows = fetch_rows("SELECT * FROM lost_entries ORDER BY position")
+    assert [row[1:] for row in lost_rows] == old_entries
+    with start_follower(cluster):
+        assert_projection_matches_ledger(cluster)
+    assert fetch_rows("SELECT amount FROM open_holds WHERE hold_id = 'reopened'") == [(60,)]
