@@ -34,11 +34,18 @@ def is_retryable(error: redis.RedisError) -> bool:
         str(error).startswith(RETRYABLE_CODES)
 
 
+def parse_info(text: bytes) -> dict[str, str]:
+    """The library's parser would turn a log_id such as 2178937e40123415 into the float inf."""
+    return dict(line.split(":", 1) for line in text.decode().splitlines() if ":" in line)
+
+
 class CidrelClient:
     def __init__(self, retry_timeout_s: float = 60) -> None:
         urls = os.environ.get("CIDREL_PROXIES", "redis://127.0.0.1:7400").split(",")
         self.proxies = [redis.Redis.from_url(url, socket_timeout=SOCKET_TIMEOUT_S,
                                              socket_connect_timeout=1) for url in urls]
+        for proxy in self.proxies:
+            proxy.set_response_callback("INFO", parse_info)
         self.proxy_index = random.randrange(len(urls))
         self.retry_timeout_s = retry_timeout_s
 

@@ -37,7 +37,7 @@ def follow_log(client: CidrelClient, output: BinaryIO, new_log_id: str | None = 
         # All replies on one connection come from one log.
         info, entries = client.run_commands(
             ["INFO"], ["LOG.READ", position + 1, 1000, "BLOCK", 2000])
-        log_id = str(info["log_id"])
+        log_id = info["log_id"]
         if not log_id:  # The proxy has only just started.
             continue
         expected_log_id = expected_log_id or log_id

@@ -30,7 +30,7 @@ def read_log(client: CidrelClient, first_position: int, *options: str) -> tuple[
         entries, info = client.run_commands(
             ["LOG.READ", first_position, BATCH_SIZE, *options, "WITHTIME"], ["INFO"])
         if info["log_id"]:
-            return str(info["log_id"]), [parse_entry(*entry) for entry in entries]
+            return info["log_id"], [parse_entry(*entry) for entry in entries]
         time.sleep(0.1)  # The proxy has only just started.
 
 

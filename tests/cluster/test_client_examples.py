@@ -89,7 +89,7 @@ def test_feed_consumer_resumes_without_a_gap_or_a_repeat(start_cluster, get_exam
             cluster.start_node(f"proxy-{index}")
             cluster.wait_until_ready()
         append_and_wait(2001, 2500)
-    log_id = str(cluster.connect_client().info()["log_id"])
+    log_id = cluster.get_node_status("proxy-0")["log_id"]
     assert [json.loads(line) for line in output_path.read_text().splitlines()] == [
         {"log_id": log_id, "position": position, "status": "ok",
          "command": ["LOG.APPEND", f"id-{position}", "x"]}

@@ -175,7 +175,7 @@ def test_consumers_notice_a_rewind(start_cluster, get_example_command, tmp_path)
         assert consumer.wait(timeout=60) == 1
     lines = output_path.read_text().splitlines(keepends=True)
     assert len(lines) == 200
-    log_id = str(cluster.connect_client().info()["log_id"])
+    log_id = cluster.get_node_status("proxy-0")["log_id"]
     assert log_id in run_command(*command, env=create_environment(cluster), check=False).stderr
 
     output_path.write_text("".join(lines[:100]))
