@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -24,8 +25,8 @@ struct User {
 // Checks passwords without blocking (journal/client-authentication.md).
 //
 // The slow hash runs on a background thread, once for a user's correct password and once for every
-// wrong one. User names take turns, so guesses at one name do
-// not queue ahead of another's first login.
+// wrong one. It serves user names round-robin, and the distinct passwords of one name round-robin,
+// so any number of clients with the same wrong password delay a login by one hash.
 class Authenticator {
  public:
   // With `is_match`, find_verified_user() now succeeds for the attempt's name and password.
@@ -43,23 +44,32 @@ class Authenticator {
   void cancel_attempt(ConnectionId connection);
 
  private:
-  struct Attempt {
-    ConnectionId connection;
+  // The user name, or "" for every unknown one, and a fast hash of the password.
+  using Credentials = std::pair<std::string, std::array<uint8_t, 32>>;
+  // The attempts with equal Credentials.
+  struct AttemptGroup {
     Bytes password;
+    uint64_t sequence = 0;                // Of its entry in `queue_`.
+    std::list<ConnectionId> connections;  // The oldest first; never empty.
   };
-  // The user name, or "" for every unknown one, and a sequence number.
-  using AttemptKey = std::pair<std::string, uint64_t>;
+  struct Attempt {
+    Credentials credentials;
+    std::list<ConnectionId>::iterator group_entry;
+  };
 
+  // Moves `group` behind the other groups of its user name.
+  void enqueue_group(const Credentials& credentials, AttemptGroup& group);
   void verify_next_attempt();
-  void finish_verification(const AttemptKey& key, const std::shared_ptr<User>& user,
+  void finish_verification(const Credentials& credentials, const std::shared_ptr<User>& user,
                            ByteView password, bool is_match);
 
   TaskRunnerFactory& runner_factory_;
   ResultHandler result_handler_;
   std::map<std::string, std::shared_ptr<User>, std::less<>> users_;
-  std::map<AttemptKey, Attempt> attempts_;
-  std::map<ConnectionId, AttemptKey> attempt_keys_;
-  uint64_t next_sequence_ = 0;
+  std::map<Credentials, AttemptGroup> groups_;
+  std::map<std::pair<std::string, uint64_t>, Credentials> queue_;  // By user name and sequence.
+  std::map<ConnectionId, Attempt> attempts_;
+  uint64_t last_sequence_ = 0;
   std::string last_verified_name_;
   bool is_verifying_ = false;
   std::unique_ptr<TaskRunner> runner_;  // Created for the first attempt.

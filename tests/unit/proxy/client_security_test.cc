@@ -55,6 +55,16 @@ TEST_F(AuthenticatorTest, GuessesAtOneNameDoNotQueueAheadOfAnother) {
   EXPECT_THAT(results_, ElementsAre(Pair(0, false), Pair(3, true), Pair(2, false), Pair(1, false)));
 }
 
+TEST_F(AuthenticatorTest, ClientsWithAnOutdatedPasswordDelayALoginByOneHash) {
+  for (uint32_t index = 0; index < 300; ++index) {
+    authenticator_.start_attempt({index}, "alice", "outdated");
+  }
+  authenticator_.start_attempt({300}, "alice", "right");
+  for (int step = 0; step < 1'000'000 && results_.size() < 3; ++step) scheduler_.run_for(1us);
+  results_.resize(3);
+  EXPECT_THAT(results_, ElementsAre(Pair(0, false), Pair(300, true), Pair(1, false)));
+}
+
 TEST_F(AuthenticatorTest, PasswordThatChangesDuringItsCheckIsRefused) {
   authenticator_.start_attempt({0}, "alice", "right");
   authenticator_.replace_users({{"alice", *hash_password("new")}});
