@@ -71,7 +71,9 @@ std::string format_nodes(const std::vector<Column>& columns, size_t begin, size_
             ? "ready"
             : fmt::format("{}: {}", is_node_reachable(status) ? "not ready" : "unreachable",
                           get_node_reason(status));
-    if (status.contains("state_transfer")) health += "; " + format_field(status, "state_transfer");
+    for (const char* key : {"state_transfer", "space_warning", "space_shortage"}) {
+      if (status.contains(key)) health += "; " + format_field(status, key);
+    }
     if (status.contains("unlisted_address")) {
       health += "; not in this file, at " + format_field(status, "unlisted_address");
     }

@@ -38,7 +38,8 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
       status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
   }
   status["has_space"] = storage.has_space();
-  if (!storage.has_space()) status["space_shortage"] = storage.describe_shortage();
+  if (std::string shortage = storage.describe_shortage(); !shortage.empty())
+    status[storage.has_space() ? "space_warning" : "space_shortage"] = std::move(shortage);
   if (std::string transfer = storage.describe_transfer(); !transfer.empty())
     status["state_transfer"] = std::move(transfer);
 }

@@ -10,6 +10,7 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+constexpr Duration kWarningLeadTime = 4h;
 
 uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
   return value - std::min(value, amount);
@@ -53,7 +54,8 @@ SpaceMonitor::SpaceMonitor(const StorageOptions& options, FileSystem& file_syste
   apply_measurement(measure_());
 }
 
-void SpaceMonitor::start_measurement(const Arena& arena, const DedupIndex& index) {
+void SpaceMonitor::start_measurement(MonotonicTime now, const Arena& arena,
+                                     const DedupIndex& index) {
   // Free blocks count too, because only records of the same size can reuse them.
   const uint64_t table_bytes = arena.get_footprint_bytes();
   table_capacity_.update(subtract_saturating(Arena::kCapacityBytes, table_bytes), 4 * kGibibyte);
@@ -65,10 +67,32 @@ void SpaceMonitor::start_measurement(const Arena& arena, const DedupIndex& index
         limit / 8);
   }
   if (std::exchange(is_measuring_, true)) return;
-  submit_with_result(runner_, measure_, [this](const Measurement& measurement) {
+  submit_with_result(runner_, measure_, [this, now](const Measurement& measurement) {
     is_measuring_ = false;
     apply_measurement(measurement);
+    if (measurement.disk) update_forecast(now);
   });
+}
+
+void SpaceMonitor::update_forecast(MonotonicTime now) {
+  disk_forecast_.record_sample(now, disk_.available_bytes);
+  const bool is_exhausted = disk_.level == SpaceLevel::kExhausted;
+  time_until_exhaustion_ =
+      is_exhausted
+          ? Duration()
+          : disk_forecast_.predict_consumption_time(disk_.available_bytes - disk_.reserve_bytes);
+  const bool was_predicted = is_exhaustion_predicted_;
+  is_exhaustion_predicted_ =
+      !is_exhausted &&
+      time_until_exhaustion_ < (was_predicted ? kWarningLeadTime * 3 / 2 : kWarningLeadTime);
+  if (is_exhaustion_predicted_ && !was_predicted) {
+    log_event(LogLevel::kWarning, "space_low", "{}", describe_forecast());
+  }
+}
+
+std::string SpaceMonitor::describe_forecast() const {
+  return fmt::format("at the current rate the disk is full in {} min",
+                     time_until_exhaustion_ / 1min);
 }
 
 void SpaceMonitor::apply_measurement(const Measurement& measurement) {
@@ -87,7 +111,7 @@ bool SpaceMonitor::has_space() const {
 }
 
 std::string SpaceMonitor::describe_shortage() const {
-  std::string description;
+  std::string description = is_exhaustion_predicted_ ? describe_forecast() : "";
   for (const Resource* resource : list_resources()) {
     if (resource->level == SpaceLevel::kSufficient) continue;
     description += (description.empty() ? "" : "; ") + resource->describe();
@@ -111,6 +135,9 @@ void SpaceMonitor::report_metrics(MetricSink& sink) const {
                  describe_shortage().empty() ? 0 : 1);
   sink.add_gauge({"disk_available_bytes", "Free space of the data directory's file system."},
                  static_cast<double>(disk_.available_bytes));
+  sink.add_gauge(
+      {"disk_exhaustion_seconds", "Predicted time until the disk refuses writes; at most a year."},
+      convert_to_seconds(time_until_exhaustion_));
   sink.add_gauge({"disk_reserve_bytes", "Free disk space below which writes are refused."},
                  static_cast<double>(disk_.reserve_bytes));
   sink.add_gauge({"memory_available_bytes", "Memory that the process could still use."},

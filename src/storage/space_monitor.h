@@ -11,6 +11,7 @@
 #include "disk/file_system.h"
 #include "os/resource_usage.h"
 #include "state/arena.h"
+#include "storage/space_forecast.h"
 #include "storage/storage_options.h"
 
 namespace cidrel {
@@ -22,8 +23,9 @@ enum class SpaceLevel : uint8_t { kSufficient, kLow, kExhausted };
 
 // Decides whether the replica accepts new writes. A resource is exhausted when what is available
 // falls below its reserve, and stays so until an eighth more is available. It is low, which logs a
-// warning, below four reserves. The disk's reserve keeps the write-ahead log, checkpoints and
-// merges going, so that reads and retries work indefinitely. Not thread-safe.
+// warning, below four reserves, and the disk also 4 hours before its predicted exhaustion. The
+// disk's reserve keeps the write-ahead log, checkpoints and merges going, so that reads and retries
+// work indefinitely. Not thread-safe.
 class SpaceMonitor {
  public:
   // Blocks for the first measurement.
@@ -31,7 +33,7 @@ class SpaceMonitor {
                MemoryProbe probe_memory, TaskRunner& runner);
 
   // Starts a measurement, unless one is under way. `arena` is that of the state table.
-  void start_measurement(const Arena& arena, const DedupIndex& index);
+  void start_measurement(MonotonicTime now, const Arena& arena, const DedupIndex& index);
 
   bool has_space() const;
   // Names the low and exhausted resources with their values, or is empty.
@@ -59,6 +61,8 @@ class SpaceMonitor {
     MemorySpace memory;
   };
 
+  void update_forecast(MonotonicTime now);
+  std::string describe_forecast() const;
   void apply_measurement(const Measurement& measurement);
   std::array<const Resource*, 5> list_resources() const {
     return {&disk_, &memory_, &state_limit_, &table_capacity_, &index_capacity_};
@@ -68,6 +72,9 @@ class SpaceMonitor {
   std::function<Measurement()> measure_;
   TaskRunner& runner_;
   bool is_measuring_ = false;
+  SpaceForecast disk_forecast_;
+  Duration time_until_exhaustion_ = SpaceForecast::kMaxPrediction;
+  bool is_exhaustion_predicted_ = false;
   Resource disk_{"disk"};
   Resource memory_{"memory"};
   Resource state_limit_{"the state's share of the memory limit"};

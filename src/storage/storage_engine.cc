@@ -450,7 +450,7 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     start_checkpoint();
   }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
-  space_monitor_.start_measurement(executor_.get_table().get_arena(), dedup_index_);
+  space_monitor_.start_measurement(now, executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
   if (has_table()) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());
 

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 
 import pytest
 import redis
@@ -25,6 +26,14 @@ def set_disk_reserve(cluster, reserve_bytes):
     cluster.stop()
     cluster.start("--set", f"storage.disk_reserve_bytes={reserve_bytes}")
     return cluster.connect_client()
+
+
+def test_status_shows_a_space_warning(start_cluster, tmp_path):
+    reserve_bytes = shutil.disk_usage(tmp_path).free // 2
+    cluster = start_cluster("--replicas", 1, "--proxies", 1,
+                            "--set", f"storage.disk_reserve_bytes={reserve_bytes}")
+    assert "ready; disk has" in cluster.run_with_config("status").stdout
+    assert str(reserve_bytes) in cluster.get_node_status("replica-0")["space_warning"]
 
 
 def test_disk_below_its_reserve_refuses_only_new_writes(start_cluster):
