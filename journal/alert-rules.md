@@ -6,9 +6,9 @@ different moments, so at 300,000 writes/s and a 10 s interval healthy replicas a
 apart. No constant suits every rate. The rule now compares a replica with the cluster's position two
 minutes earlier, which needs no threshold.
 
-**Redundancy.** A dead replica exports nothing, so the cluster's size cannot come from the current
-samples. The rule counts the replicas seen in the last 7 days; a replacement keeps its name and is
-not counted twice.
+**Redundancy.** A dead replica exports nothing, so the first rule counted the replicas seen in the last
+7 days. It stayed silent with 2 of 5 when Prometheus had never scraped the others. Each replica now
+exports the cluster's size.
 
 **No alert on the fast-path share.** With `ordering = "auto"` a share of zero can be the best choice,
 and there is nothing for an operator to do about it. Latency has the alert.

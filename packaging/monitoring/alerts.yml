@@ -23,9 +23,7 @@ groups:
           summary: "{{ $labels.node }} runs but does not serve"
       - alert: CidrelNoRedundancy
         expr: |
-          sum by (job) (cidrel_replica_is_normal)
-          - count by (job) (count by (job, node) (last_over_time(cidrel_replica_is_normal[7d]))) / 2
-          < 1
+          sum by (job) (cidrel_replica_is_normal) - max by (job) (cidrel_configured_replicas) / 2 < 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -74,7 +72,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} is low on disk space or memory"
+          summary: "{{ $labels.node }} is low on disk space or memory, or will fill its disk within hours"
       - alert: CidrelSpaceExhausted
         expr: cidrel_has_space == 0
         for: 0s

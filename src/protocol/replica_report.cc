@@ -62,6 +62,8 @@ void Replica::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"replica_is_leader", "1 on the leader."}, leader_ ? 1 : 0);
   sink.add_gauge({"replica_is_normal", "1 while the replica votes."},
                  context_.state == ReplicaState::kNormal ? 1 : 0);
+  sink.add_gauge({"configured_replicas", "The number of replicas in the cluster."},
+                 context_.quorums.get_replica_count());
   sink.add_gauge({"replica_is_diverged", "1 if the state hash differs from a majority's."},
                  context_.state == ReplicaState::kDiverged ? 1 : 0);
   sink.add_gauge({"replica_view", "The current view."},

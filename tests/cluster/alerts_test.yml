@@ -4,6 +4,7 @@ rule_files: [../../packaging/monitoring/alerts.yml]
 tests:
   - interval: 1m
     input_series:
+      - {series: 'cidrel_configured_replicas{job="cidrel",node="replica-0"}', values: 5x20}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-0"}', values: 1x20}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-1"}', values: 1x20}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-2"}', values: 1x20}
@@ -26,3 +27,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: cidrel, node: replica-1, severity: warning}
             exp_annotations: {summary: replica-1 is 200k commands behind}
+  # Prometheus has never scraped three of the five replicas.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_configured_replicas{job="cidrel",node="replica-0"}', values: 5x5}
+      - {series: 'cidrel_configured_replicas{job="cidrel",node="replica-1"}', values: 5x5}
+      - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-0"}', values: 1x5}
+      - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-1"}', values: 1x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CidrelNoRedundancy
+        exp_alerts:
+          - exp_labels: {job: cidrel, severity: critical}
+            exp_annotations: {summary: cidrel cannot tolerate the failure of another replica}
