@@ -105,7 +105,9 @@ Result<Duration> check_disk(Report& report, const std::string& data_directory) {
   const Duration median = flushes.get_quantile(0.5);
   report.add_finding(
       "flush", fmt::format("p50 {} us, p99 {} us", median / 1us, flushes.get_quantile(0.99) / 1us),
-      median > 1ms, "every commit waits for one; use a local SSD, or durability = \"memory\"");
+      median > 1ms,
+      "every commit waits for one; provision more IOPS, or use durability = \"memory\". A local "
+      "SSD is faster, but clouds erase it when the machine stops");
   return median;
 }
 
@@ -120,15 +122,25 @@ std::optional<Duration> check_routes(Report& report, const Config& config) {
       continue;
     }
     round_trips.push_back(route->round_trip);
-    report.add_finding(replica.name,
-                       fmt::format("round trip {} us, MTU allows datagrams of {} bytes",
-                                   route->round_trip / 1us, route->max_datagram_bytes),
-                       route->max_datagram_bytes < config.network.datagram_bytes,
-                       fmt::format("set network.datagram_bytes to {}", route->max_datagram_bytes));
+    report.add_finding(
+        replica.name,
+        fmt::format("round trip {} us, MTU allows datagrams of {} bytes", route->round_trip / 1us,
+                    route->max_datagram_bytes),
+        route->max_datagram_bytes < config.network.datagram_bytes,
+        fmt::format("nodes will send smaller datagrams; set network.datagram_bytes to {}",
+                    route->max_datagram_bytes));
   }
   std::ranges::sort(round_trips);
   const size_t index = config.replicas.size() / 2;
   return index < round_trips.size() ? std::optional(round_trips[index]) : std::nullopt;
+}
+
+void check_archive(Report& report, const Config& config) {
+  const bool has_archive =
+      !config.history.archive.directory.empty() || !config.history.archive.s3_url.empty();
+  report.add_finding("archive", has_archive ? "configured" : "none", !has_archive,
+                     "the replicas' disks hold the only copies of the log, and clouds erase a "
+                     "local SSD when its machine stops; set log.archive_s3_url or log.archive_dir");
 }
 
 Status examine_host(const DoctorArguments& arguments) {
@@ -150,6 +162,7 @@ Status examine_host(const DoctorArguments& arguments) {
     CIDREL_ASSIGN_OR_RETURN(flush_time, check_disk(report, directory));
   }
   const std::optional<Duration> round_trip = check_routes(report, config);
+  if (arguments.config_path) check_archive(report, config);
   check_clock(report);
   check_limits(report);
   fmt::print("{}\n", report.format_text());

@@ -113,6 +113,7 @@ def test_doctor_measures_the_host_and_leaves_no_file(create_cluster):
     report = cluster.run_with_config("doctor", "--name", "replica-0").stdout
     assert re.search(r"flush +p50 \d+ us", report)
     assert len(re.findall(r"replica-\d +round trip \d+ us, MTU", report)) == 3
+    assert re.search(r"warn +archive +none", report) and "clouds erase a local SSD" in report
     assert re.search(r"Expect a median commit latency of \d+ to \d+ us\.", report)
     assert sorted(cluster.directory.rglob("*")) == files
     assert "a tmpfs loses everything" in run_cidrel("doctor", "--dir", "/dev/shm").stdout
