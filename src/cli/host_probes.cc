@@ -7,7 +7,7 @@
 #include "config/secrets.h"
 #include "disk/file_util.h"
 #include "disk/posix_file_system.h"
-#include "net/socket_address.h"
+#include "net/udp_socket.h"
 
 namespace cidrel {
 namespace {
@@ -29,19 +29,6 @@ Result<Duration> measure_handshake(const SocketAddress& address) {
     return make_system_error(error_number, "cannot reach {}", address.to_string());
   }
   return read_monotonic_time() - start_time;
-}
-
-Result<uint64_t> get_max_datagram_bytes(const SocketAddress& address) {
-  const bool is_ipv4 = address.get_family() == AF_INET;
-  const Descriptor datagrams(socket(address.get_family(), SOCK_DGRAM, 0));
-  int mtu = 0;
-  socklen_t size = sizeof(mtu);
-  if (connect(datagrams.get(), address.get_data(), address.get_size()) != 0 ||
-      getsockopt(datagrams.get(), is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_MTU : IPV6_MTU, &mtu,
-                 &size) != 0) {
-    return make_system_error(errno, "cannot read the MTU towards {}", address.to_string());
-  }
-  return static_cast<uint64_t>(mtu - (is_ipv4 ? 28 : 48));
 }
 
 }  // namespace
@@ -77,7 +64,7 @@ Result<RouteMeasurement> measure_route(const std::string& address) {
     CIDREL_ASSIGN_OR_RETURN(const Duration round_trip, measure_handshake(destination));
     histogram.record(round_trip);
   }
-  CIDREL_ASSIGN_OR_RETURN(const uint64_t datagram_bytes, get_max_datagram_bytes(destination));
+  CIDREL_ASSIGN_OR_RETURN(const uint64_t datagram_bytes, read_max_datagram_bytes(destination));
   return RouteMeasurement{histogram.get_quantile(0.5), datagram_bytes};
 }
 

@@ -2,11 +2,22 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+#include "clock/software_clock.h"
+
 namespace cidrel {
 namespace {
 
 // An outbox beyond this size is sent without waiting for the flush.
 constexpr size_t kMaxOutboxBytes = size_t{256} << 10;
+// The lower limit of network.datagram_bytes.
+constexpr size_t kMinDatagramBytes = 512;
+constexpr Duration kMtuCheckInterval = 1s;
+
+size_t compute_max_send_frame_bytes(size_t datagram_size) {
+  return (datagram_size - kDatagramOverheadBytes) *
+         std::min(UdpSocket::kMaxSegmentCount, UdpSocket::kMaxSendBytes / datagram_size);
+}
 
 }  // namespace
 
@@ -16,11 +27,34 @@ DatagramSender::DatagramSender(UdpSocket& socket, NodeId node_id, const SessionI
       key_ring_(key_ring),
       packer_(packer),
       datagram_size_(packer.get_capacity() + kDatagramOverheadBytes),
-      max_send_frame_bytes_(
-          packer.get_capacity() *
-          std::min(UdpSocket::kMaxSegmentCount, UdpSocket::kMaxSendBytes / datagram_size_)),
+      max_send_frame_bytes_(compute_max_send_frame_bytes(datagram_size_)),
       header_{.sender = node_id, .session = session},
-      buffer_(UdpSocket::kMaxSendBytes) {}
+      buffer_(UdpSocket::kMaxSendBytes),
+      configured_datagram_size_(datagram_size_) {}
+
+void DatagramSender::set_datagram_size(size_t size) {
+  datagram_size_ = size;
+  packer_.set_capacity(size - kDatagramOverheadBytes);
+  max_send_frame_bytes_ = compute_max_send_frame_bytes(size);
+}
+
+// All peers get one size, because replicas share encrypted datagrams.
+void DatagramSender::apply_route_mtu() {
+  if (!limiting_address_ || read_monotonic_time() < next_mtu_check_time_) return;
+  next_mtu_check_time_ = read_monotonic_time() + kMtuCheckInterval;
+  const Result<uint64_t> route_limit = read_max_datagram_bytes(*limiting_address_);
+  if (!route_limit) return;
+  const size_t size =
+      std::min(std::max(*route_limit, kMinDatagramBytes), configured_datagram_size_);
+  if (size != datagram_size_) {
+    log_event(
+        LogLevel::kWarning, "datagram_size_changed",
+        "sending datagrams of {} bytes: the route to {} takes {}, and network.datagram_bytes is {}",
+        size, limiting_address_->to_string(), *route_limit, configured_datagram_size_);
+    set_datagram_size(size);
+  }
+  if (size == configured_datagram_size_) limiting_address_.reset();
+}
 
 void DatagramSender::queue_message(std::span<const PeerRoute> routes, ByteView message) {
   bool is_full = false;
@@ -64,6 +98,7 @@ void DatagramSender::flush_messages() {
     outbox.frames.clear();
   }
   outbox_count_ = 0;
+  apply_route_mtu();
 }
 
 void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteView frames) {
@@ -79,7 +114,11 @@ void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteV
   counters_.send_count.add(addresses.size());
   counters_.datagram_count.add((header_.sequence - first_sequence) * addresses.size());
   counters_.byte_count.add(size * addresses.size());
-  socket_.send_datagrams(addresses, {buffer_.data(), size}, datagram_size_);
+  if (const SocketAddress* refused_address =
+          socket_.send_datagrams(addresses, {buffer_.data(), size}, datagram_size_)) {
+    limiting_address_ = *refused_address;
+    next_mtu_check_time_ = {};
+  }
 }
 
 // The sequence continues across keys, so a return to an earlier key repeats no nonce.

@@ -57,6 +57,9 @@ class DatagramSender {
     Bytes frames;
   };
 
+  void set_datagram_size(size_t size);
+  // Limits the datagrams to the MTU towards `limiting_address_`. Requires empty outboxes.
+  void apply_route_mtu();
   Bytes& find_outbox_frames(const PeerRoute& route);
   // `frames` are few enough for one UdpSocket::send_datagrams().
   void send_frames(std::span<const SocketAddress> addresses, ByteView frames);
@@ -75,6 +78,10 @@ class DatagramSender {
   std::vector<SocketAddress> addresses_;
   std::vector<char> buffer_;
   Counters counters_;
+  const size_t configured_datagram_size_;
+  // The last destination whose route refused a datagram, until it takes the configured size.
+  std::optional<SocketAddress> limiting_address_;
+  MonotonicTime next_mtu_check_time_;
 };
 
 }  // namespace cidrel

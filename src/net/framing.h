@@ -24,6 +24,8 @@ class FramePacker {
   FramePacker(size_t capacity, uint64_t hash_seed) : capacity_(capacity), hash_seed_(hash_seed) {}
 
   size_t get_capacity() const { return capacity_; }
+  // Invalidates the plaintexts that were packed before.
+  void set_capacity(size_t capacity) { capacity_ = capacity; }
   // `output` holds the plaintexts so far, concatenated.
   void append_message(ByteView message, Bytes& output);
 

@@ -1,12 +1,15 @@
 #include "net/rpc_client.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <map>
 #include <mutex>
 
 #include "base/peer_rpc.h"
 #include "clock/software_clock.h"
+#include "net/host_resolver.h"
 #include "net/rpc_channel.h"
-#include "net/socket_address.h"
 
 // clang-format off
 #include <boost/asio/co_spawn.hpp>
@@ -22,23 +25,28 @@ constexpr size_t kMaxIdleConnectionsPerAddress = 8;
 constexpr size_t kMaxIdleConnections = 32;
 // For the handshakes, and for TCP's slow start on the largest response.
 constexpr int kExtraRoundTripCount = 16;
+// Firewalls and NAT gateways discard the state of an idle connection without notifying its ends.
+constexpr Duration kMaxIdleTime = 2s;
+// For the TCP acknowledgment of a request on a reused connection. It exceeds the longest delayed
+// acknowledgment and the shortest retransmission timeout, both 200 ms.
+constexpr Duration kAcknowledgmentTimeout = 250ms;
 
 // A channel with a reactor of its own, which runs on the calling thread.
 class Connection {
  public:
-  Connection(asio::ssl::context& tls_context, std::shared_ptr<const KeyRing> key_ring)
-      : channel_(asio::ip::tcp::socket(io_context_), tls_context, std::move(key_ring)) {}
+  Connection(asio::ssl::context& tls_context, std::shared_ptr<const KeyRing> key_ring,
+             const SocketAddress& address)
+      : channel_(asio::ip::tcp::socket(io_context_), tls_context, std::move(key_ring)) {
+    std::memcpy(endpoint_.data(), address.get_data(), address.get_size());
+  }
 
   // False unless the server has answered the last call, if only with an Error.
   bool is_usable() const { return is_usable_; }
+  bool is_expired(MonotonicTime now) const { return now - response_time_ > kMaxIdleTime; }
 
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
                      ByteView request, MonotonicTime deadline) {
     is_usable_ = false;
-    if (!is_established_) {
-      CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved, SocketAddress::resolve(address));
-      std::memcpy(endpoint_.data(), resolved.get_data(), resolved.get_size());
-    }
     std::optional<Result<Bytes>> response;
     asio::co_spawn(io_context_,
                    exchange_frames(address, method, Bytes(method).append(label_suffix), request),
@@ -47,8 +55,17 @@ class Connection {
                      response = std::move(result);
                    });
     io_context_.restart();
-    io_context_.run_for(deadline - read_monotonic_time());
-    if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
+    bool is_dropped = false;
+    if (is_established_) {
+      io_context_.run_for(std::min(kAcknowledgmentTimeout + 2 * get_round_trip(),
+                                   deadline - read_monotonic_time()));
+      // The server's kernel acknowledges a request however slow the handler is.
+      is_dropped = !response && count_unacknowledged_bytes() > request.size();
+    }
+    if (!response && !is_dropped) {
+      io_context_.run_for(deadline - read_monotonic_time());
+      if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
+    }
     if (response) return *std::move(response);
     channel_.close_socket();
     io_context_.run();
@@ -65,6 +82,12 @@ class Connection {
     return info.tcpi_rtt * 1us;
   }
 
+  size_t count_unacknowledged_bytes() {
+    int byte_count = 0;
+    ::ioctl(channel_.get_socket().native_handle(), SIOCOUTQ, &byte_count);
+    return byte_count;
+  }
+
   asio::awaitable<Result<Bytes>> exchange_frames(const std::string& address,
                                                  std::string_view method, Bytes label,
                                                  ByteView request) {
@@ -77,6 +100,7 @@ class Connection {
       co_await channel_.write_request(label, request);
       Result<Bytes> response = co_await channel_.read_response();
       is_usable_ = true;
+      response_time_ = read_monotonic_time();
       // Release 0.1.0 takes the whole label for a method, and quotes it.
       if (!response && label != method && response.get_error().message.find(label) != Bytes::npos) {
         response = make_error("{} runs release 0.1.0, with message version 4", address);
@@ -105,6 +129,7 @@ class Connection {
   RpcChannel channel_;
   bool is_established_ = false;
   bool is_usable_ = false;
+  MonotonicTime response_time_;
 };
 
 }  // namespace
@@ -123,7 +148,9 @@ class RpcClient::Implementation {
     Result<Bytes> response;
     if (connection) response = connection->call(address, method, label_suffix, request, deadline);
     if (!connection || (!connection->is_usable() && read_monotonic_time() < deadline)) {
-      connection = create_connection();
+      CIDREL_ASSIGN_OR_RETURN(const SocketAddress resolved,
+                              resolver_.resolve_address(address, deadline));
+      connection = create_connection(resolved);
       response = connection->call(address, method, label_suffix, request, deadline);
     }
     if (connection->is_usable()) keep_idle_connection(address, std::move(connection));
@@ -131,13 +158,16 @@ class RpcClient::Implementation {
   }
 
  private:
-  std::unique_ptr<Connection> create_connection() {
+  std::unique_ptr<Connection> create_connection(const SocketAddress& address) {
     const std::lock_guard lock(mutex_);
-    return std::make_unique<Connection>(*tls_context_, key_ring_);
+    return std::make_unique<Connection>(*tls_context_, key_ring_, address);
   }
 
   std::unique_ptr<Connection> take_idle_connection(const std::string& address) {
     const std::lock_guard lock(mutex_);
+    const MonotonicTime now = read_monotonic_time();
+    std::erase_if(idle_connections_,
+                  [&](const auto& idle) { return idle.second->is_expired(now); });
     auto entry = idle_connections_.extract(address);
     return entry ? std::move(entry.mapped()) : nullptr;
   }
@@ -151,6 +181,7 @@ class RpcClient::Implementation {
   }
 
   const std::shared_ptr<asio::ssl::context> tls_context_ = create_rpc_tls_context();
+  HostResolver resolver_;
   std::mutex mutex_;
   std::shared_ptr<const KeyRing> key_ring_;
   std::multimap<std::string, std::unique_ptr<Connection>> idle_connections_;

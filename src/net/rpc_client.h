@@ -21,11 +21,11 @@ class RpcClient {
 
   void set_key_ring(const KeyRing& key_ring);
 
-  // Blocks for at most `timeout`, plus 16 round trips of the connection, plus the resolution of a
-  // host name in `address` ("host:port").
+  // Blocks for at most `timeout`, which includes the resolution of a host name in `address`
+  // ("host:port"), plus 16 round trips of the connection.
   // A handler's Error is returned unchanged, with its error_number. Any other Error names `address`
   // and has an error_number, such as ECONNREFUSED or ETIMEDOUT. When an idle connection turns out
-  // to be closed the request is sent again, so methods must tolerate a repeated call.
+  // to be broken the request is sent again, so methods must tolerate a repeated call.
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView request,
                      Duration timeout);
 

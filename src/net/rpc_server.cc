@@ -89,6 +89,7 @@ class RpcServer::Implementation {
         methods_.try_emplace(std::string(name), Method{std::move(handler), is_administrative})
             .second;
     CIDREL_ASSERT(is_new, "method {} is registered twice", name);
+    if (!is_administrative) bulk_pools_.try_emplace(std::string(name));
   }
 
   void set_caller_check(CallerCheck check) { check_caller_ = std::move(check); }
@@ -99,18 +100,15 @@ class RpcServer::Implementation {
   }
 
   void start() {
-    const bool has_bulk_methods = std::ranges::any_of(
-        methods_, [](const auto& entry) { return !entry.second.is_administrative; });
-    bulk_pool_.start("rpc-bulk", has_bulk_methods ? kBulkThreadCount : 0);
     admin_pool_.start("rpc-admin", kAdminThreadCount);
     is_started_ = true;
     start_accepting();
   }
 
   void stop() {
-    bulk_pool_.stop();
     admin_pool_.stop();
-    io_pool_.stop();
+    io_pool_.stop();  // Before the bulk pools, which its thread starts.
+    for (auto& [method, pool] : bulk_pools_) pool.stop();
     // Callers then fail at once, instead of at their timeouts.
     boost::system::error_code ignored_error;
     std::ignore = acceptor_.close(ignored_error);
@@ -139,6 +137,13 @@ class RpcServer::Implementation {
     if (std::exchange(is_accepting_, true)) return;
     asio::co_spawn(io_pool_.get_context(), accept_connections(), asio::detached);
     io_pool_.start("rpc-io", 1);
+  }
+
+  // Creates the threads at the first call of `method`.
+  ThreadPool& start_bulk_pool(const std::string& method) {
+    ThreadPool& pool = bulk_pools_.at(method);
+    pool.start("rpc-bulk", kBulkThreadCount);
+    return pool;
   }
 
   std::shared_ptr<const KeyRing> get_key_ring() {
@@ -202,7 +207,7 @@ class RpcServer::Implementation {
                  !status) {
         response = status.get_error();
       } else if (const auto entry = methods_.find(method); entry != methods_.end()) {
-        ThreadPool& pool = entry->second.is_administrative ? admin_pool_ : bulk_pool_;
+        ThreadPool& pool = entry->second.is_administrative ? admin_pool_ : start_bulk_pool(method);
         response = co_await asio::co_spawn(pool.get_context(),
                                            run_handler(entry->second.handler, method, request.body),
                                            asio::use_awaitable);
@@ -246,7 +251,7 @@ class RpcServer::Implementation {
 
   // Queued handlers own their connections' sockets, so their pools are destroyed first.
   ThreadPool io_pool_;
-  ThreadPool bulk_pool_;
+  std::map<std::string, ThreadPool> bulk_pools_;  // By method.
   ThreadPool admin_pool_;
   tcp::acceptor acceptor_;
 };

@@ -11,9 +11,10 @@
 namespace cidrel {
 
 // Serves RpcClient. One thread does all network I/O without blocking, so a stalled connection
-// holds no thread. Handlers run on two fixed pools, so that bulk calls cannot delay administrative
-// ones. Connections are bounded in number, those that have yet to authenticate separately: at a
-// bound, a new connection displaces the least recently used one of its kind.
+// holds no thread. Each bulk method has its own thread pool, so that LOG.READ cannot delay a
+// catch-up, and the administrative methods share one. Connections are bounded in number, those that
+// have yet to authenticate separately: at a bound, a new connection displaces the least recently
+// used one of its kind.
 //
 // Methods are registered before start(). set_key_ring() and report_metrics() are thread-safe.
 class RpcServer final : public RpcRegistry {

@@ -42,7 +42,23 @@ T read_control_value(const cmsghdr* control) {
   return value;
 }
 
+// Older kernels report EINVAL for a segmented send.
+bool is_size_error(int error_number) { return error_number == EMSGSIZE || error_number == EINVAL; }
+
 }  // namespace
+
+Result<uint64_t> read_max_datagram_bytes(const SocketAddress& address) {
+  const bool is_ipv4 = address.get_family() == AF_INET;
+  const Descriptor datagrams(socket(address.get_family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  int mtu = 0;
+  socklen_t size = sizeof(mtu);
+  if (connect(datagrams.get(), address.get_data(), address.get_size()) != 0 ||
+      getsockopt(datagrams.get(), is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_MTU : IPV6_MTU, &mtu,
+                 &size) != 0) {
+    return make_system_error(errno, "cannot read the MTU towards {}", address.to_string());
+  }
+  return static_cast<uint64_t>(mtu - (is_ipv4 ? 28 : 48));
+}
 
 // The first socket binds without SO_REUSEPORT, so that a second process cannot take the address.
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open_sibling() {
@@ -79,14 +95,17 @@ void UdpSocket::enable_timestamps(bool is_enabled) {
   set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, is_enabled ? 1 : 0);
 }
 
-void UdpSocket::send_datagrams(std::span<const SocketAddress> destinations, ByteView datagrams,
-                               size_t datagram_size) {
+const SocketAddress* UdpSocket::send_datagrams(std::span<const SocketAddress> destinations,
+                                               ByteView datagrams, size_t datagram_size) {
+  const SocketAddress* refused_destination = nullptr;
   const bool is_segmented = datagrams.size() > datagram_size;
   if (is_segmented && !has_segmentation_offload_.load(std::memory_order_relaxed)) {
     for (size_t offset = 0; offset < datagrams.size(); offset += datagram_size) {
-      send_datagrams(destinations, datagrams.substr(offset, datagram_size), datagram_size);
+      const SocketAddress* destination =
+          send_datagrams(destinations, datagrams.substr(offset, datagram_size), datagram_size);
+      if (destination != nullptr) refused_destination = destination;
     }
-    return;
+    return refused_destination;
   }
 
   const auto segment_size = static_cast<uint16_t>(datagram_size);
@@ -116,19 +135,20 @@ void UdpSocket::send_datagrams(std::span<const SocketAddress> destinations, Byte
                 "the network device lacks UDP segmentation offload; large messages cost more CPU");
       return send_datagrams(destinations.subspan(index), datagrams, datagram_size);
     } else {
+      if (is_size_error(errno)) refused_destination = &destinations[index];
       record_send_error(destinations[index++], std::min(datagram_size, datagrams.size()), errno);
     }
   }
+  return refused_destination;
 }
 
 void UdpSocket::record_send_error(const SocketAddress& destination, size_t datagram_size,
                                   int error_number) {
   const uint64_t error_count = ++send_error_count_;
   if (!std::has_single_bit(error_count)) return;
-  const bool is_too_large = error_number == EMSGSIZE || error_number == EINVAL;
-  log_event(LogLevel::kWarning, "send_failed", "cannot send {} bytes to {}: {}{}; {} so far",
+  log_event(LogLevel::kWarning, "send_failed", "cannot send {} bytes to {}: {}; {} so far",
             datagram_size, destination.to_string(), std::generic_category().message(error_number),
-            is_too_large ? " (does network.datagram_bytes exceed the path MTU?)" : "", error_count);
+            error_count);
 }
 
 uint64_t UdpSocket::read_drop_count() const {

@@ -16,6 +16,9 @@
 
 namespace cidrel {
 
+// Returns the kernel's MTU of the route to `address`, less the IP and UDP headers.
+Result<uint64_t> read_max_datagram_bytes(const SocketAddress& address);
+
 // A non-blocking UDP socket with segmentation offload (GSO) and receive offload (GRO). It never
 // lets IP fragment a datagram. Thread-safe.
 class UdpSocket {
@@ -34,9 +37,10 @@ class UdpSocket {
   void enable_timestamps(bool is_enabled);
 
   // Sends `datagrams`, each of `datagram_size` except the last, to each of at most kMaxReplicas
-  // `destinations`. A failure counts as loss.
-  void send_datagrams(std::span<const SocketAddress> destinations, ByteView datagrams,
-                      size_t datagram_size);
+  // `destinations`. A failure counts as loss. Returns a destination for which the kernel refused
+  // `datagram_size`, or null.
+  const SocketAddress* send_datagrams(std::span<const SocketAddress> destinations,
+                                      ByteView datagrams, size_t datagram_size);
 
   // The datagrams that the kernel dropped because the receive buffer was full.
   uint64_t read_drop_count() const;

@@ -1,12 +1,15 @@
 #include "node/replica_directory.h"
 
 #include "base/logging.h"
+#include "clock/software_clock.h"
 #include "net/thread_task_runner.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kResolutionInterval = 5s;
+// It bounds the delay of a start, a reload and a shutdown.
+constexpr Duration kResolutionTimeout = 500ms;
 // It bounds the round trip with which a connection can be established.
 constexpr Duration kCallTimeout = 4s;
 
@@ -18,7 +21,7 @@ ReplicaDirectory::ReplicaDirectory(std::vector<NodeConfig> replicas, const KeyRi
     : loop_(loop),
       transport_(transport),
       fault_injector_(fault_injector),
-      address_family_(transport.get_local_address().get_family()),
+      host_resolver_(transport.get_local_address().get_family()),
       rpc_client_(key_ring, caller_settings),
       replicas_(std::move(replicas)),
       last_outcomes_(replicas_.size()),
@@ -45,16 +48,31 @@ NodeConfig ReplicaDirectory::get_replica(ReplicaIndex replica) {
   return replicas_.at(replica);
 }
 
+std::string ReplicaDirectory::find_numeric_address(const std::string& address) {
+  const std::lock_guard lock(replica_mutex_);
+  const auto entry = numeric_addresses_.find(address);
+  return entry == numeric_addresses_.end() ? address : entry->second;
+}
+
 void ReplicaDirectory::resolve_addresses() {
   const std::lock_guard lock(resolution_mutex_);
   for (ReplicaIndex index = 0; index < last_outcomes_.size(); ++index) {
+    host_resolver_.start_lookup(get_replica(index).address);
+  }
+  const MonotonicTime deadline = read_monotonic_time() + kResolutionTimeout;
+  for (ReplicaIndex index = 0; index < last_outcomes_.size(); ++index) {
     const NodeConfig replica = get_replica(index);
-    const Result<SocketAddress> address = SocketAddress::resolve(replica.address, address_family_);
-    const std::string outcome = address ? address->to_string() : address.get_error().message;
+    const Result<SocketAddress> address = host_resolver_.resolve_address(replica.address, deadline);
+    const std::string outcome = address ? address->to_string() : "unresolved";
+    if (address) {
+      const std::lock_guard replica_lock(replica_mutex_);
+      numeric_addresses_[replica.address] = outcome;
+    }
     const std::string last_outcome = std::exchange(last_outcomes_[index], outcome);
     if (outcome == last_outcome) continue;
     if (!address) {
-      log_event(LogLevel::kWarning, "address_unresolved", "{}: {}", replica.name, outcome);
+      log_event(LogLevel::kWarning, "address_unresolved", "{}: {}", replica.name,
+                address.get_error().message);
       continue;
     }
     loop_.post(
@@ -69,7 +87,8 @@ Result<Bytes> ReplicaDirectory::call(ReplicaIndex replica, std::string_view meth
                                      ByteView request) {
   const NodeConfig peer = get_replica(replica);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_request(peer.name));
-  Result<Bytes> response = rpc_client_.call(peer.address, method, request, kCallTimeout);
+  Result<Bytes> response =
+      rpc_client_.call(find_numeric_address(peer.address), method, request, kCallTimeout);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_response(peer.name));
   return response;
 }

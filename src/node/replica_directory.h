@@ -7,6 +7,7 @@
 #include "base/peer_rpc.h"
 #include "base/task_runner.h"
 #include "config/config.h"
+#include "net/host_resolver.h"
 #include "net/rpc_client.h"
 #include "net/udp_transport.h"
 #include "node/fault_injector.h"
@@ -30,19 +31,22 @@ class ReplicaDirectory final : public PeerRpcClient {
 
  private:
   NodeConfig get_replica(ReplicaIndex replica);
+  // Returns the last successful resolution of `address`, or else `address`.
+  std::string find_numeric_address(const std::string& address);
   void resolve_addresses();
 
   EventLoop& loop_;
   UdpTransport& transport_;
   const FaultInjector& fault_injector_;
-  const int address_family_;
+  HostResolver host_resolver_;
   RpcClient rpc_client_;
 
   std::mutex replica_mutex_;
+  std::map<std::string, std::string> numeric_addresses_;  // By NodeConfig::address.
   std::vector<NodeConfig> replicas_;
   // Held during a resolution, so that an earlier one cannot overwrite a later one.
   std::mutex resolution_mutex_;
-  std::vector<std::string> last_outcomes_;  // Each replica's numeric address, or the error.
+  std::vector<std::string> last_outcomes_;  // Each replica's numeric address, or "unresolved".
   std::unique_ptr<TaskRunner> resolver_;
 };
 

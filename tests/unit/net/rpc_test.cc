@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
+#include <filesystem>
 #include <future>
 #include <thread>
 
@@ -47,6 +49,24 @@ class RpcTest : public testing::Test {
     return connection;
   }
 
+  // Makes the server's accepted sockets discard every packet. Returns their number.
+  int drop_accepted_connections() {
+    sock_filter discard_instruction{.code = BPF_RET | BPF_K};
+    const sock_fprog program{1, &discard_instruction};
+    int dropped_count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int descriptor = std::stoi(entry.path().filename());
+      SocketAddress peer;
+      socklen_t size = SocketAddress::kCapacity;
+      if (SocketAddress::get_bound_address(descriptor) == address_ &&
+          getpeername(descriptor, peer.get_data(), &size) == 0 &&
+          setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) == 0) {
+        ++dropped_count;
+      }
+    }
+    return dropped_count;
+  }
+
   std::atomic<int> failure_count_ = 0;
   std::promise<void> release_;
   std::shared_future<void> released_ = release_.get_future();
@@ -62,6 +82,25 @@ TEST_F(RpcTest, CarriesEverySizeUpToTheLimit) {
   }
   EXPECT_EQ(call_method("echo", Bytes(kMaxRpcBytes + 1, 'x')).get_error().error_number, EMSGSIZE);
   EXPECT_THAT(call_method("oversize").get_error().message, HasSubstr("exceeds"));
+}
+
+TEST_F(RpcTest, ReplacesASilentlyDroppedConnectionWithinTheCall) {
+  ASSERT_TRUE(call_method("echo"));
+  ASSERT_EQ(drop_accepted_connections(), 1);
+  EXPECT_TRUE(call_method("echo"));
+}
+
+TEST_F(RpcTest, DoesNotRepeatASlowCallOnAReusedConnection) {
+  ASSERT_TRUE(call_method("echo"));
+  EXPECT_EQ(call_method("block", "", 700ms).get_error().error_number, ETIMEDOUT);
+  EXPECT_LE(read_counter(*server_, "rpc_calls_total"), 2U);
+}
+
+TEST_F(RpcTest, BacklogOfOneMethodDoesNotDelayAnother) {
+  while (read_counter(*server_, "rpc_calls_total") < 12) {
+    ASSERT_EQ(call_method("block", "", 30ms).get_error().error_number, ETIMEDOUT);
+  }
+  EXPECT_TRUE(call_method("echo"));
 }
 
 TEST_F(RpcTest, ReturnsHandlerErrorsUnchangedAndDoesNotRepeatTheCall) {
