@@ -35,7 +35,7 @@ def is_retryable(error: redis.RedisError) -> bool:
 
 
 def parse_info(text: bytes) -> dict[str, str]:
-    """The library's parser would turn a log_id such as 2178937e40123415 into the float inf."""
+    """The library's parser would drop the leading zero of a log_id such as 0178937540123415."""
     return dict(line.split(":", 1) for line in text.decode().splitlines() if ":" in line)
 
 
