@@ -24,6 +24,11 @@ signatures, and a forgotten one was silently unpaced: filter updates and the rea
 On a follower whose log is 4 MiB behind, backlogs do not count. On the leader they do, because a pause of its execution stops
 every commit, while a slower log only makes it one vote of five.
 
+Every priority at first counted as active for 100 ms after a request. A finished checkpoint then slowed the archive on an idle disk,
+until other replicas took over and uploaded the same entries. Only the log keeps that timeout.
+
+The log's own new segments keep one fixed pause between chunks, because no backlog may ever delay them.
+
 Syncs are not charged. They are few, and their time is mostly a wait for other requests.
 
 ## Bytes written
@@ -52,6 +57,9 @@ three alternating pairs. The scheduler and the compression were measured only to
 |---|---|---|---|
 | Fixed rates | 1,884; 1,688; 1,720 | 10.1; 186.6; 12.7 | 26.0; 272.6; 25.4 |
 | Scheduler | 1,196; 1,024; 1,163 | 3.9; 3.8; 6.2 | 10.1; 10.9; 12.7 |
+
+`state_benchmark --gate` could not show the cost of background work. Its one thread generates, executes and flushes, and had a p99 of 42 to
+72 ms in both phases, without any gap over 6 ms. So that thread was saturated.
 
 The shares were computed from the old rates and a request of 200 us, and not tuned.
 

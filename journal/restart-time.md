@@ -33,3 +33,11 @@ refused to copy the file. Two existing fault tests caught it.
 All five replicas were killed at `peak`, with 10 million accounts and 15 million IDs, on one quiet machine and one disk. With the
 parallel load and the first change above, a replica opened in 1.9 s instead of 2.7 to 3.1 s. The first commit came after 3.0 to 3.2 s
 instead of 3.6 to 3.9 s.
+
+With all three changes it opened in 1.6 to 1.9 s. That kill came only 6 s after a preload at full speed, and the first commit took 3.0
+to 4.0 s. So the target of 2 s is missed with five replicas on one machine, and it was not measured on separate ones. What remains
+is the replay and execution of the log since the last published checkpoint. The scheduler probably lengthens that, since it lets a
+checkpoint wait.
+
+One replica's storage with 100 million accounts and as many holds opened in 4.4 to 4.9 s, and committed after 4.8 to 5.3 s, in three runs.
+Its files took 5.2 GiB. Its amounts are all equal, so real ones would compress less.
