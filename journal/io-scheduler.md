@@ -61,6 +61,14 @@ three alternating pairs. The scheduler and the compression were measured only to
 `state_benchmark --gate` could not show the cost of background work. Its one thread generates, executes and flushes, and had a p99 of 42 to
 72 ms in both phases, without any gap over 6 ms. So that thread was saturated.
 
+`cidrel_gated` with one replica at `peak` could. Background work raised p50 by 0 to 2%, p99 by 14, 6 and 25%, and p99.9 by 22, 9 and
+87%. So the target of 20% at p99.9 was met in one run of three. The active phase was steady at 2.3 to 2.8 ms, and the control varied.
+
+With the history scheduled and written once, and with the protocol's changes of the same release, five replicas on one disk had a p50 of
+1,163, 909 and 844 us and a p99 of 10.6, 2.3 and 2.1 ms, in runs of 12 s without a preload. The first run had steal time. The
+target of 550 us is missed; disk-roofline.md puts this disk's limit for five logs at 600 to 750 us. One replica alone had 381 to 414 us, and
+0.9 to 1.1 ms.
+
 The shares were computed from the old rates and a request of 200 us, and not tuned.
 
 ## Threads
