@@ -4,12 +4,15 @@ cidrel_add_library(simulation cidrel_test_support cidrel_check cidrel_ledger cid
 add_executable(simulator main.cc)
 target_link_libraries(simulator PRIVATE cidrel_simulation)
 
+cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
+math(EXPR job_count "2 + ${core_count} / 4")
+
 # A sanitizer makes each seed several times slower.
 if(CIDREL_SANITIZERS)
-  add_test(NAME simulator COMMAND simulator --count 20 --jobs 2)
+  add_test(NAME simulator COMMAND simulator --count 20 --jobs ${job_count})
 else()
-  add_test(NAME simulator COMMAND simulator --count 400 --jobs 2 --require-coverage)
+  add_test(NAME simulator COMMAND simulator --count 400 --jobs ${job_count} --require-coverage)
 endif()
-set_tests_properties(simulator PROPERTIES PROCESSORS 2)
+set_tests_properties(simulator PROPERTIES PROCESSORS ${job_count})
 
 add_subdirectory(scenarios)

@@ -235,7 +235,7 @@ Status SimulatedFileSystem::check_directory(const std::string& path) const {
 Status SimulatedFileSystem::check_growth(const SimulatedInode& inode, uint64_t size,
                                          const std::string& path) const {
   const uint64_t old_size = inode.get_content().size();
-  if (size > old_size && get_used_bytes() + size - old_size > capacity_) {
+  if (size > old_size && size - old_size > get_available_bytes()) {
     return make_system_error(ENOSPC, "cannot extend {} to {} bytes", path, size);
   }
   return {};
@@ -341,7 +341,7 @@ Status SimulatedFileSystem::sync_directory(const std::string& path) {
 
 Result<DiskSpace> SimulatedFileSystem::get_space(const std::string& path) {
   CIDREL_RETURN_IF_ERROR(check_running(path));
-  return DiskSpace{capacity_ - std::min(capacity_, get_used_bytes()), capacity_};
+  return DiskSpace{get_available_bytes(), capacity_};
 }
 
 Result<FileOrigin> SimulatedFileSystem::get_file_origin(const std::string& path) {
@@ -375,6 +375,12 @@ Status SimulatedFileSystem::remove_shared_memory(const std::string& name) {
 void SimulatedFileSystem::set_latency(Duration minimum, Duration jitter) {
   minimum_latency_ = minimum;
   latency_jitter_ = jitter;
+}
+
+// Counting visits every file, which would dominate a scenario with a long log.
+uint64_t SimulatedFileSystem::get_available_bytes() const {
+  if (capacity_ == kUnlimitedCapacity) return capacity_;
+  return capacity_ - std::min(capacity_, get_used_bytes());
 }
 
 uint64_t SimulatedFileSystem::get_used_bytes() const {

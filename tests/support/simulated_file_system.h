@@ -57,6 +57,7 @@ class SimulatedFileSystem : public FileSystem {
   // A change that would take the sum of the file sizes above `bytes` fails with ENOSPC.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
   uint64_t get_used_bytes() const;
+  uint64_t get_available_bytes() const;
   // The next sync or durable write, after `skip_count` successful ones, fails with EIO, and the
   // data that it covers is gone. Later ones succeed.
   void fail_next_sync(uint64_t skip_count = 0) { sync_failure_countdown_ = skip_count + 1; }
@@ -136,7 +137,8 @@ class SimulatedFileSystem : public FileSystem {
   Duration latency_jitter_ = 40us;
   Duration read_time_per_byte_{};
   MonotonicTime stall_end_{};
-  uint64_t capacity_ = uint64_t{1} << 40;
+  static constexpr uint64_t kUnlimitedCapacity = uint64_t{1} << 40;
+  uint64_t capacity_ = kUnlimitedCapacity;
   uint64_t sync_failure_countdown_ = 0;
   uint64_t write_failure_countdown_ = 0;
   uint64_t failure_count_ = 0;

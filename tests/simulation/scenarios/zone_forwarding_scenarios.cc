@@ -113,6 +113,11 @@ TEST_P(ZoneForwardingScenario, ResponderAnswersNothingThatOnlyItAndTheLeaderHold
       get_network().add_rule({.destinations = get_replica_mask(2, 3, 4),
                               .types = kMessageTypes<ForwardedBatch, PayloadReply>});
   const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
+  // An acknowledgement of another view says nothing about this view's log.
+  Bytes buffer;
+  get_replica(3).inject_message(PeerId{1},
+                                encode_message(SyncAck{View{2}, LogIndex{1000}},
+                                               get_replica(0).get_status().lineage.id, buffer));
   world_.run_for(20ms);
   ASSERT_EQ(get_replica(1).get_status().sync_point, get_replica(0).get_status().sync_point);
   ASSERT_LT(get_replica(3).get_status().sync_point, get_replica(0).get_status().sync_point);
