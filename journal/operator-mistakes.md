@@ -14,10 +14,10 @@ in its setup. The cases with reference segments ran only on the second build, an
 The 48 tests in `test_agreement`, `test_log_identity`, `test_old_disks`, `test_salvage`, `test_answer_accuracy` and
 `test_archive_faults` passed. Not repeated: a ledger proxy against key-value replicas, and resends by ioredis itself.
 
-## Faults found
+## Faults of the first check
 
 A serving cluster never had a wrong balance or request ID, except after a confirmed `accept-loss`. Faults 1 to 4
-concern the history, and three have one cause: segments and archive objects do not name their log.
+concern the history, and three had one cause: segments and archive objects did not name their log.
 
 | # | Mistake | Result |
 |---|---|---|
@@ -56,6 +56,42 @@ Lesser faults:
 | Archives | Two clusters with different IDs; a running clone with the same ID, which logs a warning |
 | 0.1.0 | Its nodes and commands beside new ones; its replicas on new data, which they refuse and leave usable |
 
+## Second check, on 6878d23
+
+Every case above ran again, and faults 1 to 5 no longer reproduce. In each of 18 concurrent pairs of `accept-loss`, one
+succeeded and one was refused. Of the lesser faults, only the backup inside a data directory is fixed. An older backup
+copied whole over a newer one still passes `verify`, now as the older backup. The foreign `checkpoint/` and `wal/` cases
+showed little: their setup copied every data directory, so no replica served.
+
+New cases found these faults, all open on that build:
+
+| # | Mistake | Result |
+|---|---|---|
+| 6 | One stopped replica's `checkpoint/` is replaced by that of another log with the same request ID key: from before a `format` or an `accept-loss`, or from the source of a `restore` | **The cluster loses acknowledged writes.** The replica counts as complete, and the healthy majority adopts its checkpoint. Balances are the other log's, request IDs are unknown, and a retry executes again |
+| 7 | The file loses `archive_dir`, and then each disk is replaced in turn | All are ready, and positions 4,001 to 7,178 are deleted unarchived. Only the replaced disks recorded the archive |
+| 8 | `history/` comes from another log with the same `cluster_id` | `verify` says intact. On all replicas, `LOG.READ` returns 6,000 foreign entries; once dedup runs are rebuilt from them, a retry executes again. On one replica, no wrong answer was seen, and a state transfer detected it |
+| 9 | `archive_dir/CLUSTER_ID` is created empty while the archive is unmounted, or a copy of the archive lacks its oldest object | `TRIMMED` for archived entries, without `log.abandoned_archive`. They return with the archive |
+| 10 | A proxy without an entry is paused while all replicas restart, and a user is removed | `reload` exits 0 without that proxy, and the user then writes through it. A later `reload` reaches it |
+
+Fault 6 ran 16 times on one replica: 8 lost writes, 3 repeated view changes without serving, and in 5 the replica stopped as
+`diverged`. The first guess, that both logs need the same shape, was wrong. In the run whose log was read, the checkpoint
+was at index 139 and the leader at 104, yet the replica followed view 1 from 139. The `log_id` moves with `wal/`, and
+nothing ties the checkpoint to it. The first check missed this because its foreign checkpoint had another request ID key.
+
+These lost nothing silently. The load was at most 1,000 writes/s, each retried until acknowledged:
+
+| Kind | Tried |
+|---|---|
+| Under load | `format`, `accept-loss`, `restore`, `verify`, `doctor`, `fault` and a second `replica`; a start from a copy of a running replica; `wal/`, `history/` or `checkpoint/` deleted under one; 8 backups right after a leader change, each with the last acknowledged write |
+| Proxy keys | A rotation under load with two unlisted proxies of one name; a stale or empty file, or the cluster key instead; `key derive` twice, and onto either other secret, which it refuses |
+| Role `transfer` | A demotion, a misspelled role and a removal, on listed and unlisted proxies |
+| Reference segments, 512 MiB of retention | A different log segment deleted on each running replica under load, then `kill -9`; the same ones on all, with an archive; one moved away, replaced by a foreign one and moved back; retention set to 0; `log.always_compress` |
+| Every copy deleted | The same log segment on all, without an archive: `LOG.READ` times out and `backup` fails, but every replica is ready. All of `wal/`: `accept-loss` says that it keeps 1,198 positions, though `LOG.READ` then fails at 134 |
+| Archives | A backup with another log's archive; a wrong `--log-id`; an outdated copy at a new or the same location |
+| `bench`, `check` | Twice against a cluster with data; a history against another cluster, which is reported |
+
+Not tried: S3, wall clock corrections, client resends, and another state machine.
+
 ## Edits to earlier fault tests
 
 From reading the changes between 5e8094c and 788f95e. No mutation was run.
@@ -72,8 +108,21 @@ From reading the changes between 5e8094c and 788f95e. No mutation was run.
 | `seed_run.cc`, `workload.cc` | Stricter: no pause of the load, no client backoff, no faster disks |
 | `test_rollback_of_all_disks_is_reported` | As strict. It tests the checker, and needs a loss that the replica cannot detect |
 | `SecondCopyOfABatch...`, `S04`, the congestion scenario | As strict. Each edit establishes a precondition, and the assertions are unchanged |
-| `test_background_kills`, `test_execution_thread` | As strict. The second now also runs on 2 cores |
+| `test_execution_thread` | As strict. It now also runs on 2 cores |
 | Mutations | Five keep their bug. `write-follows-read-in-batch` is replaced by `repeated-read-sees-later-write` |
+
+From reading the changes up to 2276151, again without mutations:
+
+| Edit | Verdict |
+|---|---|
+| `ScrubberTest::prepare_checkpoint` | As strict. The loop establishes the precondition that one further checkpoint only assumed |
+| `RestartsFromTheCheckpointAndKeepsOnlyItsFiles` | As strict for every name but `spare-*`. Another test bounds spare files, but not right after a restart |
+| `test_background_kills` | Same assertions and kill count. **Slightly weaker** trigger: a reused spare file has its size before the first write, so a kill may come at the start of a merge |
+| `AFileWithAReaderIsNotReused` | As strict. `segment_count == 0` still proves that the interruption ran |
+| History harness | As strict. It adds inputs and creates the archive directory |
+| Simulator: log damage lasts with reference segments | Right, since the log is then the history's copy. **Narrower** in the half of the seeds that allow references: damage in unreferenced bytes also counts, which exempts the replica from the progress check and allows fewer further losses |
+| Audit workload | Broader, with the same checks. Holds rise from 16% to 20% of writes, and single captures and releases fall from 26% to 15% |
+| Audit hold rule | As strict. A hold's only change used to be its end, and the ID must now outlast adjustments too |
 
 ## What is not promised
 
@@ -82,7 +131,7 @@ From reading the changes between 5e8094c and 788f95e. No mutation was run.
 | A disk rolled back in place across a reboot | No, short of trusted hardware or of waiting for more than a majority |
 | Prompt detection of corrupted history blocks | No: only a read finds them. A full read at each start would only shorten the interval |
 | Dishonest nodes | Not with 2f+1 replicas |
-| Transactions | Yes, and `LEDGER.TRANSACTION` exists. That a pipeline is not atomic belongs in the command reference |
-| The archive's own durability | Not the durability. But "is not scrubbed afterwards" is a choice: replicas could detect damage |
+| An archive that loses objects | Not the entries. But replicas could detect the loss, as in fault 9 |
 
-Faults 1 to 5 do not belong in that list, since a design can prevent each.
+The list now holds only what no design could promise. Faults 6 to 10 do not belong in it, since a design can prevent each:
+6 and 8 break promises 1, 4 and 12, and 7 breaks promise 10.
