@@ -1,5 +1,8 @@
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/loss_report.h"
+#include "clock/software_clock.h"
 #include "os/entropy.h"
 #include "protocol/loss_acceptance.h"
 #include "protocol/quorum.h"
@@ -37,6 +40,18 @@ Status require_confirmation(const AcceptLossArguments& arguments) {
       "--confirm-data-loss");
 }
 
+// A replica refuses the plan until it has noticed that a peer has just stopped.
+Status send_plan(AdminClient& client, const NodeConfig& replica, const nlohmann::json& request) {
+  const MonotonicTime deadline = read_monotonic_time() + 1s;
+  while (true) {
+    const bool is_last_attempt = read_monotonic_time() >= deadline;
+    const auto response = client.call(replica, "accept_loss", request, 5s);
+    if (response) return {};
+    if (is_last_attempt) return response.get_error();
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
 Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
@@ -62,11 +77,11 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   // The source goes first: if it refuses, no other replica has given anything up.
   nlohmann::json request{{"view", plan.view.value}};
   add_lineage_fields(plan.lineage, request);
-  CIDREL_RETURN_IF_ERROR(client->call(config.replicas[source], "accept_loss", request, 5s));
+  CIDREL_RETURN_IF_ERROR(send_plan(*client, config.replicas[source], request));
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (index == source || !statuses[index]) continue;
     const NodeConfig& replica = config.replicas[index];
-    if (const auto response = client->call(replica, "accept_loss", request, 5s); !response) {
+    if (const auto response = send_plan(*client, replica, request); !response) {
       fmt::print(stderr, "{}: {}\n", replica.name, response.get_error().message);
     }
   }
