@@ -272,7 +272,6 @@ bool ReplicaLog::adopt_prefix(const LogPoint& point) {
   } else {
     CIDREL_PROBE("protocol.checkpoint_replaces_obsolete_log");
     truncate(commit_point_);
-    rollback_index_.reset();
   }
   for (const Entry& entry : synced_) erase_key(entry);
   synced_.clear();

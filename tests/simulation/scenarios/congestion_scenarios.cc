@@ -116,6 +116,25 @@ TEST_P(CongestionScenario, LaggingFollowerFetchesOnlyWhatItMissedAndFromFollower
   EXPECT_GT(count_probe_hits("protocol.payload_requested_from_follower"), 0u);
 }
 
+TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatches) {
+  options_.replica.protocol.log_memory_bytes = 4 << 20;
+  options_.replica.storage.checkpoint_interval_bytes = 64 << 20;
+  start_cluster();
+  start_load_without_log_reads();
+  get_network().add_rule(
+      {.destinations = get_replica_mask(4), .types = kMessageTypes<PayloadReply>});
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  world_.run_for(10ms);
+  get_network().remove_rule(isolation);
+  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
+    ++(contains_replica(destinations, 4) ? submit_count_ : skipping_submit_count_);
+  });
+  wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, 5s);
+  // The leader has the missing entries in memory, so no catch-up from disk causes the skip.
+  EXPECT_LE(get_replica(0).get_node()->get_replica().get_log().get_base_index(),
+            get_replica(4).get_status().sync_point);
+}
+
 TEST_P(CongestionScenario, FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesUp) {
   options_.replica.protocol.log_memory_bytes = 256 << 10;
   start_cluster();

@@ -141,6 +141,21 @@ TEST_F(ReplicaLogTest, ReleasedLogNeedsItsCheckpoint) {
   EXPECT_FALSE(wal_.replay_through(last).metadata.is_complete);
 }
 
+TEST_F(ReplicaLogTest, PageThatReplacesEntriesKeepsAnEarlierRollbackIndex) {
+  for (const uint64_t number : {10, 20}) sync_batch(number);
+  log_.take_rollback_index();
+  // A new view replaces entry 2, which may have been executed, and commits the replacement.
+  for (const uint64_t number : {10, 30, 40}) stage_batch(number);
+  log_.install_staged({});
+  log_.advance_commit_point(LogIndex{2});
+
+  const LogPoint committed = log_.get_point(LogIndex{2});
+  LogPage page{{committed, committed, View{2}}, {}};
+  page.append_entry(make_key(50, View{2}), "50");
+  log_.append_page(page);
+  EXPECT_EQ(log_.take_rollback_index(), LogIndex{1});
+}
+
 TEST_F(ReplicaLogTest, WalFloorCoversTrimmedEntries) {
   // The records are in arrival order, which is not the log's.
   for (const uint64_t number : {20, 10, 50, 30, 70, 40, 60, 80}) accept_batch(number);
