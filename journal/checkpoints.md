@@ -184,4 +184,4 @@ file that block had read as zeros.
 Two state files can share a first block, but their load is checked against the table's hash.
 
 The first version put the salt inside the trailer's checksum. That changed the extent by which another layout is recognized, so a directory of the
-previous build looked damaged, and its replicas deleted their checkpoints. The same reviewer caught it. The salt now precedes those 40 bytes, and a test pins them.
+previous build looked damaged, and its replicas deleted their checkpoints. The same review caught it. The salt now precedes those 40 bytes, and a test pins them.

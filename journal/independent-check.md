@@ -379,7 +379,7 @@ Neither is built. A reading of the product commits from 7d2fa77 to 8f30963 found
 
 ## Two further changes to fault tests
 
-By reading, a reviewer who wrote neither found both at least as strict:
+An independent reading found both at least as strict:
 
 - 447e443 adds a fault to the simulator and removes a probe's exemption. The other faults get about 5% fewer draws. With 1 or 3 replicas
   the new fault does nothing but is counted, so counts of faults are slightly too high. The seeded bugs have not been run since.
