@@ -62,6 +62,20 @@ Status check_archive_change(const HistoryEnvironment& environment, const Archive
       location, status.get_error().message, location);
 }
 
+constexpr std::string_view kArchiveLocationMethod = "history.archive_location";
+
+// A replaced disk has no record of the archive. Returns nothing if no peer answers, and otherwise
+// the archive of any peer that has one.
+std::optional<Bytes> find_peer_archive(PeerRpcClient& client,
+                                       const std::vector<ReplicaIndex>& peers) {
+  std::optional<Bytes> location;
+  for (const ReplicaIndex peer : peers) {
+    if (Result<Bytes> answer = client.call(peer, kArchiveLocationMethod, {})) location = *answer;
+    if (location && !location->empty()) break;
+  }
+  return location;
+}
+
 class OpenHistory final : public History {
  public:
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
@@ -84,6 +98,14 @@ class OpenHistory final : public History {
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
                    options_.scrub_interval, options_.retry_interval, TaskPriority::kScrub),
         download_(staging_, repair_, environment.runner_factory, options_) {
+    if (!archive_ && options_.retention_bytes > 0 && environment.replica_count > 1 &&
+        options_.archive.abandoned_location.empty()) {
+      find_peer_archive_ =
+          std::bind_front(find_peer_archive, std::ref(environment.peers), list_peers(environment));
+      peer_archive_job_.emplace(environment.runner_factory, "archive-check",
+                                "history_archive_failed", options_.retry_interval,
+                                options_.retry_interval, TaskPriority::kBackground);
+    }
     if (!archive_) return;
     archive_reader_.emplace(*archive_, environment.get_log_identity, &environment.runner_factory);
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
@@ -180,6 +202,7 @@ class OpenHistory final : public History {
         return run_retention_step(catalog_, options_, archive_ != nullptr);
       });
     }
+    if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
     if (is_due(scrub_job_)) {
       scrub_job_.start_step([this](TaskRunner& /*runner*/) { return scrub_next_segment(); });
     }
@@ -199,6 +222,9 @@ class OpenHistory final : public History {
 
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
+    registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
+      return archive_ ? archive_->get_location() : Bytes();
+    });
     registry.register_method(kHistoryReadMethod, create_history_read_handler(get_source()));
     registry.register_method(kHistoryBlocksMethod, [this](ByteView request) -> Result<Bytes> {
       if (is_discarding_) return make_error("the history is being discarded");
@@ -243,6 +269,23 @@ class OpenHistory final : public History {
   std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) const {
     if (!archive_store_) return nullptr;
     return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id);
+  }
+
+  void start_peer_archive_check() {
+    const auto location = std::make_shared<std::optional<Bytes>>();
+    peer_archive_job_->start_step(
+        [location, find_archive = find_peer_archive_](TaskRunner& /*runner*/) -> Result<bool> {
+          *location = find_archive();
+          return false;
+        },
+        [this, location](const Result<bool>& /*result*/) {
+          if (*location) find_peer_archive_ = nullptr;
+          if (location->value_or("").empty()) return;
+          status_ = make_error(
+              "another replica archives to {}, but this one would trim without an archive; correct "
+              "the configuration, or set log.abandoned_archive = {:?}",
+              **location, **location);
+        });
   }
 
   Result<HistoryPage> read_for_archive(HistoryReadRequest request) {
@@ -364,6 +407,7 @@ class OpenHistory final : public History {
   // Used by the owner and the completions only.
   std::vector<std::function<void()>> discard_callbacks_;
   Status status_;
+  std::function<std::optional<Bytes>()> find_peer_archive_;  // Until a peer has answered.
 
   // Used by the background steps.
   std::optional<Position> orphan_removal_position_ = Position();
@@ -376,6 +420,7 @@ class OpenHistory final : public History {
   BackgroundJob repair_job_;
   BackgroundJob retention_job_;
   BackgroundJob scrub_job_;
+  std::optional<BackgroundJob> peer_archive_job_;
   StagingDownload download_;
   std::optional<Archiver> archiver_;
 };

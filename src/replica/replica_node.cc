@@ -32,6 +32,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_ASSIGN_OR_RETURN(
       node->stored_log_,
       SegmentedLog::open(storage.file_system, join_path(storage.directory, kWalDirectoryName)));
+  const bool has_manifest_copy =
+      read_manifest(storage.file_system, storage.directory, kManifestCopyName).is_ok();
   StorageEnvironment scoped_storage = storage;
   scoped_storage.stored_log = node->stored_log_.get();
   scoped_storage.peers = node->peers_.emplace(storage.peers.get());
@@ -63,6 +65,13 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .stored_log = node->stored_log_},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
+  // Nothing shows that this directory wrote the checkpoint, so a recovery must compare its hash.
+  if (Metadata& metadata = restored.metadata;
+      !has_manifest_copy && restored.lineage && !metadata.is_newly_formatted &&
+      get_epoch(metadata.last_normal_view) == get_epoch(metadata.view) &&
+      node->storage_->get_checkpoint().point.index > restored.held_index) {
+    metadata.is_complete = false;
+  }
   if (!restored.lineage) {
     restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));
   }

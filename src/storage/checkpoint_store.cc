@@ -68,9 +68,18 @@ Status CheckpointStore::write_manifests(const Manifest& manifest) {
 
 Result<Manifest> CheckpointStore::read_stored_manifest() const {
   Result<Manifest> manifest = read_manifest(file_system_, directory_);
-  if (manifest || copy_directory_.empty() || !indicates_damage(manifest.get_error()))
+  if (copy_directory_.empty() || (!manifest && !indicates_damage(manifest.get_error())))
     return manifest;
   Result<Manifest> copy = read_manifest(file_system_, copy_directory_, kManifestCopyName);
+  // The copy is written first, so a manifest that is ahead of it was not written here.
+  if (manifest && copy && manifest->get_index() >= copy->get_index() &&
+      manifest->summary.point != copy->summary.point) {
+    return make_error(
+        "{} comes from another data directory or a backup; put the original back, or move the "
+        "whole data directory away",
+        directory_);
+  }
+  if (manifest) return manifest;
   if (!copy) return indicates_damage(copy.get_error()) ? manifest : copy;
   CIDREL_PROBE("storage.manifest_copy_used");
   log_event(LogLevel::kWarning, "manifest_damaged", "using its copy: {}",

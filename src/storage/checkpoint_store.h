@@ -44,7 +44,8 @@ class CheckpointStore {
   uint64_t get_epoch() const { return epoch_; }
   // Blocks. Durably removes the published manifest.
   Status unpublish();
-  // Blocks. Reads the manifest, or else its copy. Fails with ENOENT if there is neither.
+  // Blocks. Reads the manifest, or else its copy. Fails with ENOENT if there is neither. It also
+  // fails if the copy shows that the manifest is foreign.
   Result<Manifest> read_stored_manifest() const;
   // Blocks. For start-up: `manifest` is the one on disk. Removes every other file. If `manifest` is
   // null, it may have been lost, so the complete files stay until the next publish().

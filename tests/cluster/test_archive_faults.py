@@ -248,3 +248,13 @@ def test_second_founding_archives_apart_from_the_first(start_archiving_cluster, 
     target.run_with_config(*arguments, "--log-id", log_ids[1])
     target.start()
     check_log(target, 1, 300)
+
+
+def test_replaced_disk_does_not_trim_without_the_archive_of_its_peers(start_archiving_cluster):
+    cluster = start_archiving_cluster()
+    cluster.config_path.write_text(
+        re.sub("^archive_s3_.*", "", cluster.config_path.read_text(), flags=re.M))
+    cluster.kill_nodes("replica-2")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    cluster.run_with_directory("start-node", "replica-2", check=False)
+    wait_until(lambda: "would trim without an archive" in cluster.read_log("replica-2"))

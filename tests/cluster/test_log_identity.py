@@ -1,6 +1,7 @@
 """Two histories never share a log_id, whatever the operator repeats or mixes up."""
 
 import json
+import re
 import shutil
 import signal
 
@@ -183,3 +184,33 @@ def test_consumers_notice_a_rewind(start_cluster, get_example_command, tmp_path)
         wait_until(lambda: output_path.read_text().count("\n") == 250)
     assert [json.loads(line)["command"][1]
             for line in output_path.read_text().splitlines()] == request_ids
+
+
+@pytest.mark.parametrize("own_count", [10, 1000])  # Before and after the first checkpoint.
+def test_checkpoint_of_another_log_never_replaces_the_state(start_cluster, tmp_path, own_count):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    for number in range(300):
+        append_entries(cluster, f"old-{number}", 5)
+    cluster.run_with_config("backup", "--to", tmp_path / "backup")
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    for name in REPLICAS:
+        cluster.run_with_config("format", "--name", name)
+    cluster.start()
+    request_ids = append_entries(cluster, "new", own_count)
+    cluster.stop_node("replica-0")
+    directory = cluster.get_data_directory("replica-0") / "checkpoint"
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "backup/checkpoint", directory)
+    log_size = len(cluster.read_log("replica-0"))
+    cluster.run_with_directory("start-node", "replica-0", check=False)
+
+    outcome = wait_until(lambda: re.search(
+        'another data directory|"event":"(recovering|following|view_change)"',
+        cluster.read_log("replica-0")[log_size:]))
+    assert outcome[1] in (None, "recovering")
+    for number in range(400):
+        request_ids += append_entries(cluster, f"later-{number}", 1)
+    if outcome[1]:
+        assert wait_for_verdict(cluster, "replica-0")["protocol_state"] == "diverged"
+    assert read_request_ids(cluster) == request_ids
