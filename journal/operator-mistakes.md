@@ -78,6 +78,10 @@ Fault 6 ran 16 times on one replica: 8 lost writes, 3 repeated view changes with
 was at index 139 and the leader at 104, yet the replica followed view 1 from 139. The `log_id` moves with `wal/`, and
 nothing ties the checkpoint to it. The first check missed this because its foreign checkpoint had another request ID key.
 
+With the fix in a39c1bc, 13 runs of fault 6 kept every write, and in fault 7 the first replaced replica stops and names the
+archive. That fix compares the manifest with `manifest-copy`, so **fault 6 remains when that file is copied too**: 3 of 3
+runs lost every write. Faults 8 to 10 remain. A `log_id` in the manifest and the history would remove the cause of 6 and 8.
+
 These lost nothing silently. The load was at most 1,000 writes/s, each retried until acknowledged:
 
 | Kind | Tried |
