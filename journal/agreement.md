@@ -54,3 +54,6 @@ if a majority has it. A rolling restart still changes it.
 Reaching an unlisted proxy is not enough, since it rereads its own file, which may still have the removed user. So
 each node reports what is in force, and `reload` compares that with the operator's file. A setting that needs a
 restart is printed but is no failure, because editing it and reloading for another reason is harmless.
+
+Replicas first kept their list of proxies in memory only. A proxy that was paused while all of them restarted then
+escaped a reload, so each now stores it.

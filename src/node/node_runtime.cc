@@ -19,6 +19,7 @@
 #include "node/loop_stall_monitor.h"
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
+#include "node/proxy_registry.h"
 #include "node/replica_directory.h"
 #include "os/entropy.h"
 #include "os/threads.h"
@@ -127,6 +128,10 @@ class NodeRuntime::Implementation {
           },
           {});
     }
+    if (kind_ == NodeKind::kReplica) {
+      proxy_registry_.emplace(node_.data_directory, *gate_, *runner_factory_,
+                              read_monotonic_time());
+    }
     register_common_methods();
     return {};
   }
@@ -141,6 +146,7 @@ class NodeRuntime::Implementation {
       transport_->deliver_messages();
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
+      if (proxy_registry_) proxy_registry_->save_changes(now.monotonic);
       const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
       return std::min(wake_time, transport_time);
@@ -243,8 +249,10 @@ class NodeRuntime::Implementation {
     for (const ClusterSetting& setting : settings_)
       status["settings"][setting.name] = setting.value;
     status["mismatches"] = gate_->list_mismatches(now, true);
-    for (const auto& [name, zone, address] : gate_->list_proxies(now)) {
-      status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
+    if (proxy_registry_) {
+      for (const auto& [address, name, zone] : proxy_registry_->list_proxies(now)) {
+        status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
+      }
     }
     // To the service, replicas that disagree are merely silent.
     const std::vector<std::string> mismatches = gate_->list_mismatches(now, false);
@@ -388,6 +396,7 @@ class NodeRuntime::Implementation {
   std::unique_ptr<RpcServer> rpc_server_;
   std::optional<FaultInjector> fault_injector_;
   std::optional<ReplicaDirectory> replica_directory_;
+  std::optional<ProxyRegistry> proxy_registry_;
   std::unique_ptr<TaskRunner> reload_runner_;
   std::unique_ptr<TaskRunner> placement_runner_;
 };

@@ -158,6 +158,21 @@ def test_key_rotation_waits_for_an_unlisted_proxy(cluster_and_host):
     assert "proxy-new" not in cluster.get_status()
 
 
+def test_paused_unlisted_proxy_stays_known_across_a_restart_of_all_replicas(cluster_and_host):
+    cluster, host = cluster_and_host
+    start_unlisted_proxy(cluster, host)
+    registry_path = cluster.get_data_directory("replica-0") / "settings-proxies"
+    wait_until(lambda: registry_path.exists() and b"proxy-new" in registry_path.read_bytes())
+    host.signal_node("proxy-new", signal.SIGSTOP)
+    cluster.stop()
+    cluster.start()
+    assert not cluster.get_status()["proxy-new"]["reachable"]
+    new_key = cluster.run_with_config("key", "add").stdout.strip()
+    cluster.run_with_config("reload", *cluster.list_node_names())
+    result = cluster.run_with_config("key", "activate", new_key, check=False)
+    assert "cannot check the keys of proxy-new" in result.stderr
+
+
 def test_reload_names_unapplied_settings_and_fails_without_nodes(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)
     assert "not applied" not in cluster.run_with_config("reload").stdout
