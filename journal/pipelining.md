@@ -61,3 +61,6 @@ a deferred command that settles.
   rejected. No seed fills a batch; a benchmark at saturation found it.
 - While `kSkipped` was undecodable, 400 seeds passed, since the proxy answered `TIMEOUT`. The scenarios therefore
   demand that no command gets an error.
+- The cache had one position for all evicted replies. Reads do not advance it, so after 8 MiB of replies without a
+  write, a stream that displaced another got `TIMEOUT`. Evictions are now summarized by stream, in 16,384 buckets. The
+  error remains possible if several streams of one bucket had evictions since the last write.

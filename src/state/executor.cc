@@ -186,8 +186,8 @@ bool Executor::restore_first_reply(const ReadReplyCache::Key& key) {
   const Position known_position = member_->header.known_position;
   const std::optional<ByteView> reply = read_replies_.find_reply(key, known_position);
   // Without a write since the known position, every execution has had the same reply.
-  if (!reply &&
-      (read_replies_.is_complete_for(known_position) || executed_.position == known_position)) {
+  if (!reply && (read_replies_.is_complete_for(key, known_position) ||
+                 executed_.position == known_position)) {
     return false;
   }
   results_.truncate(reply_offset_);

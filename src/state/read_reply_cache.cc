@@ -17,7 +17,7 @@ void ReadReplyCache::insert_reply(const Key& key, LogIndex index, Position tail,
   entries_.push_back({key, index, tail, previous_number, Bytes(reply)});
   for (byte_count_ += sizeof(Entry) + reply.size(); byte_count_ > kMaxBytes; ++first_number_) {
     byte_count_ -= sizeof(Entry) + entries_.front().reply.size();
-    complete_position_ = std::max(complete_position_, entries_.front().tail + 1);
+    note_eviction(entries_.front());
     entries_.pop_front();
   }
 }
@@ -30,6 +30,27 @@ std::optional<ByteView> ReadReplyCache::find_reply(const Key& key, Position know
     number = entry.previous_number;
   }
   return std::nullopt;
+}
+
+void ReadReplyCache::note_eviction(const Entry& entry) {
+  evictions_.resize(kBucketCount);
+  Evictions& evictions = evictions_[get_bucket({entry.key.stream_id})];
+  if (std::exchange(evictions.stream_id, entry.key.stream_id) != entry.key.stream_id) {
+    evictions.end_sequence = 0;
+    evictions.earlier_end_position = evictions.end_position;
+  }
+  evictions.end_sequence = std::max(evictions.end_sequence, entry.key.sequence + 1);
+  evictions.end_position = std::max(evictions.end_position, entry.tail + 1);
+}
+
+bool ReadReplyCache::is_complete_for(const Key& key, Position known_position) const {
+  if (known_position < complete_position_) return false;
+  if (evictions_.empty()) return true;
+  const Evictions& evictions = evictions_[get_bucket({key.stream_id})];
+  const bool may_be_evicted =
+      evictions.stream_id == key.stream_id && key.sequence < evictions.end_sequence;
+  return known_position >=
+         (may_be_evicted ? evictions.end_position : evictions.earlier_end_position);
 }
 
 void ReadReplyCache::roll_back(LogIndex index) {

@@ -23,7 +23,7 @@ class ReadReplyCache {
     bool operator==(const Key&) const = default;
   };
 
-  // The cache has every reply that was computed at a tail of `complete_position` or later.
+  // The cache is given every reply that was computed at a tail of `complete_position` or later.
   explicit ReadReplyCache(Position complete_position = {})
       : complete_position_(complete_position) {}
 
@@ -31,9 +31,8 @@ class ReadReplyCache {
   void insert_reply(const Key& key, LogIndex index, Position tail, ByteView reply);
   // Searches the replies that were computed at a tail of `known_position` or later.
   std::optional<ByteView> find_reply(const Key& key, Position known_position) const;
-  bool is_complete_for(Position known_position) const {
-    return known_position >= complete_position_;
-  }
+  // Whether a miss of find_reply() proves that the read has not been executed.
+  bool is_complete_for(const Key& key, Position known_position) const;
   // Drops the replies of the log entries after `index`.
   void roll_back(LogIndex index);
 
@@ -50,10 +49,21 @@ class ReadReplyCache {
     Bytes reply;
   };
 
+  // Summarizes the evicted replies of the streams with one hash. One position for all of them would
+  // not do, because reads do not advance it.
+  struct Evictions {
+    uint64_t stream_id = 0;         // Of the last one.
+    uint64_t end_sequence = 0;      // Follows those of that stream.
+    Position end_position;          // Follows the tails of all.
+    Position earlier_end_position;  // Follows the tails of those that `end_sequence` omits.
+  };
+
+  void note_eviction(const Entry& entry);
   static size_t get_bucket(const Key& key);
 
   std::deque<Entry> entries_;
   std::vector<uint64_t> newest_numbers_ = std::vector<uint64_t>(kBucketCount);
+  std::vector<Evictions> evictions_;  // Empty until the first eviction.
   uint64_t first_number_ = 1;
   size_t byte_count_ = 0;
   Position complete_position_;

@@ -118,6 +118,15 @@ TEST_F(StreamTest, RepeatedReadWhoseReplyWasEvictedGetsTimeout) {
   EXPECT_THAT(execute_payload(batch), ElementsAre("TIMEOUT", "1 ok"));
 }
 
+TEST_F(StreamTest, EvictionsOfAnotherStreamWithoutAWriteCauseNoTimeout) {
+  for (uint64_t sequence = 0; sequence < ReadReplyCache::kMaxBytes / 64; sequence += 1000) {
+    execute_payload(build_segment({.first_sequence = sequence}, Lines(1000, "LOG.TAIL")));
+  }
+  EXPECT_THAT(execute_payload(build_segment({.stream_id = kDisplacingStreamId},
+                                            {"LOG.APPEND a x", "LOG.TAIL"})),
+              ElementsAre("1 ok", "1"));
+}
+
 TEST_F(StreamTest, SegmentThatExceedsItsBatchIsMalformed) {
   Bytes payload = *build_segment({}, {"LOG.APPEND a x", "LOG.TAIL"});
   payload.resize(payload.size() - 2);
