@@ -71,7 +71,7 @@ New cases found these faults, all open on that build:
 | 7 | The file loses `archive_dir`, and then each disk is replaced in turn | All are ready, and positions 4,001 to 7,178 are deleted unarchived. Only the replaced disks recorded the archive |
 | 8 | `history/` comes from another log with the same `cluster_id` | `verify` says intact. On all replicas, `LOG.READ` returns 6,000 foreign entries; once dedup runs are rebuilt from them, a retry executes again. On one replica, no wrong answer was seen, and a state transfer detected it |
 | 9 | `archive_dir/CLUSTER_ID` is created empty while the archive is unmounted, or a copy of the archive lacks its oldest object | `TRIMMED` for archived entries, without `log.abandoned_archive`. They return with the archive |
-| 10 | A proxy without an entry is paused while all replicas restart, and a user is removed | `reload` exits 0 without that proxy, and the user then writes through it. A later `reload` reaches it |
+| 10 | A proxy without an entry is paused while all replicas restart, and a user is removed | `reload` exits 0 without that proxy, and the user then writes through it. A later `reload` reaches it. Fixed since: see [agreement.md](agreement.md) |
 
 Fault 6 ran 16 times on one replica: 8 lost writes, 3 repeated view changes without serving, and in 5 the replica stopped as
 `diverged`. The first guess, that both logs need the same shape, was wrong. In the run whose log was read, the checkpoint

@@ -9,7 +9,7 @@ disks, view changes and stray messages. It did not review the transport, the arc
 | Finding | Evidence | State |
 |---|---|---|
 | `ReplicaLog::adopt_prefix` cleared a pending rollback index when a streamed page replaced obsolete entries. If the same poll had replaced and committed an earlier entry, the executor kept the speculative execution of the old entry and made it final. That replica's state would diverge | `PageThatReplacesEntriesKeepsAnEarlierRollbackIndex` got index 2 instead of 1. No scenario reaches it: it needs the replacement, its commit and a contradicting page of a later view in one poll | Fixed. A checkpoint's adoption takes the index itself, so the line is deleted |
-| A pipelined read can get `TIMEOUT` without a failover. The stream table and the reply cache measure completeness in positions, which reads do not advance. After 8 MiB of read replies without a write, neither can show that a displacing stream's read is new | In `StreamTest`: 132,000 `LOG.TAIL` on one stream, then `LOG.APPEND` and `LOG.TAIL` on another in the same slot, give `1 ok` and `TIMEOUT` | Open, and in `docs/pipelining.md`. A retry succeeds. A fix needs a log index in the batch header |
+| A pipelined read can get `TIMEOUT` without a failover. The stream table and the reply cache measure completeness in positions, which reads do not advance. After 8 MiB of read replies without a write, neither can show that a displacing stream's read is new | In `StreamTest`: 132,000 `LOG.TAIL` on one stream, then `LOG.APPEND` and `LOG.TAIL` on another in the same slot, give `1 ok` and `TIMEOUT` | That case is fixed ([pipelining.md](pipelining.md)). A complete fix needs a log index in the batch header |
 | A `Bookmark` counts discarded logs and repeated chunks in 8 bits each, without an overflow check. After 256 of either, lookups by log index can miss stored entries | Reading only | Open. Pages are verified, so a miss returns no wrong entry |
 
 ## Suspicions that reading refuted
