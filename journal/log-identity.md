@@ -68,8 +68,9 @@ marks a directory of 0.1.0.
 ## Parts of another directory
 
 A `checkpoint/` copied from another log looked like a finished transfer. Its replica won the view change, and the majority
-adopted its state. A `log_id` in the manifest would miss backups of 0.1.0, and the checkpoints of a replaced log. But the
+adopted its state. A `log_id` in the manifest alone would miss backups of 0.1.0, and the checkpoints of a replaced log. But the
 manifest's copy lies outside that directory and is written first, so a manifest ahead of it is foreign, and the replica refuses
 to start. Without a copy, a checkpoint beyond the write-ahead log makes the disk incomplete, and recovery compares its hash.
+That copy can be copied too, so the manifest names its log as well.
 
 Still open: segments name no log, so a `history/` of another log of the same cluster, copied to every replica, is served.

@@ -123,6 +123,7 @@ Status prepare_target(FileSystem& file_system, const std::string& directory, Byt
 Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::string& directory) {
   CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
   manifest.view = {};
+  manifest.log_id = 0;
   manifest.streams.clear();
   manifest.summary.point = {.index = {1}, .hash = manifest.summary.compute_state_hash()};
   manifest.summary.log_bytes = 0;

@@ -6,6 +6,32 @@
 #include "storage/transfer_messages.h"
 
 namespace cidrel {
+namespace {
+
+// Refuses a checkpoint of another log. One that nothing connects to the write-ahead log makes the
+// disk incomplete, so that a recovery compares its hash.
+Status check_checkpoint_origin(const Manifest& manifest, bool has_manifest_copy,
+                               RestoredReplica& restored) {
+  Metadata& metadata = restored.metadata;
+  const uint64_t epoch = get_epoch(metadata.last_normal_view);
+  if (!restored.lineage || metadata.is_newly_formatted || epoch != get_epoch(metadata.view))
+    return {};
+  const LogId id = restored.lineage->id;
+  const LogId checkpoint_id{manifest.log_id};
+  if (id != LogId{} && checkpoint_id != LogId{} && checkpoint_id != id &&
+      get_epoch(manifest.view) == epoch) {
+    return make_error(
+        "the checkpoint of log_id {:?} comes from another data directory than the write-ahead log "
+        "of log_id {:?}; put the original back, or move the whole data directory away",
+        format_log_id(checkpoint_id), format_log_id(id));
+  }
+  if ((!has_manifest_copy || checkpoint_id != id) && manifest.get_index() > restored.held_index) {
+    metadata.is_complete = false;
+  }
+  return {};
+}
+
+}  // namespace
 
 ReplicaNodeOptions ReplicaNodeOptions::make_tiny() {
   return {.protocol = {.log_memory_bytes = 32 << 10},
@@ -65,12 +91,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .stored_log = node->stored_log_},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
-  // Nothing shows that this directory wrote the checkpoint, so a recovery must compare its hash.
-  if (Metadata& metadata = restored.metadata;
-      !has_manifest_copy && restored.lineage && !metadata.is_newly_formatted &&
-      get_epoch(metadata.last_normal_view) == get_epoch(metadata.view) &&
-      node->storage_->get_checkpoint().point.index > restored.held_index) {
-    metadata.is_complete = false;
+  if (const CheckpointPin manifest = node->storage_->get_checkpoint_store().pin_published()) {
+    CIDREL_RETURN_IF_ERROR(check_checkpoint_origin(*manifest, has_manifest_copy, restored));
   }
   if (!restored.lineage) {
     restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));

@@ -31,7 +31,8 @@ Result<Manifest> decode_manifest(ByteView encoded) {
                              kManifestVersion);
   }
   Bytes fields(reader.get_remainder());
-  if (version == 1) fields += encode_values(Manifest().dedup_window, Manifest().streams);
+  if (version == 1)
+    fields += encode_values(Manifest().dedup_window, Manifest().streams, Manifest().log_id);
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

@@ -24,11 +24,12 @@ struct Manifest {
   View view;                                // In which the entry was known to be committed.
   std::vector<CheckpointFile> state_files;  // Oldest first.
   std::vector<CheckpointFile> dedup_files;
-  // The last two are the parts of the state that the history lacks. Version 1 has neither.
+  // These two are the parts of the state that the history lacks. Version 1 has neither.
   Bytes dedup_window;  // The value of kDedupWindowKey, or empty.
   std::vector<StreamRecord> streams;
+  uint64_t log_id = 0;  // Of the log in which it was taken, if that was known. Not in version 1.
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
-                dedup_window, streams)
+                dedup_window, streams, log_id)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }

@@ -134,6 +134,7 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                              std::unique_ptr<CheckpointStore> store,
                              std::unique_ptr<History> history)
     : options_(options),
+      get_log_identity_(environment.get_log_identity),
       runner_factory_(environment.runner_factory),
       commands_(environment.state_machine),
       hasher_(environment.request_id_key),
@@ -274,7 +275,8 @@ void StorageEngine::start_checkpoint() {
                                   .summary = executor_.get_committed(),
                                   .view = commit_view_,
                                   .dedup_window = committed_dedup_window_,
-                                  .streams = executor_.get_streams().list_committed_records()});
+                                  .streams = executor_.get_streams().list_committed_records(),
+                                  .log_id = get_log_identity_().value_or(LogIdentity()).id});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {

@@ -124,6 +124,7 @@ class StorageEngine final : public Application, private CommitObserver {
   void supply_spare_chunk();
 
   const StorageOptions options_;
+  const LogIdentitySource get_log_identity_;
   TaskRunnerFactory& runner_factory_;
   const CommandTable commands_;
   const KeyHasher hasher_;

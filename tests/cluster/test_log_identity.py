@@ -186,8 +186,10 @@ def test_consumers_notice_a_rewind(start_cluster, get_example_command, tmp_path)
             for line in output_path.read_text().splitlines()] == request_ids
 
 
-@pytest.mark.parametrize("own_count", [10, 1000])  # Before and after the first checkpoint.
-def test_checkpoint_of_another_log_never_replaces_the_state(start_cluster, tmp_path, own_count):
+# The first case precedes the replica's first checkpoint.
+@pytest.mark.parametrize("own_count, has_copy", [(10, False), (1000, False), (1000, True)])
+def test_checkpoint_of_another_log_never_replaces_the_state(start_cluster, tmp_path, own_count,
+                                                            has_copy):
     cluster = start_cluster(*SMALL_CLUSTER)
     for number in range(300):
         append_entries(cluster, f"old-{number}", 5)
@@ -202,6 +204,8 @@ def test_checkpoint_of_another_log_never_replaces_the_state(start_cluster, tmp_p
     directory = cluster.get_data_directory("replica-0") / "checkpoint"
     shutil.rmtree(directory)
     shutil.copytree(tmp_path / "backup/checkpoint", directory)
+    if has_copy:
+        shutil.copy(directory / "manifest", directory.parent / "manifest-copy")
     log_size = len(cluster.read_log("replica-0"))
     cluster.run_with_directory("start-node", "replica-0", check=False)
 
