@@ -19,6 +19,7 @@ constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
+constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
 
 // A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
 constexpr Duration kGracePeriod = 60us;
@@ -160,9 +161,14 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
   next_sweep_time_ = kNever;
   for (const uint64_t number : window) {
     Slot& slot = get_slot(number);
-    const ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
-    const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
     const bool is_queued = may_be_queued(slot);
+    ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
+    // The source's answer would not show whether the requests to another holder are lost.
+    if (is_queued && contains_replica(other_holders, slot.holder) &&
+        slot.timer.get_attempt_count() < kMaxAttemptsAtOtherHolder) {
+      holder = slot.holder;
+    }
+    const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
     const HolderProgress& progress = progress_[slot.holder];
     MonotonicTime postponed_time;
     if (is_queued) {
