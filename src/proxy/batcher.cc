@@ -90,9 +90,12 @@ void Batcher::update_readiness(Connection& connection) {
   const bool is_ready = (connection.submitted_count == 0 || connection.stream.accepts_dependents) &&
                         !connection.queued_requests.empty() && !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
-  if (is_ready) {
+  if (is_ready && connection.queued_requests.front().was_requeued) {
+    resubmitting_connections_.push_back(connection);
+    ++ready_count_;
+  } else if (is_ready) {
     // The back is then served first, where a backlog of old commands would starve new ones.
-    const bool is_older = flow_.prefers_newest_commands() && ready_count_ > 0 &&
+    const bool is_older = flow_.prefers_newest_commands() && !ready_connections_.empty() &&
                           connection.queued_requests.front().arrival_time <
                               ready_connections_.back().queued_requests.front().arrival_time;
     ready_connections_.insert(is_older ? ready_connections_.begin() : ready_connections_.end(),
@@ -117,8 +120,9 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
   }
   const SubmitLoad load = submitter.get_load();
   flow_.update_window(now_, ready_count_ > 0, load);
-  return ready_count_ > 0 && flow_.get_next_submit_time(load) <= now_ &&
-         submit_batch(now, submitter);
+  if (ready_count_ == 0 || flow_.get_next_submit_time(load) > now_) return false;
+  const bool has_resubmitted = submit_batch(now, submitter, true);
+  return submit_batch(now, submitter, false) || has_resubmitted;
 }
 
 MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
@@ -129,7 +133,9 @@ MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
        backoff_connections_.empty() ? kNever : backoff_connections_.begin()->backoff_end_time});
 }
 
-bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
+bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission) {
+  auto& connections = is_resubmission ? resubmitting_connections_ : ready_connections_;
+  if (connections.empty()) return false;
   builder_.clear();
   header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
@@ -138,10 +144,10 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   const size_t end_size = builder_.get_payload_size() + flow_.get_target_batch_bytes();
   const size_t byte_quota =
       std::max(kMinByteQuota, std::min(end_size, kMaxPayloadBytes) / ready_count_);
-  while (ready_count_ > 0 && builder_.get_payload_size() < end_size) {
+  while (!connections.empty() && builder_.get_payload_size() < end_size) {
     Connection& connection =
-        flow_.prefers_newest_commands() ? ready_connections_.back() : ready_connections_.front();
-    if (!take_requests(connection, byte_quota, requests)) break;
+        flow_.prefers_newest_commands() ? connections.back() : connections.front();
+    if (!take_requests(connection, byte_quota, is_resubmission, requests)) break;
   }
   if (requests.empty()) return false;
 
@@ -155,7 +161,8 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter) {
   return true;
 }
 
-bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests) {
+bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
+                            RequestQueue& requests) {
   // A command that is submitted just before its timeout would cost a commit and still be lost to
   // its client. Under a standing queue that would be every command.
   const MonotonicTime oldest_arrival_time = now_ - request_timeout_ * 9 / 10;
@@ -164,6 +171,12 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
     refuse_request(queue.front());
   }
   if (queue.empty()) return true;
+  if (queue.front().was_requeued != is_resubmission) {
+    connection.ready_hook.unlink();
+    --ready_count_;
+    update_readiness(connection);
+    return true;
+  }
   if (!has_capacity_for(queue.front())) return false;
 
   const size_t end_size = builder_.get_payload_size() + byte_quota;
@@ -175,7 +188,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, RequestQu
   const uint64_t first_sequence = queue.front().stream_sequence;
   for (uint64_t sequence = first_sequence;
        !queue.empty() && queue.front().stream_sequence == sequence &&
-       builder_.get_payload_size() < end_size;
+       queue.front().was_requeued == is_resubmission && builder_.get_payload_size() < end_size;
        ++sequence) {
     Request& request = queue.front();
     // The check of the first request included the segment's header.

@@ -47,7 +47,8 @@ class Batcher : private CommitListener {
 
   // Sets the time of the commits that the submitter reports next.
   void set_time(MonotonicTime now) { now_ = now; }
-  // Expires requests, then submits at most one batch. Returns whether it did.
+  // Expires requests, then submits at most one batch of resubmissions and one of new commands.
+  // Returns whether it did.
   bool poll(ClockReading now, Submitter& submitter);
   MonotonicTime get_next_poll_time(const Submitter& submitter) const;
 
@@ -79,9 +80,10 @@ class Batcher : private CommitListener {
   void answer_request(Request& request, ByteView encoded_reply);
   void requeue_request(Request& request, Deferral deferral, Position known_position);
 
-  bool submit_batch(ClockReading now, Submitter& submitter);
+  bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
   // Returns false if the batch is full.
-  bool take_requests(Connection& connection, size_t byte_quota, RequestQueue& requests);
+  bool take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
+                     RequestQueue& requests);
   bool has_capacity_for(const Request& request) const;
   // Begins a segment with the first queued request, and returns true, unless that needs none.
   bool begin_segment(Connection& connection);
@@ -106,7 +108,11 @@ class Batcher : private CommitListener {
 
   // Connections whose queued requests may be submitted, in the order of their turns.
   IntrusiveList<Connection, &Connection::ready_hook> ready_connections_;
-  size_t ready_count_ = 0;
+  // Those whose first queued request has been submitted before. Its batch must repeat its first
+  // known position. New commands in that batch would inherit the position, and it would never
+  // advance.
+  IntrusiveList<Connection, &Connection::ready_hook> resubmitting_connections_;
+  size_t ready_count_ = 0;                                              // Of both lists.
   IntrusiveList<Request, &Request::timeout_hook> unanswered_requests_;  // By arrival time.
   std::deque<Batch> batches_;                                           // By sequence.
   boost::intrusive::multiset<

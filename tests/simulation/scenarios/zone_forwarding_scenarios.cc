@@ -113,11 +113,6 @@ TEST_P(ZoneForwardingScenario, ResponderAnswersNothingThatOnlyItAndTheLeaderHold
       get_network().add_rule({.destinations = get_replica_mask(2, 3, 4),
                               .types = kMessageTypes<ForwardedBatch, PayloadReply>});
   const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
-  // An acknowledgement of another view says nothing about this view's log.
-  Bytes buffer;
-  get_replica(3).inject_message(PeerId{1},
-                                encode_message(SyncAck{View{2}, LogIndex{1000}},
-                                               get_replica(0).get_status().lineage.id, buffer));
   world_.run_for(20ms);
   ASSERT_EQ(get_replica(1).get_status().sync_point, get_replica(0).get_status().sync_point);
   ASSERT_LT(get_replica(3).get_status().sync_point, get_replica(0).get_status().sync_point);
@@ -129,6 +124,21 @@ TEST_P(ZoneForwardingScenario, ResponderAnswersNothingThatOnlyItAndTheLeaderHold
   world_.run_for(2ms);
   get_network().remove_rule(loss);
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 20);
+}
+
+TEST_P(ZoneForwardingScenario, ResponderIgnoresAcknowledgementsOfAnEarlierView) {
+  get_network().add_rule({.destinations = get_replica_mask(4)});
+  move_leadership_to(3);
+  commit_credits(0, "alice", 100);
+  get_network().add_rule({.destinations = get_replica_mask(0, 2, 4),
+                          .types = kMessageTypes<ForwardedBatch, PayloadReply>});
+  Bytes buffer;
+  get_replica(4).inject_message(PeerId{1},
+                                encode_message(SyncAck{View{0}, LogIndex{1000}},
+                                               get_replica(0).get_status().lineage.id, buffer));
+  const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
+  world_.run_for(20ms);
+  EXPECT_FALSE(attempt.is_finished);
 }
 
 TEST_P(ZoneForwardingScenario, ProxyCountsAcknowledgementsThatNoReplicaHears) {

@@ -82,6 +82,31 @@ TEST_F(BatchingTest, CommandsThatOvertakeALostBatchAreSubmittedAgainInOrder) {
   EXPECT_EQ(resubmission.header.known_position, Position{0});
 }
 
+TEST_F(BatchingTest, NewCommandsNeverInheritTheKnownPositionOfAResubmission) {
+  start_proxy();
+  get_application().deferral = Deferral::kNewId;
+  const ConnectionId id = connect_client();
+  send_command(id, {"LOG.APPEND", "first", ""});
+  send_command(id, {"LOG.APPEND", "old", ""});
+  for (int count = 0; count < 200; ++count) {
+    scheduler_.run_for(20us);
+    send_command(id, {"LOG.APPEND", fmt::format("new-{}", count), ""});
+  }
+  receive_bytes(id, 1s);
+  // Exactly the commands that had no effect at first are in the batch that repeats "old".
+  const auto& batches = get_application().batches;
+  ptrdiff_t requeued_count = 0;
+  for (const ExecutedBatch& batch : batches) {
+    requeued_count += std::ranges::count(batch.commands, "skipped") +
+                      std::ranges::count(batch.commands, "deferred");
+  }
+  const auto resubmission = std::ranges::find_if(
+      batches, [](const ExecutedBatch& batch) { return batch.commands.front() == "old"; });
+  ASSERT_NE(resubmission, batches.end());
+  EXPECT_EQ(std::ssize(resubmission->commands), requeued_count);
+  EXPECT_GT(batches.back().header.known_position, resubmission->header.known_position);
+}
+
 TEST_F(BatchingTest, DeepPipelinesLeaveRoomForOthersAndRespectThePayloadLimit) {
   start_proxy();
   const ConnectionId heavy = connect_client();
