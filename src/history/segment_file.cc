@@ -167,7 +167,7 @@ Status SegmentReader::verify() const {
   if (!resolver) return {};
   Position first = range_.first;
   for (const SegmentBlock& block : blocks_) {
-    CIDREL_ASSIGN_OR_RETURN(const Bytes entries, read_entries(block, first, resolver));
+    CIDREL_RETURN_IF_ERROR(read_entries(block, first, resolver));
     first = block.last_position + 1;
   }
   return {};

@@ -19,7 +19,7 @@ constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
-constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
+constexpr Duration kOtherHolderTimeout = kPeerTimeout / 2;
 
 // A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
 constexpr Duration kGracePeriod = 60us;
@@ -164,8 +164,8 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     const bool is_queued = may_be_queued(slot);
     ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
     // The source's answer would not show whether the requests to another holder are lost.
-    if (is_queued && contains_replica(other_holders, slot.holder) &&
-        slot.timer.get_attempt_count() < kMaxAttemptsAtOtherHolder) {
+    if (is_queued && slot.is_at_other_holder &&
+        now - progress_[slot.holder].arrival_time < kOtherHolderTimeout) {
       holder = slot.holder;
     }
     const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
@@ -187,6 +187,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       --remaining_count;
       if (!is_queued) {
         slot.holder = holder;
+        slot.is_at_other_holder = holder != source_;
         slot.request_number = ++request_count_;
         slot.is_overtaken = false;
       }

@@ -35,6 +35,7 @@ class PayloadFetcher {
     RetryTimer timer;
     ReplicaIndex holder = 0;
     uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
+    bool is_at_other_holder = false;
     bool is_overtaken = false;
   };
   struct HolderProgress {
