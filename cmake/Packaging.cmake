@@ -36,7 +36,7 @@ install(FILES src/ledger/ledger.h DESTINATION include/cidrel/ledger)
 install(FILES src/state/command.h src/state/reply.h src/state/state_machine.h
         DESTINATION include/cidrel/state)
 install(EXPORT cidrelTargets NAMESPACE cidrel:: DESTINATION lib/cmake/cidrel)
-write_basic_package_version_file(cidrelConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(cidrelConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/cidrelConfig.cmake cmake/Dependencies.cmake
               ${PROJECT_BINARY_DIR}/cidrelConfigVersion.cmake
         DESTINATION lib/cmake/cidrel)
