@@ -1,5 +1,7 @@
 #include "state/stream_table.h"
 
+#include <utility>
+
 namespace cidrel {
 
 bool StreamRecord::admits_segment(const StreamSegment& segment, Position known_position) const {
@@ -9,20 +11,28 @@ bool StreamRecord::admits_segment(const StreamSegment& segment, Position known_p
          (segment.first_sequence <= next_sequence && is_complete_for(known_position));
 }
 
-StreamTable::StreamTable(const std::vector<StreamRecord>& records) : slots_(kSlotCount) {
-  for (const StreamRecord& record : records) slots_[record.stream_id % kSlotCount] = record;
+StreamTable::StreamTable(const std::vector<StreamRecord>& records)
+    : record_indexes_(kSlotCount), records_(1) {
+  for (const StreamRecord& record : records)
+    get_or_add_slot(record.stream_id % kSlotCount) = record;
+}
+
+StreamRecord& StreamTable::get_or_add_slot(size_t slot_index) {
+  uint32_t& record_index = record_indexes_[slot_index];
+  if (record_index != 0) return records_[record_index];
+  record_index = static_cast<uint32_t>(records_.size());
+  return records_.emplace_back();
 }
 
 StreamRecord StreamTable::get_record(uint64_t stream_id) const {
-  const StreamRecord& record = slots_[stream_id % kSlotCount];
+  const StreamRecord& record = records_[record_indexes_[stream_id % kSlotCount]];
   if (record.stream_id == stream_id) return record;
   return {.stream_id = stream_id, .complete_position = record.end_position};
 }
 
 void StreamTable::put_record(LogIndex index, const StreamRecord& record) {
   const size_t slot_index = record.stream_id % kSlotCount;
-  undo_log_.push_back({index, slot_index, slots_[slot_index]});
-  slots_[slot_index] = record;
+  undo_log_.push_back({index, slot_index, std::exchange(get_or_add_slot(slot_index), record)});
 }
 
 void StreamTable::commit(LogIndex index) {
@@ -31,18 +41,19 @@ void StreamTable::commit(LogIndex index) {
 
 void StreamTable::roll_back(LogIndex index) {
   for (; !undo_log_.empty() && undo_log_.back().index > index; undo_log_.pop_back()) {
-    slots_[undo_log_.back().slot_index] = undo_log_.back().old_record;
+    get_or_add_slot(undo_log_.back().slot_index) = undo_log_.back().old_record;
   }
 }
 
 std::vector<StreamRecord> StreamTable::list_committed_records() const {
-  std::vector<StreamRecord> records = slots_;
+  std::vector<StreamRecord> committed = records_;
   for (size_t count = undo_log_.size(); count > 0; --count) {
-    records[undo_log_[count - 1].slot_index] = undo_log_[count - 1].old_record;
+    committed[record_indexes_[undo_log_[count - 1].slot_index]] = undo_log_[count - 1].old_record;
   }
-  std::erase_if(records,
+  // The order of `records_` differs between replicas, and has no meaning.
+  std::erase_if(committed,
                 [](const StreamRecord& record) { return record.end_position == Position{}; });
-  return records;
+  return committed;
 }
 
 }  // namespace cidrel

@@ -31,7 +31,7 @@ struct StreamRecord {
 // displaces any other in its slot, whose next dependent segment is then skipped.
 class StreamTable {
  public:
-  static constexpr size_t kSlotCount = 4096;  // Part of the batch format.
+  static constexpr size_t kSlotCount = 65536;  // Part of the batch format.
 
   explicit StreamTable(const std::vector<StreamRecord>& records = {});
 
@@ -50,7 +50,11 @@ class StreamTable {
     StreamRecord old_record;
   };
 
-  std::vector<StreamRecord> slots_;
+  StreamRecord& get_or_add_slot(size_t slot_index);
+
+  // For each slot, its index in `records_`. All unused slots share the first record.
+  std::vector<uint32_t> record_indexes_;
+  std::vector<StreamRecord> records_;
   std::deque<UndoEntry> undo_log_;
 };
 

@@ -44,7 +44,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.network = draw_network_conditions(random);
   options.proxy.request_timeout = random.draw_choice({50ms, 300ms, 5000ms});
   options.proxy.max_pipelined_commands = random.draw_choice({2, 1024, 1024});
-  options.proxy.stream_id_increment = random.draw_choice({1, 1, 1 << 10});
+  options.proxy.stream_id_increment = random.draw_choice({1, 1, 1 << 14});
 
   ReplicaNodeOptions& replica = options.replica;
   replica.durability = random.draw_chance(0.7) ? Durability::kDisk : Durability::kMemory;
