@@ -19,7 +19,7 @@ constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 constexpr Duration kTransferTimePerByte = 10ns;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
-constexpr Duration kOtherHolderTimeout = kPeerTimeout / 2;
+constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
 
 // A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
 constexpr Duration kGracePeriod = 60us;
@@ -88,6 +88,7 @@ void PayloadFetcher::note_arrival(const Slot& slot) {
   HolderProgress& progress = progress_[slot.holder];
   progress.request_number = std::max(progress.request_number, slot.request_number);
   progress.arrival_time = context_.now.monotonic;
+  progress.latency = context_.now.monotonic - slot.request_time;
   if (slot.is_overtaken) progress.reordered_arrival_time = context_.now.monotonic;
 }
 
@@ -164,8 +165,8 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     const bool is_queued = may_be_queued(slot);
     ReplicaIndex holder = slot.request_number > 0 ? source_ : last_holder_;
     // The source's answer would not show whether the requests to another holder are lost.
-    if (is_queued && slot.is_at_other_holder &&
-        now - progress_[slot.holder].arrival_time < kOtherHolderTimeout) {
+    if (is_queued && contains_replica(other_holders, slot.holder) &&
+        slot.timer.get_attempt_count() < kMaxAttemptsAtOtherHolder) {
       holder = slot.holder;
     }
     const Duration timeout = context_.peers[holder].get_retry_timeout() + transfer_time;
@@ -177,7 +178,12 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       postponed_time = (is_repeatable ? progress.arrival_time : now) + timeout;
     } else if (slot.request_number > 0) {
       // A later request has been answered, so this one is lost unless answers are being reordered.
-      if (!std::exchange(slot.is_overtaken, true)) slot.timer.reset(now + timeout / 4);
+      // A queue at the holder widens the gap between two reordered requests.
+      if (!std::exchange(slot.is_overtaken, true)) {
+        const Duration queueing_delay =
+            progress.latency - context_.peers[slot.holder].round_trip.get_low_quantile();
+        slot.timer.reset(now + std::max(timeout / 4, 2 * queueing_delay));
+      }
       if (progress.request_number < slot.request_number + count) {
         postponed_time = progress.reordered_arrival_time + timeout;
       }
@@ -187,10 +193,10 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       --remaining_count;
       if (!is_queued) {
         slot.holder = holder;
-        slot.is_at_other_holder = holder != source_;
         slot.request_number = ++request_count_;
         slot.is_overtaken = false;
       }
+      slot.request_time = now;
       slot.timer.record_attempt(now, timeout);
       requests[holder].keys.push_back(slot.key);
       if (requests[holder].keys.size() == keys_per_request) send_request(holder);

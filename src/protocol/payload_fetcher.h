@@ -35,12 +35,13 @@ class PayloadFetcher {
     RetryTimer timer;
     ReplicaIndex holder = 0;
     uint64_t request_number = 0;  // Counts the requested keys, from 1. It is 0 before a request.
-    bool is_at_other_holder = false;
+    MonotonicTime request_time;   // Of the newest attempt.
     bool is_overtaken = false;
   };
   struct HolderProgress {
     uint64_t request_number = 0;  // The highest that has been answered.
     MonotonicTime arrival_time;
+    Duration latency{};                    // Of that answer.
     MonotonicTime reordered_arrival_time;  // Of an answer that a later one had overtaken.
   };
 
