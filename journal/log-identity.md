@@ -73,4 +73,17 @@ manifest's copy lies outside that directory and is written first, so a manifest 
 to start. Without a copy, a checkpoint beyond the write-ahead log makes the disk incomplete, and recovery compares its hash.
 That copy can be copied too, so the manifest names its log as well.
 
-Still open: segments name no log, so a `history/` of another log of the same cluster, copied to every replica, is served.
+A `history/` of another log of the same cluster, copied to every replica, was served, and deduplication runs rebuilt from it
+repeated a write. Now `history/log-id` names the log.
+
+| Compare it with | Verdict |
+|---|---|
+| The lineage in the write-ahead log | It changes before the history does, so replaced IDs would have to pass, including a copy with the writes that were given up. And opening has already truncated the history by then |
+| **The manifest's `log_id`** | Chosen. A start keeps the history only through the checkpoint, so equal IDs imply equal entries. The check precedes every change to the directory |
+
+When the ID changes, the file is removed, the manifest is published, and the file is written again. A crash or a full disk
+thus leaves no file rather than a wrong one, and the next start or checkpoint writes it. A manifest without a `log_id`, from a
+restore or from 0.1.0, is identified by its log hash.
+
+Still open: a directory without an intact file is accepted, which covers 0.1.0 and a backup from before the first
+checkpoint. Segments name no log, so single segments copied from another log of the same cluster are accepted too.

@@ -81,6 +81,7 @@ nothing ties the checkpoint to it. The first check missed this because its forei
 With the fix in a39c1bc, 13 runs of fault 6 kept every write, and in fault 7 the first replaced replica stops and names the
 archive. That fix compares the manifest with `manifest-copy`, so **fault 6 remains when that file is copied too**: 3 of 3
 runs lost every write. Faults 8 to 10 remain. A `log_id` in the manifest and the history would remove the cause of 6 and 8.
+Both have one since: see [log-identity.md](log-identity.md), which also lists what remains of fault 8.
 
 These lost nothing silently. The load was at most 1,000 writes/s, each retried until acknowledged:
 

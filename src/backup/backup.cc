@@ -4,6 +4,7 @@
 
 #include "history/history_tools.h"
 #include "storage/checkpoint_download.h"
+#include "storage/history_origin.h"
 #include "storage/storage_engine.h"
 
 namespace cidrel {
@@ -67,6 +68,9 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
   CIDREL_RETURN_IF_ERROR(copy_history(
       create_cluster_history_source(peers, request.sources), description.history, file_system,
       join_path(request.directory, kHistoryDirectoryName), request.cluster_id));
+  if (manifest) {
+    CIDREL_RETURN_IF_ERROR(record_history_origin(file_system, request.directory, *manifest));
+  }
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system,
                                              join_path(request.directory, kDescriptionFileName),
                                              kBackupFormat, encode_values(description)));

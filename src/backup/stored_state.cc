@@ -3,6 +3,7 @@
 #include "history/history_tools.h"
 #include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
+#include "storage/history_origin.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
@@ -29,6 +30,9 @@ std::string StoredState::get_checkpoint_directory() const {
 }
 
 Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
+  if (const Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory())) {
+    CIDREL_RETURN_IF_ERROR(check_history_origin(file_system, directory, *manifest));
+  }
   CIDREL_ASSIGN_OR_RETURN(const auto log,
                           SegmentedLog::open(file_system, join_path(directory, kWalDirectoryName)));
   return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName),
@@ -69,6 +73,7 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
     if (!names && names.get_error().error_number == ENOENT && !loaded.manifest) return report;
   }
 
+  CIDREL_RETURN_IF_ERROR(verify_history_origin_file(file_system, state.directory));
   CIDREL_ASSIGN_OR_RETURN(const HistorySource history, state.open_history(file_system));
   CIDREL_ASSIGN_OR_RETURN(report.history, verify_history(history));
   const PositionRange expected =

@@ -6,6 +6,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "storage/history_origin.h"
 #include "storage/state_file.h"
 
 namespace cidrel {
@@ -57,12 +58,13 @@ Status CheckpointStore::publish(const CheckpointPin& manifest, uint64_t epoch) {
 
 Status CheckpointStore::write_manifests(const Manifest& manifest) {
   if (copy_directory_.empty()) return write_manifest(file_system_, directory_, manifest);
+  CIDREL_RETURN_IF_ERROR(remove_outdated_history_origin(file_system_, copy_directory_, manifest));
   // The copy goes first, so that a full disk leaves the published manifest unchanged.
   CIDREL_RETURN_IF_ERROR(
       write_manifest(file_system_, copy_directory_, manifest, kManifestCopyName));
   Status status = write_manifest(file_system_, directory_, manifest);
-  if (!status)
-    std::ignore = file_system_.remove_file(join_path(copy_directory_, kManifestCopyName));
+  if (status) return record_history_origin(file_system_, copy_directory_, manifest);
+  std::ignore = file_system_.remove_file(join_path(copy_directory_, kManifestCopyName));
   return status;
 }
 

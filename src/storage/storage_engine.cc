@@ -5,6 +5,7 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "storage/history_origin.h"
 #include "storage/offline_storage.h"
 
 namespace cidrel {
@@ -95,6 +96,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
       environment.keeps_manifest_copy ? environment.directory : "");
   CIDREL_ASSIGN_OR_RETURN(const CheckpointPin stored, find_stored_checkpoint(environment, *store));
   const Manifest manifest = stored ? *stored : Manifest();
+  if (stored) {
+    CIDREL_RETURN_IF_ERROR(
+        check_history_origin(environment.file_system, environment.directory, manifest));
+  }
   CIDREL_ASSIGN_OR_RETURN(InspectedCheckpoint checkpoint,
                           inspect_checkpoint(environment, directory, manifest));
   CIDREL_RETURN_IF_ERROR(store->remove_all_except(stored));
@@ -117,6 +122,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
            .get_log_identity = environment.get_log_identity,
            .stored_log = environment.stored_log},
           history_options, manifest.summary.position));
+  if (stored && environment.keeps_manifest_copy) {
+    CIDREL_RETURN_IF_ERROR(
+        record_history_origin(environment.file_system, environment.directory, manifest));
+  }
   std::unique_ptr<StorageEngine> storage(new StorageEngine(
       environment, options, dedup_options, history_options, std::move(store), std::move(history)));
   storage->install_state(manifest, std::move(checkpoint.table));

@@ -1,4 +1,4 @@
-"""Files that an operator has copied from another cluster or another backup."""
+"""Files that an operator has copied from another cluster, log or backup."""
 
 import shutil
 
@@ -38,6 +38,41 @@ def test_history_of_another_cluster_is_neither_verified_nor_served(start_cluster
     shutil.rmtree(directories[0] / "history")
     cluster.start_node("replica-1")
     cluster.wait_until_ready()
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def test_history_of_another_log_is_refused_and_kept(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    history = cluster.get_data_directory("replica-0") / "history"
+    append_entries(cluster, 1, 200)
+    wait_until(lambda: all(cluster.get_metric(name, "checkpoints_total")
+                           for name in cluster.list_node_names("replicas")))
+    cluster.run_with_config("backup", "--to", tmp_path / "backup")
+    cluster.stop()
+    shutil.copytree(history, tmp_path / "history")
+    shutil.rmtree(cluster.directory / "data")
+    for name in cluster.list_node_names("replicas"):
+        cluster.run_with_config("format", "--name", name)
+    cluster.start()
+    append_entries(cluster, 1, 200)
+    wait_until(lambda: cluster.get_metric("replica-0", "checkpoints_total"))
+    cluster.stop_node("replica-0")
+
+    for source in (tmp_path / "history", tmp_path / "backup/history"):
+        shutil.rmtree(history)
+        shutil.copytree(source, history)
+        assert "history belongs to another log" in get_verify_error(history.parent)
+        result = cluster.run_with_config("replica", "--name", "replica-0", check=False, timeout=30)
+        assert result.returncode != 0 and "history belongs to another log" in result.stderr
+        assert read_files(history) == read_files(source)
+
+    shutil.rmtree(history)
+    cluster.start_node("replica-0")
+    cluster.wait_until_ready()
+    check_log(cluster, 1, 200)
 
 
 def test_mixed_or_misplaced_backup_is_refused(start_cluster, tmp_path):

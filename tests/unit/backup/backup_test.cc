@@ -128,9 +128,10 @@ TEST_F(BackupTest, VerifyFindsEveryDamagedOrMissingFile) {
     file_system.flip_bit(path, scheduler.get_random().draw_below(8 * content.size()));
     EXPECT_FALSE(verify_directory("/backup")) << path;
     ASSERT_TRUE(file_system.remove_file(path));
-    // The description repeats the history's start and its cluster.
-    EXPECT_EQ(verify_directory("/backup").is_ok(),
-              path == "/backup/history/bounds" || path == "/backup/history/cluster")
+    // The description repeats the history's start and its cluster. 0.1.0 wrote no log-id.
+    EXPECT_EQ(verify_directory("/backup").is_ok(), path == "/backup/history/bounds" ||
+                                                       path == "/backup/history/cluster" ||
+                                                       path == "/backup/history/log-id")
         << path;
   }
   EXPECT_GE(file_count, 5);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "storage/manifest.h"
+
+// The file history/log-id names the log of the checkpoint next to that history. A replica reads its
+// history only through the checkpoint's position, so equal IDs imply equal entries.
+//
+// `directory` is a data directory or a backup. The functions block.
+
+namespace cidrel {
+
+// Fails if the history names another log than `manifest`. A missing or damaged file names none.
+Status check_history_origin(FileSystem& file_system, const std::string& directory,
+                            const Manifest& manifest);
+// Fails if the file exists and is unreadable or damaged.
+Status verify_history_origin_file(FileSystem& file_system, const std::string& directory);
+// Precedes the publication of `manifest`, so that no crash leaves two different IDs.
+Status remove_outdated_history_origin(FileSystem& file_system, const std::string& directory,
+                                      const Manifest& manifest);
+// Follows the publication of `manifest`. On a full disk it succeeds without writing the file.
+Status record_history_origin(FileSystem& file_system, const std::string& directory,
+                             const Manifest& manifest);
+
+}  // namespace cidrel
