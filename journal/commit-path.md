@@ -97,3 +97,46 @@ idle round trip of 2 ms. Five are replicas, and ten run four proxies and a gener
 Here bytes are scarce, not only packets: the tunnel cannot carry four copies of the load from the leader.
 So a batch that nearly fills a datagram is not forwarded. The measured spacing, 2 to 3 ms, makes nearly
 all batches that large, and is as good as the best fixed one.
+
+## The commit rules, after the packet path changed
+
+`customer`, single runs of 5 s, p50 and p99 in us. The `disk` runs had a noisier host.
+
+| | `memory` | `disk` |
+|---|---|---|
+| Forwarding (default) | 909, 1,917 | 2,326, 262,144 |
+| Deadline, super-quorum | 2,392, 20,185 (94% fast) | 10,092, 612,368 (the generator fell behind) |
+| Deadline, designated quorum | 2,392, 532,677 (88% fast) | 3,375, 24,379 (74% fast) |
+
+Where 40 proxies share ten cores, packets decide, and the fast path loses although most commits take it.
+So the super-quorum stays the default for light load, and the designated quorum is an option. It was not
+timed with two slow replicas or with a zone down; a scenario shows only that its fast path returns. The
+active quorum by itself was timed once, on `peak` with `disk`: 3,178 us with it and 2,982 without, which
+is within that host's noise.
+
+Syncs were first a 24th of the commit latency apart. Responders were then 95% busy, and a fixed 60 us was
+no slower than 20, so the interval is a twelfth.
+
+With `disk`, the four cores that no polling thread had were full: four followers' execution, and five
+replicas' checkpoints and compression. One run collapsed to a p50 of 1.2 s. With six such
+cores, four runs on another machine had 1,589 to 2,326 us, against 1,884 to 1,950 for 0.1.0 between them,
+with a worse p99 (4.3 to 24 ms against 3.9 to 4.5). While a build or a second cluster shared that machine,
+15 runs collapsed, whatever the number of shared cores; 0.1.0 was not run under that interference.
+
+## Two faults that only separate machines showed
+
+At a commit latency of 10 ms, most of 20,000 connections overlap their commands and become streams.
+
+- A resubmitted command lowered its batch's known position, and commands that were skipped in that batch
+  inherited it. The position then never advanced, and up to 45% of one machine's reads got `TIMEOUT`.
+  Resubmissions now have batches of their own.
+- The streams displaced each other in 4,096 slots, and 24% of all commands were skipped and logged twice.
+  With 65,536 slots, p50 and p99 went from 11.4 and 31 ms to 8.5 and 17 (0.1.0: 9.3 and 25).
+
+## Duplicate fetches
+
+The scenario with two lagging followers began to fetch 18% more than their gaps. First guess: a probe's
+answer from the source was credited to the other holder. That was true, and left 14%. Second guess: too
+few attempts at that holder; it changed nothing. The rest came from requests of one burst that were
+reordered, at a holder that needed 70 ms between two iterations. The wait for an overtaken request now
+grows with the holder's queueing delay.
