@@ -461,3 +461,110 @@ the script's timeout inside the checker, before their records were saved.
 On 2 cores of a busy machine, with other ports, these worked: the quick start, `status`, `config check`, `reload`, `doctor`, `check`,
 `verify`, the new metrics, and the repair of a truncated segment at a start. So did `dedup_benchmark` and the restart
 measurement, at a small size. The example of `bench --history` found no violation, but exited with 1 because its generator fell behind.
+
+## The check before release 0.2.0
+
+A model that wrote none of the product ran the audit against three builds:
+
+| Build | Source |
+|---|---|
+| A | Commit 6878d23 |
+| B | After "Give resubmitted commands batches of their own" |
+| C | After "Track 65,536 streams" |
+
+There were 15 virtual machines of 8 AMD EPYC cores in three zones: 5 replicas, and 10 machines with 4 proxies and a
+`cidrel bench` of 2,000 connections each. The MTU was 1,500. Traffic passed through tunnels that use the machines' cores,
+so latencies are far above a real network's, and vary between runs and machines. The durability was `disk`, and
+`log.retention_bytes` was set, so the history used reference segments. Each fault run is a single run on a new cluster.
+
+The audit's 18 clients used all 40 proxies. Its checker was unchanged. With build C, the final read of the log parsed
+only the audit's own entries, and checked each page's first and last position. A gap is a period in which one generator
+got no reply.
+
+### Latency without faults
+
+One generator's p50/p99 in ms at 300,000 commands/s in all, for 6 s after 4 s of warm-up, in alternating runs:
+
+| Build | This build | 0.1.0 | `quorum-floor`, pipeline of 16 |
+|---|---|---|---|
+| A | 713/failed, 14.5/41, 13.2/46 | 10.9/25, 10.9/23, 11.1/24 | 5.2/9.6, 5.2/10, 5.4/9.3 |
+| B | 11.4/31, 11.9/32 | 9.0/20, 12.5/30 | |
+| B, `network.send_offload = "off"` | 12.5/38, 13.8/229 | | |
+| C | 8.5/17 | 9.3/25 | |
+
+These runs found two faults:
+
+1. **Reads got `TIMEOUT` without any fault** (A): 26,801 of about 60,000 on one machine. A resubmitted command lowered
+   its batch's known position, and each command skipped in that batch inherited it, so it never advanced. After one power
+   loss on the leader, the median stayed near or above a second. Build B fixed both.
+2. **24% of all commands were skipped and logged again** (B, over 37 s with two failovers). At a latency of 10 ms,
+   commands overlap on many of the 20,000 connections, and the stream table had 4,096 slots. Build C has 65,536.
+
+### Recorded runs
+
+| Run | Build | Commands/s | Faults | Attempts | Log entries | Violations of safety |
+|---|---|---|---|---|---|---|
+| 1 | A | 300,000 | None | 60,134 | 2,829,884 | 0 |
+| 2 | A | 300,000 offered | Power loss on the leader, on its successor's zone, and on all five | 27,895 | 9,329,485 | 0 |
+| 3 | B | 300,000 offered | The same | 114,732 | 12,964,282 | 0 |
+| 4 | C | 300,000 | The same | 184,080 | 13,168,223 | 0 |
+| 5 | C | 300,000 | An emptied disk, `reload`, two `transfer-leader`, the leader paused, the leader cut off in one direction, a zone cut off | 130,140 | 11,927,556 | 0 |
+| 6 | C | 50,000 | Each kind of runs 4 and 5 | 176,217 | 2,053,703 | 0 |
+
+Run 6 had `ordering = "leader"`, `protocol.forwarding_datagram_rate = 0`, a window of 200,000 IDs, 6 ms between zones,
+and 0.1% loss between two of them. The metrics showed batch groups, and a responder in each zone. No command failed.
+
+| [Promise](../docs/guarantees.md) | Result with build C |
+|---|---|
+| 1, 3 to 6, 8, and the replies of the client protocol | Held in runs 4 to 6 |
+| 2, 10 | Held in the upgrades below |
+| 7, commits with a majority | No gap reached 0.25 s at a proxy that reached a ready majority. In run 5, commits stopped for the whole of both partitions, 2 and 4 s, because the majority needed a replica that was catching up. After an outage of 3 to 4 s at full load, up to 0.8% of a generator's commands got `OVERLOADED` or `TIMEOUT` |
+| A reply within the request timeout | Two `LOG.READ` at proxies that were cut off for 4 s had no reply after 7 s. The cause is not known |
+| 13, a lagging replica is not `ready` | Held in the samples of `status` that were read |
+| 13, it catches up under load | One replica did, at 108 MB/s. **Two did not**: after 5 s down, they were not ready for the remaining 28 s of load, which included the power loss on all five. Their last fetch averaged 45 MB/s each. An emptied replica was not ready until the load ended, 45 s later. The tunnels' own limit was not measured |
+| 14 | Held for the message version; see below |
+| 9, 11, 12, clock errors | Not checked |
+
+After a power loss on all five, the first commit came 1.6 s after the last start in run 4, and 2.4 s after it at some
+proxies. It took 1.5 s in run 6, and 4.0 s in run 3, where three replicas had lagged.
+
+### Two slow disks
+
+At 300,000 commands/s, with 1.8 GB of retention and a window of 10 million IDs, two followers' disks were limited to
+60 MiB/s for 44 s. One second after the limit ended, `replica-0` lost power. With build C it was the leader. With build B
+the leadership had moved, but the majority still needed one of the two.
+
+| | Target | Build B | Build C |
+|---|---|---|---|
+| Longest gap | 2 s | 24.2 s | 5.7 s |
+| Median of the generators' medians for each second, before and during the limit | +20% | 10.6 and 157 ms | 11.1 and 27.5 ms |
+| `ready` while lagging | No | No | No |
+| Checkpoints fetched | 0 | 0 | 0 |
+| Mean rate of the catch-up, most of it under the limit | Three times the write rate | 50 MB/s | 54 and 42 MB/s |
+| A replica's `write_bytes` at its retention limit | 85 MB/s | 101 to 175 MB/s | 82 to 92 MB/s, over 11 s |
+| The same while the log grows | | 145 MB/s | 137 MB/s |
+
+With build C, gaps of up to 0.8 s recurred for the remaining 8 s of load. Each generator had 150,000 to 310,000
+replies of `OVERLOADED` or `TIMEOUT`. Build B's metrics suggest two causes of the slow catch-up. A limited follower wrote 35 MB/s
+of log, 31 MB/s to fill new segments, and 16 MB/s of checkpoints. A peer read 511 MB/s for catch-up, while that follower
+received 33 MB/s. With build B, one follower also fell behind before any fault, and logged `space_exhausted` on its 8 GiB disk
+while it caught up.
+
+The audit recorded the last 17 s of each run, and exited with 1. Its only reports, 7 and 5, were `TRIMMED` replies for
+positions below the retention limit, which are correct but which the checker does not model.
+
+### Upgrade from 0.1.0
+
+On one machine, 0.1.0 served 10,000 commands/s and the audit's clients of that release, with 100 open holds, an archive,
+a backup and six keys that are now removed. It was stopped or killed, in each durability mode. In two of those four runs,
+old entries were only in the archive. The changelog's steps for removed keys, the proxy key and the key rotation followed. Then all replicas were killed,
+and one disk was emptied. The clients ran throughout.
+
+All four runs passed with build A and again with build C, where they had 592,652 attempts and 1,979,440 entries.
+The old entries, holds and replies to retries were identical. Both backups, the archive and a data directory passed
+`verify`. A restore of the old backup with the continued archive gave the cluster's log and state hash. Each removed key got
+an error with its line and the remedy.
+
+With build A, a replica or proxy of the other release was refused, in both directions, and its write had no effect.
+The new `status` names a replica and both versions. For a proxy it says only that "its cluster_id, cluster key or version
+differs". The logs name peers by address, and the first line has the address `:0`.
