@@ -228,3 +228,11 @@ offered. Its rounds were longer, so it ended before round 214; that case was rep
 abandoned after two minutes for two further fixes, and we deleted its data while it still ran, so it has no result.
 
 On 66803c6, seed 2 with `memory` and the same load passed a run of 3 minutes: 49 faults, and 53 million attempts without a violation (6 unverified).
+
+## 10,000 seeds after the redesigns
+
+On f11c380, 9,995 of 10,000 seeds pass. Seeds 4364, 5029, 5383, 5404 and 6093 end with "a history segment was
+damaged, although no fault damaged a file". In each, the only such event is a read that failed with "after a
+simulated crash", in the instant in which that replica dies. So the check counts a probe of a process that no
+longer exists, and their histories and states were verified before it. The check is unchanged; it should ignore
+probes of a crashed host.
