@@ -97,6 +97,39 @@ These lost nothing silently. The load was at most 1,000 writes/s, each retried u
 
 Not tried: S3, wall clock corrections, client resends, and another state machine.
 
+## Third check, on f11c380
+
+One or two cases of each fault ran once, at under 1,000 writes/s in total. The cases of faults 1 to 8 and 10 no longer
+reproduce. In fault 10, `reload` now exits 1 and names the proxy, which keeps the removed user until a `reload` reaches it.
+Not repeated: `format` in 1, the clone in 2, another `archive_dir` in 3, and the source of a `restore` in 6.
+
+No acknowledged write was lost from a balance, but these remain open:
+
+| # | Mistake | Result |
+|---|---|---|
+| 8, in part | Only `history/*.segment` is copied to every replica, from an earlier log with the same `cluster_id` | **Wrong answers.** `verify` says intact, and `LOG.READ` returns foreign entries. With the dedup runs deleted too, `REQUEST.GET` is wrong for 1,600 of 2,000 IDs, and **a retry executes again**. Segments name no log |
+| 9 | `archive_dir/CLUSTER_ID` is created empty | **A wrong `TRIMMED`** for 1,600 archived entries, until the archive returns |
+| 11 | `bench --history` names an existing file, here `secrets/request-id.key` | It overwrites the file and exits 0. Replicas need that key to restart |
+
+Parts of another log's directory, copied onto one replica, changed no answer:
+
+| Parts | From before a `format` | From before an `accept-loss` |
+|---|---|---|
+| `history/` | Refused | Refused |
+| `checkpoint/`, `manifest-copy` | Refused | Refused |
+| All three | Refused | `verify` says intact. The replica stays `recovering` until the log passes its checkpoint, then is `diverged` |
+
+With the last case on every replica, none serves. The plan of `accept-loss` then shows the copy's position under the
+current `log_id`, without saying that the checkpoint belongs to the replaced log. That plan was not confirmed.
+
+No legitimate step was refused. A new cluster, one from a killed and repeated `restore`, and one upgraded from 0.1.0 each
+kept every write through `kill -9` of all replicas, a replaced disk with a kill, two `accept-loss` commands each followed by
+kills, `verify` and a restart. Wrong node names, paths or inputs were refused in 18 commands, which covered every subcommand
+but `init` and `quorum-floor`.
+
+The local audit passed with seed 1: 60 s, 67 faults, 6,737 attempts, 2,270 log entries and no violation. It has no rate
+option, so it ran from a copy whose six clients slept 65 ms for each command.
+
 ## Edits to earlier fault tests
 
 From reading the changes between 5e8094c and 788f95e. No mutation was run.
