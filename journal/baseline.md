@@ -15,7 +15,7 @@ replies at once. Against a server that does nothing, the later generator had a p
 | | `96fcede` | 2.3, 2.0, 1.7 ms, all invalid | 0.4 to 2.4 s |
 
 The invalid runs exposed a generator worker on the core of the disk's interrupts
-(`core-reservation.md`). `docs/performance.md` has the figures after that fix.
+(`core-reservation.md`). `past-measurements.md` has the figures after that fix.
 
 ## After forwarding and the work on the disk
 
@@ -76,7 +76,7 @@ command or a view change. In five of the six runs of `baseline` the generator fe
 | `disk` | `baseline` | 64, 38, 44 ms | 273, 153, 161 ms |
 | | `e4918c4` | 1.66, 1.52, 1.49 ms | 8.8 ms, 23 ms, 4.5 s |
 
-The last `disk` run built a backlog again, with its longest gap at 52 s; its disk was not sampled. `docs/performance.md` has six runs of `66803c6`
+The last `disk` run built a backlog again, with its longest gap at 52 s; its disk was not sampled. `past-measurements.md` has six runs of `66803c6`
 on another host, with worse tails in `memory` and no backlog. That commit adds the salt of block checksums, a stricter rule for resigning, and removes
 the expiry of cached mappings. The two were not timed on one host, so a cost of those changes is not excluded. Neither series reached the 0.9 ms that
 [recycling files](checkpoints.md) gave in single unchecked runs of 40 s.

@@ -203,3 +203,240 @@ benchmarks/state/measure_background_cost.py run.json
 | First run | 386 / 383 | 1.20 / 1.06 | 2.8 / 2.3 |
 | Second run | 353 / 346 | 1.01 / 0.95 | 2.3 / 2.1 |
 | Third run | 365 / 366 | 1.11 / 0.89 | 2.6 / 1.4 |
+
+## Commit latency of release 0.1.0
+
+### Method
+
+All five replicas, the proxies and the load generator share one virtual machine with 32 AMD EPYC
+vCPUs and one disk. Settings are the defaults, with encryption between nodes and checkpoints running.
+Latency counts from the scheduled send to the reply at a TCP client; [benchmarking](../docs/benchmarking.md)
+describes the workload and the profiles. A server that does nothing shows a p50 of 30 to 40 us under
+the `peak` load.
+
+The hosts were shared. While one withheld CPU time from the vCPUs, latency rose by up to three orders of
+magnitude and leaders lost their views, so expect these figures only on cores of your own.
+
+### Peak load
+
+300,000 commands/s over 20,000 connections and 8 proxies, in runs of 60 s with every reply checked:
+
+```sh
+cidrel bench --profile peak --warmup 4 --duration 60 --durability MODE
+```
+
+| Durability | CPU time that the host withheld | p50 | p99 | p99.9 | Fast path |
+|---|---|---|---|---|---|
+| `disk` (default) | under 0.1% | 1.26 ms | 11 ms | 20 ms | 85% |
+| | 0.6% | 1.92 ms | 7.7 ms | 15 ms | 14% |
+| | 0.9% | 2.26 ms | 30 ms | 50 ms | 57% |
+| `memory` | 0.3% | 348 us | 3.4 ms | 20 ms | 0% |
+| | 0.4% | 373 us | 14 ms | 47 ms | 0% |
+| | 1.1% | 389 us | 4.4 ms | 10 ms | 0% |
+
+None of these had a violation, a failed command or a view change. With `memory`, `auto`
+[forwards](../docs/protocol.md#normal-operation), and the limit is the leader's ordering thread. Hosts differ: on
+the fastest, unchecked runs of 3 s had a p50 of 186 to 207 us.
+
+With `disk`, the limit is the one disk, which serves five replicas' flushes, history and checkpoints in turn.
+They write about 600 MB/s in either mode, and a disk that delivers less builds a backlog. About one run in five on these hosts
+had one, with a p99 of seconds. In the one that was observed, the virtual disk gave about 500 MB/s for 8 s, and a write took up to 4.8 ms
+instead of 0.3.
+
+With both retention limits set (`--profile soak`: `disk`, 1.5 GB of log, 10 million IDs, accounts preloaded), a
+checked run of 110 s had a p50 of 0.94 ms and a p99 of 7.1 ms. One of 11 minutes on another host had no view change,
+but 0.6% of its commands failed, for an unknown reason. [Separate machines](#separate-machines) has longer runs.
+
+In runs of 3 s by `scripts/bench-latency-curve`, etcd 3.4 had five members on the same
+machine, and did not sustain 25,000/s.
+
+### Other profiles
+
+Ranges of three runs of 6 s, mostly on commit 7d2fa77: `scripts/bench-series --common '--check off --warmup 3 --duration 6
+--durability MODE' '--profile NAME'`. All sustained their rate. With `disk`, runs this short are faster
+than those of 60 s, so compare them with the first row.
+
+| Profile | `memory` p50, us | p99, ms | `disk` p50, us | p99, ms |
+|---|---|---|---|---|
+| `peak` | 256 to 397 | 0.6 to 3.1 | 1,163 to 1,360 | 3.1 to 4.3 |
+| `peak`, `ordering = "leader"` | 231 to 324 | 0.5 to 1.0 | 1,040 to 1,229 | 2.4 to 4.2 |
+| `peak`, `ordering = "deadline"` | 299 to 565 | 0.8 to 8.2 | 1,130 to 1,622 | 2.7 to 7.5 |
+| `light` | 71 to 85 | 0.16 to 0.22 | 414 to 430 | 1.0 to 1.1 |
+| `proxies` | 496 to 746 | 1.0 to 2.5 | 1,491 to 1,819 | 3.1 to 3.9 |
+| `zones` | 729 to 762 | 1.4 to 1.5 | 1,491 to 1,556 | 3.4 to 4.7 |
+| `customer` | 1,229 to 1,393 | 2.1 to 2.5 | 2,196 to 2,916 | 4.3 to 60 (one run invalid) |
+| `customer --fault skew --fault spikes` | 1,294 to 1,360 | 2.2 to 2.3 | 2,015 to 2,261 | 3.6 to 4.3 |
+| `late` | 389 to 438 | 1.0 to 1.2 | 1,130 to 1,393 | 2.8 to 3.3 |
+| `late-batches` (5.1% late) | 307 to 364 | 0.9 to 1.1 | 1,098 to 1,524 | 2.9 to 6.8 |
+| `lossy` (six runs) | 532 to 746 | 2.0 to 12 | 1,229 to 2,392 | 3.9 to 22 |
+| `zone-down` | 223 to 266 | 0.5 to 0.7 | 746 to 909 | 1.6 to 2.6 |
+
+With deadlines, at least 99% of `peak` and `light` took the fast path with `memory`; with `disk`, 76 to 86% and 94 to
+95%. With `memory` and round trips of 250 us, 1 ms and 2 ms between zones, the p50 was 0.6, 1.4 to 1.5 and
+2.4 to 2.5 ms (two runs of 3 s each; a third, on a contended host, fell behind). With 20% loss on every link,
+about 120,000 of 300,000 commands/s commit (`disk`, 6 proxies, two runs).
+
+`throughput --rate 0` commits 0.80 to 1.13 million writes/s with `memory` and data on tmpfs, at a p99 of 31
+to 47 ms, and 0.56 to 0.65 million with `disk`, at 72 to 95 ms (three runs of 4 s).
+The profile uses 4 proxies and 4 sleeping workers, which leaves the cores to the replicas. The
+limits are the one thread that executes commands, and the disk's bandwidth. Under `overload --duration 9` with `memory` and tmpfs,
+98% of the measured capacity committed, and the median was normal 6 ms after the backlog had ended. With data on the disk, the whole
+capacity committed in both modes, but the median was not normal again by the end of the run (one run each).
+
+### Failover
+
+The longest time without a commit at peak load, in three runs of each. On machines that stall repeatedly, the
+[leader timeout adapts](../docs/protocol.md#failure-detection-and-view-change), and a failover can take 200 ms.
+
+| The leader is | `memory` | `disk` |
+|---|---|---|
+| Killed | 33 to 34 ms | 33 to 37 ms |
+| Paused | 30 to 34 ms | 36 to 37 ms |
+| Cut off | 26 to 39 ms | 38 to 44 ms |
+| Killed under `customer` | 35 to 43 ms | 39 to 45 ms |
+
+### Planned handover
+
+A leader that gets `SIGTERM`, or is asked by `cidrel transfer-leader`, starts the view change itself, so
+no timeout passes. The table has the longest time without a reply in a whole run at peak load, whatever
+its cause: `cidrel bench --profile handover --warmup 2 --duration 3`, or `handover-transfer`.
+
+| Durability | `SIGTERM` | `cidrel transfer-leader` |
+|---|---|---|
+| `memory` | 1 to 16 ms (six runs) | 1 to 2 ms (three runs) |
+| `disk` | 4 to 10 ms (six runs) | 10.8 ms; 5.7 ms in a run with ten transfers |
+
+With `disk`, a handover waits for several flushes in sequence, so it follows the disk's latency. The cause
+of two gaps of 15 and 16 ms with `memory` is unknown; the other four were at most 4 ms.
+
+### Client TLS
+
+TLS 1.3 adds 6 to 14% to the median at `peak` with `memory` durability (291, 266 and 274 us against 274,
+236 and 240), and 0 to 18% with `disk`, in three pairs of runs of 5 s. That includes the generator's own
+encryption. Such pairs vary: three others gave 18 to 37% with `memory`. To repeat them,
+add `--set proxy.tls_certificate_file=CRT --set proxy.tls_key_file=KEY --tls-ca CRT`.
+
+An idle connection costs the proxy 1.6 KB with TLS 1.3, and 0.9 KB in plaintext. TLS 1.2 connections stay
+in OpenSSL, at about 19 KB each. With 20,000 connections that path saturated this machine at
+`peak` when it carried TLS 1.3 too, so use TLS 1.3 at high rates.
+
+### Other workloads
+
+One run of 2 to 4 s each, at 300,000 commands/s unless stated: `cidrel bench --profile NAME --durability
+memory --check off --warmup 1 --duration 2`. The `peak` mix had a p50 of 207 to 215 us on the same build.
+
+| Profile | p50 | p99 | Notes |
+|---|---|---|---|
+| `balance-reads` | 182 us | 471 us | |
+| `request-get` | 195 us | 696 us | |
+| `retries` | 260 us | 729 us | 90% retries of recent writes |
+| `hot-account` | 236 us | 11 ms | p99 was 3.4 ms in another run |
+| `idle-connections` | 219 us | 1.5 ms | 100,000 connections |
+| `large-payloads` | 696 us | 1.7 ms | 1,000/s of 64 KiB |
+| `deep-pipelines` | 2.9 ms | 7.0 ms | From the start of a burst of 1,000 writes |
+| `mixed-pipelines` | 8.8 ms | 26 ms | The same with 20% reads |
+| `hot-proxy` | 174 ms | 373 ms | 210,000/s on one proxy |
+| `peak --proxies 200` | 5.0 ms | 178 ms | No failure |
+
+- **One overloaded proxy.** 50,000 unpipelined commands/s take 80% of a proxy. When it is saturated,
+  commands wait until several share a read and a write. The other proxies still committed in 190 us.
+- **200 proxies** share the 32 cores with the replicas and the generator here, so that row shows that they
+  work, and not their latency on hosts of their own.
+- **`LOG.READ`** delivers 1.1 to 1.2 million entries/s to one consumer that parses every entry and its
+  command (`--profile log-read`, two runs, on logs of about 1 million entries).
+
+### When the fast path helps
+
+The fast path saves the hop from the leader to the followers, and two thirds of the leader's packets.
+It pays a hold that covers the jitter of the network and of the nodes' threads.
+
+- **It helps** at light load, by a few microseconds, and with `disk`, where followers flush during the hold.
+  `auto` also prefers it with 1 ms or more of steady delay between zones.
+- **It ties** with `ordering = "leader"` at 400 us between zones: the hop that it saves is within one zone.
+- **It loses** on one host at peak load with `memory`, where packets cost more than hops, and on a network
+  with much jitter. With two of five replicas down there is no fast quorum.
+
+`ordering = "auto"` [chooses](../docs/protocol.md#cluster-time-and-the-hold) by itself.
+
+### Real zones and network disks
+
+At best a commit takes one round trip from the proxy to its third or fourth nearest replica, plus 1.3
+to 1.5 flushes, plus half the [batch spacing](../docs/protocol.md#congestion-and-loss). On a network disk with
+flushes of 1 ms or more the flush dominates; `durability = "memory"` removes it, at the price stated in
+[guarantees](../docs/guarantees.md). `cidrel doctor` measures both terms on your hosts.
+
+#### Separate machines
+
+Five replicas on 8-core virtual machines in three zones, with the default settings and an MTU of 1,500.
+Twenty 4-core machines each ran two proxies and one generator, for 20,000 connections in all:
+
+```sh
+cidrel bench --address 127.0.0.1:7400 --address 127.0.0.1:7401 --rate 15000 --connections 1000 \
+    --warmup 6 --duration 30 --allow-other-clients --check off
+```
+
+The zones had no added delay, but all traffic passed through a user-space tunnel on each machine. The
+hosts were shared, and their speed can vary by a factor of two. Round trips are medians of ICMP echoes
+from the proxies' machines to the leader's. Quantiles are the median generator's; the worst had up to
+1.7 times as much. Each row is a run of 30 s at 300,000/s, and no command failed. The last three
+rows are from a second set of machines, where a slow leader handed over during each warm-up.
+
+| p50 | p99 | Longest gap | Round trip, idle | Under load | p50 in round trips, idle and loaded |
+|---|---|---|---|---|---|
+| 11.3 ms | 26 ms | 31 ms | 2.5 ms | 4.1 ms | 4.6, 2.8 |
+| 8.7 ms | 19 ms | 18 ms | 2.0 ms | 3.0 ms | 4.4, 2.9 |
+| 9.3 ms | 21 ms | 19 ms | 2.1 ms | 4.0 ms | 4.4, 2.3 |
+| 8.5 ms | 20 ms | 22 ms | 2.2 ms | 3.3 ms | 3.9, 2.6 |
+| 8.2 ms | 19 ms | 32 ms | 2.3 ms | 3.3 ms | 3.6, 2.5 |
+| 8.5 ms | 19 ms | 18 ms | 2.2 ms | 3.3 ms | 3.9, 2.6 |
+| 9.0 ms | 24 ms | 22 ms | 2.6 ms | 3.9 ms | 3.5, 2.3 |
+| 9.3 ms | 27 ms | 29 ms | 2.6 ms | 3.3 ms | 3.5, 2.8 |
+| 9.2 ms | 23 ms | 21 ms | 2.3 ms | 3.3 ms | 4.1, 2.8 |
+
+The leader's median flush took 0.4 to 1.2 ms. The jitter rules out the fast path, so `auto` orders at the
+leader, and a commit takes three hops.
+
+Three longer, unchecked runs had the retention limits of `soak`, `--accounts 500000 --preload 500000 --tolerate-lag` for
+each generator, and a scrape of every replica's `/metrics` each second. All held 300,000/s without a failed command. The first
+and the leader's power losses below are of commit d1f87ac, the second is of cee7c97, and the third is of e4918c4, on other machines. The other
+figures here predate the [adaptive leader timeout](../docs/protocol.md#failure-detection-and-view-change).
+
+| Duration | p50 | p99 | Worst generator's p99 | p99.9 | Longest gap | Round trip under load | Handovers from a slow leader | Other view changes |
+|---|---|---|---|---|---|---|---|---|
+| 14 minutes | 10.4 ms | 27 ms | 36 ms | 42 ms | 68 ms | 2.8 to 3.3 ms | 3 | 0 |
+| 8 minutes | 10.1 ms | 27 ms | 93 ms | 56 ms | 85 ms | 2.4 to 4.3 ms | 4 | 0 |
+| 4 minutes | 9.2 ms | 21 ms | 25 ms | 40 ms | 48 ms | 3.6 to 4.1 ms | 0 | 0 |
+
+Latency includes the generators' send lag, whose p99 was about 1 ms for the median one. Because of it, 9 to 13 of the 20
+marked their run invalid. From the second minute, replicas had 1.8 to 3.2 GB of memory. Each leader that handed over had
+at least twice its successor's round trip. A run of 30 minutes on b92fb47 had 1.6 to 2.0 GB of memory and 4.0 to 4.8 GB of disk on
+every replica from its second minute, and no upward trend in latency.
+
+When one of these virtual machines frees 1 GB, its network stops for about 100 ms, two or three times. The first such stall
+of a leader's machine can change the leader. Once stalls recur, the followers' timeouts rise, here to medians of 100 to 190 ms.
+
+| At 300,000/s | Cores, Cidrel | Cores, whole machine | Datagrams/s in | Out |
+|---|---|---|---|---|
+| Leader | 1.8 to 2.0 | 3.3 to 3.9 | 49,000 to 53,000 | 28,000 to 46,000 |
+| Follower | 1.3 to 1.8 | 3.1 to 4.0 | 48,000 to 55,000 | 8,000 to 17,000 |
+| Proxy, polling | 0.94 | 2.8 | | 6,000 |
+
+| Fault at 300,000/s | Longest gap | Afterwards |
+|---|---|---|
+| The leader loses power (three runs) | 106, 120, 192 ms | No command fails. These followed the run of 14 minutes, so the timeouts had adapted |
+| All five replicas lose power, and start about 1 s later (two runs) | 2.9, 3.3 s | The backlog drains in 3 s |
+| 20% of the packets between zones are lost, each way, for 18 s | 0.7 s | About a third of the load commits meanwhile. The backlog drains in 18 s |
+| Two followers are paused for 3 s, and the leader is killed a second later (seven times) | 0.5 to 1.3 s | Commits wait for one of the two |
+| The same, and the next leader is killed too | 2.5 s | Commits wait for both |
+| The leader's zone is cut off for 14 s | 14 s for that zone's clients | The other zones go on committing. Its two replicas take 15 and 22 s to catch up, with a second cut of 3 s meanwhile, during which nothing commits |
+
+A destroyed replica was replaced twice under that load. Each replacement started 13.5 million entries behind:
+
+| Checkpoint and compressed history | Transfer | Afterwards |
+|---|---|---|
+| 4.9 GB | 40 s, 122 MB/s | Ready 49 s after its start, and current after 70 s |
+| 5.0 GB | 59 s, 84 MB/s | Still 6.1 million entries behind when the load ended 15 s later, and gaining about 70,000 a second |
+
+A replica needs about 450 Mbit/s inbound at this rate, and more to catch up. With jumbo frames, set
+`network.datagram_bytes = 8800`, which halves the datagrams. `network.polling = "off"` saves most of a
+proxy's core on such a network.

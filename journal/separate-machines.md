@@ -120,7 +120,7 @@ each, and the ordering thread 84% of one at 30,000 batches/s.
 
 ## Repeated on commit af4d2ff
 
-[performance.md](../docs/performance.md#separate-machines) has the tables, and
+[past-measurements.md](past-measurements.md#separate-machines) has the tables, and
 [independent-check.md](independent-check.md#the-check-of-commit-af4d2ff) the checked runs. The machines were
 other ones than before, so only large differences mean anything.
 

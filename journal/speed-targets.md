@@ -1,6 +1,56 @@
 # The speed targets that are missed, and why
 
-`docs/performance.md` has the figures. This file puts each miss beside its bound on the 32-vCPU machine, where five replicas, the
+## Release 0.2.0 against 0.1.0
+
+Commits 5e8094c and f11c380 alternated three times on one 32-vCPU machine, in unchecked runs of 5 s after 3 s of warm-up. Each
+cell has the second and third rounds, then the first in brackets. In the first, the host was contended: the vCPUs waited for 2.0%
+of their time under 0.1.0 and 0.7% under 0.2.0, against under 0.05% later. That round therefore favors 0.2.0.
+
+| Profile | Figure | Target | 0.1.0 | 0.2.0 | Met |
+|---|---|---|---|---|---|
+| `customer`, `disk` | p50, us | 1,100 | 2,458, 2,130 [4,391] | 2,326, 1,851 [3,572] | No |
+| | p99, ms | 3 | 5.0, 4.3 [95] | 6.4, 5.2 [28] | No |
+| `customer`, `memory` | p50, us | 800 | 1,393, 1,360 [2,081, invalid] | 1,130, 991 [1,655] | No |
+| | p99, ms | 2 | 5.4, 2.3 [562] | 3.9, 3.6 [19] | No |
+| `peak`, `disk` | p50, us | 550 | 975, 1,327 [3,244] | 1,098, 1,098 [1,229] | No |
+| | p99, ms | 2 | 2.7, 4.4 [12] | 10.1, 6.0 [23] | No |
+| `peak`, `memory` | p50, us | 200 | 307, 266 [406] | 260, 227 [324] | No |
+| | p99, ms | 1 | 0.63, 0.60 [3.9] | 0.93, 0.70 [1.3] | On a quiet host |
+| `light`, `memory` | p50, us | 60 | 73, 81 [108] | 83, 77 [91] | No |
+| `lossy`, `memory` | p99, ms | 3 | 1.6, 2.6 [4.0] | 1.8, 1.5 [2.7] | Yes |
+| `throughput`, `disk` | 1,000 writes/s | 1,000 | 680, 614 [564] | 567, 668 [634] | No |
+| | p99, ms | 10 | 47, 52 [57] | 48, 38 [41] | No |
+| `failover`, `disk` | Gap, ms | 50 | 38, 36 [41] | 26, 28 [37] | Yes |
+| `dedicated`, `disk` | p50, us | 950 | | 1,622, 1,327 [1,491] | No |
+| `dedicated`, `memory` | p50, us | 550 | | 614, 631 [664] | No |
+
+In the quiet rounds, the median of `customer` fell by 19 to 27% with `memory`. With `disk` it fell by 5 to 13%, which is within the
+spread between rounds. **The tails regressed.** The p90 of `customer` rose from 1.8 to 2.0 ms to 2.3 to 2.7 ms with `memory`, and from
+2.9 to 3.4 ms to 3.4 to 4.0 ms with `disk`. The p99 of `peak` with `disk` was worse in all three rounds. The causes were not investigated.
+
+A second machine ran only f11c380. Brackets again mark contended runs, with a wait of 1.2 to 1.8%. Targets that refer to `peak` use the
+first machine's quiet runs, so those verdicts are approximate.
+
+| Profile | Target | 0.2.0 | Met |
+|---|---|---|---|
+| `customer`, `disk`, 30 s, checked | p50 1,100 us, p99 3 ms | 2,130, 1,753 [8,323, invalid] us; 6.2, 4.4 [562] ms; no violation | No |
+| `light`, `disk` | A flush + 100 us, about 400 us | 438 [504] us | No |
+| `zones`, `memory` | `peak` + 420 us from every zone: 647 to 680 us | 680 to 762 [778 to 909] us | No |
+| `shared-connections`, `memory` | 1.15 times `zones` | 1.00 [0.96] times | Yes |
+| `batch-rate`, `memory` | 300,000/s on 6 cores | 299,000 [300,000]/s on 5.4 cores | Yes; the p50 at 10,000/s was not measured |
+| `customer --fault spikes`, `memory` | 1.2 times the p50 without the fault | 1,163 [1,720] us, against 991 to 1,130 on the first machine | On a quiet host |
+| `customer --fault loss`, `memory` | That of `lossy`: p99 3 ms | 5.7 [7.9] ms | No |
+| `customer --fault kill-leader`, `memory` | Gap 50 ms | 46, 38 [33, invalid] ms | Yes |
+| `zone-down`, `disk` | 1.05 times `peak`: 1,153 us | 1,008 [1,024] us | Yes |
+| `zone-return`, `memory` | Gap 100 ms | 31, 29 ms, with three view changes each | Yes; the p99 during catch-up was not isolated |
+
+Not measured: p99.9, the recovery time and client errors after a failover, a paused or partitioned leader, `proxies`, `late`, `overload`, the
+forced ordering modes, and the durability modes absent above. [The independent check](independent-check.md#the-check-before-release-020)
+has separate machines.
+
+## Release 0.1.0 against its own targets
+
+`past-measurements.md` has the figures. This section puts each miss beside its bound on the 32-vCPU machine, where five replicas, the
 proxies and the generator share the cores and one disk. Hosts differ by up to a factor of two, which is more than most single changes gained.
 
 | Target | Measured | Bound, and what is left | Trials |
