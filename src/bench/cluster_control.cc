@@ -44,10 +44,12 @@ uint64_t ClusterControl::get_dedup_retention_commands() const {
   return entry == entries.end() ? 0 : std::stoull(entry->literal);
 }
 
-std::vector<nlohmann::json> ClusterControl::call_nodes(std::string_view method) const {
+std::vector<nlohmann::json> ClusterControl::call_nodes(std::string_view method,
+                                                       std::optional<Duration> timeout) const {
   std::vector<nlohmann::json> responses;
   for (Result<nlohmann::json>& response :
-       admin_->call_all(config_.list_nodes(), method, nlohmann::json::object(), kCallTimeout)) {
+       admin_->call_all(config_.list_nodes(), method, nlohmann::json::object(),
+                        timeout.value_or(kCallTimeout))) {
     responses.push_back(response ? *std::move(response) : nlohmann::json());
   }
   return responses;

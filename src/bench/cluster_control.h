@@ -18,7 +18,8 @@ class ClusterControl {
   const Config& get_config() const { return config_; }
   uint64_t get_dedup_retention_commands() const;
   // Calls `method` on every node, in the order of Config::list_nodes(). No answer yields null.
-  std::vector<nlohmann::json> call_nodes(std::string_view method) const;
+  std::vector<nlohmann::json> call_nodes(std::string_view method,
+                                         std::optional<Duration> timeout = {}) const;
   // True if `node` runs on this machine, so that its process ID and directory are meaningful.
   static bool is_local(const NodeConfig& node);
 

@@ -11,6 +11,9 @@
 namespace cidrel::bench {
 namespace {
 
+// A node that misses a call is missing from the results.
+constexpr Duration kTimeout = 3s;
+
 uint64_t measure_directory(const std::string& directory) {
   constexpr uint64_t kBlockBytes = 512;
   uint64_t size = 0;
@@ -51,8 +54,8 @@ void ResourceMonitor::add_process(const std::string& name, pid_t pid,
 
 void ResourceMonitor::begin_measurement() {
   if (control_) {
-    initial_statuses_ = control_->call_nodes("status");
-    initial_metrics_ = control_->call_nodes("metrics");
+    initial_statuses_ = control_->call_nodes("status", kTimeout);
+    initial_metrics_ = control_->call_nodes("metrics", kTimeout);
     const std::vector<NodeConfig> nodes = control_->get_config().list_nodes();
     for (size_t index = 0; index < nodes.size(); ++index) {
       const auto pid = static_cast<pid_t>(get_counter(initial_statuses_[index], "pid"));
@@ -106,8 +109,8 @@ Json ResourceMonitor::finish_measurement() {
 
 void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   const std::vector<NodeConfig> nodes = control_->get_config().list_nodes();
-  const std::vector<nlohmann::json> statuses = control_->call_nodes("status");
-  const std::vector<nlohmann::json> metrics = control_->call_nodes("metrics");
+  const std::vector<nlohmann::json> statuses = control_->call_nodes("status", kTimeout);
+  const std::vector<nlohmann::json> metrics = control_->call_nodes("metrics", kTimeout);
   uint64_t fast_count = 0;
   uint64_t slow_count = 0;
   uint64_t batch_count = 0;
