@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/ledger.h"
+#include "protocol/batch_group.h"
 #include "state/executor.h"
 #include "support/simulated_file_system.h"
 #include "support/simulated_task_runner.h"
@@ -22,7 +23,13 @@ struct LedgerExecutor : CommitObserver {
       CIDREL_ASSERT(results.empty() && scheduler.run_next());
       ++wait_count;
     }
-    return format_results(commands, results);
+    if (!is_batch_group(*payload)) return format_results(commands, results);
+    Lines lines;
+    for (ByteReader reader(results); !reader.get_remainder().empty();) {
+      const Lines member_lines = format_results(commands, reader.read_raw(reader.read_varint()));
+      lines.insert(lines.end(), member_lines.begin(), member_lines.end());
+    }
+    return lines;
   }
   SharedBytes build_batch(const Lines& lines, BatchKind kind = BatchKind::kNormal) const {
     return build_payload(commands, lines, {.kind = kind, .known_position = get_tail()});
