@@ -57,3 +57,10 @@ restart is printed but is no failure, because editing it and reloading for anoth
 
 Replicas first kept their list of proxies in memory only. A proxy that was paused while all of them restarted then
 escaped a reload, so each now stores it.
+
+## Naming release 0.1.0
+
+The proxy key changed the keys of datagrams but not their version, so an old proxy looked like a forged one. Datagrams now have
+version 2. A header of version 1 with a known key ID is reported with its source, without authentication, since it only adds a
+line to the log and to `status`. An old replica logs the unknown version in turn. A new proxy gets no answer from old replicas,
+so only `status` and their logs name that case. Both directions ran against the binary of 0.1.0.

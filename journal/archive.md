@@ -35,8 +35,37 @@ too. It waits 3 s instead.
 Those runs had no write-ahead log, and so no pauses from the disk scheduler. I first reported the size of a round as the
 backlog. A small round then crawled at the base share while the lag grew unseen: 47 MB were uploaded in 30 s, during 5.6
 million writes. Now the backlog is the time that a position takes to reach the archive. With one replica at 120,000 writes/s
-on a busy machine, `benchmarks/history/measure_archive_lag.py` showed a flat lag of 300,000 to 700,000 entries. A whole
-cluster at twice the peak has not been measured.
+on a busy machine, `benchmarks/history/measure_archive_lag.py` showed a flat lag of 300,000 to 700,000 entries.
+
+### Through real processes
+
+One replica, two proxies, the generator and the mock shared 8 cores, at 600,000 commands/s. The archive kept up, but commands failed. The
+library's benchmark had hidden the cause, since it has no reference segments. The archive read the log once to upload and once to compare,
+and each page of 1 MiB read about as much again around it.
+
+| Build, one run each | Disk reads in a round, MB/s | p50 | p99 | Failed commands | Unarchived entries |
+|---|---|---|---|---|---|
+| Before | 500 to 550 | 112 ms | 2.0 s | 283,080 | 2.7 to 5.7 million |
+| The download is compared with the hash of the upload | 295 to 335 | 8.3 ms | 830 ms | 0 | 1.3 to 4.2 million |
+| Also pages of 2.5 MiB | 160 to 300 | 3.6 ms | 44 ms | 0 | 1.8 to 4.6 million |
+
+The uploader no longer decompresses its own object. Every other replica still compares the entries before it trims them. The disk share
+still swings between 0.15 and 1, because the lag is measured once a round.
+
+Three replicas on one disk, beside a load average of 40, did **not** keep up at that rate. The lag grew from 8 to 11 million entries in
+one run. In another, the replicas themselves fell behind, and the archive afterwards drained at about 500,000 entries/s. Twice the peak is
+480,000. Three readers then downloaded 1.09 times what they read. Several replicas with a disk each have not been measured.
+
+On the 28 million entries of an earlier run, with the first build:
+
+| Case | Result |
+|---|---|
+| Three readers of 200,000 entries each, in pages of 100, 1,000 and 10,000 | 1.11 times the stored bytes downloaded; 41,000 to 124,000 entries/s each |
+| Three readers of 3,000 entries each | 1.42 times |
+| The slowest of 2,740 tail reads while 40 readers wait for a silent store | 18 ms, against 15 ms before the silence |
+| A missing and a frozen object | `ERR` within 0.2 s |
+| `restore`, killed after 3 of 5 million entries, with 503 for 5% of the requests | The second attempt downloaded 2.01 million |
+| `verify` under the same errors | Passes, at 206,000 entries/s, which is slower than the peak writes them |
 
 ## Reads
 
@@ -63,3 +92,20 @@ Written at once, by a replica with an empty disk, it could hide entries that the
 ## What only a real server showed
 
 SeaweedFS answers 400 to a `max-keys` of 100,000, which the mock accepted. I first blamed `start-after`, wrongly.
+
+## An archive that loses objects
+
+An emptied archive looked like one whose objects had expired, so `LOG.READ` said `TRIMMED`. And trimming relied on a
+comparison that could be days old.
+
+| Option | Verdict |
+|---|---|
+| A marker in the archive with its first position | Lost with the objects |
+| **Each replica records the last position that it deleted without an archive** | Chosen. Any later position must be in the archive. A replaced disk learns it from its peers |
+
+Nothing tells a lifecycle rule from a loss, so the rule needs `log.archive_expires`. Each trim now lists its objects first, and
+the scrub lists all that the disk still has. Uploading the stored entries again and then trimming would be wrong: an empty
+mount point accepts the uploads, and the real archive later hides them. So trimming also needs the newest deleted entry.
+
+The first version uploaded to an emptied archive under a second fork. That fork hid the lost objects when they were copied
+back. A fork now needs the entry before it.

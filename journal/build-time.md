@@ -43,3 +43,13 @@ one process. Each test program now runs as 8 shards. TSan skips the simulator, w
 
 The fuzzers and the clone test each need another full build, so `.ci/run` skips them, and says so, on a
 machine with fewer than 8 jobs. There clang-tidy covers `src` only.
+
+## Idle cores in CI
+
+On 32 cores the stages ran one after another: lint 265 s, the model 42, release 269, ASan 438, TSan about 355, and the slow
+tests 298. For about 1,050 s of that, most cores were idle: 610 s of cluster tests on 6 workers, the slow tests, and 135 s in which
+two shards of the ASan scenarios ran alone. Those scenarios are 15 times slower than in the release build, with a flat profile.
+
+Lint, the model, fuzzing, and the sanitizers' builds and unit tests now run at a lower priority beside the release's tests and the
+slow tests. Cluster tests have 8 workers. The sanitizers' cluster tests and the million-command tests still have the machine to
+themselves, since they have the least margin. A small machine runs everything in sequence.

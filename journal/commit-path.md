@@ -112,7 +112,8 @@ Where 40 proxies share ten cores, packets decide, and the fast path loses althou
 So the super-quorum stays the default for light load, and the designated quorum is an option. It was not
 timed with two slow replicas or with a zone down; a scenario shows only that its fast path returns. The
 active quorum by itself was timed once, on `peak` with `disk`: 3,178 us with it and 2,982 without, which
-is within that host's noise.
+is within that host's noise. [loaded-tails.md](loaded-tails.md) has the later measurements of both, and the present limits for
+forwarding and spacing.
 
 Syncs were first a 24th of the commit latency apart. Responders were then 95% busy, and a fixed 60 us was
 no slower than 20, so the interval is a twelfth.

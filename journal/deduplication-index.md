@@ -288,3 +288,37 @@ At peak a replica writes 44 bytes per ID and tier: 21 MB/s in the first minutes,
 four tiers are in use. On paper, a fan-in of 64 saves one tier, but each seal would rebuild a filter
 four times as large, and filter updates already lag first when cores are short. Delta-coding the keys
 would save 2 or 3 bytes. Neither was built. The pacing of seals and merges was changed instead.
+
+### Moving runs instead of the first merge
+
+In a run with both retention limits, a replica wrote 84 to 90 MB/s, against a target of 85. The first merge was 10.5 MB/s of that,
+and as much in reads ([reference-segments.md](reference-segments.md#what-a-replica-writes)).
+
+| Option | Verdict |
+|---|---|
+| No merges under a window of 64 million IDs | Meets the target, but gives nothing to a cluster that keeps a day. Not built |
+| A fan-in of 64 in the first tier | Still four writes with a day's window, and a restart builds one large filter on one thread. Not built |
+| **Move the first tier's runs to the second tier's filter, and merge about 130 at once** | Chosen |
+
+I had taken merging and the filters' tiers for one thing. But the first tier exists only so that a seal rebuilds a small filter, and a
+filter can name any file. So 16 runs now enter the second tier as they are. The file format is the same, and a start repeats the move.
+The merger's scan of all inputs became a tournament tree. An expired run's entries stay in the filter until the next move, which
+replaced the postponement of filter updates.
+
+`dedup_benchmark` with 150 million IDs on tmpfs, one run each on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Bytes written for each ID | 128.5 | 82.9 |
+| CPU time of the whole benchmark | 176 s | 134 s |
+| Filters and block indexes, bytes for each ID | 2.60 | 2.80 |
+| Restart | 0.33 s | 0.38 s |
+| Most runs in five samples | 83 | 321 |
+
+With 500 million IDs, filters and block indexes take 2.72 to 2.78 bytes an ID, against 2.59 to 2.69 before, and the process 3.41 to 3.56. A
+checked run of one replica at peak for 800 s, with 192 million IDs and four such merges, had no violation and no gap over 14 ms. It wrote
+83 MB/s, and had up to 301 descriptors.
+
+The price is open files and longer tags. Runs of the last tier keep their size of a billion records, so a day's memory should not
+change; that size was not run. While merges are stalled, the second tier now holds four times a merge's inputs: 540 runs at peak,
+and 1,024 with the smallest runs.

@@ -128,3 +128,36 @@ earlier run never had, but the host disturbed them too much to compare p99.9.
 
 The ordering thread is also woken after each result now, and not after the slice's commits. That should
 save a few microseconds, and was not measured by itself.
+
+## Under a backlog, and in the background
+
+Followers that shared cores once fell behind and did not recover. A profile of a follower on an overloaded machine showed what the
+benchmark lacked. In a backlog, commands queue on their connections, so nearly every command is a stream segment of its own. Two
+unprefetched misses in the stream table were then 13% of the execution thread, and the cache of read replies another 5%. So execution
+became slower exactly when it was behind.
+
+Times of `execution_benchmark` varied by 25% between runs, even on an otherwise idle machine. These are therefore shares of the thread's
+samples, in two sets of simultaneous runs. The first two rows have 20,000 streams.
+
+| Change | Functions | Before | After | Kept |
+|---|---|---|---|---|
+| Prefetch each segment's slot, then its record | The stream table, and the prefetch loops | 21.2, 18.9% | 4.2, 4.7% | Yes |
+| Prefetch the cache's bucket and its next evictions | The cache, `malloc` and `memmove` | 13.0, 14.7% | 11.0, 9.5% | Yes |
+| Recycle the entries' buffers of effects | `malloc` and `memmove` | 1.9, 2.3% | 1.5, 1.1% | No: under 1% |
+| Prefetch the filter's groups before hashing the commands | The filter lookup | 6.9, 7.6% | 7.6, 8.1% | No |
+
+Background threads together take more than execution. In the benchmark, for 100 samples of execution, they had 53 for the history when it
+is compressed, 24 for checkpoints, 20 for filters, 15 for state merges and 13 for seals. Two changes reduce that. One merge of the
+index is gone ([deduplication-index.md](deduplication-index.md#moving-runs-instead-of-the-first-merge)). And state files have other zstd
+parameters, chosen on 40 MB of the blocks of `peak`:
+
+| Hash table, least match | Size | ns a byte to compress | To decompress |
+|---|---|---|---|
+| Level 1 | 41.0% | 3.5 | 1.1 |
+| **1,024 entries, 5 bytes** | 39.9% | 2.7 | 1.1 |
+| 1,024 entries, 4 bytes, no entropy coding of literals | 39.7% | 2.3 | 0.8 |
+
+The last row suits the benchmark's account names, which share a prefix. Random hexadecimal names would not shrink at all with it.
+
+The preparing thread stays unbuilt. It moves work and adds some, so it cannot help followers that are short of cores, nor `throughput`
+with `disk`, which the device limits. Alone on its disk and 8 cores, one replica took 600,000 writes/s with a p99 of 7.3 ms.

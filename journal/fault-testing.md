@@ -234,5 +234,108 @@ On 66803c6, seed 2 with `memory` and the same load passed a run of 3 minutes: 49
 On f11c380, 9,995 of 10,000 seeds pass. Seeds 4364, 5029, 5383, 5404 and 6093 end with "a history segment was
 damaged, although no fault damaged a file". In each, the only such event is a read that failed with "after a
 simulated crash", in the instant in which that replica dies. So the check counts a probe of a process that no
-longer exists, and their histories and states were verified before it. The check is unchanged; it should ignore
-probes of a crashed host.
+longer exists, and their histories and states were verified before it. The traces of all five confirm it. The check now
+subtracts exactly those events, and still catches `referenced-log-recycled`, in seed 5.
+
+## 30,000 seeds on b77a398
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 13203 | 25 log entries were on no replica | Two replicas had damaged checkpoints, and the third a damaged history. The two fetched its checkpoint, skipped the positions that it had lost, and so gave up their own unexecuted copies | A replica under repair accepts a gap only after its own rebuild has failed |
+| 21229 | A damaged segment without a fault | A trim failed to store its bounds, but had already dropped the segment from the catalog. The file stayed, and its log was recycled. The entries were archived | The failed trim is undone |
+| 18852 | A state file held a deduplication run | The simulator's own. Its power loss kept a rename and lost an earlier one, which left a file with two names. The product tests the link count before it reuses a file, but simulated files always reported one link | They count their names |
+
+Of the 39 seeded bugs, `recovery-ignores-nonce` escaped. Stray replies complete only the first of a recovery's two rounds,
+so the replica was still recovering, which was all that the scenario asserted. It now also expects no new incarnation.
+
+### Further seeds
+
+Seeds 30,001 to 60,000 passed with those fixes. On later builds:
+
+| Seeds | Failure | Cause | Fix |
+|---|---|---|---|
+| 71556, 73510 | A sole replica could not start | A failed write of the manifest removed its copy, and the manifest was then damaged | The copy stays. If its checkpoint is given up, it is restored; the first version removed it then, and failed seed 5630 |
+| 282 on 0420bd2 | No commit for 20 s | The leader's majority had a stalled disk. Two followers heard the leader but could not reach it, so they neither fetched its entries nor suspected it | A follower that the leader does not hear suspects it after a second without a commit |
+| 82137 | A damaged segment without a fault | The check's own. A replica crashed while it discarded an abandoned log, found the references dangling, and discarded it again | Damage does not count between such a restart and the end of that recovery |
+
+Seed 71810 on bc1730a passed, but took 127 s of CPU time, which exceeds the default timeout. A third was the new link count, since
+made constant. The rest is **open**: a recovering replica needed 8.6 simulated seconds and six streams to join under load. Each
+stream ended with its successor due within 10 ms, probably because the leader keeps only milliseconds of log in memory in this seed.
+
+### Seed 17717 on 76cc90c
+
+The fast path did not return within 5 s, because one of three replicas never caught up. A stream defers execution until no page
+has arrived for 500 ms. This replica's log, limited to 1 MiB, was full within milliseconds, and only a checkpoint could release it.
+So each long stream began with an idle half second, and ended with a full log of unexecuted entries. The replica could accept no
+batch, fell behind within 10 ms, and the next stream deferred execution again. The long streams took 945, 1,109, 1,230 and 1,490 ms.
+
+The deferral now ends when the log reaches `wal.max_bytes`. With the same schedule up to that point, the stream of 945 ms takes 7 ms.
+Testing `has_capacity()` instead would also end it on a slow disk, where the deferral helps. The first guess, that the rate of
+checkpoints limited the replica, was not needed to explain the failure. The seed still shows a short stream every 10 ms afterwards.
+
+The history damage check excused all replicas while one recovered from an interrupted discard. The simulator did not know which
+replica had logged an event in a background task or an RPC handler. It now does, and the exception covers only that replica.
+
+### Seed 98969 on 84b3fee
+
+This failure is **open**: "a history segment was damaged, although no fault damaged a file". The first suspects were the narrower
+exception and the refusal of segments in inherited ranges. The seed also fails without the first, and the error is a dangling reference.
+
+1. After `accept-loss`, a replica of the old epoch begins to discard its state. `ReplicaLog::clear()` appends an empty `IndexRecord`,
+   which is flushed without waiting for the checkpoint's removal.
+2. The replica's storage requests are delayed, and it crashes 6 ms later. The old checkpoint and its reference segments remain.
+3. The replay applies that record and clears the index of stored entries. The segment of positions 354 to 366 cannot read entry 176.
+4. The replica repairs the segment from a peer. 60 ms after its start it discards its state again, and then fetches a checkpoint.
+
+Seed 82137 had the same cause. Its exception covers only a recovering replica. This one had never been normal in the new epoch, so its
+disk stayed complete, and it was restarting. No acknowledged write or reply is affected: the replica had given up that state and refused
+peers' history requests, and the seed passes convergence and history verification before this check. An operator would see a `history_damaged` warning.
+
+| Option | Verdict |
+|---|---|
+| Extend the exception to a restarting replica | Rejected. It weakens the check |
+| Start no log writes until the checkpoint is removed | Rejected. The seed passes, but its schedule changes and no longer has that crash. By the code, with `memory` the high-water mark would be ahead of the log, so such a crash would make a complete disk count as rolled back |
+| Append the empty `IndexRecord` after the checkpoint's removal | Not tried. It would remove the cause, but a replay could see the truncation without that record, which needs a scenario with a crash at each step |
+
+### The cost of a seed
+
+The mean is 215 ms of CPU time on a loaded machine, and the median 173 ms, so slow seeds matter little. The slowest, 7075
+on a204583, is a replica whose catch-up followed the growing log for 4.9 simulated seconds. No function has more than 6% of the profile.
+
+| Option | Result |
+|---|---|
+| Test conditions that read every replica's status once a simulated millisecond, not at each event | Kept. They were 2% of the profile, which is below the noise of a timing |
+| Bound the archive reader's search for blocks read in sequence, which was quadratic in 1,024 tiny blocks | Kept. Seed 32140, the slowest of 30,000, fell from 36 to 12 s with the same events |
+| jemalloc | 190 and 226 ms, against 212 and 218 |
+| Huge pages and a larger thread cache in glibc | 224 and 230 ms |
+
+### Tests that had become weaker
+
+- **Lasting damage to the write-ahead log.** With reference segments, a flipped bit counted as damage for as long as its
+  file existed, even in padding. That replica was then never part of the healthy majority, and used up a tolerated failure. After
+  a restart it now counts only if the history cannot be read from a copy of the disk. In 1,500 seeds, 70 of 71 such checks found it intact.
+- **The sender thread.** No test could be as strict, because the product had stopped sending a stalled thread's queue. It
+  [does so again](io-threads.md), and `SendsTheQueueOfASuspendedThreadOnceAndInOrder` has the old assertions.
+
+A model that had not written them reviewed three further edits since 5e8094c:
+
+| Edit | Verdict |
+|---|---|
+| `LossScenario` waits for a new `log_id` on every proxy | As strict. Every earlier assertion remains, and the wait is a new one. It no longer sends a command before the proxy knows the new log, whose connection would be closed by design |
+| `S22` exempts the replica of the late acceptance from the invariants | As strict. The test is new, the exemption covers only that `log_id`, and the replica must stop, which the invariants would report |
+| `BackupTest` lets a backup without `log-id` or `cluster` verify | As strict for every file that 5e8094c wrote. The loss of the two new files goes unreported, because backups of 0.1.0 lack them. They hold no entries, and a flipped bit in them is still found |
+
+## Kills at chosen steps
+
+The first tests of background work polled `/proc` for an open file, or killed after a burst. They guessed from a file's size that a
+merge was writing it, never reached the instants between two renames, and had no case for the migration.
+
+| Option | Verdict |
+|---|---|
+| Crash points in the product | Only where someone thought of one, and they would ship |
+| Fault injection by `strace` | Needs `ptrace`, which containers often deny, and cannot select a thread by name |
+| **A preloaded library that kills in place of a matching call** | Chosen. The test names the thread, the call and the path, and fails unless that call is reached |
+
+It does not see the log's own writes through io_uring, and a kill keeps the page cache. The simulator covers both. No step lost anything.
+Of two seeded bugs, the tests caught a start that refuses a manifest older than its copy. They passed with a `bounds` file that is overwritten
+in place.

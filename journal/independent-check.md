@@ -568,3 +568,93 @@ an error with its line and the remedy.
 With build A, a replica or proxy of the other release was refused, in both directions, and its write had no effect.
 The new `status` names a replica and both versions. For a proxy it says only that "its cluster_id, cluster key or version
 differs". The logs name peers by address, and the first line has the address `:0`.
+
+## The last check of release 0.2.0
+
+A model that wrote none of the product checked commit 76cc90c. It found no wrong reply, and three faults of liveness.
+Commit 0975436 addresses two of them, and got a shorter check.
+
+The machines were again 5 replicas and 10 hosts of 4 proxies, with 8 cores each, behind tunnels that raise the median to
+9 to 15 ms. The settings were `disk` durability, 2.5 GB of retained log on disks of 8 GiB, and a window of 10 million IDs. The
+offered load was 300,000 commands/s over 20,000 connections. `status` was sampled each second.
+
+The audit's clients and checker were unchanged. Because of the retention limit, a wrapper read the log during the run,
+and removed the `TRIMMED` replies that named a later position than the requested one. Each such request was over 9 million
+entries before the tail.
+
+| Run | Commit | Seconds | MTU | Faults | Audit's attempts | Log entries | Violations of safety |
+|---|---|---|---|---|---|---|---|
+| 1 | 76cc90c | 370 | 1,500 | Power loss on the leader, its zone and all five; a pause; two partitions; two slow disks; `transfer-leader`; key rotation with `reload`; a move of all directories, and one of them emptied before service resumed | 735,340 | 66,676,974 | 0 |
+| 2 | 76cc90c | 1,806 | 60,000 | 60 random ones | 6,020,644 in six records | 430,149,103 | 0 |
+| 3 | 0975436 | 220 | 60,000 | A backup; an emptied disk; two slow disks; a stop of all with `chown -R`; power loss on all five, and on the leader's zone | 1,116,471 | 52,797,076 | 0 |
+
+After each run, all five replicas had the same position and state hash.
+
+### Thirty minutes of random faults
+
+Run 2 had 7 power losses on all five replicas. The other faults hit one or two replicas for 2 to 13 s: 14 power losses, 7 kills,
+6 pauses, 12 partitions, 7 periods of loss and delay, and 7 disk limits of 30 or 60 MiB/s. A fault did not wait for earlier
+catch-ups to end.
+
+Two generators ran `bench --check stream --tolerate-unavailability`, each at 150,000/s in bursts of 32. They checked
+539,338,352 attempts, with no violation and none unverified. Real-time order between the two was not checked. At an MTU of
+1,500 the check fell behind without any fault, with two generators and with three. At 60,000 it lagged with bursts of 4.
+
+The commit rate was 297,769/s. Commands failed only during and after the power losses on all five: 4.0 million were
+abandoned by the generators, 745,012 got `OVERLOADED`, 125,192 got `TIMEOUT`, and 692,411 lost their connection, with a client
+timeout of 6 s. Once, such failures continued for 14 s after all replicas were ready. The cause is not known, and the
+audit's clients saw none of them. Both generators marked their latencies invalid, with a p99 send lag of 1.1 and 1.9 ms.
+
+Those seven gaps lasted 4.0 to 5.1 s, including 2 s until the start. Of the gaps elsewhere, two lasted 1.0 s, and the rest under 0.3 s. A replica
+used at most 3.0 GiB of memory and 6.2 GiB of disk.
+
+### Promises
+
+| [Promise](../docs/guarantees.md) | Result |
+|---|---|
+| 1, 3 to 6, 8; the ledger's replies, dense positions, conflicts, cancellation and the log's canonical form | Held in runs 1 to 3 |
+| 7, commits and replies within the timeout with a ready majority | **Broken by findings 1 and 2** in run 1. In runs 2 and 3, the audit got `TIMEOUT` only for commands sent as all replicas went down |
+| 13, a lagging replica is not `ready` | **Broken by findings 2 and 3.** In run 3, no ready replica lagged by 300,000 commands |
+| 13, it catches up under load | An emptied replica was ready after 17 s, 19 s into run 3. **A backlog of execution shrinks slowly:** from 7.4 to 4.6 million commands in 48 s in run 1, on a full disk. In run 3, a replica limited to 60 MiB/s for 25 s was not ready for the remaining 135 s of load, which included two restarts. In run 2, the longest such period was 93 s |
+| A backup holds earlier writes | In run 3 it reached past the earlier tail, and passed `verify`. In run 1 the move interrupted it |
+| A move loses nothing, and changes the `log_id` | Held in runs 1 and 3 |
+| 2, 9 to 11; limits, errors, `status` and `fault` | The 97 tests of `tests/audit` passed with both commits, on one machine |
+| 12, old disks, clock errors | Two local audits of 76cc90c passed, one for each durability, with 5,000 commands/s of added load, 105 faults drawn from all kinds and 1,323,973 attempts |
+| 14 | Held for the message version |
+
+### Findings
+
+1. **`LOG.READ` timed out beside slow followers.** With two disks limited and three replicas ready, 19 reads got `TIMEOUT`,
+   because proxies ranked the sources by round trip and not by lag. Run 3 had none under similar limits.
+2. **A leader with a backlog was `ready`, and answered nothing for 15 s.** Its view began during the shutdown and completed
+   after the move, with over 4.4 million commands to execute. Run 3 repeated the sequence, but a current replica won the election.
+   So only a simulator scenario tests the fix.
+3. **A slow leader handed over to a follower that was not ready,** about 500,000 commands behind, which caused one of the
+   gaps of 1.0 s. In 0975436, `hand_over_if_slow` still tests `is_behind` and not `has_execution_backlog`.
+
+Two smaller observations: with `log.retention_bytes = 1`, an archive got about 41,700 objects, nearly all of two entries. And without a majority,
+some pipelined commands got their error after 10 s, or two timeouts. Later commands wait for a `LOG.READ`, which is the likely cause.
+
+### Upgrade and operator mistakes
+
+On one machine, 0.1.0 served 5,000 commands/s and its own audit's clients, with 100 open holds, a backup and two keys that are now removed. It was
+stopped or killed, and upgraded by the changelog's steps. Then all replicas were killed and one disk was emptied. The variants
+covered both durabilities, entries that were only in the archive, and two replicas that started late, the old leader among them.
+
+Six runs passed with 76cc90c (631,519 attempts), and four with 0975436 (431,269). The old entries, holds and replies were
+identical, and backups, archives and a data directory passed `verify`. One more run, which kept `log.retention_bytes = 1` after the
+upgrade, exceeded its 150 s without a verdict. With both commits, a replica or proxy of the other release was refused in both
+directions, its write had no effect, and `status` named the node and its version.
+
+All 109 scripted operator mistakes passed with both commits.
+
+| Change to a test | Verdict | Reason |
+|---|---|---|
+| Those scripts allow `accept-loss` to refuse because the cluster recovers without a loss | Acceptable | They still require readiness, and compare the same answers. Such a case no longer exercises `accept-loss` |
+| History damage is excused only on the discarding replica (079e730) | Stricter | It adds a condition to the exclusion |
+
+### Not checked
+
+- Thirty minutes on 0975436, or at an MTU of 1,500. The generators' replies in runs 1 and 3.
+- On separate machines: `memory` durability, an archive, TLS, clock errors, damaged files and a proxy's crash.
+- A restore of the backups above, and upgrade steps 5, 6, 9 and 10.

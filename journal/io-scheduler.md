@@ -71,8 +71,28 @@ target of 550 us is missed; disk-roofline.md puts this disk's limit for five log
 
 The shares were computed from the old rates and a request of 200 us, and not tuned.
 
+### On 8 cores
+
+The same comparison on a machine with 8 cores and its own disk, which also ran two proxies and the generator (200 connections, bursts of 8):
+
+| Variant | p99.9 with and without background work, ms | Increase |
+|---|---|---|
+| Defaults, three runs | 7.1 and 3.8; 7.0 and 3.9; 6.3 and 3.0 | 85, 80, 110% |
+| Nothing suspended, as a control | 6.7 and 5.8 | 15% |
+| Background threads at `SCHED_IDLE` | 7.4 and 5.8 | 28% |
+| Background threads with time slices of 100 us | 6.8 and 5.7 | 18% |
+| No polling; also with `SCHED_IDLE` | 8.7 and 10.6; 7.5 and 3.8 | -18%, 99% |
+
+**The target of 20% is missed.** No variant lowered the figure with background work; the better ratios come from worse controls. So none was
+kept, and the cause is not established. The floor is not zero either: background work issues some hundred requests a second, so well over
+one flush in a thousand waits behind one, and p99.9 contains at least one such request, about 0.2 ms, or one sync of a file.
+
 ## Threads
 
 The eight threads that only built filters at start-up are gone, as are the loader's own. The other runners stay. A runner
 is a queue whose order its owner relies on, and a merge holds its thread for minutes, so a pool would need nearly as many threads,
 and more code.
+
+A second look for runners to merge found none that would save more than a line. The checkpoint, seal and history writers run in
+parallel on purpose. A repair and a rebuild can block for minutes, while the table load that waits for them holds another runner. The
+archive, transfer and lookup runners exist to keep several requests in flight. And a runner's priority is what the scheduler acts on.

@@ -88,3 +88,9 @@ protocol: one send and one receive for a batch, instead of five of each.
 `customer` therefore needs the whole machine: 8 cores for the generator, 10 for the proxies, 5 for the leader, 4 for the followers'
 loops and 4 for their execution and background work. All of these are 70 to 100% busy, and what remains above the round trip is
 their queues. In a run with a p50 of 844 us, the proxies' turns took 250 us and the replicas' 190.
+
+## Taking a stalled thread's queue back
+
+Leaving its messages until the thread ran again was a loss against release 0.1.0: they waited for the whole stall, and later
+messages overtook them. The ordering thread now sends them when it notices the stall. One `try_lock` for each drained ring
+replaces the claim flag of each job; its cost was not measured. A thread that stalls inside a send still keeps its queue.

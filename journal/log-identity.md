@@ -85,5 +85,87 @@ When the ID changes, the file is removed, the manifest is published, and the fil
 thus leaves no file rather than a wrong one, and the next start or checkpoint writes it. A manifest without a `log_id`, from a
 restore or from 0.1.0, is identified by its log hash.
 
-Still open: a directory without an intact file is accepted, which covers 0.1.0 and a backup from before the first
-checkpoint. Segments name no log, so single segments copied from another log of the same cluster are accepted too.
+That left a directory without the file, and single segments.
+
+## Branches
+
+Segments copied from an earlier log of the same cluster were served, and a retry executed again. Each file needs its own
+evidence, yet a prefix that a log inherits must stay valid.
+
+| Option | Verdict |
+|---|---|
+| The `log_id` in each segment | Execution does not know it during a replay, and a replaced ID is valid only up to a position that nothing records |
+| A hash chain across segments, anchored in the checkpoint | Exact, but one missing segment leaves all earlier ones unproven, and a copy with other boundaries must hash each entry |
+| A local list of segment checksums | A durable write for each segment, and no help for archives, backups or transfers. Used only for the files of 0.1.0, listed once at the upgrade |
+| **The log hash at each view's first write** | Chosen. It depends on the log alone, covers the whole prefix, and costs 24 bytes for each view with a write |
+
+A checkpoint lists these branches. Pages carry theirs, so every copy inherits them from its source and no writer needs to
+know the log. A stamp includes the position before its range, so a tool without a checkpoint compares neighbours. A state
+transfer compares the two lists, which needs no entry from a peer and finds a difference behind an equal newest entry
+(`EqualNewestEntryHidesNoEarlierDifference`). Batches of 0.1.0 begin no branch, since replicas replay different parts of them.
+
+Siblings that reading found: a foreign `bounds` file trimmed the replica's own segments, and a foreign segment that sorted
+first displaced an intact one. My first version forgot that a restore must end the last branch.
+
+A guess that foreign log segments would always fail the hash check was wrong. Before the first checkpoint they are a whole,
+consistent log: copied onto 2 of 3 replicas, they replaced all 300 acknowledged writes. `identity.lineage` now names the log
+outside `wal/`. It is written after the log's record is durable, so a start also accepts a successor. A checkpoint with
+abandoned writes is found by its last key, whose epoch is below that of a logged key at the same index or before.
+
+## Inherited ranges
+
+`accept-loss` keeps the source's uncommitted entries under their old keys. A segment of the replaced log that ends among those
+few positions has a matching branch. To reproduce it, partition a proxy with one follower, send 20 writes, kill both, let the
+others commit a checkpoint within those positions, and accept the loss on the follower. The copied segment (positions 8 to 13)
+displaced the replica's own (8 to 33), and `LOG.READ` served it.
+
+| Option | Verdict |
+|---|---|
+| A segment that reaches the new log's branch wins an overlap | Kept, but the copy was still served without that segment |
+| New keys for the inherited entries | Changes the protocol |
+| The request hash at both ends of each segment | A gap leaves earlier segments unproven, and a copy with other boundaries must decode each command |
+| **The positions that a replica committed in a later epoch than that of their keys** | Chosen. One comparison for each batch |
+
+The manifest lists these ranges with their epochs, and each segment records its writer's newest such epoch. A segment that ends in
+a range with a lower epoch counts as damaged, so it stays on disk until a peer's copy replaces it. One that ends earlier lies in
+the common prefix, and one that ends later has a conflicting branch. A replica's own segments pass, because it writes those
+positions only after it has recorded the range.
+
+The ranges differ between replicas: one that replays the log onto an empty disk inherits all of it. So a state transfer keeps the
+local ranges for the local prefix, and a fetched segment gets the receiver's epoch. The cost is that such a replica also refuses a
+valid older segment that is copied by hand from a peer, and fetches those entries instead. A restore clears the ranges.
+
+## Upgrades
+
+Every log of 0.1.0 with one cluster ID and epoch derives the same `log_id`. An upgrade that was rolled back and repeated
+thus shared its archive directory with the first, and a restore yielded the abandoned writes. A disk of the first upgrade made
+the healthy majority count as incomplete. Naming the archive by the first branch fixed only the former, so the derived ID is
+now [renewed](log-renewal.md) before any vote. `accept-loss` refuses disks whose writes of 0.1.0 end at different positions,
+and `identity.lineage` records the first branch, which exposes a foreign checkpoint of 0.1.0.
+
+## Backups of 0.1.0
+
+`verify` accepted a checkpoint with the history of another log. `restore` failed only if a write after the checkpoint got
+another reply. These files name no log, so their content is compared.
+
+| Option | Verdict |
+|---|---|
+| Look up each segment's newest entries in the deduplication runs | A backup's segment spans many checkpoints, and an equal newest entry hides an earlier difference |
+| Require a record for every entry | Refuses sound backups: records expire, and a merge drops that of a reused ID |
+| **Sum the entries' hashes, and compare with the checkpoint's request hash** | Chosen for a history from position 1. Exact with any retention limit |
+| **The same sum over the positions that have a record** | Chosen for a trimmed history. One sequential pass over the runs, and a bit for each position |
+
+A missing `history/log-id` is not reported. A backup without a checkpoint and one of 0.1.0 have none, a restore does not copy
+it, and branches refuse another log's history without it.
+
+## What remains
+
+- Two successors of one log can have equal epochs, or the lost one a higher epoch. A segment copied between them passes the
+  check of inherited ranges. Only an overlapping local segment that reaches the new log's branch exposes it.
+- A segment that is copied into a backup or an archive is compared by its branches alone.
+- Files of 0.1.0 that were mixed before the upgrade, or inside its archives, are served. So are a backup's entries after its
+  checkpoint, if their replies match, and those of a trimmed backup whose request IDs have expired. A run of request IDs is
+  rebuilt from them only if its digest or the checkpoint's hash matches, unless the history is trimmed.
+- A foreign disk of 0.1.0 with fewer writes than the upgraded log had looks like a lagging one.
+- The `wal/` of a replaced log only makes a disk incomplete, since damage can have the same effect. If every replica has it,
+  `accept-loss` offers that log, under its own `log_id`.

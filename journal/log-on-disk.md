@@ -43,7 +43,7 @@ the pages back from the replica's own disk with the same `LogStream`, and turns 
 
 The steps in one row were not measured apart. The single runs used 4 proxies and 2,000 pipelined connections. So the gap is under 100 ms
 only where the disk is not the limit, and p99 more than doubles during a catch-up on a shared disk. The last version has no valid
-run on a quiet disk, nor with a disk for each replica.
+run on a quiet disk, nor with a disk for each replica. [slow-followers.md](slow-followers.md) continues from here.
 
 **Readiness** is measured in the replica's own time. A leader's heartbeat echoes a timestamp, and the replica is current
 as of that timestamp once it has stored and executed what the heartbeat reports. Comparing indexes alone fails after a

@@ -42,3 +42,16 @@ follower, so the check is now on the leader's heartbeats.
 ## Cost
 
 `chown`, `chmod` or a hard link of `identity.anchor` changes its change time. Such a start needs f+1 peers.
+
+## Copies need a new `log_id`
+
+The second case above was a mistake. Snapshots of all disks look like a move, so the cluster reused positions under the same
+`log_id`. On real processes, the archive then kept the abandoned writes, a restore yielded 500 of them, and one returning
+checkpoint stopped both healthy replicas.
+
+The first fix made such a cluster wait for `accept-loss`. That broke plain moves and a Kubernetes `fsGroup`, which had worked
+in 0.1.0, and after a crash the best single log can lack a write of the fast path. So the second case is back, under a
+[renewed `log_id`](log-renewal.md).
+
+A false copy is costly. A backward step of the wall clock can date a log segment to before its birth, so the test for
+`rsync` also needs a later change time. A segment that is renamed once the clock has passed its birth again still counts.

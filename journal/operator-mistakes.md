@@ -130,6 +130,11 @@ but `init` and `quorum-floor`.
 The local audit passed with seed 1: 60 s, 67 faults, 6,737 attempts, 2,270 log entries and no violation. It has no rate
 option, so it ran from a copy whose six clients slept 65 ms for each command.
 
+Faults 8, 9 and 11 were fixed afterwards: see [log-identity.md](log-identity.md#branches) and
+[archive.md](archive.md#an-archive-that-loses-objects). An output of `bench` may replace only an empty file or one of its own
+kind, which keeps scripts that reuse a path working. Its siblings were `cluster stop`, which deleted all of `run/`, and the
+proxy key file.
+
 ## Edits to earlier fault tests
 
 From reading the changes between 5e8094c and 788f95e. No mutation was run.
@@ -173,3 +178,42 @@ From reading the changes up to 2276151, again without mutations:
 
 The list now holds only what no design could promise. Faults 6 to 10 do not belong in it, since a design can prevent each:
 6 and 8 break promises 1, 4 and 12, and 7 breaks promise 10.
+
+## Fourth check
+
+109 scripted cases used every subcommand, with 3 replicas and the method above, and also retried every seventh write. They
+first ran on cbf2aeb or 9e29e3a, except six that were added with the fixes. All ran again on 78f2693 (104 passed) and on
+bc1730a (106). On 09b04c5, 12 of 15 cases with upgrades passed.
+
+Faults 8, 9 and 11 no longer reproduced as described, but each had siblings:
+
+| # | Mistake | Result | On the last build |
+|---|---|---|---|
+| 12 | All disks return from snapshots | Positions were reused under one `log_id`. Archiving stopped, and `restore --archive-of` yielded 500 abandoned writes | Fixed |
+| 13 | An upgrade is rolled back to copies and repeated | The same, and the first upgrade's checkpoint gave a wrong balance | Fixed |
+| 14 | The first upgrade's disk or `wal/` then returns on one replica. Or a disk of 0.1.0 from before a `format` does | The healthy majority counts itself incomplete and stops. In 2 of 4 runs with the latter disk and a lost one, `accept-loss` served the foreign log instead of 1,000 acknowledged writes | **Open**: all upgrades derive one `log_id`. The outcome depends on timing |
+| 15 | A directory or S3 archive is emptied, and its objects are copied back | `verify` said intact, and a second fork hid the objects | Fixed |
+| 16 | Segments of another log of 0.1.0 arrive after the upgrade | `LOG.READ` returned 850 foreign entries, and retries could execute again | Fixed |
+| 17 | One bit flips in the last disk's `history/bounds` | All were ready, but neither read nor wrote the archive | Fixed |
+
+Also fixed: a lost middle object was not uploaded again, `init` replaced `proxy.keys`, and `accept-loss` printed a JSON
+exception for replicas of 0.1.0.
+
+These changed no answer:
+
+| Kind | Tried |
+|---|---|
+| Mixed branches | 10 sets of files on all replicas and 12 on one, from before a `format`, an `accept-loss` or a second `restore`; `accept-loss` after such a mix; 8 mixes of two backups; restores across archived branches and after a drill |
+| Settings | Restores that differ in key, position, retention or release; retention on one replica; a file with one replica; 7 wrong data directories; an added, moved, abandoned or unmounted archive; a wrong prefix on the mock S3 server |
+| Damage and old disks | A flipped bit in 10 other kinds of file on the last disk; 5 kinds of old disk beside a lagging peer |
+| Answers, users and keys | Commands under partitions; wall clock steps of a year; 7 faulty reloads; early key activation |
+| Legitimate steps | Six `accept-loss` commands, replacements of every disk and two generations of `restore --archive-of`, on new and upgraded data; 30 starts per build from directories that count as copies, after `kill -9` under load |
+
+After repeated `accept-loss` commands that lost nothing, `verify` and `restore` can still ask for `--log-id`. Not tried:
+5 replicas, reference segments and client resends.
+
+The replacements of `MovedClusterResumesFromTheBestLog` and `test_cluster_starts_from_copies_of_all_directories` are as
+strict. `test_lost_objects_are_named_and_justify_no_trim` is slightly weaker: its wait no longer proves an attempted trim.
+
+"What is not promised" has two new statements. No design can detect mixed files of 0.1.0 in general, since they name no
+log. But a random `log_id` at the upgrade would prevent fault 14, so the list again holds one limit of this design.

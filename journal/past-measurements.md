@@ -356,7 +356,7 @@ It pays a hold that covers the jitter of the network and of the nodes' threads.
 - **It loses** on one host at peak load with `memory`, where packets cost more than hops, and on a network
   with much jitter. With two of five replicas down there is no fast quorum.
 
-`ordering = "auto"` [chooses](../docs/protocol.md#cluster-time-and-the-hold) by itself.
+`ordering = "auto"` [chooses](../docs/protocol.md#normal-operation) by itself.
 
 ### Real zones and network disks
 
@@ -440,3 +440,25 @@ A destroyed replica was replaced twice under that load. Each replacement started
 A replica needs about 450 Mbit/s inbound at this rate, and more to catch up. With jumbo frames, set
 `network.datagram_bytes = 8800`, which halves the datagrams. `network.polling = "off"` saves most of a
 proxy's core on such a network.
+
+## Separate machines before the work on slow followers
+
+Fifteen machines, 300,000 commands/s with `disk`, single runs of about commit caa0dd9.
+
+| Condition | Result |
+|---|---|
+| No fault, one generator, 6 s | p50 8.5 ms, p99 17 ms |
+| `--target quorum-floor` in bursts of 16, three earlier runs | p50 5.2 to 5.4 ms, p99 9.3 to 10 ms |
+| Power loss on the leader or on a zone, or a partition | Gaps under 0.25 s at proxies that reached a ready majority |
+| Partitions of 2 and 4 s, when the majority needed a lagging replica | No commit until each partition ended |
+| Power loss on all five replicas | First commit 1.6 s after the last start, and 2.4 s at some proxies |
+| Two followers' disks limited to 60 MiB/s for 44 s | The p50 rose from 11 to 28 ms |
+| The leader loses power 1 s after that limit ends | A gap of 5.7 s, then gaps of up to 0.8 s for the remaining 8 s |
+
+After an outage of 3 to 4 s, up to 0.8% of a generator's commands got `OVERLOADED` or `TIMEOUT`. In the run with slow
+disks, each generator got 150,000 to 310,000 such replies. A replica wrote 137 MB/s while its log grew, and 82 to
+92 MB/s at its retention limit.
+
+**Catch-up under full load was slow.** One lagging replica caught up at 108 MB/s. Two that had been down for 5 s fetched
+45 MB/s each, and were not ready for the remaining 28 s of load, which included a power loss on all five. An emptied
+replica was not ready until the load ended, 45 s later. The tunnels' own limit was not measured.

@@ -35,7 +35,9 @@ runs. `hot-proxy` had a p50 of 266 to 382 ms without threads. With them it had 3
 ranged from 0.9 to 21 ms without threads and from 1.1 ms to 1.3 s with them, following the stolen time; whether the
 threads cost anything on a starved host is open.
 
-## What remains
+## What remained
+
+The threads later proved harmful for mere bursts, and `hot-proxy` is no longer saturated; see [loaded-tails.md](loaded-tails.md).
 
 Nearly all of the remaining wait is before the read. The event loop still calls `epoll_wait`, and parses and answers
 every command. In a profile of the second version before the prefetches, it used 0.7 cores for 145,000 commands/s that arrived

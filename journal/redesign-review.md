@@ -42,3 +42,37 @@ disks, view changes and stray messages. It did not review the transport, the arc
 | `RejectsEveryModifiedOrTruncatedDatagram` | As strict. The sender is now a proxy, and the exact count follows a wait |
 | `probe_exemptions.h` | As strict for every earlier probe. Six new probes are required only from 10,000 seeds on, and a scenario asserts the seventh |
 | `write-follows-read-in-batch` | Its rule is gone. With its successor `repeated-read-sees-later-write` applied, two unit tests and all three seeds of a scenario fail |
+
+## Second review: renewal, log branches and slow followers
+
+A model that wrote none of the code read the changes from a204583 to 76cc90c. It found no schedule with at most f faults that
+loses, repeats or reorders a command.
+
+| Finding | Evidence | State |
+|---|---|---|
+| `is_past_renewal` compares only the commit point. An abandoned disk with acknowledged entries beyond the renewal point, but no commit marker for any, joins the renewed log and drops them | Snapshot 3 idle replicas, append 5 entries, kill all at once, resume from the snapshots, return one original disk. It joined in 3 of 3 runs. With 20 or 300 ms before the kill, it stopped in 4 of 4 | Documented. Such a disk looks like one with an uncommitted suffix after a move of a crashed cluster, which must join |
+| `find_served_sibling` needs a majority under the sibling's ID. If a leader crashes with a final ID that nobody has learned, and the other two finalize another, that leader and one of them cannot form a majority | Reading only | Open, a known fault |
+| In an upgrade, each replica defers to a restarting peer with a lower index, even if that peer reaches too few replicas to draw an ID. A partial partition can so block a connected majority | Reading only | Open, a known fault |
+
+These passed on real processes: three restores of the same snapshots with an archive and trimming, from this version and from
+0.1.0, followed by a backup, a disk replacement and `verify`; and an upgrade without one replica, followed by a move of all three.
+
+| Changed test | Verdict |
+|---|---|
+| `test_lost_objects_are_named...` | **Weaker.** An empty archive stops uploads, so no trim need become due. `test_trim_is_attempted_and_refused...` now requires the refusal on every replica, and fails with `log.archive_expires` set |
+| The simulator's history damage check | **Weaker** in one respect: while one replica recovers from an interrupted discard, damage on every replica was excluded. The exception now covers only that replica. Stricter in another: a fault that damaged no file no longer disables the check |
+| `test_background_kills.py` | Stricter in sum: over 40 chosen steps and `verify`, instead of 9 kills. It no longer requires a kill within a partly written large merge output |
+| `UnmountedArchiveDirectory...` | Stricter: an empty directory no longer permits a trim |
+| `test_expired_and_frozen...` | As strict. It sets `log.archive_expires`, and the lost-object tests cover the default |
+| Two `verify` polling loops | As strict: they still require the same positions |
+| `ReplicaNamesAPeerOfMessageVersion4` | Its replacement covers proxies too, on real processes. It does not check that the report expires |
+| `is_still_damaged` | Stricter: harmless damage no longer prevents further faults |
+| `limit_test_rate` | As strict: the same conditions and timeouts |
+| Write bandwidth in `seed_run.cc`, `check_reply_time` | Stricter. The new random draws change every seed's schedule, so an earlier failing seed no longer tests its fix |
+| `congestion_scenarios.cc` | As strict: a shared helper with the same timeouts |
+| `test_proxy_threads.py` | As strict: the same assertions, with 700 clients to reach the new threshold |
+| `MovedCluster...`, `test_copies_of_all_directories...` | Stricter: the same faults and balance, and a new ID. The scenario now reads only after convergence; `MovesAfterCrashesUnderLoad...` covers the time before |
+| `test_log_identity.py`, `test_foreign_history.py`, `test_salvage.py`, `test_memory_limit.py`, `RepliesToAnEarlierRecovery...` | As strict or stricter |
+| `dedup_index_test.cc` | Three fault tests use options that still merge in the first tier, and two new ones cover moves. Two cost bounds are **looser**: 35 files instead of 25, and 35 filter updates instead of 11 |
+| `loop_placement_test.cc`, `flow_controller_test.cc` | As strict: exact values of new constants |
+| `.ci/run`, `scripts` | The same stages, and a failed background stage fails the run. No specification, probe exemption or earlier seeded bug changed |

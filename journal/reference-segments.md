@@ -51,6 +51,28 @@ with references, and of over 300 ms, with timeouts, with full segments. The caus
 The price is space: the same limit held 4.7 million entries against 6.4 million, and more compressible memos widen that gap.
 `log.always_compress` keeps the old behavior.
 
+## What a replica writes
+
+In MB/s, at 300,000 commands/s on separate machines, with both retention limits ([long-run.md](long-run.md)):
+
+| Part | Before | Now |
+|---|---|---|
+| Commands | 48 | 48 |
+| The log's headers, index and padding, for 2,000 to 3,700 flushes a second | 5 to 10 | The same |
+| Seals of the index | 10.6 | 10.6 |
+| State files and reference segments | 5 to 6 | The same |
+| Merges of state files | 3 to 6 | Not sampled. The run had half as many accounts |
+| The first merge of the index | 10.5 | [None](deduplication-index.md#moving-runs-instead-of-the-first-merge) |
+| The process's `write_bytes`, by the minute | 79 to 98 | 69 to 77 |
+
+The parts come from counters sampled at other times, some by subtraction, so they add up only roughly. That run keeps 30 million IDs. From about 130 million, one merge
+adds 10.5 MB/s again, and from 4 billion a second one. So **with a day of IDs, the target of 85 MB/s is missed**, at an estimated 93. Each
+further thousand flushes a second add 2 MB/s of padding. Two ways to write less were not built:
+
+- Packing textual UUIDs into 16 bytes would save 6 MB/s, also on the network. But every parsed argument is a view of the payload.
+- A hold that opens and closes between two checkpoints needs no tombstone, for about 2 MB/s. But a transfer applies the new files
+  to a table from the middle of an interval, which may have that hold.
+
 ## Another cluster's history
 
 An operator's copy of `history/` from another cluster passed `verify` and was served. The directory and each new segment now name

@@ -1,6 +1,52 @@
 # The speed targets that are missed, and why
 
-## Release 0.2.0 against 0.1.0
+## Commit 76cc90c against 0.1.0
+
+Three alternating rounds on one quiet 32-vCPU machine, in unchecked runs of 2 to 6 s. Latencies are in us. The machine became faster
+during the series, which shows most in 0.1.0's figures. [loaded-tails.md](loaded-tails.md) has each change by itself.
+
+| Profile | Figure | Target | 5e8094c | 76cc90c | Met |
+|---|---|---|---|---|---|
+| `customer`, `memory` | p50 | 800 | 1,360; 1,327; 1,262 | 844; 876; 876 | No |
+| | p99 | 2,000 | 2,589; 2,261; 2,048 | 1,491; 1,491; 1,589 | Yes |
+| `customer`, `disk` | p50 | 1,100 | 2,130; 2,048; 1,851 | 1,458; 1,556; 1,786 | No |
+| | p99 | 3,000 | 4,522; 3,572; 3,113 | 2,720; 2,785; 4,522 | Twice |
+| `peak`, `memory` | p50 | 200 | 332; 211; 195 | 227; 199; 227 | Once |
+| | p99 | 1,000 | 893; 549; 504 | 1,163; 549; 582 | Twice |
+| `peak`, `disk` | p50 | 550 | 1,262; 991; 893 | 909; 991; 942 | No |
+| | p99 | 2,000 | 3,965; 2,326; 2,015 | 1,982; 3,637; 1,819 | Twice |
+| `proxies`, `memory` | p50 | 500 | 926; 446; 446 | 455; 414; 455 | Yes |
+| | p99 | | 1,917; 893; 909 | 1,130; 975; 1,065 | |
+| `light`, `memory` | p50 | 60 | 77; 67; 67 | 77; 71; 77 | No |
+| `lossy`, `memory` | p99 | 3,000 | 1,655; 1,589; 1,229 | 1,819; 975; 1,130 | Yes |
+| `late-batches`, `memory` | p50 | 1.2 times `peak` | 348; 332; 260 | **446; 414; 397** | No |
+| `throughput`, `disk` | 1,000/s | 1,000 | 797; 693; 732 | 748; 744; 696 | No |
+| `customer`, `memory`, spikes | p50 | 1.2 times | 1,327; 1,360; 1,294 | 909; 991; 991 | Yes |
+| `customer`, `memory`, loss | p50 | | 1,524; 1,589; 1,524 | 1,163; 1,294; 1,229 | |
+| | p99 | 3,000 | 3,506; 3,572; 3,375 | **4,096; 4,522; 4,522** | No |
+| `customer`, `memory`, leader killed | Gap, ms | 50 | 38; 35; 34 | **49; 39; 49** | Yes |
+| | p99, ms | | 17; 13; 13 | **26; 26; 32** | |
+| `dedicated`, `memory` | p50 | 550 | | 582; 565; 614 | No |
+| `dedicated`, `disk` | p50 | 950 | | 1,556; 1,491; 1,425 | No |
+| `shared-connections` | p50 over `zones` | 1.15 | | 1.00; 1.03; 1.02 | Yes |
+| `batch-rate` | p50 | 77 + 50 | | 291; 182; 307 | The rate only |
+| `zone-return`, `disk`, 40 s | Gap, ms | 100 | | 34; 35; 39 | Yes |
+
+Bold figures are over 10% worse than 0.1.0 in every round. `light`, and the p99 of `proxies` and of `peak` with `memory`, are that in some rounds.
+
+An earlier series of the same commits began on a contended host. `customer` with `disk` for 60 s had a p50 of 348, 34 and 2.1 ms under
+0.1.0, and of 5.0, 2.1 and 1.8 ms under 76cc90c with every reply checked. The contention fell throughout, which favors the later run of each
+pair. In its quiet round, `peak` with `memory` had a p50 and p99 of 307 and 860 against 252 and 1,851.
+
+On another machine, 66009f3 alternated three times with the baseline, fb5a1df. The baseline did not sustain `customer` in any run, and
+66009f3 had a p50 of 958 to 1,024 with `memory` and 1,720 to 1,950 with `disk`. The p50 of `peak` was 12 to 32 ms against 299 to 356 us with
+`memory`, and 20 to 30 ms against 975 to 1,040 us with `disk`.
+
+**What remains.** `customer` with `memory` takes 520 us with four proxies at a tenth of the load, against a limit of 470. At full load the
+40 proxies' turns on ten cores add 270 us, and the responders' loops 80. With `disk`, replication takes 550 to 800 us longer instead of 390:
+one device takes 680 MB/s and 30,000 requests a second, so a flush takes 470 us, and a commit needs the slowest of three.
+
+## Commit f11c380 against 0.1.0
 
 Commits 5e8094c and f11c380 alternated three times on one 32-vCPU machine, in unchecked runs of 5 s after 3 s of warm-up. Each
 cell has the second and third rounds, then the first in brackets. In the first, the host was contended: the vCPUs waited for 2.0%

@@ -32,10 +32,12 @@ install_packages() {
   fi
 }
 
+get_available_memory_kib() { awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo; }
+
 # Prints the number of parallel jobs: $CIDREL_JOBS, or the cores, with 1.5 GiB of memory for each.
 get_job_count() {
   local memory_kib job_count
-  memory_kib=$(awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo)
+  memory_kib=$(get_available_memory_kib)
   job_count=$((memory_kib / 1500000 > 1 ? memory_kib / 1500000 : 1))
   echo "${CIDREL_JOBS:-$((job_count < $(nproc) ? job_count : $(nproc)))}"
 }
@@ -49,4 +51,23 @@ build_preset() {
     cmake --preset "$preset" --log-level=WARNING -DCIDREL_BUILD_TESTS="$build_tests"
   fi
   ninja -C "build/$preset" -j "$(get_job_count)" "$@"
+}
+
+# Usage: run_unit_tests PRESET
+# Builds the preset, and runs its unit tests, scenarios and simulator seeds.
+run_unit_tests() {
+  local exclusions=()
+  build_preset "$1" ON
+  # The simulator has one thread, so ThreadSanitizer would only slow it down.
+  if [[ $1 == tsan ]]; then exclusions=(--exclude-regex 'scenarios|simulat'); fi
+  ctest --test-dir "build/$1" -j "$(get_job_count)" --output-on-failure --timeout 1800 \
+    "${exclusions[@]}"
+}
+
+# Usage: run_cluster_tests PRESET [PYTEST_ARGUMENT...]
+run_cluster_tests() {
+  # A cluster has about 8 processes, and the tests of one machine share its disk and ports.
+  local worker_count=$(($(get_job_count) / 4))
+  worker_count=$((worker_count < 2 ? 2 : worker_count < 8 ? worker_count : 8))
+  CIDREL_BINARY=$PWD/build/$1/cidrel "$CIDREL_PYTHON" -m pytest -n "$worker_count" "${@:2}"
 }

@@ -2,7 +2,10 @@
 // StorageServer over a StorageEngine with real files and background threads.
 //
 //   execution_benchmark DIRECTORY BATCH_SIZE QUEUED_BATCHES [COMMANDS=8000000] [ACCOUNTS=10000000]
+//                       [STREAMS=0]
 //
+// With STREAMS, a fifth of the commands are reads, and each command belongs to a random one of that
+// many streams, as when a backlog has formed on many connections.
 // DIRECTORY must not exist, and is removed at the end. The commands are generated between the
 // measured rounds, so payloads are out of the core's caches, and background work keeps up.
 
@@ -30,11 +33,14 @@ constexpr uint64_t kCommandsInFlight = 256;
 
 class PayloadGenerator {
  public:
-  PayloadGenerator(const CommandTable& commands, uint64_t account_count)
+  PayloadGenerator(const CommandTable& commands, uint64_t account_count, uint64_t stream_count)
       : commands_(commands),
+        next_sequences_(stream_count),
         funded_(account_count / 64 + 1),
-        workload_({.account_count = account_count, .balance_share = 0, .retry_share = 0}, 1, 2,
-                  funded_) {}
+        workload_({.account_count = account_count,
+                   .balance_share = stream_count > 0 ? 0.2 : 0,
+                   .retry_share = 0},
+                  1, 2, funded_) {}
 
   SharedBytes generate_payload(uint64_t command_count) {
     builder_.clear();
@@ -47,13 +53,21 @@ class PayloadGenerator {
       const CommandSpec& spec = *commands_.find_command(words_[0]);
       canonical_.clear();
       *commands_.encode_command(spec, std::span(words_).subspan(1), canonical_);
+      if (!next_sequences_.empty()) {
+        const uint64_t stream_id = random_.draw_below(next_sequences_.size());
+        builder_.begin_segment(
+            {.stream_id = stream_id + 1, .first_sequence = next_sequences_[stream_id]++});
+      }
       builder_.add_command(spec, canonical_);
+      if (!next_sequences_.empty()) builder_.end_segment();
     }
     return std::make_shared<const Bytes>(builder_.finish({}));
   }
 
  private:
   const CommandTable& commands_;
+  std::vector<uint64_t> next_sequences_;
+  Random random_{1};
   std::vector<std::atomic<uint64_t>> funded_;
   bench::Workload workload_;
   bench::RequestEncoder encoder_;
@@ -66,8 +80,8 @@ class PayloadGenerator {
 
 class Benchmark {
  public:
-  Benchmark(const std::string& directory, uint64_t account_count)
-      : generator_(commands_, account_count),
+  Benchmark(const std::string& directory, uint64_t account_count, uint64_t stream_count)
+      : generator_(commands_, account_count, stream_count),
         storage_(*StorageEngine::open({.file_system = *file_system_,
                                        .runner_factory = runner_factory_,
                                        .peers = peers_,
@@ -93,9 +107,9 @@ class Benchmark {
                       static_cast<double>(payloads.size() * batch_size));
     }
     std::ranges::sort(costs);
-    fmt::print("ns a write: mean {}; of rounds: p10 {:.0f}, p50 {:.0f}, p90 {:.0f}\n",
-               total.count() / storage_->get_commit_position().value, costs[costs.size() / 10],
-               costs[costs.size() / 2], costs[costs.size() * 9 / 10]);
+    fmt::print("ns a command: mean {}; of rounds: p10 {:.0f}, p50 {:.0f}, p90 {:.0f}\n",
+               total.count() / (client_.get_submitted_index().value * batch_size),
+               costs[costs.size() / 10], costs[costs.size() / 2], costs[costs.size() * 9 / 10]);
     fmt::print("us a slice, wall clock: p50 {:.1f}, p99 {:.1f}, p99.9 {:.1f}, p99.99 {:.1f}\n",
                get_slice_microseconds(0.5), get_slice_microseconds(0.99),
                get_slice_microseconds(0.999), get_slice_microseconds(0.9999));
@@ -167,7 +181,7 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? std::stoull(arguments[index]) : default_value;
   };
   cidrel::configure_malloc();
-  cidrel::Benchmark(arguments[1], parse_argument(5, 10'000'000))
+  cidrel::Benchmark(arguments[1], parse_argument(5, 10'000'000), parse_argument(6))
       .run(parse_argument(2), parse_argument(3), parse_argument(4, 8'000'000));
   std::filesystem::remove_all(arguments[1]);
   return 0;

@@ -30,13 +30,15 @@ def measure_lag(directory: Path, url: str, replica_count: str, rate: str, second
         subprocess.run([BINARY, "cluster", "start", "--dir", directory, "--replicas", replica_count,
                         "--base-port", str(BASE_PORT), "--set", f"log.archive_s3_url={url}",
                         "--set", f"log.archive_s3_credentials_file={credentials_path}",
-                        "--set", "log.retention_bytes=500000000"],
+                        "--set", "log.retention_bytes=2000000000", "--proxies", "2",
+                        "--set", "network.polling=off"],
                        check=True, stdout=subprocess.DEVNULL)
         config_path = directory / "cluster.toml"
         addresses = [replica["metrics_address"]
                      for replica in tomllib.loads(config_path.read_text())["replicas"]]
         with subprocess.Popen([BINARY, "bench", "--config", config_path, "--rate", rate,
-                               "--duration", seconds, "--warmup", "0"],
+                               "--duration", seconds, "--warmup", "0", "--check", "off",
+                               "--connections", "200", "--pipeline", "32", "--wait", "sleep"],
                               stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as load:
             for second in range(5, int(seconds) + 1, 5):
                 time.sleep(5)

@@ -100,7 +100,7 @@ groups:
       - alert: CidrelRejectedDatagrams
         expr: |
           sum by (job, node, reason) (rate(cidrel_network_rejected_datagrams_total{
-          reason=~"unknown_version|wrong_cluster|unknown_key|not_authentic"}[1m])) > 0
+          reason=~"unknown_version|old_release|wrong_cluster|unknown_key|not_authentic"}[1m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

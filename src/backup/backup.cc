@@ -10,7 +10,7 @@
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kBackupFormat{"backup", 1};
+constexpr BlockFormat kBackupFormat{"backup", 2, 1};
 constexpr std::string_view kDescriptionFileName = "backup";
 
 // Returns null if a source has no checkpoint yet; its history is then complete.
@@ -64,10 +64,19 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
       .cluster_id = request.cluster_id,
       .history = {std::min(request.history_from.value_or(stored.first), checkpoint_position + 1),
                   std::max({stored.last, checkpoint_position, request.min_position})},
-      .has_checkpoint = manifest != nullptr};
-  CIDREL_RETURN_IF_ERROR(copy_history(
-      create_cluster_history_source(peers, request.sources), description.history, file_system,
-      join_path(request.directory, kHistoryDirectoryName), request.cluster_id));
+      .has_checkpoint = manifest != nullptr,
+      .branches = manifest ? manifest->branches : LogBranches()};
+  const HistorySource cluster =
+      restrict_to_one_log(create_cluster_history_source(peers, request.sources),
+                          {description.branches, checkpoint_position}, "a replica's history");
+  const HistorySource source = [&](const HistoryReadRequest& read_request) {
+    Result<HistoryPage> page = cluster(read_request);
+    if (page && page->entry_count > 0) description.branches.append_branches(page->branches);
+    return page;
+  };
+  CIDREL_RETURN_IF_ERROR(copy_history(source, description.history, file_system,
+                                      join_path(request.directory, kHistoryDirectoryName),
+                                      request.cluster_id, description.branches));
   if (manifest) {
     CIDREL_RETURN_IF_ERROR(record_history_origin(file_system, request.directory, *manifest));
   }
@@ -83,6 +92,8 @@ Result<BackupDescription> read_backup_description(FileSystem& file_system,
   CIDREL_ASSIGN_OR_RETURN(const Bytes encoded,
                           read_metadata_file(file_system, path, kBackupFormat));
   std::optional<BackupDescription> description = decode_value<BackupDescription>(encoded);
+  if (!description)
+    description = decode_value<BackupDescription>(encoded + encode_values(LogBranches()));
   if (!description) return make_system_error(EBADMSG, "{} is malformed", path);
   return *std::move(description);
 }

@@ -17,7 +17,8 @@ struct BackupDescription {
   std::string cluster_id;
   PositionRange history;  // The backup holds the state after `history.last`.
   bool has_checkpoint = false;
-  CIDREL_FIELDS(cluster_id, history, has_checkpoint)
+  LogBranches branches;  // Through `history.last`. Not in version 1.
+  CIDREL_FIELDS(cluster_id, history, has_checkpoint, branches)
 };
 
 struct BackupRequest {

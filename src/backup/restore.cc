@@ -1,6 +1,7 @@
 #include "backup/restore.h"
 
 #include "backup/history_replay.h"
+#include "backup/untagged_history.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
 
@@ -18,6 +19,11 @@ HistorySource chain_sources(HistorySource primary, HistorySource secondary) {
     Result<HistoryPage> page = primary(request);
     return page && page->entry_count > 0 ? page : secondary(request);
   };
+}
+
+Error make_old_entries_error(const Error& cause) {
+  return make_error("cannot copy the log before the checkpoint, which --log-from can leave out: {}",
+                    cause.message);
 }
 
 Result<Position> choose_position(const RestoreSource& source, Position last_position) {
@@ -75,7 +81,9 @@ Status copy_checkpoint(FileSystem& file_system, const std::string& from, const s
 // An archive may be far larger than a disk. So the entries before `first_local_position` go to the
 // new cluster's archive, if it has one.
 Status copy_old_entries(FileSystem& file_system, const HistorySource& history, PositionRange range,
-                        Position first_local_position, const RestoreTarget& target) {
+                        Position first_local_position, const LogBranches& branches,
+                        const RestoreTarget& target) {
+  const Position dropped_position = range.first - 1;
   Status status;
   if (const ArchiveOptions& archive = target.options.history.archive; archive.is_enabled()) {
     const Position end = std::clamp(first_local_position, range.first, range.last + 1);
@@ -86,10 +94,29 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& history, P
   if (status)
     status = copy_history(history, range, file_system,
                           join_path(target.directory, kHistoryDirectoryName),
-                          target.identity.cluster_id);
+                          target.identity.cluster_id, branches, dropped_position);
   if (status) return {};
-  return make_error("cannot copy the log before the checkpoint, which --log-from can leave out: {}",
-                    status.get_error().message);
+  return make_old_entries_error(status.get_error());
+}
+
+// Compares the entries from `first_position` on with `manifest`. If all entries through its
+// position are left out, it compares the last of them if that is readable, which ties the later
+// entries to it.
+Status check_old_entries(FileSystem& file_system, const StoredState& stored,
+                         const Manifest& manifest, const HistorySource& history,
+                         Position first_position, const RestoreTarget& target) {
+  if (const Position last = manifest.summary.position;
+      first_position > last && last != Position() && read_next_entries(history, {last, last})) {
+    first_position = last;
+  }
+  const HistorySource source = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    Result<HistoryPage> page = history(request);
+    if (!page) return make_old_entries_error(page.get_error());
+    return page;
+  };
+  return check_untagged_history(file_system, stored.get_checkpoint_directory(), manifest, source,
+                                first_position, target.state_machine,
+                                KeyHasher(target.request_id_key));
 }
 
 // A backup from before an accepted loss may hold writes that the archive's log has given up.
@@ -124,6 +151,8 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
   CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
   manifest.view = {};
   manifest.log_id = 0;
+  manifest.branch_view.reset();
+  manifest.branches.commit_epoch = 0;
   manifest.streams.clear();
   manifest.summary.point = {.index = {1}, .hash = manifest.summary.compute_state_hash()};
   manifest.summary.log_bytes = 0;
@@ -142,7 +171,9 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
   }
   HistorySource stored_history;
   PositionRange range;
+  LogPrefix prefix;
   if (source.stored) {
+    CIDREL_ASSIGN_OR_RETURN(prefix, source.stored->read_log_prefix(file_system));
     CIDREL_ASSIGN_OR_RETURN(stored_history, source.stored->open_history(file_system));
     CIDREL_ASSIGN_OR_RETURN(range, get_history_range(stored_history));
     if (source.stored->backup) range = source.stored->backup->history;
@@ -158,13 +189,15 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
     range.last = std::max(range.last, archived.last);
     if (archived.get_count() > 0) oldest_position = std::min(oldest_position, archived.first);
   }
-  const HistorySource history = chain_sources(stored_history, source.archive);
+  const HistorySource history = restrict_to_one_log(chain_sources(stored_history, source.archive),
+                                                    prefix, "the archive or --from");
   CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, range.last));
   CIDREL_ASSIGN_OR_RETURN(
-      const std::optional<Manifest> base,
+      std::optional<Manifest> base,
       choose_checkpoint(
           file_system, source,
           StateIdentity::create(target.state_machine, KeyHasher(target.request_id_key)), position));
+  if (base) base->inherited_ranges.clear();  // The new cluster starts in epoch 0.
   const Position base_position = base ? base->summary.position : Position();
   if (range.first > base_position + 1 && !source.archive) {
     return make_error(
@@ -180,16 +213,21 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
   }
   const std::string marker_path = join_path(target.directory, kIncompleteMarkerName);
   const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
+  // The manifest is written last, and the replay resumes from the newest one.
+  const bool needs_base = base && !read_manifest(file_system, checkpoint_directory);
+  const Position first =
+      std::min(std::max(oldest_position, source.history_from), base_position + 1);
+  if (needs_base) {
+    CIDREL_RETURN_IF_ERROR(
+        check_old_entries(file_system, *source.stored, *base, history, first, target));
+  }
   CIDREL_RETURN_IF_ERROR(prepare_target(
       file_system, target.directory,
       encode_values(target.identity, source.cluster_id, position, source.history_from,
                     base ? base->summary : StateSummary(), last_entry)));
-  // The manifest is written last, and the replay resumes from the newest one.
-  if (base && !read_manifest(file_system, checkpoint_directory)) {
-    const Position first =
-        std::min(std::max(oldest_position, source.history_from), base_position + 1);
-    CIDREL_RETURN_IF_ERROR(
-        copy_old_entries(file_system, history, {first, base_position}, range.first, target));
+  if (needs_base) {
+    CIDREL_RETURN_IF_ERROR(copy_old_entries(file_system, history, {first, base_position},
+                                            range.first, base->branches, target));
     CIDREL_RETURN_IF_ERROR(copy_checkpoint(file_system, source.stored->get_checkpoint_directory(),
                                            checkpoint_directory, *base));
   }

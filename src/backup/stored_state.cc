@@ -1,8 +1,10 @@
 #include "backup/stored_state.h"
 
+#include "backup/untagged_history.h"
 #include "history/history_tools.h"
 #include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
+#include "replica/log_origin.h"
 #include "storage/history_origin.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_log.h"
@@ -11,11 +13,13 @@
 namespace cidrel {
 namespace {
 
-Status verify_wal(FileSystem& file_system, const std::string& directory,
-                  const CheckpointPoint& checkpoint) {
-  WalReplay replay(checkpoint);
+Status verify_wal(FileSystem& file_system, const StoredState& state, const Manifest& manifest) {
+  const std::string directory = join_path(state.directory, kWalDirectoryName);
+  WalReplay replay(manifest.get_checkpoint());
   CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, directory, replay));
-  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, replay.finish());
+  CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
+  CIDREL_ASSIGN_OR_RETURN(const LogOrigin origin, LogOrigin::open(file_system, state.directory));
+  CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, state.cluster_id));
   if (restored.metadata.is_complete) return {};
   return make_error(
       "{} is damaged, does not continue the checkpoint, or belongs to a replica that has not "
@@ -29,14 +33,32 @@ std::string StoredState::get_checkpoint_directory() const {
   return join_path(directory, kCheckpointDirectoryName);
 }
 
+Result<LogPrefix> StoredState::read_log_prefix(FileSystem& file_system) const {
+  Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory());
+  const Result<Manifest> copy = read_manifest(file_system, directory, kManifestCopyName);
+  LogPrefix prefix = copy ? copy->get_log_prefix() : LogPrefix();
+  if (backup) prefix = {backup->branches, backup->history.last};
+  if (!manifest) return prefix;
+  const Position position = manifest->summary.position;
+  CIDREL_RETURN_IF_ERROR(
+      prefix.check_range(manifest->branches, {{1}, position}, get_checkpoint_directory()));
+  return position > prefix.last_position ? manifest->get_log_prefix() : prefix;
+}
+
 Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
   if (const Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory())) {
     CIDREL_RETURN_IF_ERROR(check_history_origin(file_system, directory, *manifest));
   }
   CIDREL_ASSIGN_OR_RETURN(const auto log,
                           SegmentedLog::open(file_system, join_path(directory, kWalDirectoryName)));
-  return open_history_directory(file_system, join_path(directory, kHistoryDirectoryName),
-                                cluster_id, log);
+  CIDREL_ASSIGN_OR_RETURN(const LogPrefix prefix, read_log_prefix(file_system));
+  CIDREL_ASSIGN_OR_RETURN(const SegmentChecksums untagged,
+                          read_untagged_segments(file_system, directory));
+  const std::string path = join_path(directory, kHistoryDirectoryName);
+  CIDREL_ASSIGN_OR_RETURN(
+      HistorySource source,
+      open_history_directory(file_system, path, cluster_id, log, prefix, untagged));
+  return restrict_to_one_log(std::move(source), prefix, "a segment in " + path);
 }
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory) {
@@ -65,8 +87,7 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
         state.directory, report.checkpoint_position, state.backup->history.last);
   }
   if (!state.backup) {
-    CIDREL_RETURN_IF_ERROR(verify_wal(file_system, join_path(state.directory, kWalDirectoryName),
-                                      manifest.get_checkpoint()));
+    CIDREL_RETURN_IF_ERROR(verify_wal(file_system, state, manifest));
     // A formatted directory has no history until its first start.
     const auto names =
         file_system.list_directory(join_path(state.directory, kHistoryDirectoryName));
@@ -85,6 +106,19 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
                       expected.last);
   }
   return report;
+}
+
+Status verify_backup_entries(FileSystem& file_system, const StoredState& state,
+                             const StateMachine& state_machine, ByteView request_id_key) {
+  if (!state.backup) return {};
+  const std::string directory = state.get_checkpoint_directory();
+  const Result<Manifest> manifest = read_manifest(file_system, directory);
+  if (!manifest)
+    return manifest.get_error().error_number == ENOENT ? Status() : manifest.get_error();
+  CIDREL_ASSIGN_OR_RETURN(const HistorySource history, state.open_history(file_system));
+  return check_untagged_history(file_system, directory, *manifest, history,
+                                state.backup->history.first, state_machine,
+                                KeyHasher(request_id_key));
 }
 
 }  // namespace cidrel

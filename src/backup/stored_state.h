@@ -17,6 +17,8 @@ struct StoredState {
   std::optional<BackupDescription> backup;  // Nothing for a data directory.
 
   std::string get_checkpoint_directory() const;
+  // Returns what the description or the checkpoint says about the log. Fails if they disagree.
+  Result<LogPrefix> read_log_prefix(FileSystem& file_system) const;
   Result<HistorySource> open_history(FileSystem& file_system) const;
 };
 
@@ -32,5 +34,10 @@ struct VerificationReport {
 // together. The error names the first damaged or missing file.
 Result<VerificationReport> verify_stored_state(FileSystem& file_system, const StoredState& state,
                                                const std::optional<StateIdentity>& identity);
+
+// Applies check_untagged_history() to a backup that has passed verify_stored_state(). It skips a
+// data directory, which does not contain its request ID key.
+Status verify_backup_entries(FileSystem& file_system, const StoredState& state,
+                             const StateMachine& state_machine, ByteView request_id_key);
 
 }  // namespace cidrel

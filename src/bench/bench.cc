@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "bench/floor_server.h"
 #include "bench/log_reader.h"
+#include "bench/output_paths.h"
 #include "bench/phase.h"
 #include "bench/quorum_floor.h"
 #include "bench/resource_monitor.h"
@@ -91,6 +92,7 @@ class Benchmark {
 
  private:
   Status run_phases() {
+    CIDREL_RETURN_IF_ERROR(prepare_output_files(options_));
     if (!options_.json_path.empty()) {
       json_file_.open(options_.json_path);
       if (!json_file_) return make_system_error(errno, "cannot write {}", options_.json_path);
@@ -176,9 +178,11 @@ class Benchmark {
     const check::CheckOptions check{.allows_other_clients = options_.allows_other_clients,
                                     .dedup_retention_commands = options_.dedup_retention_commands,
                                     .id_window = streams ? kStreamingIdWindow : 0};
+    ClientOptions client = options_.client;
+    if (!options_.check_addresses.empty()) client.addresses = options_.check_addresses;
+    CIDREL_ASSIGN_OR_RETURN(const Endpoints endpoints, resolve_endpoints(client));
     CIDREL_ASSIGN_OR_RETURN(
-        verifier_,
-        Verifier::create(plan_.endpoints, {check, options_.history_path, options_.log_path}));
+        verifier_, Verifier::create(endpoints, {check, options_.history_path, options_.log_path}));
     return {};
   }
 

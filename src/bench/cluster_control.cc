@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "bench/process.h"
 #include "config/option_list.h"
@@ -13,7 +14,10 @@ namespace {
 
 constexpr Duration kCallTimeout = 500ms;
 constexpr Duration kTraceTimeout = 2s;
+constexpr Duration kMaxLeaderCallTimeout = 8s;
 constexpr int kLateMicroseconds = 200;
+// It triples the default delay between zones.
+constexpr uint64_t kSlowFollowerMicroseconds = 400;
 
 Status send_signal(pid_t pid, int signal) {
   if (::kill(pid, signal) != 0) return make_system_error(errno, "cannot signal process {}", pid);
@@ -23,8 +27,9 @@ Status send_signal(pid_t pid, int signal) {
 }  // namespace
 
 std::vector<std::string> list_fault_names() {
-  return {"skew",        "spikes",       "loss",       "kill-followers", "zone-return",
-          "kill-leader", "pause-leader", "cut-leader", "stop-leader",    "transfer-leader"};
+  return {"skew",           "spikes",      "loss",           "kill-followers",
+          "slow-followers", "zone-return", "kill-leader",    "pause-leader",
+          "cut-leader",     "stop-leader", "transfer-leader"};
 }
 
 bool is_leader_fault(std::string_view fault) { return fault.ends_with("-leader"); }
@@ -75,12 +80,20 @@ Status ClusterControl::inject_standing_faults(const BenchOptions& options) {
   return options.has_fault("kill-followers") ? kill_followers() : Status();
 }
 
-Status ClusterControl::kill_followers() {
-  const std::vector<nlohmann::json> statuses = call_nodes("status");
-  CIDREL_ASSIGN_OR_RETURN(const size_t leader, find_leader(statuses));
+Result<std::vector<size_t>> ClusterControl::list_minority_of_followers(
+    std::vector<nlohmann::json>& statuses) const {
+  CIDREL_ASSIGN_OR_RETURN(const size_t leader, wait_for_leader(statuses));
   const size_t count = config_.replicas.size();
-  for (size_t distance = 1; distance <= count / 2; ++distance) {
-    const size_t replica = (leader + distance) % count;
+  std::vector<size_t> followers;
+  for (size_t distance = 1; distance <= count / 2; ++distance)
+    followers.push_back((leader + distance) % count);
+  return followers;
+}
+
+Status ClusterControl::kill_followers() {
+  std::vector<nlohmann::json> statuses;
+  CIDREL_ASSIGN_OR_RETURN(const auto followers, list_minority_of_followers(statuses));
+  for (const size_t replica : followers) {
     CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
     CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGKILL));
     killed_followers_.push_back(config_.replicas[replica].name);
@@ -134,20 +147,31 @@ Status ClusterControl::inject_network_faults(const BenchOptions& options) {
     return run_fault_command(arguments);
   };
   if (!conditions.empty()) CIDREL_RETURN_IF_ERROR(set_link("all", "all", 0));
-  if (options.zone_round_trip_us == 0) return {};
+  const uint64_t zone_delay_us = options.zone_round_trip_us / 2;
   std::set<std::string> zones;
   for (const NodeConfig& node : config_.list_nodes()) zones.insert(node.zone);
   for (const std::string& from : zones) {
     for (const std::string& to : zones) {
-      if (from != to) CIDREL_RETURN_IF_ERROR(set_link(from, to, options.zone_round_trip_us / 2));
+      if (from != to && zone_delay_us > 0)
+        CIDREL_RETURN_IF_ERROR(set_link(from, to, zone_delay_us));
+    }
+  }
+  if (!options.has_fault("slow-followers")) return {};
+  std::vector<nlohmann::json> statuses;
+  CIDREL_ASSIGN_OR_RETURN(const auto followers, list_minority_of_followers(statuses));
+  for (const size_t replica : followers) {
+    const NodeConfig& node = config_.replicas[replica];
+    for (const std::string& to : zones) {
+      CIDREL_RETURN_IF_ERROR(set_link(
+          node.name, to, kSlowFollowerMicroseconds + (node.zone == to ? 0 : zone_delay_us)));
     }
   }
   return {};
 }
 
 Result<std::function<Status()>> ClusterControl::prepare_leader_fault(const std::string& fault) {
-  const std::vector<nlohmann::json> statuses = call_nodes("status");
-  CIDREL_ASSIGN_OR_RETURN(const size_t leader, find_leader(statuses));
+  std::vector<nlohmann::json> statuses;
+  CIDREL_ASSIGN_OR_RETURN(const size_t leader, wait_for_leader(statuses));
   if (fault == "transfer-leader") {
     return [this] { return run_subcommand({"transfer-leader", "--config", config_.path}); };
   }
@@ -177,6 +201,16 @@ Status ClusterControl::run_fault_command(std::vector<std::string> arguments) {
   CIDREL_RETURN_IF_ERROR(run_subcommand(arguments));
   has_injected_faults_ = true;
   return {};
+}
+
+// On a saturated machine the leader may answer late, or a view change may be under way.
+Result<size_t> ClusterControl::wait_for_leader(std::vector<nlohmann::json>& statuses) const {
+  for (Duration timeout = kCallTimeout;; timeout *= 2) {
+    statuses = call_nodes("status", timeout);
+    Result<size_t> leader = find_leader(statuses);
+    if (leader || timeout >= kMaxLeaderCallTimeout || is_interrupted()) return leader;
+    std::this_thread::sleep_for(timeout / 4);
+  }
 }
 
 Result<size_t> ClusterControl::find_leader(const std::vector<nlohmann::json>& statuses) const {

@@ -41,6 +41,10 @@ class ClusterControl {
  private:
   Status run_fault_command(std::vector<std::string> arguments);
   Status inject_network_faults(const BenchOptions& options);
+  // Sets `statuses` to the answers that named the leader.
+  Result<size_t> wait_for_leader(std::vector<nlohmann::json>& statuses) const;
+  Result<std::vector<size_t>> list_minority_of_followers(
+      std::vector<nlohmann::json>& statuses) const;
   Result<size_t> find_leader(const std::vector<nlohmann::json>& statuses) const;
   Result<pid_t> get_local_pid(size_t replica, const std::vector<nlohmann::json>& statuses) const;
 

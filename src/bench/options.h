@@ -72,6 +72,7 @@ struct BenchOptions {
   WorkloadOptions workload;
 
   std::string check_mode = "auto";
+  std::vector<std::string> check_addresses;  // The checker's proxies. Empty: those of the load.
   bool allows_other_clients = false;
   uint64_t dedup_retention_commands = 0;
   bool tolerates_unavailability = false;

@@ -115,8 +115,7 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   uint64_t slow_count = 0;
   uint64_t batch_count = 0;
   uint64_t late_batch_count = 0;
-  uint64_t initial_view = 0;
-  uint64_t final_view = 0;
+  uint64_t view_change_count = 0;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const nlohmann::json& initial = initial_statuses_[index];
     const nlohmann::json& status = statuses[index];
@@ -138,15 +137,15 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
     }
     late_batch_count +=
         get_increase(initial_metrics_[index], metrics[index], "replica_late_batches_total");
-    initial_view = std::max(initial_view, get_counter(initial, "view"));
-    final_view = std::max(final_view, get_counter(status, "view"));
+    // A view's number names its leader, so one view change can skip several numbers.
+    view_change_count = std::max(view_change_count, get_increase(initial, status, "view_changes"));
     result["nodes"][nodes[index].name] = {{"status", status}, {"metrics", metrics[index]}};
   }
   result["fast_commits"] = fast_count;
   result["slow_commits"] = slow_count;
   result["fast_path_share"] = compute_share(fast_count, fast_count + slow_count);
   result["late_batch_share"] = compute_share(late_batch_count, batch_count);
-  result["view_changes"] = std::max(final_view, initial_view) - initial_view;
+  result["view_changes"] = view_change_count;
 }
 
 }  // namespace cidrel::bench

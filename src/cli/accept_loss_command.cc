@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/loss_report.h"
 #include "clock/software_clock.h"
@@ -31,6 +32,33 @@ void print_plan(const Config& config, const ReplicaStatuses& statuses, ReplicaIn
     }
   }
   fmt::print("The cluster would resume from the log of {}.\n", config.replicas[source].name);
+}
+
+// Every log of release 0.1.0 gets the same log_id. A replica with a later write knows where that
+// release's writes end.
+Status check_upgraded_logs_agree(const std::vector<nlohmann::json>& statuses) {
+  const auto get_position = [](const auto& status) {
+    return status.value("untagged_position", uint64_t{0});
+  };
+  const auto get_tag = [](const auto& status) {
+    return status.value("first_log_tag", uint64_t{0});
+  };
+  for (const nlohmann::json& upgraded : statuses) {
+    for (const nlohmann::json& other : statuses) {
+      if (get_tag(upgraded) == 0 || get_position(other) == 0 ||
+          upgraded.value("log_id", "") != other.value("log_id", ""))
+        continue;
+      if (get_tag(other) == 0 ? get_position(other) <= get_position(upgraded)
+                              : get_tag(other) == get_tag(upgraded))
+        continue;
+      return make_error(
+          "{} and {} hold unrelated logs, with {} and {} writes of release 0.1.0; move away the "
+          "data directories of the log to give up",
+          upgraded.value("name", ""), other.value("name", ""), get_position(upgraded),
+          get_position(other));
+    }
+  }
+  return {};
 }
 
 Status require_confirmation(const AcceptLossArguments& arguments) {
@@ -70,6 +98,7 @@ Status accept_loss(const AcceptLossArguments& arguments) {
 
   CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
                           plan_loss_acceptance(statuses, generate_random_integer()));
+  CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(fetch_node_statuses(*client, config.replicas)));
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(confirm_losses(source));

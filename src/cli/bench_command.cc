@@ -119,6 +119,8 @@ void add_workload_options(ProfileOverrides& overrides) {
 void add_result_options(ProfileOverrides& overrides) {
   overrides.add_option("--check", &BenchOptions::check_mode, "When replies are checked")
       .restrict_to_choices({"auto", "after", "stream", "off"});
+  overrides.add_option("--check-address", &BenchOptions::check_addresses,
+                       "Read the log through this proxy, not those of the load; repeatable");
   overrides.add_option("--allow-other-clients", &BenchOptions::allows_other_clients,
                        "Accept log entries that this run did not send");
   overrides.add_option("--dedup-retention", &BenchOptions::dedup_retention_commands,

@@ -13,7 +13,7 @@ namespace {
 // Checks the settings that only node `name` reads. Their files may exist only on its host.
 Status check_node_settings(const Config& config, const std::string& name) {
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
-  if (config.find_replica_index(name)) {
+  if (node.is_replica()) {
     CIDREL_RETURN_IF_ERROR(load_key_ring(config));
     CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
     const auto file_system = create_posix_file_system();

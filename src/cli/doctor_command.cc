@@ -136,8 +136,7 @@ std::optional<Duration> check_routes(Report& report, const Config& config) {
 }
 
 void check_archive(Report& report, const Config& config) {
-  const bool has_archive =
-      !config.history.archive.directory.empty() || !config.history.archive.s3_url.empty();
+  const bool has_archive = config.history.archive.is_enabled();
   report.add_finding("archive", has_archive ? "configured" : "none", !has_archive,
                      "the replicas' disks hold the only copies of the log, and clouds erase a "
                      "local SSD when its machine stops; set log.archive_s3_url or log.archive_dir");

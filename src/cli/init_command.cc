@@ -57,6 +57,11 @@ Status initialize_cluster(InitArguments arguments) {
   if (std::filesystem::exists(config.path, ignored)) {
     return make_error("{} exists already; edit it, or choose another --dir", config.path);
   }
+  if (std::filesystem::exists(config.proxy_key_ring_file, ignored)) {
+    return make_error(
+        "the new cluster's proxy keys would overwrite {}; move it away, or choose another --dir",
+        config.proxy_key_ring_file);
+  }
   CIDREL_RETURN_IF_ERROR(create_missing_secrets(config));
   CIDREL_RETURN_IF_ERROR(save_config(config));
   warn_of_majority(layout.replicas, "zone", &NodePlacement::zone);

@@ -71,8 +71,7 @@ Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
       return make_error(
           "{} sends with key {} and accepts {}; copy {} to its host and run `cidrel reload` first",
           name, loaded.front(), fmt::join(loaded, ", "),
-          node.data_directory.empty() ? file.config.proxy_key_ring_file
-                                      : file.config.key_ring_file);
+          node.is_replica() ? file.config.key_ring_file : file.config.proxy_key_ring_file);
     }
   }
   return save_key_ring(file.config, file.keys);

@@ -69,10 +69,10 @@ Status check_ports_free(const Config& config) {
 }
 
 Status initialize_directory(const Config& config) {
-  CIDREL_RETURN_IF_ERROR(create_missing_secrets(config));
   for (ReplicaIndex index = 0; index < config.replicas.size(); ++index) {
     CIDREL_RETURN_IF_ERROR(format_data_directory(config, index));
   }
+  CIDREL_RETURN_IF_ERROR(create_missing_secrets(config));
   // Written last: once it exists, no data directory is ever formatted again.
   return save_config(config);
 }
@@ -239,10 +239,18 @@ Status stop_local_cluster(const std::string& directory) {
   }
   std::vector<std::string> proxies;
   std::vector<std::string> replicas;
+  // A mistaken --dir may have a run/ with the files of other programs.
+  const Result<Config> config = load_config(get_config_path(directory));
+  std::vector<fs::path> own_paths;
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(run_directory, error)) {
-    if (entry.path().extension() != ".pid") continue;
+    if (entry.path().filename().string().starts_with("faults.json"))
+      own_paths.push_back(entry.path());
     const std::string name = entry.path().stem();
+    const bool is_node = name.starts_with("proxy-") || name.starts_with("replica-") ||
+                         (config && config->find_node(name));
+    if (entry.path().extension() != ".pid" || !is_node) continue;
+    own_paths.push_back(entry.path());
     (name.starts_with("proxy") ? proxies : replicas).push_back(name);
   }
   // Proxies drain first, which needs running replicas.
@@ -251,8 +259,12 @@ Status stop_local_cluster(const std::string& directory) {
   }
   CIDREL_RETURN_IF_ERROR(stop_node_processes(directory, proxies, ShutdownMode::kGraceful));
   CIDREL_RETURN_IF_ERROR(stop_node_processes(directory, replicas, ShutdownMode::kImmediate));
-  fs::remove_all(run_directory, error);
-  if (error) return make_system_error(error.value(), "cannot remove {}", run_directory);
+  own_paths.emplace_back(run_directory);
+  for (const fs::path& path : own_paths) {
+    fs::remove(path, error);
+    if (error && error != std::errc::directory_not_empty)
+      return make_system_error(error.value(), "cannot remove {}", path.string());
+  }
   return {};
 }
 

@@ -55,10 +55,9 @@ Status NodeLauncher::ensure_running(const NodeConfig& node) {
   std::error_code ignored;  // spawn() reports a missing directory.
   fs::create_directories(log_path.parent_path(), ignored);
   fs::create_directories(get_run_directory(directory), ignored);
-  const bool is_replica = !node.data_directory.empty();
   Status status = BackgroundProcess::spawn(
-      {is_replica ? "replica" : "proxy", "--config", config_.path, "--name", node.name},
-      get_pid_path(directory, node.name), log_path, is_replica);
+      {node.is_replica() ? "replica" : "proxy", "--config", config_.path, "--name", node.name},
+      get_pid_path(directory, node.name), log_path, node.is_replica());
   // A concurrent command may have started the node since the check above.
   return status || find_node_process(directory, node.name) ? Status() : status;
 }

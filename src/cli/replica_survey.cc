@@ -5,6 +5,7 @@
 
 #include "cli/cluster_status.h"
 #include "clock/software_clock.h"
+#include "net/old_release.h"
 #include "replica/replica_status_json.h"
 
 namespace cidrel {
@@ -14,6 +15,9 @@ Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config
   for (const nlohmann::json& node_status : fetch_node_statuses(client, config.replicas)) {
     std::optional<ReplicaStatus>& status = statuses.emplace_back();
     if (is_node_reachable(node_status)) {
+      if (!node_status.contains("settings")) {
+        return Error{describe_old_release(node_status.value("name", ""))};
+      }
       CIDREL_ASSIGN_OR_RETURN(status, parse_replica_status(node_status));
     }
   }

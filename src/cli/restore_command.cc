@@ -6,6 +6,7 @@
 #include "history/history_tools.h"
 #include "os/entropy.h"
 #include "replica/replica_config.h"
+#include "replica/storage_status_source.h"
 
 namespace cidrel {
 namespace {
@@ -79,9 +80,8 @@ Status run_restore(const RestoreArguments& arguments, const StateMachine& state_
         restore_data_directory(*file_system, source,
                                {directory, make_directory_identity(config, index), state_machine,
                                 key, extract_replica_options(config), generate_random_integer()}));
-    const Hash128 hash = summary.compute_state_hash();
-    fmt::print("restored {} through position {}, with state hash {:016x}{:016x}\n", name,
-               summary.position, hash.high, hash.low);
+    fmt::print("restored {} through position {}, with state hash {}\n", name, summary.position,
+               format_state_hash(summary));
   }
   return {};
 }

@@ -23,14 +23,16 @@ Status verify_directory(FileSystem& file_system, const std::string& directory,
   CIDREL_ASSIGN_OR_RETURN(const StoredState state, identify_stored_state(file_system, directory));
   std::optional<StateIdentity> identity;
   std::unique_ptr<File> lock;
+  Bytes key;
   if (state.backup) {
-    CIDREL_ASSIGN_OR_RETURN(const Bytes key, load_backup_key(directory));
+    CIDREL_ASSIGN_OR_RETURN(key, load_backup_key(directory));
     identity = StateIdentity::create(state_machine, KeyHasher(key));
   } else {
     CIDREL_ASSIGN_OR_RETURN(lock, lock_directory(directory));
   }
   CIDREL_ASSIGN_OR_RETURN(const VerificationReport report,
                           verify_stored_state(file_system, state, identity));
+  CIDREL_RETURN_IF_ERROR(verify_backup_entries(file_system, state, state_machine, key));
   fmt::print("intact {} of cluster {:?}: checkpoint at position {} with {} records, log with {}\n",
              state.backup ? "backup" : "data directory", state.cluster_id,
              report.checkpoint_position, report.record_count, describe_range(report.history));

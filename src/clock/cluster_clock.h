@@ -11,12 +11,14 @@ namespace cidrel {
 
 // A peer's answer to a timestamp. It yields a round trip and bounds on the peer's clock.
 struct ClockEcho {
-  MonotonicTime sent;   // The timestamp, on the clock of the node that receives the echo.
-  Duration held{};      // From the arrival of the timestamp to the echo.
-  ClusterTime replied;  // The peer's cluster time when it sent the echo.
-  CIDREL_FIELDS(sent, held, replied)
+  MonotonicTime sent;     // The timestamp, on the clock of the node that receives the echo.
+  Duration turnaround{};  // From the arrival of the timestamp to the echo.
+  ClusterTime replied;    // The peer's cluster time when it sent the echo.
+  CIDREL_FIELDS(sent, turnaround, replied)
 
-  Duration get_round_trip(MonotonicTime now) const { return std::max(now - sent - held, 0ns); }
+  Duration get_round_trip(MonotonicTime now) const {
+    return std::max(now - sent - turnaround, 0ns);
+  }
 };
 
 // The newest timestamp received from a peer, waiting to be echoed.

@@ -31,6 +31,7 @@ struct NodeConfig {
   std::string data_directory;   // Replicas only.
   std::string client_address;   // Proxies only.
 
+  bool is_replica() const { return !data_directory.empty(); }
   void visit_options(OptionVisitor& visitor, NodeKind kind);
 };
 

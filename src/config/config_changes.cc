@@ -14,11 +14,9 @@ SettingValues list_reloadable_settings(const Config& config, NodeKind kind) {
   }
   if (kind == NodeKind::kReplica) return values;
   for (const UserConfig& user : config.users) {
-    OptionList options;
-    UserConfig(user).visit_options(options);
-    const auto role = std::ranges::find(options.get_entries(), "role", &OptionEntry::key);
     values["user " + quote_string(user.name)] =
-        fmt::format("role {} with password hash checksum {:08x}", role->literal,
+        fmt::format("role {} with password hash checksum {:08x}",
+                    quote_string(kRoleNames[static_cast<size_t>(user.role)]),
                     static_cast<uint32_t>(compute_checksum(user.password_hash)));
   }
   return values;
@@ -36,8 +34,7 @@ SettingValues list_startup_settings(Config config, std::string_view name) {
   }
   if (Result<NodeConfig> node = config.find_node(name)) {
     OptionList node_options(config.get_directory());
-    node->visit_options(node_options,
-                        config.find_replica_index(name) ? NodeKind::kReplica : NodeKind::kProxy);
+    node->visit_options(node_options, node->is_replica() ? NodeKind::kReplica : NodeKind::kProxy);
     for (const OptionEntry& entry : node_options.get_entries()) {
       values[fmt::format("{}.{}", name, entry.key)] = entry.literal;
     }

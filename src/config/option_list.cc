@@ -1,10 +1,19 @@
 #include "config/option_list.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/assert.h"
 
 namespace cidrel {
+namespace {
+
+std::string format_maximum(uint64_t maximum) {
+  const bool is_large_power = std::has_single_bit(maximum) && maximum >= uint64_t{1} << 20;
+  return is_large_power ? fmt::format("2^{}", std::countr_zero(maximum)) : fmt::to_string(maximum);
+}
+
+}  // namespace
 
 Duration get_duration_unit(std::string_view key) {
   if (key.ends_with("_us")) return 1us;
@@ -29,7 +38,7 @@ void OptionList::visit_integer(const OptionName& name, uint64_t& value, uint64_t
                                uint64_t maximum) {
   add_entry(name, fmt::to_string(value),
             maximum >= INT64_MAX ? fmt::format("{} or more", minimum)
-                                 : fmt::format("{} to {}", minimum, maximum));
+                                 : fmt::format("{} to {}", minimum, format_maximum(maximum)));
 }
 
 void OptionList::visit_duration(const OptionName& name, Duration& value, Duration minimum,

@@ -21,16 +21,8 @@ std::string encode_hexadecimal(ByteView bytes) {
   return text;
 }
 
-Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, size_t max_count) {
-  CIDREL_ASSIGN_OR_RETURN(std::string text, read_text_file(path));
-  struct stat attributes{};
-  if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot stat {}", path);
-  if ((attributes.st_mode & (S_IWGRP | S_IXGRP | S_IRWXO)) != 0) {
-    return make_error(
-        "{} has mode {:04o}, which lets other users access it; run chmod 600 on it, or chmod 440 "
-        "to let its group read it",
-        path, attributes.st_mode & ALLPERMS);
-  }
+Result<std::vector<Bytes>> parse_keys(const std::string& path, std::string text, size_t key_size,
+                                      size_t max_count) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
 
@@ -55,6 +47,19 @@ Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, s
                       max_count);
   }
   return keys;
+}
+
+Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, size_t max_count) {
+  CIDREL_ASSIGN_OR_RETURN(std::string text, read_text_file(path));
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot stat {}", path);
+  if ((attributes.st_mode & (S_IWGRP | S_IXGRP | S_IRWXO)) != 0) {
+    return make_error(
+        "{} has mode {:04o}, which lets other users access it; run chmod 600 on it, or chmod 440 "
+        "to let its group read it",
+        path, attributes.st_mode & ALLPERMS);
+  }
+  return parse_keys(path, std::move(text), key_size, max_count);
 }
 
 Status save_keys(const std::string& path, const std::vector<Bytes>& keys) {
@@ -111,7 +116,16 @@ Status update_proxy_key_ring(const Config& config) {
       return make_error("secrets.proxy_key_ring_file would overwrite the secret {}", path);
     }
   }
-  return save_keys(config.proxy_key_ring_file, keys);
+  const std::string& path = config.proxy_key_ring_file;
+  if (const Result<std::string> text = read_text_file(path);
+      text ? !text->empty() && !parse_keys(path, *text, KeyRing::kProxyKeyBytes, kMaxKeyRingSize)
+           : text.get_error().error_number != ENOENT) {
+    return make_error(
+        "secrets.proxy_key_ring_file would overwrite {}, which is not a readable file of proxy "
+        "keys; move it away, or correct the setting",
+        path);
+  }
+  return save_keys(path, keys);
 }
 
 Result<Bytes> load_request_id_key(const Config& config) {

@@ -37,9 +37,9 @@ class BackgroundContext {
   template <typename Work, typename Completion, typename Discard>
   void submit(TaskRunner& runner, Work work, Completion completion, Discard discard) {
     submit_with_result(runner, std::move(work),
-                       [this, epoch = epoch_, completion = std::move(completion),
+                       [this, generation = generation_, completion = std::move(completion),
                         discard = std::move(discard)](auto&& result) mutable {
-                         if (epoch == epoch_) {
+                         if (generation == generation_) {
                            completion(std::forward<decltype(result)>(result));
                          } else {
                            discard(std::forward<decltype(result)>(result));
@@ -51,7 +51,7 @@ class BackgroundContext {
     submit(runner, std::move(work), std::move(completion),
            [this](auto result) { this->destroy_in_background(std::move(result)); });
   }
-  void cancel_tasks() { ++epoch_; }
+  void cancel_tasks() { ++generation_; }
 
   // Unmapping memory and closing files take too long for the owner's thread.
   template <typename T>
@@ -89,7 +89,7 @@ class BackgroundContext {
   const uint64_t unique_seed_;
   SpareFilePool* const spare_files_;  // May be null.
   uint64_t file_count_ = 0;
-  uint64_t epoch_ = 0;
+  uint64_t generation_ = 0;
   std::vector<RetiredFile> retired_files_;
   std::vector<DedupFile> damaged_files_;
   std::string last_logged_failure_;

@@ -44,6 +44,7 @@ class DedupIndex::Implementation {
   // One file at a time, so that a reset() meanwhile keeps those that are open.
   void open_files() {
     if (unopened_files.empty()) {
+      runs.move_loaded_runs();
       runs.start_filter_updates();
       return handle_filter_update();
     }

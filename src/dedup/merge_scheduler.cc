@@ -1,6 +1,7 @@
 #include "dedup/merge_scheduler.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/coverage.h"
 
@@ -8,8 +9,17 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kIoChunkBytes = 128 << 10;
+constexpr uint64_t kMaxReadBufferBytes = 16 << 20;  // Of all inputs of one merge.
 // The runs after a merge's inputs may be the inputs of this many further merges.
 constexpr size_t kMaxWaitingMerges = 3;
+
+// The least number of records in a merge of `tier`.
+uint64_t get_min_merged_count(const DedupOptions& options, uint32_t tier) {
+  if (tier == 0) return 0;
+  // Half as many runs in the last tier save a bit of memory for nearly every ID.
+  const bool feeds_last_tier = tier + 2 == kTierCount;
+  return uint64_t{feeds_last_tier ? 2U : 1U} << get_tier_size_bits(options, tier);
+}
 
 }  // namespace
 
@@ -43,7 +53,9 @@ struct MergeScheduler::Job {
     CIDREL_ASSIGN_OR_RETURN(auto output,
                             RunWriter::create(file_system, context.get_directory(), output_name,
                                               block_bytes, context.take_spare_path(input_bytes)));
-    merger.emplace(inputs, std::move(output), output_tier, kIoChunkBytes);
+    const uint64_t chunk_bytes = std::clamp<uint64_t>(
+        std::bit_floor(kMaxReadBufferBytes / inputs.size()), kIoAlignment, kIoChunkBytes);
+    merger.emplace(inputs, std::move(output), output_tier, chunk_bytes);
     return {};
   }
 
@@ -65,7 +77,8 @@ MergeScheduler::MergeScheduler(BackgroundContext& context, RunSet& runs,
 void MergeScheduler::start_merges() {
   if (!context_.get_fatal_status()) return;
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
-    if (tiers_[tier].has_failed || has_merge_under_way(tier)) continue;
+    if (tiers_[tier].awaits_seal || has_merge_under_way(tier)) continue;
+    if (tier == 0 && start_move()) continue;
     if (const auto inputs = choose_inputs(tier); !inputs.empty()) start_merge(tier, inputs);
   }
   update_backlog();
@@ -96,22 +109,49 @@ bool MergeScheduler::is_backlogged() const {
 }
 
 void MergeScheduler::allow_failed_merges() {
-  for (TierState& state : tiers_) state.has_failed = false;
+  for (TierState& state : tiers_) state.awaits_seal = false;
 }
 
 std::span<const RunSet::Member> MergeScheduler::choose_inputs(uint32_t tier) const {
   const std::span members(runs_.get_members(tier));
   const size_t fan_in = context_.get_options().merge_fan_in;
+  const uint64_t min_record_count = get_min_merged_count(context_.get_options(), tier);
   size_t begin = 0;
   uint64_t record_count = 0;
   for (size_t index = 0; index < members.size() && runs_.is_searchable(tier, members[index]);
        ++index) {
     record_count += members[index].get_summary().record_count;
-    if (index + 1 - begin < fan_in) continue;
-    if (record_count <= size_limit_) return members.subspan(begin, fan_in);
-    record_count -= members[begin++].get_summary().record_count;
+    while (index + 1 - begin >= fan_in && record_count >= min_record_count) {
+      if (record_count <= size_limit_) return members.subspan(begin, index + 1 - begin);
+      record_count -= members[begin++].get_summary().record_count;
+    }
   }
   return {};
+}
+
+bool MergeScheduler::start_move() {
+  const std::vector<RunSet::Member>& members = runs_.get_members(0);
+  const std::span inputs(members.begin(),
+                         std::ranges::find_if_not(members, [this](const auto& member) {
+                           return runs_.is_searchable(0, member);
+                         }));
+  if (!runs_.can_move_runs(inputs.size())) return false;
+  record_inputs(0, inputs);
+  tiers_[0].output_id = runs_.move_runs(inputs.size());
+  // A damaged run undoes the move, which must not then be repeated at once.
+  tiers_[0].awaits_seal = true;
+  runs_.start_filter_updates();
+  return true;
+}
+
+void MergeScheduler::record_inputs(uint32_t tier, std::span<const RunSet::Member> inputs) {
+  TierState& state = tiers_[tier];
+  state.input_count = inputs.size();
+  state.last_input_position = inputs.back().get_last_position();
+  // A backlog beyond the bound, from a time when merges failed, must not pause execution until it
+  // is gone. Each merge then admits a quarter of the runs that it removes.
+  state.max_waiting_run_count = std::max(kMaxWaitingMerges * inputs.size(),
+                                         count_waiting_runs(tier) + (inputs.size() + 3) / 4);
 }
 
 void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> inputs) {
@@ -130,21 +170,20 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
                            record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
   state.job->output_tier = is_promoted ? tier + 1 : tier;
   state.job->output_name = context_.generate_file_name();
-  state.last_input_position = inputs.back().get_last_position();
-  // A backlog beyond the bound, from a time when merges failed, must not pause execution until it
-  // is gone. Each merge then admits a quarter of the runs that it removes.
-  state.max_waiting_run_count = std::max(kMaxWaitingMerges * inputs.size(),
-                                         count_waiting_runs(tier) + (inputs.size() + 3) / 4);
+  record_inputs(tier, inputs);
   submit_step(tier);
 }
 
 // The pauses end one merge before execution would stop.
 void MergeScheduler::update_backlog() {
-  size_t run_count = 0;
+  constexpr size_t kPercent = 100;
+  size_t waiting_percent = 0;  // Of a merge's inputs.
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
-    if (has_merge_under_way(tier)) run_count = std::max(run_count, count_waiting_runs(tier));
+    if (!has_merge_under_way(tier)) continue;
+    waiting_percent =
+        std::max(waiting_percent, kPercent * count_waiting_runs(tier) / tiers_[tier].input_count);
   }
-  backlog_.set_amount(run_count, (kMaxWaitingMerges - 1) * context_.get_options().merge_fan_in);
+  backlog_.set_amount(waiting_percent, (kMaxWaitingMerges - 1) * kPercent);
 }
 
 void MergeScheduler::submit_step(uint32_t tier) {
@@ -174,7 +213,7 @@ void MergeScheduler::finish_step(uint32_t tier, const RunResult& result) {
       context_.report_write_failure(result.get_error());
     }
 
-    state.has_failed = true;
+    state.awaits_seal = true;
   }
   destroy_job(state);
 }

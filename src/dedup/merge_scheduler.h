@@ -11,9 +11,10 @@
 namespace cidrel {
 
 // Tiered merging: `merge_fan_in` adjacent runs of a tier become one run, of the next tier if it is
-// large enough. So a record is written at most once per tier at full load. The last tier is not
-// merged. A merge takes fewer runs if they exceed `max_merge_bytes`. Each tier has at most one
-// merge, and the merges take turns on one runner.
+// large enough. Runs leave the first tier without being written, though, and a merge of the second
+// takes as many as make a run of the third. So at full load a record is written by its seal and two
+// merges. The last tier is not merged. A merge takes fewer runs if they exceed `max_merge_bytes`.
+// Each tier has at most one merge or move, and the merges take turns on one runner.
 class MergeScheduler {
  public:
   MergeScheduler(BackgroundContext& context, RunSet& runs, TaskRunnerFactory& runner_factory);
@@ -40,13 +41,16 @@ class MergeScheduler {
     std::shared_ptr<Job> job;
     RunId output_id = 0;  // Of the last merge.
     Position last_input_position;
+    size_t input_count = 0;
     size_t max_waiting_run_count = SIZE_MAX;
-    bool has_failed = false;
+    bool awaits_seal = false;
   };
 
   std::span<const RunSet::Member> choose_inputs(uint32_t tier) const;
   bool has_merge_under_way(uint32_t tier) const;
   size_t count_waiting_runs(uint32_t tier) const;
+  bool start_move();
+  void record_inputs(uint32_t tier, std::span<const RunSet::Member> inputs);
   void start_merge(uint32_t tier, std::span<const RunSet::Member> inputs);
   void submit_step(uint32_t tier);
   void finish_step(uint32_t tier, const RunResult& result);

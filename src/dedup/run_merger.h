@@ -21,13 +21,17 @@ class RunMerger {
   const std::optional<DedupFile>& get_damaged_input() const { return damaged_input_; }
 
  private:
-  Status advance_input(size_t input_index);
-  size_t find_smallest_input() const;
+  struct Node {
+    uint64_t leading_word = UINT64_MAX;  // Of the cursor's key.
+    RecordCursor* cursor = nullptr;      // Null once it is exhausted.
+  };
+
+  // Also updates the nodes from the cursor's leaf to the root.
+  Status advance_input(RecordCursor& cursor);
 
   std::vector<RecordCursor> cursors_;
-  std::vector<bool> is_exhausted_;
-  std::vector<uint64_t> leading_words_;  // Of each cursor's key; the maximum once it is exhausted.
-  size_t remaining_input_count_;
+  // A tournament tree with the root at 1, and a leaf for each cursor in its second half.
+  std::vector<Node> nodes_;
   bool is_started_ = false;
   RunWriter output_;
   uint32_t output_tier_;

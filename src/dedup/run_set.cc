@@ -87,8 +87,8 @@ bool RunSet::is_replacing_inputs(RunId id) const {
   return member != nullptr && !member->replaced_ids.empty();
 }
 
-RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run) {
-  Tier& tier = tiers_[std::min(run->get_summary().tier, kTierCount - 1)];
+RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run, uint32_t min_tier) {
+  Tier& tier = tiers_[std::clamp(run->get_summary().tier, min_tier, kTierCount - 1)];
   const auto successor = std::ranges::upper_bound(tier.members, run->get_summary().last_position,
                                                   {}, &Member::get_last_position);
   return *tier.members.insert(successor,
@@ -104,26 +104,69 @@ void RunSet::add_sealed_run(std::shared_ptr<const Run> run) {
   insert_member(std::move(run)).is_from_seal = true;
 }
 
-void RunSet::remove_runs_if(const std::function<bool(const Member&)>& predicate) {
+bool RunSet::can_move_runs(size_t run_count) const {
+  uint64_t record_count = 0;
+  for (const Member& member : std::span(get_members(0)).first(run_count)) {
+    record_count += member.get_summary().record_count;
+  }
+  return run_count >= context_.get_options().merge_fan_in &&
+         record_count >> context_.get_options().first_tier_size_bits != 0;
+}
+
+RunId RunSet::move_runs(size_t run_count) {
+  CIDREL_PROBE("dedup.runs_moved");
+  for (const Member& member : std::span(get_members(0)).first(run_count)) {
+    insert_member(member.identified.run, 1).replaced_ids = {member.identified.id};
+  }
+  return last_run_id_;
+}
+
+void RunSet::move_loaded_runs() {
+  Tier& tier = tiers_.front();
+  // The newest runs stay, so that one more thread has a filter to build.
+  const size_t run_count =
+      tier.members.size() - tier.members.size() % context_.get_options().merge_fan_in;
+  if (!can_move_runs(run_count)) return;
+  for (Member& member : std::span(tier.members).first(run_count)) {
+    insert_member(std::move(member.identified.run), 1);
+  }
+  tier.members.erase(tier.members.begin(),
+                     tier.members.begin() + static_cast<ptrdiff_t>(run_count));
+  tier.filter.advance_version();
+}
+
+void RunSet::remove_runs_if(const std::function<bool(const Member&)>& predicate, bool is_expiry) {
   for (Tier& tier : tiers_) {
     for (auto member = tier.members.begin(); member != tier.members.end();) {
       if (!predicate(*member)) {
         ++member;
         continue;
       }
-      context_.retire_run(std::move(member->identified.run));
+      std::shared_ptr<const Run> run = std::move(member->identified.run);
       member = tier.members.erase(member);
-      tier.filter.advance_version();
+      // A moved run expires at every seal, so its stale entries stay until the next move.
+      const bool was_moved = &tier != tiers_.data() && run->get_summary().tier == 0;
+      if (!is_expiry || !was_moved || tier.members.empty()) tier.filter.advance_version();
+      if (!contains_run(*run)) context_.retire_run(std::move(run));
     }
   }
 }
 
-void RunSet::remove_runs_through(Position position) {
-  remove_runs_if([position](const Member& member) {
-    if (member.get_summary().last_position > position) return false;
-    CIDREL_PROBE("dedup.run_expired");
-    return true;
+bool RunSet::contains_run(const Run& run) const {
+  return std::ranges::any_of(tiers_, [&run](const Tier& tier) {
+    return std::ranges::any_of(
+        tier.members, [&run](const Member& member) { return member.identified.run.get() == &run; });
   });
+}
+
+void RunSet::remove_runs_through(Position position) {
+  remove_runs_if(
+      [position](const Member& member) {
+        if (member.get_summary().last_position > position) return false;
+        CIDREL_PROBE("dedup.run_expired");
+        return true;
+      },
+      /*is_expiry=*/true);
 }
 
 std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
@@ -147,21 +190,6 @@ std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
   return files;
 }
 
-// An update rewrites the tier's whole filter. So if the tier has many runs, because a small window
-// prevents merges or they lag, one update covers several seals.
-bool RunSet::can_postpone_first_tier() const {
-  const DedupOptions& options = context_.get_options();
-  const std::vector<Member>& members = tiers_.front().members;
-  const size_t seal_count =
-      std::min<size_t>(members.size() / options.merge_fan_in, options.max_unsearchable_seals / 2);
-  return seal_count > 1 && count_unsearchable_seals() < seal_count &&
-         std::ranges::all_of(
-             members,
-             [this](const Member& member) {
-               return member.is_from_seal || is_searchable(0, member);
-             });
-}
-
 std::span<RunSet::FilterRunner> RunSet::choose_runners() {
   if (!is_loading_) return std::span(filter_runners_).last(kFilterRunnerCount);
   uint64_t record_count = 0;
@@ -178,12 +206,11 @@ void RunSet::start_filter_updates() {
   if (!context_.get_fatal_status()) return;
   backlog_.set_amount(std::max<size_t>(count_unsearchable_seals(), 1) - 1,
                       context_.get_options().max_unsearchable_seals - 1);
-  const uint32_t first_tier = can_postpone_first_tier() ? 1 : 0;
   const std::span<FilterRunner> runners = choose_runners();
   for (FilterRunner& runner : runners) {
     // Recent tables are freed only after an update of the first tier, so one runner is kept for it.
     const uint32_t tier_count = &runner == &runners.front() ? 1 : kTierCount;
-    for (uint32_t tier = first_tier; tier < tier_count && !runner.is_busy; ++tier) {
+    for (uint32_t tier = 0; tier < tier_count && !runner.is_busy; ++tier) {
       if (std::optional<TierFilter::Update> update = tiers_[tier].filter.begin_update()) {
         start_filter_update(runner, tier, *std::move(update));
       }
@@ -214,9 +241,11 @@ void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter
           tiers_[tier].failed_version = version;
           context_.report_read_failure(*result.failure);
           // No peer can repair a merge's output that is in no checkpoint, but its inputs remain.
+          // A move is undone as a whole.
           remove_runs_if([&](const Member& member) {
             return !member.replaced_ids.empty() &&
-                   member.identified.run->get_file() == result.failure->file;
+                   (member.identified.run->get_file() == result.failure->file ||
+                    (tier == 1 && find_run(member.replaced_ids.front()) == member.identified.run));
           });
         } else {
           context_.destroy_in_background(

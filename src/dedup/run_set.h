@@ -15,6 +15,7 @@ namespace cidrel {
 //
 // A new run becomes searchable when every shard of its tier's filter covers it. Until then its
 // records must remain available from where they came: the recent tables, or the merge's inputs.
+// A run that moves to the second tier is in both tiers meanwhile, and replaces itself.
 class RunSet {
  public:
   struct Member {
@@ -47,6 +48,12 @@ class RunSet {
   // Takes effect in the filters after the next start_filter_updates().
   RunId add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids = {});
   void add_sealed_run(std::shared_ptr<const Run> run);
+  // Whether the first `run_count` runs of the first tier are enough for an update of the second.
+  bool can_move_runs(size_t run_count) const;
+  // Moves them there without writing a file. They are searchable. Returns the new ID of the last.
+  RunId move_runs(size_t run_count);
+  // A file does not record its move, so a load repeats it before its first filter update.
+  void move_loaded_runs();
   void remove_runs_through(Position position);
   // Retires every run that is not among `files`, and returns the files that have no run. The
   // context's tasks have been cancelled.
@@ -92,12 +99,12 @@ class RunSet {
   };
 
   const Member* find_member(RunId id) const;
-  Member& insert_member(std::shared_ptr<const Run> run);
+  Member& insert_member(std::shared_ptr<const Run> run, uint32_t min_tier = 0);
   std::span<FilterRunner> choose_runners();
-  bool can_postpone_first_tier() const;
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   void remove_replaced_runs(uint32_t tier);
-  void remove_runs_if(const std::function<bool(const Member&)>& predicate);
+  void remove_runs_if(const std::function<bool(const Member&)>& predicate, bool is_expiry = false);
+  bool contains_run(const Run& run) const;
 
   BackgroundContext& context_;
   std::function<void()> handle_filter_update_;

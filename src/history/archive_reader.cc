@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/segment_catalog.h"
+
 namespace cidrel {
 namespace {
 
@@ -68,9 +70,10 @@ class ArchiveReader::ObjectFile final : public File {
 };
 
 ArchiveReader::ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
-                             TaskRunnerFactory* runner_factory)
+                             TaskRunnerFactory* runner_factory, const SegmentCatalog* catalog)
     : archive_(archive),
       get_log_identity_(std::move(get_log_identity)),
+      catalog_(catalog),
       loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
   for (size_t index = 0; runner_factory != nullptr && index < kLoaderCount; ++index) {
     loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kLookup);
@@ -120,18 +123,22 @@ std::optional<ArchiveReader::Download> ArchiveReader::read_cached_blocks(
     const auto block = find_containing(blocks_, request.from + page.entry_count);
     if (block == blocks_.end()) break;
     blocks_.splice(blocks_.begin(), blocks_, block);
+    const bool has_capacity = extend_page(request, block->range.first, block->entries, page);
+    page.branches.append_branches(
+        block->branches.select_range({request.from, request.from + page.entry_count - 1}));
     // An idle cluster's objects are tiny, and a full page of them would take too long.
-    if (!extend_page(request, block->range.first, block->entries, page) || block->ends_object) {
-      return std::nullopt;
-    }
+    if (!has_capacity || block->ends_object) return std::nullopt;
   }
   Download download{.request = {request.from + page.entry_count,
                                 request.max_count - page.entry_count,
                                 static_cast<uint32_t>(max_bytes - page.entries.size())}};
   // Half of what has been read in sequence, so that a reader that stops wastes no more than that.
+  // Each step searches the cache, so the count of blocks is bounded too.
+  size_t block_count = 0;
   for (auto block = find_containing(blocks_, request.from - 1);
-       block != blocks_.end() && download.read_ahead_bytes < kMaxReadAheadBytes;
-       block = find_containing(blocks_, block->range.first - 1)) {
+       block != blocks_.end() && download.read_ahead_bytes < kMaxReadAheadBytes &&
+       block_count < 2 * kMaxBlocksPerDownload;
+       block = find_containing(blocks_, block->range.first - 1), ++block_count) {
     download.read_ahead_bytes += block->entries.size() / 2;
   }
   return download;
@@ -226,9 +233,11 @@ Status ArchiveReader::download_blocks(const ListedObject& object, const Download
   // Reads of a File are aligned.
   if (!object.index)
     CIDREL_RETURN_IF_ERROR(file->download_range({std::nullopt, kIndexBytes + kIoAlignment}));
-  CIDREL_ASSIGN_OR_RETURN(
-      const SegmentReader reader,
-      SegmentReader::open(file, join_path(store.get_location(), object.key), object.stored_range));
+  CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, archive_.open_object(file, object));
+  if (catalog_ != nullptr) {
+    CIDREL_RETURN_IF_ERROR(catalog_->check_branches(reader.get_branches(), object.range,
+                                                    join_path(store.get_location(), object.key)));
+  }
   const auto index = std::make_shared<const ObjectFile>(*file);
 
   const auto blocks = reserve_blocks(reader, object.range.last, download, loader);
@@ -252,7 +261,8 @@ Status ArchiveReader::download_blocks(const ListedObject& object, const Download
     if (!page) break;
     loaded_blocks.push_back({{std::exchange(first, last + 1), last},
                              last == object.range.last,
-                             std::move(page->entries)});
+                             std::move(page->entries),
+                             std::move(page->branches)});
   }
 
   const std::scoped_lock lock(mutex_);

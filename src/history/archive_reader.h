@@ -8,13 +8,17 @@
 
 namespace cidrel {
 
+class SegmentCatalog;
+
 // Reads entries from an archive. It downloads only the blocks that a read needs, and more for a
 // reader that has been sequential, and caches them. Thread-safe.
 class ArchiveReader {
  public:
-  // Without `runner_factory`, every read waits.
+  // Without `runner_factory`, every read waits. An object that contradicts the branches of
+  // `catalog` counts as damaged.
   ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
-                TaskRunnerFactory* runner_factory = nullptr);
+                TaskRunnerFactory* runner_factory = nullptr,
+                const SegmentCatalog* catalog = nullptr);
   ~ArchiveReader();
 
   // Returns no entry after `last_position`. A position before the oldest object is trimmed, and any
@@ -32,6 +36,7 @@ class ArchiveReader {
     PositionRange range;
     bool ends_object = false;
     Bytes entries;
+    LogBranches branches;
   };
   struct Download {
     HistoryReadRequest request;  // What the cache lacks.
@@ -64,6 +69,7 @@ class ArchiveReader {
 
   const HistoryArchive& archive_;
   const LogIdentitySource get_log_identity_;
+  const SegmentCatalog* const catalog_;
   MonotonicTime expiry_time_;  // Used by the caller of expire_outcomes().
   std::mutex mutex_;
   uint64_t generation_ = 0;

@@ -14,6 +14,8 @@ constexpr uint64_t kTakeoverRoundsPerReplica = 10;
 constexpr uint64_t kMaxObjectsPerRound = 64;
 // At this lag the archive's disk reads no longer pause.
 constexpr Duration kMaxLag = 5s;
+// Half of the IDs that a lineage lists.
+constexpr size_t kMinReplacedLogsForIdleFork = 8;
 
 }  // namespace
 
@@ -26,7 +28,9 @@ Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySour
       get_log_identity_(std::move(get_log_identity)),
       options_(options),
       object_bytes_(std::min(options.segment_bytes, options.archive_object_bytes)),
-      takeover_round_count_(replica_index * kTakeoverRoundsPerReplica) {
+      takeover_round_count_(replica_index * kTakeoverRoundsPerReplica),
+      scrub_job_(runner_factory, "archive-scrub", "history_archive_failed", options.scrub_interval,
+                 options.archive_delay, TaskPriority::kScrub) {
   planner_.runner = runner_factory.create_runner("archive-plan", TaskPriority::kArchive);
   for (Worker& worker : workers_) {
     worker.runner = runner_factory.create_runner("archive", TaskPriority::kArchive);
@@ -47,6 +51,13 @@ bool Archiver::cancel_round() {
 
 MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Position last_position) {
   update_backlog(now, durable_position);
+  if (scrub_job_.get_due_time(now) <= now && get_log_identity_()) {
+    scrub_job_.start_step([this](TaskRunner& runner) -> Result<bool> {
+      const Position position = catalog_.get_summary().archived_position;
+      if (position != Position()) CIDREL_RETURN_IF_ERROR(check_archived(position, runner));
+      return false;
+    });
+  }
   for (Worker& worker : workers_) {
     if (results_.size() >= round_.objects.size()) break;
     if (!worker.is_busy) start_task(worker);
@@ -63,6 +74,35 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   const bool is_overdue = now - progress_time_ >= options_.archive_delay;
   start_round(is_overdue || rejection_ ? last_position : durable_position, last_position);
   return kNever;
+}
+
+Status Archiver::check_archived(Position last_position, TaskRunner& runner) {
+  if (options_.archive.has_expiry) return {};
+  const std::optional<LogIdentity> log = get_log_identity_();
+  if (!log) return make_error("the history is not known to belong to a log");
+  const CatalogSummary summary = catalog_.get_summary();
+  // An archive without the newest trimmed entry may be an empty mount point or an outdated copy, so
+  // an upload to it justifies no further trimming.
+  const Position first = std::max(summary.first_position - 1, summary.dropped_position + 1);
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(*log, &runner));
+  CIDREL_ASSIGN_OR_RETURN(const auto missing,
+                          archive_.find_missing_position(forks, {first, last_position}, &runner));
+  if (!missing) return {};
+  if (*missing > summary.archived_position)
+    return make_error("position {} is not archived yet", *missing);
+  if (*missing >= summary.first_position) has_lost_objects_ = true;
+  return archive_.make_loss_error(*missing);
+}
+
+Result<bool> Archiver::recover_first_position(Position durable_position) {
+  const Position first = catalog_.get_summary().first_position;
+  const auto missing = catalog_.find_missing(first, durable_position);
+  const std::optional<LogIdentity> log = get_log_identity_();
+  if (!log || !missing || missing->is_damaged || missing->range.first != first) return false;
+  CIDREL_ASSIGN_OR_RETURN(const Position last, archive_.find_last_position(*log));
+  if (last < first) return false;
+  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(std::min(last, missing->range.last) + 1));
+  return true;
 }
 
 Position Archiver::get_archived_position() const {
@@ -85,9 +125,12 @@ void Archiver::start_round(Position due_position, Position last_position) {
   round_ = {};
   results_.clear();
   verified_count_ = 0;
+  const bool starts_over = has_lost_objects_.exchange(false);
+  if (starts_over) verified_position_ = {};
   submit_with_result(
       *planner_.runner,
       [=, this, verified_position = verified_position_, rejection = rejection_]() -> Result<Round> {
+        if (starts_over) CIDREL_RETURN_IF_ERROR(catalog_.reset_archived_position());
         if (verified_position > catalog_.get_summary().archived_position) {
           CIDREL_RETURN_IF_ERROR(catalog_.set_archived_position(verified_position));
         }
@@ -107,6 +150,7 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
                                              std::optional<Rejection> rejection) {
   const Position first = catalog_.get_summary().archived_position + 1;
   const std::optional<LogIdentity> log = get_log_identity_();
+  if (log && first > due_position) CIDREL_RETURN_IF_ERROR(add_fork_of_idle_log(*log, first));
   // An unreadable entry awaits backfill or repair.
   if (first > due_position || !log || !local_source_({first, 1})) return Round{};
   if (rejection && !rejection->range.contains(first)) rejection.reset();
@@ -134,12 +178,13 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
     return round;
   }
 
+  const uint64_t archived_id = round.forks.empty() ? 0 : round.forks.back().log_id;
+  CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, archived_id != log->id));
   PositionRange gap{first, rejection ? rejection->range.last : due_position};
   for (const ArchiveObject& object : objects) {
     if (object.range.first > first) gap.last = std::min(gap.last, object.range.first - 1);
   }
-  if (const uint64_t archived_id = round.forks.empty() ? 0 : round.forks.back().log_id;
-      archived_id != log->id) {
+  if (archived_id != log->id) {
     if (archived_id != 0) CIDREL_PROBE("history.archive_forked");
     round.forks.push_back({log->id, first, archived_id});
     CIDREL_RETURN_IF_ERROR(archive_.add_fork(round.forks.back(), runner));
@@ -151,6 +196,36 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
   }
   CIDREL_ASSIGN_OR_RETURN(round.objects, split_into_objects(gap));
   return round;
+}
+
+// A series of logs without an upload would push the archived log out of `log.replaced_ids`.
+Status Archiver::add_fork_of_idle_log(const LogIdentity& log, Position first) {
+  if (log.replaced_ids.size() < kMinReplacedLogsForIdleFork || log.id == idle_checked_log_id_)
+    return {};
+  TaskRunner* runner = planner_.runner.get();
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(log, runner));
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, first, runner));
+  if (!forks.empty() && forks.back().log_id != log.id && objects.empty()) {
+    CIDREL_RETURN_IF_ERROR(check_previous_entry(forks, first, /*needs_fork=*/true));
+    CIDREL_RETURN_IF_ERROR(archive_.add_fork({log.id, first, forks.back().log_id}, runner));
+  }
+  idle_checked_log_id_ = log.id;
+  return {};
+}
+
+Status Archiver::check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork) {
+  const CatalogSummary summary = catalog_.get_summary();
+  const bool is_stored = first > summary.first_position;
+  // A second fork in an emptied archive would hide the lost objects when they return.
+  if (options_.archive.has_expiry ||
+      !(is_stored || (needs_fork && first - 1 > summary.dropped_position)))
+    return {};
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto missing,
+      archive_.find_missing_position(forks, {first - 1, first - 1}, planner_.runner.get()));
+  if (!missing) return {};
+  if (is_stored) has_lost_objects_ = true;
+  return archive_.make_loss_error(*missing);
 }
 
 Result<std::vector<ArchiveObject>> Archiver::split_into_objects(PositionRange range) const {

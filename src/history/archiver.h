@@ -3,6 +3,7 @@
 #include <array>
 
 #include "disk/io_scheduler.h"
+#include "history/background_job.h"
 #include "history/history_archive.h"
 #include "history/segment_catalog.h"
 
@@ -25,7 +26,12 @@ class Archiver {
   MonotonicTime poll(MonotonicTime now, Position durable_position, Position last_position);
   // Drops the round's results. Returns false while background work is still running.
   bool cancel_round();
-  bool is_failing() const { return is_failing_; }
+  // A TrimCheck. Thread-safe. Stored entries that the archive has lost are then uploaded again.
+  Status check_archived(Position last_position, TaskRunner& runner);
+  // Thread-safe, and blocks. Makes the archived positions before the oldest segment count as
+  // trimmed, and returns whether there were any.
+  Result<bool> recover_first_position(Position durable_position);
+  bool is_failing() const { return is_failing_ || scrub_job_.is_failing(); }
 
  private:
   struct Round {
@@ -45,9 +51,11 @@ class Archiver {
   Position get_archived_position() const;
   void update_backlog(MonotonicTime now, Position durable_position);
   void start_round(Position due_position, Position last_position);
-  // These two block, on the planner's thread.
+  // These four block, on the planner's thread.
   Result<Round> plan_round(Position due_position, Position last_position,
                            std::optional<Rejection> rejection);
+  Status add_fork_of_idle_log(const LogIdentity& log, Position first);
+  Status check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork);
   Result<std::vector<ArchiveObject>> split_into_objects(PositionRange range) const;
   void start_task(Worker& worker);
   void finish_task(size_t index, Result<Position> result);
@@ -61,7 +69,9 @@ class Archiver {
   const HistoryOptions options_;
   const uint64_t object_bytes_;
   const uint64_t takeover_round_count_;
-  uint64_t waited_round_count_ = 0;  // Used by the planner's thread.
+  uint64_t waited_round_count_ = 0;   // Used by the planner's thread.
+  uint64_t idle_checked_log_id_ = 0;  // Used by the planner's thread.
+  std::atomic<bool> has_lost_objects_ = false;
 
   IoBacklog backlog_{catalog_.get_file_system().get_io_scheduler(), TaskPriority::kArchive};
   Position sampled_position_;
@@ -80,6 +90,7 @@ class Archiver {
   std::optional<Position> seen_archived_position_;
   MonotonicTime progress_time_;
 
+  BackgroundJob scrub_job_;
   Worker planner_;
   std::array<Worker, kArchiveConnectionCount> workers_;
 };

@@ -48,7 +48,8 @@ Status GuardedStore::check_prefix(const std::string& prefix) {
   if (is_used) {
     CIDREL_PROBE("history.archive_unmounted");
     return make_error(
-        "{}; mount log.archive_dir, or create that directory to give up the archived entries",
+        "{}; mount log.archive_dir, or create that directory and name it in log.abandoned_archive "
+        "to give up the archived entries",
         status.get_error().message);
   }
   if (2 * answer_count >= peers_.size()) return {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/peer_order.h"
 #include "history/archive_reader.h"
 #include "history/archiver.h"
 #include "history/background_job.h"
@@ -28,19 +29,12 @@ HistoryOptions fit_segments_to_retention(HistoryOptions options) {
   return options;
 }
 
-std::vector<ReplicaIndex> list_peers(const HistoryEnvironment& environment) {
-  std::vector<ReplicaIndex> peers;
-  for (uint32_t step = 1; step < environment.replica_count; ++step) {
-    peers.push_back((environment.replica_index + step) % environment.replica_count);
-  }
-  return peers;
-}
-
 std::shared_ptr<GuardedStore> create_guarded_store(const HistoryEnvironment& environment) {
   if (!environment.archive_store) return nullptr;
-  return std::make_shared<GuardedStore>(environment.archive_store, environment.file_system,
-                                        join_path(environment.directory, kArchiveMarkerName),
-                                        environment.peers, list_peers(environment));
+  return std::make_shared<GuardedStore>(
+      environment.archive_store, environment.file_system,
+      join_path(environment.directory, kArchiveMarkerName), environment.peers,
+      list_peers(environment.replica_index, environment.replica_count));
 }
 
 // With an outdated configuration, a replica would trim entries that its archive never gets.
@@ -82,11 +76,13 @@ class OpenHistory final : public History {
               Position checkpoint_position)
       : options_(fit_segments_to_retention(options)),
         catalog_(environment.file_system, environment.directory, environment.cluster_id,
-                 environment.stored_log),
+                 environment.stored_log, environment.untagged_segments),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
-        repair_(catalog_, get_source(), environment.peers, list_peers(environment), options_),
+        repair_(catalog_, get_source(), environment.peers,
+                list_peers(environment.replica_index, environment.replica_count), options_,
+                get_trim_check()),
         staging_(catalog_, repair_, environment.staging_directory, options_),
         writer_(recent_, catalog_, environment.stored_log, environment.runner_factory, options_,
                 kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
@@ -101,25 +97,42 @@ class OpenHistory final : public History {
     if (!archive_ && options_.retention_bytes > 0 && environment.replica_count > 1 &&
         options_.archive.abandoned_location.empty()) {
       find_peer_archive_ =
-          std::bind_front(find_peer_archive, std::ref(environment.peers), list_peers(environment));
+          std::bind_front(find_peer_archive, std::ref(environment.peers),
+                          list_peers(environment.replica_index, environment.replica_count));
       peer_archive_job_.emplace(environment.runner_factory, "archive-check",
                                 "history_archive_failed", options_.retry_interval,
                                 options_.retry_interval, TaskPriority::kBackground);
     }
     if (!archive_) return;
-    archive_reader_.emplace(*archive_, environment.get_log_identity, &environment.runner_factory);
+    const LogIdentitySource& get_log_identity = environment.get_log_identity;
+    archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_);
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
-                      environment.get_log_identity, options_, environment.replica_index,
+                      get_log_identity, options_, environment.replica_index,
                       environment.runner_factory);
   }
 
-  Status load_catalog(const HistoryEnvironment& environment) {
+  Status load_catalog(const HistoryEnvironment& environment, const LogBranches& branches,
+                      const InheritedRanges& inherited_ranges) {
+    catalog_.set_log_prefix({branches, get_last_position(), inherited_ranges});
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
     CIDREL_RETURN_IF_ERROR(check_archive_change(environment, options_.archive, catalog_));
     CIDREL_RETURN_IF_ERROR(staging_.load());
-    return catalog_.truncate(get_last_position(), archive_ ? archive_->get_location() : "",
-                             options_.block_bytes);
+    const std::string& abandoned = options_.archive.abandoned_location;
+    CIDREL_RETURN_IF_ERROR(catalog_.truncate(
+        get_last_position(), archive_ ? archive_->get_location() : "",
+        !abandoned.empty() && abandoned == catalog_.get_archive_location(), options_.block_bytes));
+    catalog_.set_log_prefix({branches, kMaxPosition, inherited_ranges});
+    return {};
   }
+
+  void append_branches(const LogBranches& branches) override { catalog_.append_branches(branches); }
+  LogBranches get_branches(PositionRange range) const override {
+    return catalog_.get_branches(range);
+  }
+  void add_inherited_range(const InheritedRange& range) override {
+    catalog_.add_inherited_range(range);
+  }
+  InheritedRanges get_inherited_ranges() const override { return catalog_.get_inherited_ranges(); }
 
   void append(Position position, const HistoryEntry& entry,
               const CommandLocation& location) override {
@@ -153,6 +166,7 @@ class OpenHistory final : public History {
            get_durable_position() >= std::min(download_.get_range().first - 1, position);
   }
 
+  bool has_staging_gap() const override { return download_.has_lost_entries(); }
   void cancel_staging() override { download_.cancel(); }
 
   void skip_to(Position position) override {
@@ -170,6 +184,7 @@ class OpenHistory final : public History {
     recent_.drop_oldest_chunks(recent_.get_chunks().size());
     writer_.begin_discard();
     catalog_.set_discarding(true);
+    catalog_.set_log_prefix({{}, kMaxPosition});
     discard_callbacks_.push_back(std::move(on_durable));
   }
 
@@ -198,8 +213,8 @@ class OpenHistory final : public History {
       archive_reader_->expire_outcomes(now);
     }
     if (is_due(retention_job_)) {
-      retention_job_.start_step([this](TaskRunner& /*runner*/) {
-        return run_retention_step(catalog_, options_, archive_ != nullptr);
+      retention_job_.start_step([this](TaskRunner& runner) {
+        return run_retention_step(catalog_, options_, get_trim_check(), runner);
       });
     }
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
@@ -216,7 +231,9 @@ class OpenHistory final : public History {
                                            PositionRange{request.from, last_position}.get_count());
     Result<HistoryPage> page =
         bounded.max_count == 0 ? HistoryPage{} : read_across_segments(bounded);
-    if (page) page->last_position = last_position;
+    if (!page) return page;
+    page->last_position = last_position;
+    page->branches = get_branches({request.from, request.from + page->entry_count - 1});
     return page;
   }
 
@@ -296,6 +313,13 @@ class OpenHistory final : public History {
     return page;
   }
 
+  TrimCheck get_trim_check() {
+    if (!archive_) return {};
+    return [this](Position position, TaskRunner& runner) {
+      return archiver_->check_archived(position, runner);
+    };
+  }
+
   HistorySource get_source() {
     return [this](const HistoryReadRequest& request) { return read(request); };
   }
@@ -342,10 +366,16 @@ class OpenHistory final : public History {
       if (archived->is_loading) archived->oldest_position = summary.first_position;
       if (!archived->is_trimmed) return archived;
       archived->oldest_position = std::min(archived->oldest_position, summary.first_position);
-      return is_trimmed ? archived : page;
+      if (!is_trimmed) return page;
+      const Position first_archived = summary.dropped_position + 1;
+      if (archived->oldest_position <= first_archived || options_.archive.has_expiry)
+        return archived;
+      return archive_->make_loss_error(std::max(request.from, first_archived));
     }
     if (!is_trimmed) return page;
-    return HistoryPage{.is_trimmed = true, .oldest_position = summary.first_position};
+    return HistoryPage{.is_trimmed = true,
+                       .oldest_position = summary.first_position,
+                       .dropped_position = summary.dropped_position};
   }
 
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
@@ -353,6 +383,11 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
+    // No peer has the oldest entries or knows them as trimmed, so every bounds file was lost.
+    if (!has_repaired && archiver_ && (repair_.get_lost_count() > 0 || !repair_.has_peers())) {
+      const Result<bool> is_recovered = archiver_->recover_first_position(durable_position);
+      if (is_recovered && *is_recovered) return true;
+    }
     if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
@@ -429,7 +464,9 @@ class OpenHistory final : public History {
 
 Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environment,
                                                const HistoryOptions& options,
-                                               Position checkpoint_position) {
+                                               Position checkpoint_position,
+                                               const LogBranches& branches,
+                                               const InheritedRanges& inherited_ranges) {
   HistoryEnvironment completed = environment;
   if (!completed.archive_store) {
     CIDREL_ASSIGN_OR_RETURN(
@@ -442,7 +479,7 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
   CIDREL_RETURN_IF_ERROR(claim_history_directory(environment.file_system, environment.directory,
                                                  environment.cluster_id));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);
-  CIDREL_RETURN_IF_ERROR(history->load_catalog(completed));
+  CIDREL_RETURN_IF_ERROR(history->load_catalog(completed, branches, inherited_ranges));
   return history;
 }
 

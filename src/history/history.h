@@ -30,6 +30,7 @@ struct HistoryEnvironment {
   LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
   // The log that `location` in append() refers to. Without one, every segment is a full one.
   StoredLog* stored_log = nullptr;
+  SegmentChecksums untagged_segments;
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,
@@ -38,12 +39,21 @@ struct HistoryEnvironment {
 class History {
  public:
   // Drops the entries after `checkpoint_position`, which the caller will append again. Whatever is
-  // missing up to that position is fetched from peers.
+  // missing up to that position, or contradicts the checkpoint's `branches`, is fetched from peers.
   static Result<std::unique_ptr<History>> open(const HistoryEnvironment& environment,
                                                const HistoryOptions& options,
-                                               Position checkpoint_position);
+                                               Position checkpoint_position,
+                                               const LogBranches& branches = {},
+                                               const InheritedRanges& inherited_ranges = {});
   virtual ~History() = default;
 
+  // A branch precedes the append() or skip_to() that reaches its first position.
+  virtual void append_branches(const LogBranches& branches) = 0;
+  // Thread-safe.
+  virtual LogBranches get_branches(PositionRange range) const = 0;
+  // Precedes the append() or skip_to() that reaches the first position of `range`.
+  virtual void add_inherited_range(const InheritedRange& range) = 0;
+  virtual InheritedRanges get_inherited_ranges() const = 0;  // Thread-safe.
   // Copies the committed write at `position`, which follows get_last_position(). It is readable at
   // once. It succeeds even when has_capacity() is false.
   virtual void append(Position position, const HistoryEntry& entry,
@@ -65,6 +75,8 @@ class History {
   // gives up this replica's copies in the write-ahead log. An Error ends the attempt, and keeps
   // what has been fetched.
   virtual Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) = 0;
+  // Whether the attempt has skipped entries that are damaged or missing on every peer.
+  virtual bool has_staging_gap() const = 0;
   virtual void cancel_staging() = 0;
   // After a state transfer: continues after `position`, which is at least get_last_position().
   virtual void skip_to(Position position) = 0;

@@ -9,23 +9,31 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kPositionsPerDirectory = 1'000'000'000;
+constexpr uint64_t kMaxPageBytes = 2560 << 10;  // One read of the log still covers it.
 constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
-constexpr Position kMaxPosition{INT64_MAX};
 
 std::string format_key(std::string_view directory, PositionRange range) {
   return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
                      format_segment_name(range));
 }
 
+// Each read of referenced commands also reads some 500 KiB around them. So pages are as large as
+// the size of an object, which follows the memory limit, allows.
+uint32_t choose_page_bytes(uint64_t object_bytes) {
+  return std::clamp<uint64_t>(object_bytes / 2, HistoryReadRequest().max_bytes, kMaxPageBytes);
+}
+
 // Compresses entries from the start of `range` into `content`, and returns their range.
 Result<PositionRange> encode_segment(const HistorySource& source, PositionRange range,
-                                     uint64_t block_bytes, uint64_t max_raw_bytes, Bytes& content) {
+                                     uint64_t block_bytes, uint64_t max_raw_bytes,
+                                     const std::string& directory, Bytes& content) {
   content.reserve(max_raw_bytes * 9 / 8);
-  SegmentWriter writer = SegmentWriter::create_in_memory(content, range.first);
+  SegmentWriter writer = SegmentWriter::create_in_memory(content, range.first, directory);
   while (range.get_count() > 0 && writer.get_raw_bytes() < max_raw_bytes) {
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, read_next_entries(source, range));
-    for (const CopiedBlock& block : split_into_blocks(page.entries, block_bytes)) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page,
+                            read_next_entries(source, range, choose_page_bytes(max_raw_bytes)));
+    for (const CopiedBlock& block : split_into_blocks(page, block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
     }
     range.first = range.first + page.entry_count;
@@ -84,7 +92,8 @@ Result<ArchiveForks> HistoryArchive::find_forks(const LogIdentity& log, TaskRunn
     // A lifecycle rule expires the fork's object before the log's segments.
     CIDREL_ASSIGN_OR_RETURN(const auto objects,
                             list_objects({{id, Position{1}}}, Position{1}, runner));
-    if (!objects.empty()) forks.push_back({id, objects.front().range.first});
+    if (!objects.empty())
+      forks.push_back({id, objects.front().range.first, /*parent_id=*/0, /*is_inferred=*/true});
     id = forks.empty() && replaced_id != log.replaced_ids.end() ? *replaced_id++ : 0;
   }
   std::ranges::reverse(forks);
@@ -178,6 +187,27 @@ Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveFor
   return objects;
 }
 
+Result<std::optional<Position>> HistoryArchive::find_missing_position(const ArchiveForks& forks,
+                                                                      PositionRange range,
+                                                                      TaskRunner* runner) const {
+  while (range.get_count() > 0) {
+    const Position first = range.first;
+    CIDREL_ASSIGN_OR_RETURN(const auto objects, list_objects(forks, first, runner));
+    for (const ArchiveObject& object : objects) {
+      if (object.range.contains(range.first)) range.first = object.range.last + 1;
+    }
+    if (range.first == first) return std::optional(first);
+  }
+  return std::optional<Position>();
+}
+
+Error HistoryArchive::make_loss_error(Position position) const {
+  return {fmt::format("position {} was archived, but is missing from the archive {}; mount or "
+                      "restore its objects, or see log.archive_expires and log.abandoned_archive",
+                      position, get_location()),
+          kUnavailableObjectError};
+}
+
 Status HistoryArchive::check_position(Position position) const {
   CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
   for (const uint64_t id : ids) {
@@ -214,13 +244,15 @@ Status HistoryArchive::upload_range(const ArchiveForks& forks, const HistorySour
     CIDREL_ASSIGN_OR_RETURN(
         const PositionRange object_range,
         encode_segment(source, {range.first, std::min(range.last, branch.range.last)}, block_bytes,
-                       max_raw_bytes, content));
+                       max_raw_bytes, branch.directory, content));
     const std::string key = format_key(branch.directory, object_range);
     CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
     uploaded_bytes_ += content.size();
+    const Hash128 hash = compute_hash128(content);
     Bytes().swap(content);
-    CIDREL_ASSIGN_OR_RETURN(const Position equal_position,
-                            compare_object({key, object_range, object_range}, source, runner));
+    CIDREL_ASSIGN_OR_RETURN(
+        const Position equal_position,
+        compare_object({key, object_range, object_range}, source, runner, hash));
     if (equal_position != object_range.last) {
       return make_error("the upload of position {} to {} cannot be read back intact",
                         equal_position + 1, get_location());
@@ -230,23 +262,39 @@ Status HistoryArchive::upload_range(const ArchiveForks& forks, const HistorySour
   return {};
 }
 
+Result<SegmentReader> HistoryArchive::open_object(std::shared_ptr<const File> file,
+                                                  const ArchiveObject& object) const {
+  const std::string name = join_path(store_->get_location(), object.key);
+  CIDREL_ASSIGN_OR_RETURN(SegmentReader reader,
+                          SegmentReader::open(std::move(file), name, object.stored_range));
+  const std::string& directory = reader.get_owner().empty() ? cluster_id_ : reader.get_owner();
+  if (format_key(directory, object.stored_range) == object.key) return reader;
+  return Error{fmt::format("{} belongs to another log: it was written for {:?}", name, directory),
+               EBADMSG};
+}
+
 Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
-                                                const HistorySource& source,
-                                                TaskRunner* runner) const {
+                                                const HistorySource& source, TaskRunner* runner,
+                                                std::optional<Hash128> uploaded_hash) const {
   CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store_->get_object(object.key, {}, runner));
-  const auto reader =
-      SegmentReader::open(std::make_shared<MemoryFile>(std::move(part.content)),
-                          join_path(store_->get_location(), object.key), object.stored_range);
+  // Another replica may have replaced the object, with the same entries in other blocks.
+  if (uploaded_hash && *uploaded_hash == compute_hash128(part.content)) return object.range.last;
+  const uint32_t page_bytes = choose_page_bytes(part.content.size());
+  const auto reader = open_object(std::make_shared<MemoryFile>(std::move(part.content)), object);
   if (const Status status = reader ? reader->verify() : reader.get_error(); !status) {
     const Error& error = status.get_error();
     return Error{error.message, error.error_number == EBADMSG ? kUnavailableObjectError : 0};
   }
   PositionRange range = object.range;
   while (range.get_count() > 0) {
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(source, range));
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(source, range, page_bytes));
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage remote,
                             reader->read({range.first, local.entry_count, kMaxHistoryPageBytes}));
     const uint32_t equal_count = count_equal_entries(local, remote);
+    const PositionRange equal_range{range.first, range.first + equal_count - 1};
+    // A batch that a proxy resends to the next log yields the same entries.
+    if (const auto conflict = local.branches.find_conflict(remote.branches, equal_range))
+      return *conflict - 1;
     range.first = range.first + equal_count;
     if (equal_count < local.entry_count) break;
   }

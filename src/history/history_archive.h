@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/hash.h"
 #include "history/object_store.h"
 #include "history/segment_file.h"
 
@@ -16,6 +17,7 @@ struct ArchiveFork {
   uint64_t log_id = 0;
   Position first_position;
   uint64_t parent_id = 0;
+  bool is_inferred = false;  // From the oldest object, because the fork's own is missing.
 };
 using ArchiveForks = std::vector<ArchiveFork>;
 
@@ -48,6 +50,12 @@ class HistoryArchive {
   // Returns the first objects that end at or after `position`, by their last position.
   Result<std::vector<ArchiveObject>> list_objects(const ArchiveForks& forks, Position position,
                                                   TaskRunner* runner) const;
+  // Returns the first position of `range` that is in no listed object.
+  Result<std::optional<Position>> find_missing_position(const ArchiveForks& forks,
+                                                        PositionRange range,
+                                                        TaskRunner* runner) const;
+  // For an archive that lacks `position`, although it was archived. It has kUnavailableObjectError.
+  Error make_loss_error(Position position) const;
   // Fails unless some log reaches `position`.
   Status check_position(Position position) const;
   // Returns 0 if the archive is empty.
@@ -57,10 +65,15 @@ class HistoryArchive {
   // uploads each, and reads it back.
   Status upload_range(const ArchiveForks& forks, const HistorySource& source, PositionRange range,
                       uint64_t block_bytes, uint64_t max_raw_bytes, TaskRunner* runner);
+  // Fails with EBADMSG if `file` was uploaded to another directory than that of `object`.
+  Result<SegmentReader> open_object(std::shared_ptr<const File> file,
+                                    const ArchiveObject& object) const;
   // Downloads `object`, and returns the position through which its `range` equals `source`. Fails
   // with kUnavailableObjectError if it is damaged too.
+  // It does not read `source` if the object has `uploaded_hash`.
   Result<Position> compare_object(const ArchiveObject& object, const HistorySource& source,
-                                  TaskRunner* runner) const;
+                                  TaskRunner* runner,
+                                  std::optional<Hash128> uploaded_hash = {}) const;
 
  private:
   // The directory that holds `range`.

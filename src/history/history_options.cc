@@ -36,9 +36,14 @@ void HistoryOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_string({"log.archive_s3_ca_file",
                         "PEM certificates that verify the S3 server, in place of the system's."},
                        archive.s3_ca_file);
-  visitor.visit_string({"log.abandoned_archive",
-                        "An archive that the replicas may stop using, as their error names it."},
-                       archive.abandoned_location);
+  visitor.visit_string(
+      {"log.abandoned_archive",
+       "An archive whose entries the replicas may give up, as their error names it."},
+      archive.abandoned_location);
+  visitor.visit_boolean({"log.archive_expires",
+                         "A lifecycle rule deletes the oldest archived objects. Their entries then "
+                         "count as trimmed, not as lost."},
+                        archive.has_expiry);
 }
 
 }  // namespace cidrel

@@ -15,6 +15,8 @@ struct ArchiveOptions {
   std::string s3_credentials_file;
   std::string s3_ca_file;
   std::string abandoned_location;
+  // Off, because expiry looks like a loss. Turn it on with a lifecycle rule (journal/archive.md).
+  bool has_expiry = false;
 
   bool is_enabled() const { return !directory.empty() || !s3_url.empty(); }
 };

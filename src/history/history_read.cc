@@ -40,9 +40,10 @@ RpcHandler create_history_read_handler(HistorySource source) {
   };
 }
 
-Result<HistoryPage> read_next_entries(const HistorySource& source, PositionRange range) {
+Result<HistoryPage> read_next_entries(const HistorySource& source, PositionRange range,
+                                      uint32_t max_bytes) {
   const auto max_count = static_cast<uint32_t>(std::min<uint64_t>(range.get_count(), UINT32_MAX));
-  CIDREL_ASSIGN_OR_RETURN(HistoryPage page, source({range.first, max_count}));
+  CIDREL_ASSIGN_OR_RETURN(HistoryPage page, source({range.first, max_count, max_bytes}));
   if (page.is_trimmed) {
     return make_error("position {} is trimmed: the oldest position is {}", range.first,
                       page.oldest_position);

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "base/peer_rpc.h"
+#include "history/log_branches.h"
 
 // The entries of the history, and the RPC that reads them.
 
@@ -15,16 +16,6 @@ namespace cidrel {
 inline constexpr std::string_view kHistoryReadMethod = "history.read";
 inline constexpr uint8_t kHistoryReadVersion = 2;
 inline constexpr uint32_t kMaxHistoryPageBytes = uint32_t{4} << 20;
-
-// Empty if `last` is before `first`.
-struct PositionRange {
-  Position first{1};
-  Position last;
-  CIDREL_FIELDS(first, last)
-  uint64_t get_count() const { return last < first ? 0 : last - first + 1; }
-  bool contains(Position position) const { return first <= position && position <= last; }
-  bool operator==(const PositionRange&) const = default;
-};
 
 // The log that a history belongs to.
 struct LogIdentity {
@@ -67,8 +58,11 @@ struct HistoryPage {
   // If trimmed: the oldest position that can still be read. If loading: the oldest on the disk.
   Position oldest_position;
   uint32_t entry_count = 0;
-  Bytes entries;  // Decode with ByteReader::read(HistoryEntry&), `entry_count` times.
-  CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries)
+  Bytes entries;              // Decode with ByteReader::read(HistoryEntry&), `entry_count` times.
+  LogBranches branches;       // Of the entries.
+  Position dropped_position;  // If trimmed: see HistoryBounds.
+  CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries,
+                branches, dropped_position)
 };
 
 // An Error means that this source is unreachable, lacks the range or has a damaged copy of it.
@@ -91,7 +85,8 @@ Result<HistoryPage> read_history_from_replica(PeerRpcClient& client, ReplicaInde
 RpcHandler create_history_read_handler(HistorySource source);
 
 // Reads the next entries of `range`, at least one. A trimmed or empty page is an Error.
-Result<HistoryPage> read_next_entries(const HistorySource& source, PositionRange range);
+Result<HistoryPage> read_next_entries(const HistorySource& source, PositionRange range,
+                                      uint32_t max_bytes = HistoryReadRequest().max_bytes);
 
 // Appends to `page` the entries that `request` asks for next, from the encoded `entries` that start
 // at `first_position`. Returns false if the page is full, or if `entries` does not continue it.

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/command_compression.h"
 
 namespace cidrel {
 namespace {
@@ -22,12 +23,13 @@ struct BlockRequest {
 
 HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
                              PeerRpcClient& client, std::vector<ReplicaIndex> peers,
-                             const HistoryOptions& options)
+                             const HistoryOptions& options, TrimCheck check_archived)
     : catalog_(catalog),
       own_source_(std::move(own_source)),
       client_(client),
       peers_(std::move(peers)),
-      options_(options) {}
+      options_(options),
+      check_archived_(std::move(check_archived)) {}
 
 Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner) {
   Result<bool> result = catalog_.check_next_trailers();
@@ -67,6 +69,7 @@ Position HistoryRepair::skip_lost_positions(PositionRange range) {
 
 Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runner) {
   std::optional<Position> oldest_position;
+  std::optional<Position> dropped_position;
   const HistorySource source = [&](HistoryReadRequest request) -> Result<HistoryPage> {
     if (missing.is_damaged) {
       auto page = own_source_(request);
@@ -75,8 +78,10 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runn
     // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
     request.is_archive_allowed = missing.is_damaged;
     auto page = read_from_peers(request);
+    if (page) page->branches.commit_epoch = catalog_.get_branches(missing.range).commit_epoch;
     if (page && page->is_trimmed && request.from == missing.range.first) {
       oldest_position = page->oldest_position;
+      if (check_archived_) dropped_position = page->dropped_position;
     }
     if (page && !runner.pause_for(Duration(page->entries.size() * 1'000'000'000 /
                                            options_.backfill_bytes_per_second))) {
@@ -106,8 +111,14 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runn
       missing.is_damaged) {
     return segment.get_error();
   }
+  // The peers have trimmed the segments before the missing range too, so they may be the last copy.
+  if (const auto oldest = catalog_.find_at_or_after(Position{1});
+      check_archived_ && oldest && oldest->range.last < missing.range.first) {
+    CIDREL_RETURN_IF_ERROR(check_archived_(missing.range.first - 1, runner));
+  }
   CIDREL_PROBE("history.backfill_trimmed");
-  return catalog_.trim_before(std::min(*oldest_position, missing.range.last + 1));
+  return catalog_.trim_before(std::min(*oldest_position, missing.range.last + 1),
+                              /*max_spare_bytes=*/0, dropped_position);
 }
 
 Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
@@ -128,6 +139,12 @@ Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
       byte_count += block.content.size();
       reply.push_back(std::move(block));
     }
+  }
+  // The receiver would compress them anyway, and this replica's link is the limit.
+  for (CopiedBlock& block : reply) {
+    if (block.raw_bytes) continue;
+    block.raw_bytes = static_cast<uint32_t>(block.content.size());
+    compress_commands(std::exchange(block.content, {}), block.content);
   }
   return encode_values(reply);
 }
@@ -155,6 +172,7 @@ std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange rang
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request) {
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
+  Position dropped_position;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
   const size_t first_index = preferred_index_;
@@ -172,6 +190,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       failure = std::move(page);
     } else if (page->is_trimmed) {
       oldest_positions.push_back(page->oldest_position);
+      dropped_position = std::max(dropped_position, page->dropped_position);
     } else {
       ++lagging_count;
     }
@@ -184,7 +203,9 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers_.size())) {
     return failure;
   }
-  return HistoryPage{.is_trimmed = true, .oldest_position = std::ranges::min(oldest_positions)};
+  return HistoryPage{.is_trimmed = true,
+                     .oldest_position = std::ranges::min(oldest_positions),
+                     .dropped_position = dropped_position};
 }
 
 }  // namespace cidrel

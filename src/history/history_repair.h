@@ -3,8 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "history/history_options.h"
-#include "history/segment_catalog.h"
+#include "history/history_retention.h"
 
 namespace cidrel {
 
@@ -16,7 +15,8 @@ class HistoryRepair {
  public:
   // `own_source` reads this replica's intact blocks, and the archive.
   HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
-                std::vector<ReplicaIndex> peers, const HistoryOptions& options);
+                std::vector<ReplicaIndex> peers, const HistoryOptions& options,
+                TrimCheck check_archived);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
   // made progress.
@@ -31,6 +31,7 @@ class HistoryRepair {
   Position skip_lost_positions(PositionRange range);
   // How many of the missing positions no replica has, as of the last step without progress.
   uint64_t get_lost_count() const { return lost_count_; }
+  bool has_peers() const { return !peers_.empty(); }
   // Returns blocks from the start of `range`, or none if the preferred peer sends no valid ones. It
   // is several times faster than reading entries, since nothing has to be compressed again.
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
@@ -47,6 +48,7 @@ class HistoryRepair {
   std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
   std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;
+  const TrimCheck check_archived_;  // Empty without an archive.
 };
 
 }  // namespace cidrel

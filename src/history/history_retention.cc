@@ -42,7 +42,7 @@ Status convert_segment(SegmentCatalog& catalog, PositionRange range,
 }  // namespace
 
 Result<bool> run_retention_step(SegmentCatalog& catalog, const HistoryOptions& options,
-                                bool has_archive) {
+                                const TrimCheck& check_archived, TaskRunner& runner) {
   const auto oldest = catalog.find_at_or_after(Position{1});
   if (!oldest) return false;
   const auto references = catalog.find_oldest_reference_segment();
@@ -62,16 +62,21 @@ Result<bool> run_retention_step(SegmentCatalog& catalog, const HistoryOptions& o
   backlog.set_amount(summary.file_bytes + summary.log_bytes - kept_bytes,
                      kMaxBacklogSegments * options.segment_bytes);
 
+  Status archive_status;
   if ((is_surplus || (is_conversion_blocked && is_far_above_limit)) &&
-      (!has_archive || summary.archived_position >= oldest->range.last)) {
-    CIDREL_RETURN_IF_ERROR(trim_segment(catalog, *oldest, options));
-    return true;
+      (!check_archived || summary.archived_position >= oldest->range.last)) {
+    if (check_archived) archive_status = check_archived(oldest->range.last, runner);
+    if (archive_status) {
+      CIDREL_RETURN_IF_ERROR(trim_segment(catalog, *oldest, options));
+      return true;
+    }
   }
   if (references && !is_conversion_blocked &&
       (!options.allows_references() || is_mostly_padding || (is_far_above_limit && !is_surplus))) {
     CIDREL_RETURN_IF_ERROR(convert_segment(catalog, references->range, options));
     return true;
   }
+  CIDREL_RETURN_IF_ERROR(archive_status);
   return false;
 }
 

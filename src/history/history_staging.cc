@@ -143,12 +143,13 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
       if (page.get_error().error_number != ENODATA) return page.get_error();
       // Waiting would keep this replica out of the cluster forever. The repair goes on looking.
       log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
-      return FetchedBlocks{repair_.skip_lost_positions(range)};
+      return FetchedBlocks{.next_position = repair_.skip_lost_positions(range), .is_lost = true};
     }
-    blocks = split_into_blocks(page->entries, options_.block_bytes);
+    blocks = split_into_blocks(*page, options_.block_bytes);
   }
   FetchedBlocks fetched{range.first};
-  for (const CopiedBlock& block : blocks) {
+  for (CopiedBlock& block : blocks) {
+    block.branches.commit_epoch = epoch_.value_or(0);
     if (!writer) {
       CIDREL_ASSIGN_OR_RETURN(
           writer, SegmentWriter::create(staged_.get_file_system(), staged_.get_directory(),

@@ -25,14 +25,31 @@ HistorySource bound_source(HistorySource source, Position last_position) {
   };
 }
 
+// The oldest fork records a position that was archived.
+Status check_oldest_objects(const HistoryArchive& archive, const LogIdentity& log) {
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(log, nullptr));
+  if (forks.empty()) return {};
+  const Position first = forks.front().is_inferred ? Position{1} : forks.front().first_position;
+  for (int retry_count = 0;; ++retry_count) {
+    CIDREL_ASSIGN_OR_RETURN(const auto missing,
+                            archive.find_missing_position(forks, {first, first}, nullptr));
+    if (!missing) return {};
+    if (retry_count == kGapRetryCount) return archive.make_loss_error(first);
+    std::this_thread::sleep_for(kGapRetryDelay);
+  }
+}
+
 }  // namespace
 
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
                                              const std::string& cluster_id,
-                                             const std::shared_ptr<StoredLog>& log) {
+                                             const std::shared_ptr<StoredLog>& log,
+                                             const LogPrefix& prefix,
+                                             const SegmentChecksums& untagged_segments) {
   CIDREL_RETURN_IF_ERROR(check_history_owner(file_system, directory, cluster_id));
-  const auto catalog =
-      std::make_shared<SegmentCatalog>(file_system, directory, cluster_id, log.get());
+  const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory, cluster_id,
+                                                        log.get(), untagged_segments);
+  catalog->set_log_prefix(prefix);
   CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true));
   const CatalogSummary summary = catalog->get_summary();
   return bound_source(
@@ -60,7 +77,11 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
   const auto archive = std::make_shared<HistoryArchive>(store, cluster_id);
   CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, archive->choose_log(id));
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
-  return bound_source(
+  if (last_position == Position())
+    return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
+  if (!options.has_expiry && options.abandoned_location != archive->get_location())
+    CIDREL_RETURN_IF_ERROR(check_oldest_objects(*archive, log));
+  HistorySource source = bound_source(
       [archive,
        reader = std::make_shared<ArchiveReader>(*archive, [log] { return std::optional(log); }),
        last_position](const HistoryReadRequest& request) {
@@ -74,6 +95,25 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
         }
       },
       last_position);
+  return restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location());
+}
+
+HistorySource restrict_to_one_log(HistorySource source, LogPrefix prefix, std::string name) {
+  return [source = std::move(source), prefix = std::move(prefix), name = std::move(name),
+          previous_range = PositionRange(), previous_branches = LogBranches()](
+             const HistoryReadRequest& request) mutable -> Result<HistoryPage> {
+    CIDREL_ASSIGN_OR_RETURN(HistoryPage page, source(request));
+    if (page.entry_count == 0) return page;
+    const PositionRange range{request.from - 1, request.from + page.entry_count - 1};
+    CIDREL_RETURN_IF_ERROR(prefix.check_range(page.branches, range, name));
+    CIDREL_RETURN_IF_ERROR(previous_branches.check_range(
+        page.branches,
+        {std::max(range.first, previous_range.first), std::min(range.last, previous_range.last)},
+        name));
+    previous_range = range;
+    previous_branches = page.branches;
+    return page;
+  };
 }
 
 HistorySource create_cluster_history_source(PeerRpcClient& client,
@@ -121,13 +161,16 @@ Result<PositionRange> verify_history(const HistorySource& source) {
 }
 
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
-                    const std::string& directory, const std::string& cluster_id) {
+                    const std::string& directory, const std::string& cluster_id,
+                    const LogBranches& branches, std::optional<Position> dropped_position) {
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
   CIDREL_RETURN_IF_ERROR(claim_history_directory(file_system, directory, cluster_id));
   SegmentCatalog catalog(file_system, directory, cluster_id);
+  catalog.append_branches(branches);
   CIDREL_RETURN_IF_ERROR(catalog.load(/*is_strict=*/true));
   if (const CatalogSummary summary = catalog.get_summary(); summary.segment_count == 0) {
-    CIDREL_RETURN_IF_ERROR(catalog.trim_before(range.first));
+    CIDREL_RETURN_IF_ERROR(
+        catalog.trim_before(range.first, /*max_spare_bytes=*/0, dropped_position));
   } else if (summary.last_position + 1 >= range.first && summary.last_position <= range.last) {
     range.first = summary.last_position + 1;
   } else {

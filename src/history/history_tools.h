@@ -13,10 +13,12 @@ namespace cidrel {
 class StoredLog;
 
 // Reads the history directory of a stopped replica or of a backup, without changing it. `log` is
-// the replica's.
+// the replica's. A file that contradicts `prefix` counts as damaged.
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
                                              const std::string& cluster_id,
-                                             const std::shared_ptr<StoredLog>& log = nullptr);
+                                             const std::shared_ptr<StoredLog>& log = nullptr,
+                                             const LogPrefix& prefix = {},
+                                             const SegmentChecksums& untagged_segments = {});
 // Reads the archive of the cluster `cluster_id`. One with several logs needs `log_id`, in
 // hexadecimal.
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
@@ -25,6 +27,9 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
 // Reads from a running cluster, trying `replicas` in order until one has the requested position.
 HistorySource create_cluster_history_source(PeerRpcClient& client,
                                             std::vector<ReplicaIndex> replicas);
+// Returns `source`, except that a page fails if it contradicts `prefix` or the page before it. So a
+// sequential reader gets the entries of one log. `name` describes `source`.
+HistorySource restrict_to_one_log(HistorySource source, LogPrefix prefix, std::string name);
 
 // Passes the entries of `range` to `visit`, in order. Fails if one is trimmed, missing or damaged.
 Status visit_history(const HistorySource& source, PositionRange range,
@@ -36,9 +41,12 @@ Result<PositionRange> get_history_range(const HistorySource& source);
 Result<PositionRange> verify_history(const HistorySource& source);
 
 // Durably copies `range` into the history directory `directory`, which is new, or ends in or just
-// before `range`. In a new directory, earlier positions count as trimmed.
+// before `range`. In a new directory, earlier positions count as trimmed: `branches` covers them,
+// and those after `dropped_position` are archived.
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,
-                    const std::string& directory, const std::string& cluster_id);
+                    const std::string& directory, const std::string& cluster_id,
+                    const LogBranches& branches = {},
+                    std::optional<Position> dropped_position = std::nullopt);
 
 // Adds `range` to the archive of the cluster `cluster_id`, and compares all of it with `source`,
 // also what an earlier call has uploaded. For `writer_name`, see create_directory_store().

@@ -140,6 +140,7 @@ Result<bool> HistoryWriter::write_chunks(const Chunks& chunks,
                               chunk->get_entry_count(), is_urgent));
   }
   if (chunks.back()->ends_segment) {
+    writer_->append_branches(catalog_.get_branches(writer_->get_range()));
     CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment, writer_->finish());
     if (segment.referenced_log) CIDREL_PROBE("history.references_written");
     second_last_file_bytes_ = std::exchange(last_file_bytes_, segment.file_bytes);

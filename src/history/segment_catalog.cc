@@ -10,7 +10,7 @@
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kBoundsFormat{"bounds", 1};
+constexpr BlockFormat kBoundsFormat{"bounds", 2, 1};
 constexpr std::string_view kBoundsName = "bounds";
 constexpr std::string_view kOrphanSuffix = ".orphan";
 
@@ -22,20 +22,110 @@ Result<HistoryBounds> read_bounds(FileSystem& file_system, const std::string& pa
   const Result<Bytes> metadata = read_metadata_file(file_system, path, kBoundsFormat);
   if (!metadata && metadata.get_error().error_number == ENOENT) return HistoryBounds{};
   CIDREL_RETURN_IF_ERROR(metadata);
-  const auto bounds = decode_value<HistoryBounds>(*metadata);
+  auto bounds = decode_value<HistoryBounds>(*metadata);
+  if (!bounds) {
+    bounds = decode_value<HistoryBounds>(*metadata + encode_values(Position(), LogBranches()));
+    if (bounds && bounds->archive_location.empty())
+      bounds->dropped_position = bounds->first_position - 1;
+  }
   if (!bounds || bounds->first_position.value == 0) return Error{path + " is malformed", EBADMSG};
   return *bounds;
 }
 
 }  // namespace
 
-Status SegmentCatalog::load(bool is_strict) {
-  const auto bounds = read_bounds(file_system_, join_path(directory_, kBoundsName));
-  if (bounds) {
-    bounds_ = *bounds;
-  } else if (is_strict || bounds.get_error().error_number != EBADMSG) {
-    return bounds.get_error();
+void SegmentCatalog::set_log_prefix(LogPrefix prefix) {
+  const std::scoped_lock lock(mutex_);
+  log_prefix_ = std::move(prefix);
+}
+
+void SegmentCatalog::append_branches(const LogBranches& branches) {
+  const std::scoped_lock lock(mutex_);
+  log_prefix_.branches.append_branches(branches);
+}
+
+LogBranches SegmentCatalog::get_branches(PositionRange range) const {
+  const std::scoped_lock lock(mutex_);
+  return log_prefix_.branches.select_range(range);
+}
+
+void SegmentCatalog::add_inherited_range(const InheritedRange& range) {
+  const std::scoped_lock lock(mutex_);
+  log_prefix_.branches.append_branches({.commit_epoch = range.commit_epoch});
+  InheritedRanges& ranges = log_prefix_.inherited_ranges;
+  if (!ranges.empty() && ranges.back().commit_epoch == range.commit_epoch &&
+      ranges.back().positions.last + 1 == range.positions.first) {
+    ranges.back().positions.last = range.positions.last;
   } else {
+    ranges.push_back(range);
+  }
+}
+
+InheritedRanges SegmentCatalog::get_inherited_ranges() const {
+  const std::scoped_lock lock(mutex_);
+  return log_prefix_.inherited_ranges;
+}
+
+Status SegmentCatalog::check_branches(const LogBranches& branches, PositionRange range,
+                                      std::string_view name) const {
+  const std::scoped_lock lock(mutex_);
+  return log_prefix_.check_range(branches, range, name);
+}
+
+Status SegmentCatalog::load_bounds() {
+  const std::string path = join_path(directory_, kBoundsName);
+  CIDREL_ASSIGN_OR_RETURN(HistoryBounds bounds, read_bounds(file_system_, path));
+  CIDREL_RETURN_IF_ERROR(
+      check_branches(std::exchange(bounds.branches, {}), {{1}, bounds.archived_position}, path));
+  bounds_ = std::move(bounds);
+  return {};
+}
+
+// A crash in truncate() leaves a segment together with its shortened copy. One in add_segment()
+// leaves a reference segment together with its full copy, whose name sorts later. Any other overlap
+// comes from a copied file, which must not displace this log's segment.
+Result<bool> SegmentCatalog::resolve_overlap(const SegmentInfo& segment, bool is_strict) {
+  const auto is_invalid = [&](const SegmentInfo& candidate) -> Result<bool> {
+    const Result<SegmentReader> reader = open_segment(candidate);
+    if (!reader && (is_strict || is_transient(reader.get_error()))) return reader.get_error();
+    return !reader;
+  };
+  // accept-loss keeps uncommitted entries in the replaced log's branch, so a segment of another
+  // log of the same epoch passes open_segment() if it ends among them. One that reaches the new
+  // log's branch is authentic.
+  const auto is_contradicted = [&](const SegmentInfo& previous) {
+    const LogBranches& branches = log_prefix_.branches;
+    const Position last = previous.range.last;
+    if (branches.find_branch(last).log_tag == branches.find_branch(segment.range.last).log_tag)
+      return false;
+    const auto read_entry = [&](const SegmentInfo& candidate) -> Result<HistoryPage> {
+      CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, open_segment(candidate));
+      return reader.read({last, 1});
+    };
+    if (!segment.range.contains(last)) return false;
+    const Result<HistoryPage> expected = read_entry(segment);
+    const Result<HistoryPage> actual = read_entry(previous);
+    return expected && actual && expected->entries != actual->entries;
+  };
+  while (!segments_.empty() && segment.range.first <= segments_.rbegin()->first) {
+    const SegmentInfo previous = segments_.rbegin()->second;
+    CIDREL_ASSIGN_OR_RETURN(const bool is_segment_invalid, is_invalid(segment));
+    if (is_segment_invalid) return false;
+    CIDREL_ASSIGN_OR_RETURN(const bool is_previous_invalid, is_invalid(previous));
+    if (!is_previous_invalid && !is_contradicted(previous)) return segment.range == previous.range;
+    if (is_strict) {
+      return Error{fmt::format("{} belongs to another log, which differs at position {}",
+                               get_path(previous), previous.range.last),
+                   EBADMSG};
+    }
+    erase_entry(previous.range.last);
+  }
+  return true;
+}
+
+Status SegmentCatalog::load(bool is_strict) {
+  if (const Status bounds = load_bounds(); !bounds) {
+    if (is_strict || bounds.get_error().error_number != EBADMSG) return bounds.get_error();
     // Trimmed positions now count as missing, until the peers report them as trimmed.
     log_event(LogLevel::kWarning, "history_damaged", "{}", bounds.get_error().message);
   }
@@ -43,12 +133,8 @@ Status SegmentCatalog::load(bool is_strict) {
   for (const std::string& name : names) {
     std::optional<SegmentInfo> segment = SegmentInfo::parse_name(name);
     if (!segment || segment->range.first < bounds_.first_position) continue;
-    // A crash in truncate() leaves a segment together with its shortened copy. One in add_segment()
-    // leaves a reference segment together with its full copy, whose name sorts later.
-    if (!segments_.empty() && segment->range.first <= segments_.rbegin()->first &&
-        segment->range != segments_.rbegin()->second.range) {
-      continue;
-    }
+    CIDREL_ASSIGN_OR_RETURN(const bool is_usable, resolve_overlap(*segment, is_strict));
+    if (!is_usable) continue;
     CIDREL_ASSIGN_OR_RETURN(
         const auto file,
         file_system_.open_file(get_path(*segment), OpenMode::kRead, Caching::kBuffered));
@@ -96,10 +182,12 @@ Result<bool> SegmentCatalog::check_next_trailers() {
 }
 
 Status SegmentCatalog::truncate(Position last_position, const std::string& archive_location,
-                                uint64_t block_bytes) {
+                                bool is_archive_abandoned, uint64_t block_bytes) {
   CIDREL_RETURN_IF_ERROR(remove_temporary_files(file_system_, directory_));
   const Bytes old_bounds = encode_values(bounds_);
   bounds_.first_position = std::min(bounds_.first_position, last_position + 1);
+  if (is_archive_abandoned || bounds_.dropped_position >= bounds_.first_position)
+    bounds_.dropped_position = bounds_.first_position - 1;
   if (std::exchange(bounds_.archive_location, archive_location) != archive_location) {
     bounds_.archived_position = {};
   }
@@ -238,7 +326,8 @@ CatalogSummary SegmentCatalog::get_summary() const {
           file_bytes_,
           referenced_bytes_,
           count_log_bytes_after({}),
-          intact_entry_count_};
+          intact_entry_count_,
+          bounds_.dropped_position};
 }
 
 std::optional<CatalogEntry> SegmentCatalog::find_at_or_after(Position position) const {
@@ -307,10 +396,29 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
                           file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
   CIDREL_ASSIGN_OR_RETURN(SegmentReader reader,
                           SegmentReader::open({holder, holder->file.get()}, path, segment, log_));
-  if (reader.get_owner().empty() || reader.get_owner() == cluster_id_) return reader;
-  return Error{
-      fmt::format("{} belongs to cluster {:?}, not to {:?}", path, reader.get_owner(), cluster_id_),
-      EBADMSG};
+  const std::string owner = reader.get_owner().substr(0, reader.get_owner().find('/'));
+  if (!owner.empty() && owner != cluster_id_) {
+    return Error{fmt::format("{} belongs to cluster {:?}, not to {:?}", path, owner, cluster_id_),
+                 EBADMSG};
+  }
+  CIDREL_RETURN_IF_ERROR(check_branches(reader.get_branches(), segment.range, path));
+  if (reader.get_version() == 1 && !segment.referenced_log && untagged_segments_ &&
+      !std::ranges::binary_search(*untagged_segments_, reader.get_checksum())) {
+    return Error{path +
+                     " may belong to another log: identity.segments does not list it among the "
+                     "files of release 0.1.0",
+                 EBADMSG};
+  }
+  for (const auto& [positions, commit_epoch] : get_inherited_ranges()) {
+    if (reader.get_branches().commit_epoch < commit_epoch &&
+        positions.contains(segment.range.last)) {
+      return Error{fmt::format("{} may belong to another log: it was written under a replaced "
+                               "log_id, which can differ from position {} on",
+                               path, positions.first),
+                   EBADMSG};
+    }
+  }
+  return reader;
 }
 
 Status SegmentCatalog::retire_file(const SegmentInfo& segment) {
@@ -376,13 +484,21 @@ bool SegmentCatalog::record_failure(const SegmentInfo& segment, const Error& err
   return true;
 }
 
-Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_bytes) {
+Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_bytes,
+                                   std::optional<Position> dropped_position) {
   spare_files_.set_capacity(max_spare_bytes);
-  std::vector<SegmentInfo> trimmed;
+  std::vector<CatalogEntry> trimmed;
+  HistoryBounds old_bounds;
   {
     const std::scoped_lock lock(mutex_);
+    old_bounds = bounds_;
     bounds_.first_position = std::max(bounds_.first_position, first_position);
     bounds_.archived_position = std::max(bounds_.archived_position, first_position - 1);
+    if (!dropped_position && bounds_.archive_location.empty())
+      dropped_position = first_position - 1;
+    bounds_.dropped_position =
+        std::max(bounds_.dropped_position,
+                 std::min(dropped_position.value_or(Position()), first_position - 1));
     while (!segments_.empty() && segments_.begin()->second.range.first < first_position) {
       trimmed.push_back(segments_.begin()->second);
       erase_entry(trimmed.back().range.last);
@@ -390,16 +506,25 @@ Status SegmentCatalog::trim_before(Position first_position, uint64_t max_spare_b
   }
   // On a full disk, the removals make room for the second attempt.
   Status stored = store_bounds();
-  if (!stored && !is_resource_exhaustion(stored.get_error())) return stored;
   {
     const std::scoped_lock lock(mutex_);
+    // The files remain, so they keep their log until a later attempt succeeds.
+    if (!stored && !is_resource_exhaustion(stored.get_error())) {
+      bounds_.first_position = old_bounds.first_position;
+      bounds_.dropped_position = old_bounds.dropped_position;
+      for (const CatalogEntry& entry : trimmed) insert_entry(entry);
+      return stored;
+    }
     update_retained_index();
   }
   for (const SegmentInfo& segment : trimmed) {
     CIDREL_RETURN_IF_ERROR(stored ? retire_file(segment)
                                   : remove_file_gradually(file_system_, get_path(segment)));
   }
-  return stored ? stored : store_bounds();
+  if (stored) return stored;
+  // The second attempt may fail too, and a power loss must not bring back a file without its log.
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return store_bounds();
 }
 
 Status SegmentCatalog::set_archived_position(Position position) {
@@ -410,13 +535,22 @@ Status SegmentCatalog::set_archived_position(Position position) {
   return store_bounds();
 }
 
+Status SegmentCatalog::reset_archived_position() {
+  {
+    const std::scoped_lock lock(mutex_);
+    bounds_.archived_position = bounds_.first_position - 1;
+  }
+  return store_bounds();
+}
+
 Status SegmentCatalog::store_bounds() {
   const std::scoped_lock file_lock(bounds_file_mutex_);
   std::unique_lock lock(mutex_);
-  const Bytes metadata = encode_values(bounds_);
+  HistoryBounds bounds = bounds_;
+  bounds.branches = log_prefix_.branches.select_range({{1}, bounds.archived_position});
   lock.unlock();
   return write_metadata_file(file_system_, join_path(directory_, kBoundsName), kBoundsFormat,
-                             metadata);
+                             encode_values(bounds));
 }
 
 void SegmentCatalog::insert_entry(const CatalogEntry& entry) {

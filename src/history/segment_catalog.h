@@ -21,7 +21,10 @@ struct HistoryBounds {
   Position
       archived_position;  // Every entry through this one is trimmed or verified in the archive.
   std::string archive_location;
-  CIDREL_FIELDS(first_position, archived_position, archive_location)
+  // Version 1 lacks the rest. Each trimmed entry after `dropped_position` was archived first.
+  Position dropped_position;
+  LogBranches branches;  // Through `archived_position`. Set only in the file.
+  CIDREL_FIELDS(first_position, archived_position, archive_location, dropped_position, branches)
 };
 
 struct CatalogSummary {
@@ -33,6 +36,7 @@ struct CatalogSummary {
   uint64_t referenced_bytes = 0;    // Of the entries of reference segments.
   uint64_t log_bytes = 0;           // Of the sealed log segments that those retain.
   uint64_t intact_entry_count = 0;  // In segments that are checked and not damaged.
+  Position dropped_position;
 
   uint64_t count_missing(Position through) const {
     const uint64_t expected_count = PositionRange{first_position, through}.get_count();
@@ -57,12 +61,23 @@ class SegmentCatalog {
 
   // The catalog makes `log`, unless it is null, retain what the reference segments need.
   SegmentCatalog(FileSystem& file_system, std::string directory, std::string cluster_id,
-                 StoredLog* log = nullptr)
+                 StoredLog* log = nullptr, SegmentChecksums untagged_segments = {})
       : file_system_(file_system),
         log_(log),
         directory_(std::move(directory)),
         cluster_id_(std::move(cluster_id)),
+        untagged_segments_(std::move(untagged_segments)),
         spare_files_(file_system, directory_) {}
+
+  // A segment or a bounds file that contradicts `prefix` counts as damaged.
+  void set_log_prefix(LogPrefix prefix);
+  void append_branches(const LogBranches& branches);
+  LogBranches get_branches(PositionRange range) const;
+  void add_inherited_range(const InheritedRange& range);
+  InheritedRanges get_inherited_ranges() const;
+  // See LogPrefix::check_range().
+  Status check_branches(const LogBranches& branches, PositionRange range,
+                        std::string_view name) const;
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
   // Without `is_strict`, it then calls check_next_trailers() once, unless there are reference
@@ -74,7 +89,7 @@ class SegmentCatalog {
   Result<bool> check_next_trailers();
   // Before other threads use the catalog: sets aside the entries after `last_position`.
   Status truncate(Position last_position, const std::string& archive_location,
-                  uint64_t block_bytes);
+                  bool is_archive_abandoned, uint64_t block_bytes);
   // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
   // Returns the `position` at which to call again, unless no orphan remains.
   Result<std::optional<Position>> remove_orphans(Position position);
@@ -111,15 +126,22 @@ class SegmentCatalog {
   Status verify_segment(PositionRange range);
 
   // Deletes the segments before `first_position`, which is not inside a segment. It keeps up to
-  // `max_spare_bytes` of deleted files as spare files.
-  Status trim_before(Position first_position, uint64_t max_spare_bytes = 0);
+  // `max_spare_bytes` of deleted files as spare files. `dropped_position` is that of the peer or
+  // the restore that has left out the earlier entries.
+  Status trim_before(Position first_position, uint64_t max_spare_bytes = 0,
+                     std::optional<Position> dropped_position = std::nullopt);
   // See SpareFilePool::take_path().
   std::string take_spare_path(uint64_t expected_bytes) {
     return spare_files_.take_path(expected_bytes);
   }
   Status set_archived_position(Position position);
+  // Makes every stored entry count as unarchived.
+  Status reset_archived_position();
 
  private:
+  Status load_bounds();
+  // Drops the foreign segments that overlap `segment`, and returns whether `segment` fits then.
+  Result<bool> resolve_overlap(const SegmentInfo& segment, bool is_strict);
   std::optional<CatalogEntry> find_last_unchecked();
   Status check_segment(const SegmentInfo& segment);
   Result<SegmentReader> open_segment(const SegmentInfo& segment);
@@ -140,10 +162,12 @@ class SegmentCatalog {
   StoredLog* const log_;
   const std::string directory_;
   const std::string cluster_id_;
+  const SegmentChecksums untagged_segments_;
   std::atomic<bool> is_discarding_ = false;
   std::mutex bounds_file_mutex_;
   mutable std::mutex mutex_;
   HistoryBounds bounds_;
+  LogPrefix log_prefix_;
   std::map<Position, CatalogEntry> segments_;   // By last position. The ranges are disjoint.
   Position last_unchecked_position_;            // No later segment is unchecked.
   std::map<Position, LogIndex> first_indexes_;  // Of the reference segments, by last position.

@@ -1,17 +1,15 @@
 #include "history/segment_file.h"
 
-#define ZSTD_STATIC_LINKING_ONLY  // For ZSTD_c_literalCompressionMode.
-#include <zstd.h>
-
 #include <algorithm>
 
 #include "history/history_owner.h"
 #include "history/log_references.h"
+#include "protocol/command_compression.h"
 
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kSegmentFormat{"history", 1};
+constexpr BlockFormat kSegmentFormat{"history", 2, 1};
 constexpr BlockFormat kReferenceFormat{"logrefs", 1};
 constexpr uint32_t kMaxRawBlockBytes = uint32_t{16} << 20;
 
@@ -20,17 +18,6 @@ struct SegmentIndex {
   std::vector<SegmentBlock> blocks;
   CIDREL_FIELDS(first_position, blocks)
 };
-
-// Level 1 with a hash table that stays in the first-level cache, and longer steps between match
-// attempts. An urgent block also skips the entropy coding of literals. See journal/history.md.
-void set_compression_parameters(ZSTD_CCtx* compressor, bool is_urgent) {
-  ZSTD_CCtx_setParameter(compressor, ZSTD_c_compressionLevel, 1);
-  ZSTD_CCtx_setParameter(compressor, ZSTD_c_hashLog, 10);
-  ZSTD_CCtx_setParameter(compressor, ZSTD_c_minMatch, 7);
-  ZSTD_CCtx_setParameter(compressor, ZSTD_c_targetLength, is_urgent ? 17 : 3);
-  ZSTD_CCtx_setParameter(compressor, ZSTD_c_literalCompressionMode,
-                         is_urgent ? ZSTD_ps_disable : ZSTD_ps_enable);
-}
 
 bool is_valid_index(const SegmentIndex& index, PositionRange range) {
   Position previous = range.first - 1;
@@ -43,13 +30,13 @@ bool is_valid_index(const SegmentIndex& index, PositionRange range) {
 
 }  // namespace
 
-std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_bytes) {
+std::vector<CopiedBlock> split_into_blocks(const HistoryPage& page, uint64_t block_bytes) {
   std::vector<CopiedBlock> blocks;
-  while (!entries.empty()) {
-    HistoryPage page;
-    extend_page({.max_bytes = static_cast<uint32_t>(block_bytes)}, {}, entries, page);
-    entries.remove_prefix(page.entries.size());
-    blocks.push_back({page.entry_count, std::nullopt, std::move(page.entries)});
+  for (ByteView entries = page.entries; !entries.empty();) {
+    HistoryPage part;
+    extend_page({.max_bytes = static_cast<uint32_t>(block_bytes)}, {}, entries, part);
+    entries.remove_prefix(part.entries.size());
+    blocks.push_back({part.entry_count, std::nullopt, std::move(part.entries), page.branches});
   }
   return blocks;
 }
@@ -57,8 +44,7 @@ std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_byte
 SegmentWriter::SegmentWriter(BlockFileWriter output, std::string directory, Position first_position)
     : output_(std::move(output)),
       directory_(std::move(directory)),
-      range_{first_position, first_position - 1},
-      compressor_(ZSTD_createCCtx(), ZSTD_freeCCtx) {}
+      range_{first_position, first_position - 1} {}
 
 Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::string& directory,
                                             Position first_position, const std::string& reused_path,
@@ -72,8 +58,12 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::
   return writer;
 }
 
-SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_position) {
-  return {BlockFileWriter::create_in_memory(content, kSegmentFormat), "", first_position};
+SegmentWriter SegmentWriter::create_in_memory(Bytes& content, Position first_position,
+                                              std::string owner) {
+  SegmentWriter writer(BlockFileWriter::create_in_memory(content, kSegmentFormat), "",
+                       first_position);
+  writer.owner_ = std::move(owner);
+  return writer;
 }
 
 Result<SegmentWriter> SegmentWriter::create_for_references(FileSystem& file_system,
@@ -91,16 +81,12 @@ Result<SegmentWriter> SegmentWriter::create_for_references(FileSystem& file_syst
 }
 
 Status SegmentWriter::append_block(ByteView entries, uint64_t entry_count, bool is_urgent) {
-  compressed_.resize(ZSTD_compressBound(entries.size()));
-  set_compression_parameters(compressor_.get(), is_urgent);
-  const size_t size = ZSTD_compress2(compressor_.get(), compressed_.data(), compressed_.size(),
-                                     entries.data(), entries.size());
-  if (ZSTD_isError(size) != 0) return make_error("cannot compress: {}", ZSTD_getErrorName(size));
-  return append_frame(ByteView(compressed_).substr(0, size), entry_count,
-                      static_cast<uint32_t>(entries.size()));
+  compress_commands(entries, compressed_, is_urgent);
+  return append_frame(compressed_, entry_count, static_cast<uint32_t>(entries.size()));
 }
 
 Status SegmentWriter::append_copied_block(const CopiedBlock& block) {
+  append_branches(block.branches);
   if (!block.raw_bytes) return append_block(block.content, block.entry_count);
   return append_frame(block.content, block.entry_count, *block.raw_bytes);
 }
@@ -116,9 +102,10 @@ Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_
 Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix) {
   SegmentInfo segment{range_, 0, referenced_log_};
   const std::string path = join_path(directory_, segment.format_name().append(suffix));
-  CIDREL_ASSIGN_OR_RETURN(
-      const BlockFileDigest digest,
-      output_.finish(encode_values(SegmentIndex{range_.first, blocks_}) + owner_, path));
+  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
+                          output_.finish(encode_values(SegmentIndex{range_.first, blocks_}, owner_,
+                                                       branches_.select_range(range_)),
+                                         path));
   segment.file_bytes = digest.size;
   return segment;
 }
@@ -146,7 +133,8 @@ Result<SegmentReader> SegmentReader::open(std::shared_ptr<const File> file, cons
   SegmentReader reader(std::move(input), name, range, std::move(index.blocks));
   reader.referenced_log_ = segment.referenced_log;
   reader.log_ = log;
-  reader.owner_ = fields.get_remainder();
+  if (!fields.get_remainder().empty() && !fields.read(reader.owner_, reader.branches_))
+    return Error{name + " has malformed metadata", EBADMSG};
   return reader;
 }
 
@@ -183,6 +171,7 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
     if (!entries && page.entry_count == 0) return entries.get_error();
     if (!entries || !extend_page(request, first, *entries, page)) break;
   }
+  page.branches = branches_.select_range({request.from, request.from + page.entry_count - 1});
   return page;
 }
 
@@ -194,7 +183,7 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
         read({range.first,
               static_cast<uint32_t>(std::min(range.last, range_.last) - range.first + 1),
               static_cast<uint32_t>(max_bytes)}));
-    return split_into_blocks(page.entries, referenced_log_->entry_bytes / blocks_.size());
+    return split_into_blocks(page, referenced_log_->entry_bytes / blocks_.size());
   }
   // Each read queues behind the flushes of a busy disk, so one for each block would be too slow.
   constexpr size_t kCopyReadBytes = 256 << 10;
@@ -214,10 +203,10 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
       if (!frame)
         return Error{fmt::format("{} has no block at offset {}", name_, block->location.offset),
                      EBADMSG};
-      copies.push_back({count, block->raw_bytes, Bytes(*frame)});
+      copies.push_back({count, block->raw_bytes, Bytes(*frame), branches_});
     } else {
       CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read({range.first, count}));
-      copies.push_back({page.entry_count, std::nullopt, std::move(page.entries)});
+      copies.push_back({page.entry_count, std::nullopt, std::move(page.entries), branches_});
       if (page.entry_count < count) break;
     }
     range.first = range.first + count;
@@ -228,20 +217,17 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
 
 Result<Bytes> SegmentReader::read_entries(const SegmentBlock& block, Position first_position,
                                           std::optional<ReferenceResolver>& resolver) const {
-  thread_local const std::shared_ptr<ZSTD_DCtx> decompressor(ZSTD_createDCtx(), ZSTD_freeDCtx);
   CIDREL_ASSIGN_OR_RETURN(const Bytes compressed, input_.read_block(block.location));
   Bytes entries(block.raw_bytes, '\0');
-  const size_t size = ZSTD_decompressDCtx(decompressor.get(), entries.data(), entries.size(),
-                                          compressed.data(), compressed.size());
-  if (resolver && size == block.raw_bytes) {
+  const bool is_decompressed = decompress_commands(compressed, entries);
+  if (resolver && is_decompressed) {
     Result<Bytes> resolved = resolver->resolve_block(entries);
     if (!resolved)
       return Error{fmt::format("{}: {}", name_, resolved.get_error().message),
                    resolved.get_error().error_number};
     entries = *std::move(resolved);
   }
-  if (size != block.raw_bytes ||
-      count_entries(entries) != block.last_position - first_position + 1) {
+  if (!is_decompressed || count_entries(entries) != block.last_position - first_position + 1) {
     return Error{fmt::format("{} has a malformed block at offset {}", name_, block.location.offset),
                  EBADMSG};
   }
@@ -257,7 +243,7 @@ Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange r
   CIDREL_ASSIGN_OR_RETURN(auto writer, SegmentWriter::create(file_system, directory, range.first,
                                                              {}, options.name_suffix));
   for (; page; page = read_next_entries(source, range)) {
-    for (const CopiedBlock& block : split_into_blocks(page->entries, options.block_bytes)) {
+    for (const CopiedBlock& block : split_into_blocks(*page, options.block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
       range.first = range.first + block.entry_count;
       if (range.get_count() == 0 ||

@@ -8,8 +8,6 @@
 #include "disk/block_file.h"
 #include "history/segment_name.h"
 
-struct ZSTD_CCtx_s;
-
 // A segment is a block file with a range of entries. Each block is a zstd frame of encoded entries,
 // and the metadata is the index of the blocks. The archive stores the same files. That is a full
 // segment. In a reference segment, each frame is a block of references instead; see
@@ -32,11 +30,12 @@ struct CopiedBlock {
   uint32_t entry_count = 0;
   std::optional<uint32_t> raw_bytes;  // Set if `content` is compressed.
   Bytes content;
-  CIDREL_FIELDS(entry_count, raw_bytes, content)
+  LogBranches branches;  // They cover the block.
+  CIDREL_FIELDS(entry_count, raw_bytes, content, branches)
 };
 
 // Returns uncompressed blocks of at most `block_bytes`, or of one entry.
-std::vector<CopiedBlock> split_into_blocks(ByteView entries, uint64_t block_bytes);
+std::vector<CopiedBlock> split_into_blocks(const HistoryPage& page, uint64_t block_bytes);
 
 class SegmentWriter {
  public:
@@ -44,7 +43,7 @@ class SegmentWriter {
   static Result<SegmentWriter> create(FileSystem& file_system, const std::string& directory,
                                       Position first_position, const std::string& reused_path = {},
                                       std::string_view name_suffix = {});
-  static SegmentWriter create_in_memory(Bytes& content, Position first_position);
+  static SegmentWriter create_in_memory(Bytes& content, Position first_position, std::string owner);
   // append_block() then takes blocks of references.
   static Result<SegmentWriter> create_for_references(FileSystem& file_system,
                                                      const std::string& directory,
@@ -58,6 +57,8 @@ class SegmentWriter {
   // `is_urgent` trades size for speed.
   Status append_block(ByteView entries, uint64_t entry_count, bool is_urgent = false);
   Status append_copied_block(const CopiedBlock& block);
+  // For the entries of append_block().
+  void append_branches(const LogBranches& branches) { branches_.append_branches(branches); }
   // Durably publishes the segment, which has at least one block, under its name plus `suffix`.
   Result<SegmentInfo> finish(std::string_view suffix = {});
 
@@ -69,11 +70,11 @@ class SegmentWriter {
   BlockFileWriter output_;
   std::string directory_;
   std::string owner_;
+  LogBranches branches_;
   PositionRange range_;
   std::optional<ReferencedLog> referenced_log_;
   uint64_t raw_bytes_ = 0;
   std::vector<SegmentBlock> blocks_;
-  std::shared_ptr<ZSTD_CCtx_s> compressor_;
   Bytes compressed_;
 };
 
@@ -91,8 +92,11 @@ class SegmentReader {
                                     const SegmentInfo& segment, const StoredLog* log);
 
   PositionRange get_range() const { return range_; }
-  // The cluster ID that follows the index, or an empty string. See history_owner.h.
+  // The cluster ID (see history_owner.h) or an archived object's directory. Empty in version 1.
   const std::string& get_owner() const { return owner_; }
+  uint32_t get_version() const { return input_.get_version(); }
+  uint64_t get_checksum() const { return input_.get_digest().checksum; }
+  const LogBranches& get_branches() const { return branches_; }
   const std::vector<SegmentBlock>& get_blocks() const { return blocks_; }
   // Returns entries from `request.from`, which is in the range, up to the end of the segment. A
   // damaged block ends the page; it is an Error if it holds the first entry.
@@ -114,6 +118,7 @@ class SegmentReader {
   BlockFileReader input_;
   std::string name_;
   std::string owner_;
+  LogBranches branches_;
   PositionRange range_;
   std::vector<SegmentBlock> blocks_;
   std::optional<ReferencedLog> referenced_log_;

@@ -28,6 +28,7 @@ class StagingDownload {
   // Of the current attempt. True once each position is staged, trimmed, lost or was durable.
   Result<bool> get_outcome() const;
   PositionRange get_range() const { return attempt_->range; }
+  bool has_lost_entries() const { return attempt_ && attempt_->has_lost_entries; }
   bool is_idle() const;
 
   // The entries through `durable_position` are no longer needed. Returns the time of the next call.
@@ -40,6 +41,7 @@ class StagingDownload {
     PositionRange range;
     uint64_t epoch = 0;
     bool is_planned = false;
+    bool has_lost_entries = false;
     std::deque<PositionRange> unassigned_ranges;
     Status status;
   };

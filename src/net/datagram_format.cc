@@ -27,7 +27,7 @@ std::array<uint8_t, 3> get_short_cluster_tag(const KeyRing& key_ring) {
 DerivedKey derive_session_key(const ClusterKey& cluster_key, const DatagramHeader& header) {
   return cluster_key.derive_key(
       header.get_key_scope(), "datagram",
-      encode_values(header.session, header.sender, header.get_key_epoch()));
+      encode_values(header.session, header.sender, header.get_rekey_count()));
 }
 
 DatagramCipher::DatagramCipher(const DerivedKey& key)

@@ -16,7 +16,7 @@ struct evp_cipher_ctx_st;
 
 namespace cidrel {
 
-inline constexpr uint8_t kDatagramVersion = 1;
+inline constexpr uint8_t kDatagramVersion = 2;
 
 // A replica's index, or for a proxy kProxyBit and a hash of its name.
 using NodeId = uint32_t;
@@ -43,7 +43,7 @@ struct DatagramHeader {
   uint64_t sequence = 0;  // Counts the session's datagrams, and is the nonce.
 
   // A session changes its key every 2^32 datagrams, to stay far inside the usage limits of GCM.
-  uint32_t get_key_epoch() const { return static_cast<uint32_t>(sequence >> 32); }
+  uint32_t get_rekey_count() const { return static_cast<uint32_t>(sequence >> 32); }
   // A replica accepts a datagram in another replica's name only under the cluster secret.
   KeyScope get_key_scope() const {
     return (sender | destination) >= kProxyBit ? KeyScope::kProxy : KeyScope::kCluster;
@@ -56,7 +56,7 @@ inline constexpr size_t kDatagramOverheadBytes = sizeof(DatagramHeader) + kDatag
 
 std::array<uint8_t, 3> get_short_cluster_tag(const KeyRing& key_ring);
 
-// Returns the key of the session, key scope and key epoch that `header` names.
+// Returns the key of the session, key scope and rekey count that `header` names.
 DerivedKey derive_session_key(const ClusterKey& cluster_key, const DatagramHeader& header);
 
 // Encrypts and decrypts datagrams under one session key. Not thread-safe.

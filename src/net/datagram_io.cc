@@ -17,11 +17,12 @@ constexpr size_t kSocketCount = 6;
 constexpr size_t kOtherCoreCount = 4;
 
 constexpr Duration kSampleDuration = 10ms;
+constexpr int kAverageSampleCount = 8;
 // The datagram work, in cores, that the loop does besides its own, and that one thread does.
 constexpr double kMaxInlineLoad = 0.45;
 constexpr double kMaxThreadLoad = 0.75;
-// A thread is released once the others would have had this utilization for kShrinkDelay.
-constexpr double kShrinkUtilization = 0.7;
+// A thread is released once the others would have sufficed for this long. Fewer threads join more
+// messages in a datagram, so the load then falls, and the thread is not needed again at once.
 constexpr Duration kShrinkDelay = 500ms;
 // Longer than the largest send, and much shorter than a failure detector's timeout.
 constexpr Duration kStallTimeout = 2ms;
@@ -167,6 +168,8 @@ MonotonicTime DatagramIo::supervise_threads(MonotonicTime now) {
         running_threads.push_back(thread.get());
       } else {
         takeover_count_ += std::ranges::count(active_threads_, thread.get());
+        thread->flush_messages();
+        thread->send_messages();
       }
     }
     if (running_threads != active_threads_) {
@@ -191,13 +194,12 @@ void DatagramIo::update_thread_count(MonotonicTime now) {
   const Duration work_time = sum_work_time();
   const double load = convert_to_seconds(work_time - std::exchange(sampled_work_time_, work_time)) /
                       convert_to_seconds(now - std::exchange(sample_time_, now));
-  // One sample can be a stall or the burst after one.
-  const double sustained_load = std::min(load, std::exchange(previous_load_, load));
-  if (thread_count_ < threads_.size() && sustained_load > get_load_limit(thread_count_))
+  // A few samples can be a stall or the burst after one.
+  average_load_ += (load - average_load_) / kAverageSampleCount;
+  if (thread_count_ < threads_.size() && average_load_ > get_load_limit(thread_count_))
     ++thread_count_;
   if (!is_offload_allowed_) thread_count_ = 0;
-  if (thread_count_ == 0 ||
-      sustained_load > kShrinkUtilization * get_load_limit(thread_count_ - 1)) {
+  if (thread_count_ == 0 || average_load_ > get_load_limit(thread_count_ - 1)) {
     shrink_time_ = now + kShrinkDelay;
   } else if (now >= shrink_time_) {
     --thread_count_;

@@ -76,7 +76,7 @@ class DatagramIo {
   Duration inline_work_time_{};
   Duration sampled_work_time_{};
   MonotonicTime sample_time_;
-  double previous_load_ = 0;
+  double average_load_ = 0;
   MonotonicTime shrink_time_;
 };
 

@@ -42,6 +42,8 @@ ReceivedDatagram DatagramReceiver::open_datagram(std::span<char> datagram) {
 std::optional<Rejection> DatagramReceiver::check_header(const KeyRing& key_ring,
                                                         const DatagramHeader& header,
                                                         size_t datagram_size) const {
+  if (header.version == 1 && key_ring.find_key(header.key_id) != nullptr)
+    return Rejection::kOldRelease;
   if (header.version != kDatagramVersion) return Rejection::kUnknownVersion;
   if (datagram_size < kDatagramOverheadBytes) return Rejection::kTruncated;
   if (header.cluster_tag != get_short_cluster_tag(key_ring)) return Rejection::kWrongCluster;
@@ -62,7 +64,7 @@ bool DatagramReceiver::decrypt_datagram(const KeyRing& key_ring, const DatagramH
   if (const auto entry = ciphers_.find(header.session); entry != ciphers_.end()) [[likely]] {
     const DatagramHeader& cached = entry->second.header;
     if (cached.sender == header.sender && cached.key_id == header.key_id &&
-        cached.get_key_epoch() == header.get_key_epoch()) [[likely]] {
+        cached.get_rekey_count() == header.get_rekey_count()) [[likely]] {
       return entry->second.cipher.decrypt_datagram(header, datagram);
     }
   }

@@ -24,6 +24,7 @@ enum class Rejection : uint8_t {
   kWrongDestination,
   kNotAuthentic,
   kReplayed,
+  kOldRelease,
   kMalformed,
 };
 

@@ -123,9 +123,9 @@ void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteV
 
 // The sequence continues across keys, so a return to an earlier key repeats no nonce.
 DatagramCipher& DatagramSender::prepare_cipher() {
-  // One send has one key, so the last sequences of a key epoch are skipped.
+  // One send has one key, so the last sequences before a rekey are skipped.
   if (static_cast<uint32_t>(header_.sequence) >= UINT32_MAX - UdpSocket::kMaxSegmentCount) {
-    header_.sequence = (uint64_t{header_.get_key_epoch()} + 1) << 32;
+    header_.sequence = (uint64_t{header_.get_rekey_count()} + 1) << 32;
     ciphers_ = {};
   }
   const KeyRing& key_ring = key_ring_.get_key_ring();

@@ -115,9 +115,9 @@ bool IoThread::publish_received_records() {
 
 // All waiting messages for a peer share datagrams, so a backlog makes each of them cheaper.
 void IoThread::send_messages() {
+  const std::unique_lock lock(send_mutex_, std::try_to_lock);
+  if (!lock) return;
   ByteView records(send_buffer_.get(), send_ring_.pop(send_buffer_.get(), kRingBytes));
-  if (records.empty()) return;
-  const MonotonicTime start_time = read_monotonic_time();
   uint64_t message_count = 0;
   for (QueuedMessage header; !records.empty(); ++message_count) {
     const ByteView message = take_sized_record(records, header);
@@ -125,11 +125,14 @@ void IoThread::send_messages() {
   }
   sender_.flush_messages();
   sent_count_.add(message_count);
-  record_work(start_time);
 }
 
 MonotonicTime IoThread::finish_iteration() {
-  send_messages();
+  if (send_ring_.read_available() > 0) {
+    const MonotonicTime start_time = read_monotonic_time();
+    send_messages();
+    record_work(start_time);
+  }
   iteration_count_.add(1);
   if (publish_received_records()) return read_monotonic_time() + kMaxSleep;
   std::this_thread::sleep_for(kFullRingDelay);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
+#include <mutex>
 #include <thread>
 
 #include "net/datagram_receiver.h"
@@ -40,6 +41,8 @@ class IoThread {
   uint64_t get_sent_count() const { return fetched_sent_count_; }
   // Hands the queued messages to the thread.
   void flush_messages();
+  // Sends the flushed messages on the calling thread, unless the other thread is sending.
+  void send_messages();
   // Returns ReceivedDatagram records. The caller removes those that it has handled from the view.
   ByteView& fetch_received_records();
 
@@ -59,7 +62,6 @@ class IoThread {
   void receive_datagrams(const UdpSocket& socket);
   // Returns false if the ring has no room for them yet.
   bool publish_received_records();
-  void send_messages();
   MonotonicTime finish_iteration();
   void record_work(MonotonicTime start_time);
 
@@ -81,8 +83,10 @@ class IoThread {
 
   // The thread's.
   alignas(kCacheLineBytes) DatagramReceiver receiver_;
-  DatagramSender sender_;
   Bytes unpublished_records_;
+  // Nobody waits for it. It guards the next two, `sent_count_` and the reading of `send_ring_`.
+  std::mutex send_mutex_;
+  DatagramSender sender_;
   std::unique_ptr<char[]> send_buffer_;
   SharedCounter iteration_count_;
   SharedCounter work_nanoseconds_;

@@ -9,6 +9,7 @@
 #include "base/peer_rpc.h"
 #include "clock/software_clock.h"
 #include "net/host_resolver.h"
+#include "net/old_release.h"
 #include "net/rpc_channel.h"
 
 // clang-format off
@@ -103,7 +104,7 @@ class Connection {
       response_time_ = read_monotonic_time();
       // Release 0.1.0 takes the whole label for a method, and quotes it.
       if (!response && label != method && response.get_error().message.find(label) != Bytes::npos) {
-        response = make_error("{} runs release 0.1.0, with message version 4", address);
+        response = Error{describe_old_release(address)};
       }
       co_return response;
     } catch (const boost::system::system_error& error) {
@@ -114,6 +115,13 @@ class Connection {
   Error convert_error(const boost::system::error_code& code, const std::string& address,
                       std::string_view method) const {
     if (!is_established_ && code.category() == asio::error::get_ssl_category()) {
+      // The server knows the key's ID, but not its proxy secret. OpenSSL versions differ in the
+      // alert.
+      if (const int reason = ERR_GET_REASON(code.value());
+          reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
+          reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
+        return {describe_old_release(address), EACCES};
+      }
       return {fmt::format("authentication with {} failed ({}): its cluster_id, cluster key or "
                           "version differs",
                           address, code.message()),

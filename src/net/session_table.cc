@@ -3,26 +3,30 @@
 #include <algorithm>
 
 #include "base/logging.h"
+#include "net/old_release.h"
 
 namespace cidrel {
 namespace {
 
+constexpr size_t kMaxOldSenderCount = 256;
+constexpr Duration kOldSenderTimeout = 3s;
+
 struct RejectionText {
   std::string_view labels;
-  std::string_view cause;  // Empty for what also happens in normal operation.
+  std::string_view cause;  // Empty for what also happens in normal operation, or has its own event.
 };
 
 // Indexed by Rejection. A restarted proxy receives datagrams for its previous session, and a
 // network may duplicate datagrams.
-constexpr std::array<RejectionText, 8> kRejectionTexts{{
+constexpr std::array<RejectionText, 9> kRejectionTexts{{
     {R"(reason="truncated")", "it is shorter than a header"},
     {R"(reason="unknown_version")", "this build cannot read its format version"},
     {R"(reason="wrong_cluster")", "its sender has a different cluster_id"},
     {R"(reason="unknown_key")", "its key is not in this node's key ring"},
     {R"(reason="wrong_destination")", ""},
-    {R"(reason="not_authentic")",
-     "its authentication tag is wrong, or its sender runs release 0.1.0"},
+    {R"(reason="not_authentic")", "its authentication tag is wrong"},
     {R"(reason="replayed")", ""},
+    {R"(reason="old_release")", ""},
     {R"(reason="malformed")", "its sender index or its frames are invalid"},
 }};
 
@@ -76,6 +80,7 @@ void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& sour
                                     Rejection rejection, const DatagramHeader& header) {
   const auto index = static_cast<size_t>(rejection);
   ++rejection_counts_[index];
+  if (rejection == Rejection::kOldRelease) record_old_sender(now, source, header.sender);
   const std::string_view cause =
       rejection == Rejection::kWrongDestination && identity_.node_id < kProxyBit
           ? "its sender's configuration has another replica at this address"
@@ -84,6 +89,30 @@ void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& sour
   log_event(LogLevel::kWarning, "datagram_rejected",
             "rejected a datagram from {} (format version {}, key {:08x}): {}; {} so far",
             source.to_string(), header.version, header.key_id, cause, rejection_counts_[index]);
+}
+
+void SessionTable::record_old_sender(MonotonicTime now, const SocketAddress& source,
+                                     NodeId sender) {
+  std::erase_if(old_senders_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  if (old_senders_.size() == kMaxOldSenderCount && !old_senders_.contains(sender)) return;
+  OldSender& entry = old_senders_[sender];
+  entry.expiry_time = now + kOldSenderTimeout;
+  if (!entry.description.empty()) return;
+  entry.description = describe_old_release(
+      fmt::format("{} at {}", sender < kProxyBit ? fmt::format("replica {}", sender) : "the proxy",
+                  source.to_string()));
+  log_event(LogLevel::kError, "settings_mismatch", "{}; its messages are refused",
+            entry.description);
+}
+
+std::vector<std::string> SessionTable::list_old_senders(MonotonicTime now,
+                                                        bool includes_proxies) const {
+  std::vector<std::string> descriptions;
+  for (const auto& [sender, entry] : old_senders_) {
+    if (now < entry.expiry_time && (includes_proxies || sender < kProxyBit))
+      descriptions.push_back(entry.description);
+  }
+  return descriptions;
 }
 
 void SessionTable::report_metrics(MetricSink& sink) const {

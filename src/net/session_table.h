@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <memory>
 
 #include "base/metrics.h"
@@ -39,16 +40,25 @@ class SessionTable {
 
   void record_rejection(MonotonicTime now, const SocketAddress& source, Rejection rejection,
                         const DatagramHeader& header = {});
+  // Describes the recent senders of release 0.1.0: replicas, then proxies if `includes_proxies`.
+  std::vector<std::string> list_old_senders(MonotonicTime now, bool includes_proxies) const;
   void report_metrics(MetricSink& sink) const;
 
  private:
   static constexpr size_t kRejectionCount = static_cast<size_t>(Rejection::kMalformed) + 1;
 
+  struct OldSender {
+    std::string description;
+    MonotonicTime expiry_time;
+  };
+
   Session* add_session(const DatagramHeader& header);
+  void record_old_sender(MonotonicTime now, const SocketAddress& source, NodeId sender);
 
   LocalIdentity identity_;
   boost::unordered_flat_map<SessionId, std::unique_ptr<Session>, SessionIdHash> sessions_;
   boost::unordered_flat_map<uint32_t, const Session*> proxies_;  // By PeerId.
+  std::map<NodeId, OldSender> old_senders_;  // Unauthenticated, so only for reports.
   PeerId next_proxy_id_{kMaxReplicas};
   std::array<uint64_t, kRejectionCount> rejection_counts_{};
   std::array<LogLimiter, kRejectionCount> log_limiters_{};

@@ -54,6 +54,7 @@ class UdpTransport final : public MessageSender {
   KeyRing get_key_ring() { return io_.get_key_ring().copy_key_ring(); }
   void set_key_ring(const KeyRing& key_ring) { io_.get_key_ring().set_key_ring(key_ring); }
 
+  const SessionTable& get_sessions() const { return sessions_; }
   void report_metrics(MetricSink& sink) const;
 
  private:

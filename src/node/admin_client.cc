@@ -37,7 +37,7 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config, K
 Result<nlohmann::json> AdminClient::call(const NodeConfig& node, std::string_view method,
                                          const nlohmann::json& request, Duration timeout) {
   RpcClient& replica_client = requires_agreement(method) ? rpc_client_ : diagnostic_client_;
-  RpcClient& client = node.data_directory.empty() ? proxy_client_ : replica_client;
+  RpcClient& client = node.is_replica() ? replica_client : proxy_client_;
   CIDREL_ASSIGN_OR_RETURN(const Bytes response,
                           client.call(node.address, method, format_json(request), timeout));
   return parse_json(response);

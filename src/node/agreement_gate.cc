@@ -78,10 +78,6 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
       return std::nullopt;
     }
     CIDREL_PROBE("agreement.message_refused");
-    // Release 0.1.0 sends no announcement.
-    if (const auto version = static_cast<uint8_t>(bytes.front()); version <= 4) {
-      compare_settings(now, source, peer, {{"message_version", fmt::to_string(version)}});
-    }
   }
   if ((!is_agreed || (is_proxy(source) && peer.name.empty())) && now >= peer.next_announcement_time)
       [[unlikely]] {

@@ -31,12 +31,10 @@ std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig&
     return std::nullopt;
   const auto own_entry = std::ranges::find(config.proxies, node.name, &NodeConfig::name);
   const size_t local_index = count_local_nodes({config.proxies.begin(), own_entry}, node);
-  // The shared cores run each follower's execution, and about half a core of each replica's
-  // background work.
-  return CorePool{
-      .member_index = local_index,
-      .member_count = proxy_count,
-      .background_core_count = std::max<size_t>(replica_count, 1) - 1 + replica_count / 2};
+  // A replica's background work and a follower's execution take most of a core.
+  return CorePool{.member_index = local_index,
+                  .member_count = proxy_count,
+                  .background_core_count = replica_count};
 }
 
 }  // namespace cidrel

@@ -41,7 +41,7 @@ PlainTextResponse handle_request(NodeRuntime& runtime, const NodeConfig& node,
     return describe_stall(result.get_error());
   }
   text.add_gauge({"ready", "1 while the node serves.",
-                  node.data_directory.empty() ? R"(kind="proxy")" : R"(kind="replica")"},
+                  node.is_replica() ? R"(kind="replica")" : R"(kind="proxy")"},
                  is_ready ? 1 : 0);
   report_process_metrics(text);
   return {200, text.format_text()};

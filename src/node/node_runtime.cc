@@ -78,7 +78,7 @@ class NodeRuntime::Implementation {
                  Descriptor signal_descriptor)
       : config_(std::move(config)),
         node_(std::move(node)),
-        kind_(config_.find_replica_index(node_.name) ? NodeKind::kReplica : NodeKind::kProxy),
+        kind_(node_.is_replica() ? NodeKind::kReplica : NodeKind::kProxy),
         settings_(std::move(settings)),
         signal_descriptor_(std::move(signal_descriptor)),
         log_writer_(STDERR_FILENO, node_.name) {
@@ -112,8 +112,7 @@ class NodeRuntime::Implementation {
     rpc_server_->set_caller_check(std::bind_front(&Implementation::check_caller, this));
     rpc_server_->refuse_calls(fmt::format(
         "{} is starting as process {}{}", node_.name, getpid(),
-        node_.data_directory.empty() ? ""
-                                     : ": it is loading its checkpoint and replaying its log"));
+        node_.is_replica() ? ": it is loading its checkpoint and replaying its log" : ""));
     runner_factory_.emplace(*loop_);
     fault_injector_.emplace(config_, node_.name, *loop_, clock_, *transport_);
     replica_directory_.emplace(config_.replicas, key_ring, *loop_, *transport_, *fault_injector_,
@@ -231,9 +230,11 @@ class NodeRuntime::Implementation {
   }
 
   json extend_status(const StatusSource& source, json status) const {
-    if (const auto reason = source.describe_unreadiness(); reason && status["ready"] == true) {
+    if (const auto reason = source.describe_unreadiness()) {
+      // An earlier reason, such as a lag, may be a mere effect of this one.
+      const std::string earlier_reason = status["reason"];
       status["ready"] = false;
-      status["reason"] = *reason;
+      status["reason"] = earlier_reason.empty() ? *reason : earlier_reason + "; " + *reason;
     }
     source.add_status_fields(status);
     if (&source == service_) {
@@ -243,19 +244,26 @@ class NodeRuntime::Implementation {
     return status;
   }
 
+  std::vector<std::string> list_mismatches(MonotonicTime now, bool includes_proxies) const {
+    std::vector<std::string> mismatches = gate_->list_mismatches(now, includes_proxies);
+    std::ranges::move(transport_->get_sessions().list_old_senders(now, includes_proxies),
+                      std::back_inserter(mismatches));
+    return mismatches;
+  }
+
   void add_agreement_fields(json& status) const {
     const MonotonicTime now = read_monotonic_time();
     status["instance_id"] = instance_id_;
     for (const ClusterSetting& setting : settings_)
       status["settings"][setting.name] = setting.value;
-    status["mismatches"] = gate_->list_mismatches(now, true);
+    status["mismatches"] = list_mismatches(now, true);
     if (proxy_registry_) {
       for (const auto& [address, name, zone] : proxy_registry_->list_proxies(now)) {
         status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
       }
     }
     // To the service, replicas that disagree are merely silent.
-    const std::vector<std::string> mismatches = gate_->list_mismatches(now, false);
+    const std::vector<std::string> mismatches = list_mismatches(now, false);
     if (status["ready"] == false && !mismatches.empty()) {
       status["reason"] = fmt::format("settings mismatch with {} of {} replicas: {}; {}",
                                      mismatches.size(), config_.replicas.size(), mismatches.front(),
@@ -291,7 +299,7 @@ class NodeRuntime::Implementation {
       rpc_server_->report_metrics(snapshot);
       snapshot.add_gauge(
           {"mismatched_peers", "Nodes whose messages are refused for their settings."},
-          static_cast<double>(gate_->list_mismatches(read_monotonic_time(), true).size()));
+          static_cast<double>(list_mismatches(read_monotonic_time(), true).size()));
     }
     return snapshot;
   }

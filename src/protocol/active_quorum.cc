@@ -10,8 +10,10 @@ namespace {
 
 constexpr Duration kUpdateInterval = 100us;
 constexpr Duration kResponderTimeout = 100ms;
-constexpr int kLatencyAverageSampleCount = 8;
-// After a stall of any length, the average is back to normal within about 40 syncs.
+// Flush times vary severalfold. If that replaced members, every follower would stay active.
+constexpr int kLatencyAverageSampleCount = 64;
+constexpr int kStallLatencyFactor = 4;
+// A stall of any length raises the average by at most 160 us.
 constexpr Duration kMaxLatencyExcess = 10ms;
 constexpr Duration kUnknownRoundTrip = 10s;
 // A passive follower that acknowledges this much later than its supplier may not hear it.
@@ -31,16 +33,18 @@ void ActiveQuorum::note_sync(ReplicaIndex replica, LogIndex index) {
 }
 
 void ActiveQuorum::note_acknowledgement(ReplicaIndex replica, LogIndex index) {
-  auto& [average, sync] = latencies_[replica];
+  auto& [average, sample_count, sync] = latencies_[replica];
   if (!sync || index < sync->first) return;
   const Duration latency = context_.now.monotonic - std::exchange(sync, std::nullopt)->second;
-  average += std::min(latency - average, kMaxLatencyExcess) / kLatencyAverageSampleCount;
+  sample_count = std::min(sample_count + 1, kLatencyAverageSampleCount);
+  average += std::min(latency - average, kMaxLatencyExcess) / sample_count;
 }
 
 // A stall shows before it ends.
 Duration ActiveQuorum::get_ack_latency(ReplicaIndex replica) const {
-  const auto& [average, sync] = latencies_[replica];
-  return sync ? std::max(average, context_.now.monotonic - sync->second) : average;
+  const auto& [average, sample_count, sync] = latencies_[replica];
+  return sync ? std::max(average, (context_.now.monotonic - sync->second) / kStallLatencyFactor)
+              : average;
 }
 
 Duration ActiveQuorum::get_round_trip(ReplicaIndex first, ReplicaIndex second) const {

@@ -32,6 +32,7 @@ class ActiveQuorum {
  private:
   struct AckLatency {
     Duration average{};
+    int sample_count = 0;
     std::optional<std::pair<LogIndex, MonotonicTime>> unacknowledged_sync;
   };
 

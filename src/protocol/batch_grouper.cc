@@ -110,7 +110,7 @@ void BatchGrouper::answer_committed_batches() {
         answer_member(group, member);
       } else {
         member.is_answered = true;
-        proxies_.release_held_batch(member.id);
+        proxies_.forget_buffered_batch(member.id);
       }
     }
   }

@@ -8,6 +8,10 @@ namespace {
 
 // A slow disk takes less to write a segment.
 constexpr Duration kMaxPageInterval = 500ms;
+// Pages do not help a replica whose link is congested, so LogFetcher must get most of the time.
+constexpr Duration kMinRequestInterval = 1s;
+// The proxies and the leader learn within this time that a replica accepts batches again.
+constexpr Duration kSubscriptionDelay = 4 * kIdleHeartbeatInterval;
 
 }  // namespace
 
@@ -45,27 +49,45 @@ LogIndex CatchUp::find_stored_end() const {
   return end_index;
 }
 
-std::optional<LogPage> CatchUp::poll() {
+// A stream trails the end of the log by its own latency, so under load it would never reach it.
+LogIndex CatchUp::choose_end_index(bool is_required) {
+  const LogIndex stored_end = find_stored_end();
+  if (is_required) {
+    subscription_time_ = kNever;
+  } else if (context_.log.get_commit_point() +
+                 stream_->estimate_entry_count(context_.options.log_memory_bytes / 2) >
+             stored_end) {
+    subscription_time_ = std::min(subscription_time_, context_.now.monotonic);
+  }
+  if (subscription_time_ > context_.now.monotonic - kSubscriptionDelay) end_index_ = stored_end;
+  return end_index_;
+}
+
+std::optional<LogPage> CatchUp::poll(bool is_requested) {
   const LogIndex commit_point = context_.log.get_commit_point();
   const bool is_required = commit_point < context_.catch_up_index;
   if (!stream_) {
-    if (!is_required) return std::nullopt;
+    if (!is_required && (!is_requested || context_.now.monotonic < next_request_time_))
+      return std::nullopt;
     log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
               commit_point, find_stored_end());
     stream_.emplace(context_, commit_point + 1);
     context_.wal.set_bulk_mode(true);
     log_id_ = context_.get_log_id();
     start_index_ = commit_point;
-    start_time_ = context_.now.monotonic;
+    start_time_ = progress_time_ = context_.now.monotonic;
     deferral_end_time_ = start_time_ + kMaxPageInterval;
     start_bytes_ = context_.counters.streamed_bytes;
   }
-  const LogIndex end_index = find_stored_end();
+  if (context_.wal.is_at_size_limit()) deferral_end_time_ = MonotonicTime::min();
+  context_.is_streaming = context_.now.monotonic < progress_time_ + kMaxPageInterval;
+  const LogIndex end_index = choose_end_index(is_required);
   const bool is_stuck = stream_->is_unavailable();
   if (!is_required && (is_stuck || commit_point + stream_->get_entries_per_page() > end_index)) {
     log_event(LogLevel::kInfo, "catch_up_finished", "fetched {} entries, {} bytes, in {} ms",
               commit_point - start_index_, context_.counters.streamed_bytes - start_bytes_,
               (context_.now.monotonic - start_time_) / 1ms);
+    next_request_time_ = context_.now.monotonic + kMinRequestInterval;
     cancel();
     return std::nullopt;
   }
@@ -91,6 +113,7 @@ std::optional<LogPage> CatchUp::take_next_page() {
   has_contradiction_ = page->range.previous != committed;
   if (has_contradiction_) return std::nullopt;
   CIDREL_PROBE("protocol.log_page_streamed");
+  progress_time_ = context_.now.monotonic;
   if (should_defer_execution()) deferral_end_time_ = context_.now.monotonic + kMaxPageInterval;
   context_.counters.streamed_bytes += page->entries.size();
   return page;
@@ -110,6 +133,8 @@ void CatchUp::cancel() {
   stream_.reset();
   deferral_end_time_ = MonotonicTime::min();
   context_.wal.set_bulk_mode(false);
+  subscription_time_ = kNever;
+  context_.is_streaming = false;
   context_.catch_up_index = {};
   has_contradiction_ = needs_checkpoint_ = false;
 }

@@ -9,20 +9,24 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index);
 
 // Fetches the committed entries that have left the memory of the replica whose log is being copied.
 // They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
-// role, and ends near the end of the log, where the role's LogFetcher takes over.
+// role. Near the end of the log the replica buffers new batches again, and the stream ends where
+// they begin, so that the role's LogFetcher finds its payloads.
 class CatchUp {
  public:
   explicit CatchUp(ReplicaContext& context) : context_(context) {}
 
-  // Returns a page that starts after the commit point, for ReplicaLog::append_page().
-  std::optional<LogPage> poll();
+  // Returns a page that starts after the commit point, for ReplicaLog::append_page(). With
+  // `is_requested`, it starts even though the entries are still in the source's memory.
+  std::optional<LogPage> poll(bool is_requested);
   // It continues through a view change, which may be waiting for it, unless this replica will lead.
   void handle_role_change(ReplicaState next_state);
   void cancel();
 
   bool is_active() const { return stream_.has_value(); }
+  // New batches would only take bandwidth from the stream.
+  bool is_far_behind() const { return is_active() && subscription_time_ == kNever; }
   // Execution would take half of the disk, and no vote needs it. It resumes for good once the
-  // pages stop, since the log may be waiting for a checkpoint.
+  // log is at its size limit or the pages stop, since the log may be waiting for a checkpoint.
   bool should_defer_execution() const { return context_.now.monotonic < deferral_end_time_; }
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // The peers' committed entries do not continue this replica's.
@@ -30,13 +34,18 @@ class CatchUp {
 
  private:
   LogIndex find_stored_end() const;
+  LogIndex choose_end_index(bool is_required);
   std::optional<LogPage> take_next_page();
 
   ReplicaContext& context_;
   std::optional<LogStream> stream_;
   LogId log_id_;
   LogIndex start_index_;
+  LogIndex end_index_;
   MonotonicTime start_time_;
+  MonotonicTime progress_time_;  // Of the start or the last page.
+  MonotonicTime next_request_time_ = MonotonicTime::min();
+  MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
   MonotonicTime deferral_end_time_ = MonotonicTime::min();
   uint64_t start_bytes_ = 0;
   bool has_contradiction_ = false;

@@ -64,45 +64,71 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
   const ReplicaMask witnesses = answered & context_.peers.select([&](const Peer& peer) {
     return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
   });
-  return answered == context_.peers.get_all() ||
-                 count_replicas(witnesses) >= context_.quorums.get_fault_limit()
-             ? Verdict::kCurrent
-             : Verdict::kPending;
+  if (answered != context_.peers.get_all() &&
+      count_replicas(witnesses) < context_.quorums.get_fault_limit()) {
+    return Verdict::kPending;
+  }
+  return context_.metadata.get_lineage().is_derived ? classify_upgraded_disk() : Verdict::kCurrent;
+}
+
+ReplicaMask DiskMarks::get_live_peers() const {
+  return context_.peers.select(
+      [&](const Peer& peer) { return peer.has_answered && peer.is_alive(context_.now.monotonic); });
+}
+
+// Of the replicas with a complete disk of release 0.1.0, the lowest index draws the LogId.
+DiskMarks::Verdict DiskMarks::classify_upgraded_disk() const {
+  const ReplicaMask candidates = get_live_peers() & context_.peers.select([](const Peer& peer) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    return heartbeat.state == ReplicaState::kRestarting && !heartbeat.is_newly_formatted &&
+           !heartbeat.has_copied_disk;
+  });
+  const bool is_lowest = (candidates & (get_mask(context_.self) - 1)) == 0;
+  return is_lowest && !context_.metadata.get().is_newly_formatted ? Verdict::kNeedsRenewal
+                                                                  : Verdict::kPending;
 }
 
 bool DiskMarks::is_unverified_copy() const {
   return context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
 }
 
+bool DiskMarks::has_copied_disk() const {
+  return context_.disk_trust == DiskTrust::kCopied &&
+         context_.wal.get_flushed_sequence() <= start_mark_.sequence;
+}
+
 // A copy recovers like a damaged disk. But after a move of most disks, no majority is left to
 // recover from. Then the copies with the best logs resume, and only as many as a majority needs, so
 // that the next view change must read the best log of all. Any absent replica might have that log.
+// The copies may be snapshots, whose positions were used before, so the best one renews the LogId.
 DiskMarks::Verdict DiskMarks::classify_copy() const {
-  const ReplicaMask answered =
-      get_answered_peers(context_) & context_.peers.select([&](const Peer& peer) {
-        return peer.is_alive(context_.now.monotonic);
-      });
+  const ReplicaMask answered = get_live_peers();
   const auto own_rank =
       std::tuple(context_.metadata.get().last_normal_view, context_.log.get_sync_point(),
                  context_.log.get_last_index(), context_.self);
   uint32_t participant_count = 0;
   uint32_t disk_count = 0;
-  uint32_t preferred_count = 0;
+  uint32_t original_count = 0;
+  uint32_t better_copy_count = 0;
   for_each_replica(answered, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     const Heartbeat& heartbeat = peer.heartbeat;
     if (!peer.is_participating() && heartbeat.state != ReplicaState::kRestarting) return;
     ++disk_count;
-    participant_count += peer.is_participating();
-    preferred_count +=
-        !heartbeat.has_copied_disk || std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
-                                                 heartbeat.last_index, replica) > own_rank;
+    participant_count += peer.is_participating() && !heartbeat.has_copied_disk;
+    original_count += !heartbeat.has_copied_disk;
+    better_copy_count +=
+        heartbeat.has_copied_disk && std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
+                                                heartbeat.last_index, replica) > own_rank;
   });
   const uint32_t majority = context_.quorums.get_majority();
   if (participant_count >= majority) return Verdict::kUnneededCopy;
-  if (answered != context_.peers.get_all() || preferred_count >= majority ||
+  if (answered != context_.peers.get_all() || original_count + better_copy_count >= majority ||
       disk_count < std::min(majority, count_replicas(answered))) {
     return Verdict::kPending;
+  }
+  if (!context_.metadata.get_lineage().is_renewal_pending()) {
+    return better_copy_count == 0 ? Verdict::kNeedsRenewal : Verdict::kPending;
   }
   CIDREL_PROBE("protocol.copied_disk_resumed");
   return Verdict::kCurrent;
@@ -128,9 +154,9 @@ std::string DiskMarks::describe_wait() const {
   if (is_unverified_copy()) {
     return fmt::format(
         "the data directory is a copy, and may lack acknowledged writes; it needs {} other "
-        "replicas "
-        "with their original disks, or all {} with theirs or copies; {} have answered. If the "
-        "other disks are lost for good, `cidrel accept-loss` resumes from the best remaining log",
+        "replicas with their original disks, or all {} with theirs or copies; {} have answered. If "
+        "the other disks are lost for good, `cidrel accept-loss` resumes from the best remaining "
+        "log",
         context_.quorums.get_majority(), count_replicas(context_.peers.get_all()), answer_count);
   }
   if (context_.metadata.get().is_newly_formatted) {

@@ -16,6 +16,7 @@ class DiskMarks {
     kCurrent,
     kOld,
     kUnneededCopy,  // It may be old, and a majority runs without it.
+    kNeedsRenewal,  // It may resume under a new LogId, which this replica must draw.
   };
 
   explicit DiskMarks(ReplicaContext& context);
@@ -29,6 +30,8 @@ class DiskMarks {
   // Judges the disk as it was at the start, from the peers that have answered.
   Verdict classify_own_disk() const;
   bool is_unverified_copy() const;
+  // Holds for a copy until it has flushed a record of its own.
+  bool has_copied_disk() const;
   std::string describe_wait() const;
 
   // Call every few milliseconds. Returns whether the leader's log ends before entries that this
@@ -42,7 +45,9 @@ class DiskMarks {
     LogIndex commit_point;
   };
 
+  ReplicaMask get_live_peers() const;
   Verdict classify_copy() const;
+  Verdict classify_upgraded_disk() const;
 
   ReplicaContext& context_;
   DiskMark start_mark_;

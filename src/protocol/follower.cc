@@ -1,5 +1,6 @@
 #include "protocol/follower.h"
 
+#include "base/coverage.h"
 #include "protocol/ordering_controller.h"
 
 namespace cidrel {
@@ -60,8 +61,8 @@ bool Follower::try_accept(const OrderKey& key, const BatchPointer& batch) {
   if (!leader_time_) return false;
   const auto [leader_time, arrival] = *leader_time_;
   ReplicaLog& log = context_.log;
-  if (key.deadline >
-          leader_time + (context_.now.monotonic - arrival) + context_.options.get_max_hold() ||
+  if (key.deadline > leader_time + (context_.now.monotonic - arrival) +
+                         context_.options.get_max_release_delay() ||
       !log.can_accept(key) || !context_.wal.has_capacity() ||
       log.count_bytes_after(log.get_commit_point()) >= context_.options.max_uncommitted_bytes) {
     return false;
@@ -96,7 +97,8 @@ void Follower::poll() {
   const ClusterTime cluster_now = context_.get_cluster_time();
   while (log.release_next(cluster_now)) voter_.vote(log.get_last_index());
   if (const auto deadline = log.get_next_deadline()) {
-    context_.wake_at(now + std::min(*deadline - cluster_now, context_.options.get_max_hold()));
+    context_.wake_at(now +
+                     std::min(*deadline - cluster_now, context_.options.get_max_release_delay()));
   }
 
   if (awaited_restamp_ && context_.is_due(awaited_restamp_->second)) {
@@ -129,6 +131,7 @@ void Follower::apply_synced_entries() {
     has_contradiction_ = true;
     return;
   }
+  if (context_.wal.has_backlog() && try_append_committed_entries()) return;
   ReplicaLog& log = context_.log;
   bool is_repaired = false;
   int count = 0;
@@ -157,6 +160,22 @@ void Follower::apply_synced_entries() {
       voter_.repeat_vote(index);
     }
   }
+}
+
+// No commit waits for these entries. Compressed, they let a slow disk keep up with the batches that
+// arrive anyway, so that the majority need not serve them a second time
+// (journal/slow-followers.md).
+bool Follower::try_append_committed_entries() {
+  ReplicaLog& log = context_.log;
+  if (!log.is_fully_committed()) return false;
+  std::vector<KeyedBatch> entries =
+      fetcher_.pop_entries(log.get_point(log.get_sync_point()).key, leader_commit_point_);
+  if (entries.empty()) return false;
+  CIDREL_PROBE("protocol.committed_entries_compressed");
+  log.append_committed(std::move(entries), context_.get_commit_view());
+  voter_.acknowledge_sync_point();
+  context_.wake_at(context_.now.monotonic);
+  return true;
 }
 
 void Follower::send_sync_ack() {

@@ -22,7 +22,7 @@ class Follower {
   void handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
     acknowledgements_.record(source, ack.durable_sync_point);
   }
-  void handle_group_results(const GroupResults& results) { responder_.hold_results(results); }
+  void handle_group_results(const GroupResults& results) { responder_.buffer_results(results); }
   void poll();
   void send_sync_ack();
 
@@ -34,6 +34,7 @@ class Follower {
  private:
   bool try_accept(const OrderKey& key, const BatchPointer& batch);
   void apply_synced_entries();
+  bool try_append_committed_entries();
   void answer_committed_groups();
 
   ReplicaContext& context_;

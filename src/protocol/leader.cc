@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kPromptSyncPeriod = 300us;
 // A follower that trails the commit point by this long is down or catching up, and cannot vote.
 constexpr Duration kLagCheckInterval = 3ms;
-// After a lost sync all followers are active for this long, so that commits go on while one of them
-// repairs a gap (journal/loss-and-lag.md).
+// After an active follower has lost a sync, all are active for this long, so that commits go on
+// while it repairs the gap (journal/loss-and-lag.md).
 constexpr Duration kGapPeriod = 10ms;
 constexpr Duration kDesignatedQuorumTimeout = 200ms;
 
@@ -28,7 +28,7 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       view_start_index_(context.log.get_sync_point()),
       acknowledgements_(context.quorums),
       active_quorum_(context),
-      sync_sender_(context, active_quorum_),
+      sync_sender_(context, active_quorum_, acknowledgements_),
       grouper_(context, proxies),
       best_quorum_time_(context.now.monotonic) {
   tick();
@@ -51,7 +51,7 @@ bool Leader::admit_batch(const Submit& submit) {
     return false;
   }
   controller_.note_batch(submit);
-  proxies_.note_held_batch({submit.header.incarnation, submit.sequence});
+  proxies_.note_buffered_batch({submit.header.incarnation, submit.sequence});
   return true;
 }
 
@@ -80,7 +80,7 @@ void Leader::order_batch(const Submit& submit) {
 
   const ClusterTime now = context_.get_cluster_time();
   OrderKey key{context_.get_view(), submit.deadline.value_or(now), id};
-  if (submit.deadline && key.deadline <= now + context_.options.get_max_hold() &&
+  if (submit.deadline && key.deadline <= now + context_.options.get_max_release_delay() &&
       context_.log.can_accept(key)) {
     context_.counters.arrival_to_deadline.record(key.deadline - now);
   } else if (get_policy().uses_deadlines) {
@@ -174,7 +174,9 @@ void Leader::release_batches() {
     if (grouper_.note_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
       sync_sender_.await_sync(active_quorum_.get_active_followers());
-      needs_all_followers |= context_.last_key_request_time > now - kGapPeriod;
+      for_each_replica(active_quorum_.get_active_followers(), [&](ReplicaIndex follower) {
+        needs_all_followers |= context_.key_request_times[follower] > now - kGapPeriod;
+      });
     } else {
       if (uses_deadlines) voter_.vote(log.get_last_index());
       needs_all_followers |= !uses_deadlines || lacks_fast_quorum_;
@@ -253,7 +255,7 @@ void Leader::tick() {
   std::ranges::sort(delays);
   const size_t quorum = std::min<size_t>(delays.size(), context_.quorums.get_fast_quorum());
   announcement_delay_ = std::min(delays[quorum - 1] + get_policy().margin_us * 1us,
-                                 context_.options.get_max_hold() / 2);
+                                 context_.options.get_max_release_delay() / 2);
   propose_control_batch();
 }
 

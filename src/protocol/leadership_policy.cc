@@ -20,6 +20,8 @@ constexpr int kMaxFlushesPerStall = 16;
 constexpr Duration kMinRoundTripGain = 1ms;
 // A successor may trail the best follower by this much, which it can fetch in a view change.
 constexpr uint64_t kMaxMissingEntries = 4096;
+// A leader whose execution backlog ends within this time keeps its view.
+constexpr Duration kExecutionBacklogTimeout = 200ms;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
 
@@ -45,6 +47,7 @@ void LeadershipPolicy::note_role_end() {
   leader_timer_.restart();
   last_commit_time_ = context_.now.monotonic;
   majority_since_.reset();
+  execution_backlog_since_.reset();
   suspects_leader_ = false;
 }
 
@@ -65,6 +68,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
               context_.get_leader(), context_.get_view());
   }
   if (const std::optional<View> view = run_election(activity.is_lagging)) return view;
+  if (const std::optional<View> view = hand_over_if_backlogged(activity.is_leading)) return view;
   if (activity.needs_new_quorum) {
     CIDREL_PROBE("protocol.designated_quorum_replaced");
     return get_next_view_of(context_.self);
@@ -94,6 +98,16 @@ bool LeadershipPolicy::is_behind(ReplicaState state, bool is_lagging, LogIndex s
   return (better_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0;
 }
 
+// After a restart of all replicas, each executes the log since its own checkpoint.
+bool LeadershipPolicy::has_execution_backlog(Position commit_position) const {
+  const Position limit = commit_position + kMaxUnexecutedWrites;
+  const ReplicaMask better_peers = context_.peers.select([&](const Peer& peer) {
+    return !peer.heartbeat.is_leading && peer.heartbeat.commit_position > limit;
+  });
+  return (better_peers & get_ready_peers()) != 0 ||
+         context_.execution.get_commit_position() > limit;
+}
+
 LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const {
   const Peer& peer = context_.peers[peer_index];
   return {
@@ -101,6 +115,7 @@ LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const
       .is_silent = peer.last_receive_time < context_.now.monotonic - kIdleHeartbeatInterval * 3 / 2,
       .is_behind =
           is_behind(peer.heartbeat.state, peer.heartbeat.is_lagging, peer.heartbeat.sync_point),
+      .has_execution_backlog = has_execution_backlog(peer.heartbeat.commit_position),
       .next_view = get_next_view_of(peer_index)};
 }
 
@@ -142,6 +157,7 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
   const Rank own_rank{
       .is_stalled = !can_lead(),
       .is_behind = is_behind(context_.state, is_lagging, context_.log.get_sync_point()),
+      .has_execution_backlog = has_execution_backlog(context_.execution.get_commit_position()),
       .next_view = get_next_view_of(context_.self)};
   // A stalled replica is the last resort: a full log gets no capacity until some replica leads.
   Duration delay = own_rank.is_stalled ? context_.options.disk_stall_timeout : 0ns;
@@ -237,9 +253,15 @@ bool LeadershipPolicy::has_lost_leader() {
 // The leader's majority may include a replica that answers but cannot append, while others are
 // cut off from the leader. Those need the followers that still hear it for a view change.
 bool LeadershipPolicy::is_leader_unable_to_commit() {
+  const Peer& leader = context_.peers[context_.get_leader()];
+  // After a cut in one direction, the leader's messages still arrive, but nothing can be fetched.
+  const bool is_unreachable = leader.is_alive(context_.now.monotonic) &&
+                              leader.heartbeat.is_leading &&
+                              !contains_replica(leader.heartbeat.reachable_replicas, context_.self);
   const LogIndex commit_point = context_.log.get_commit_point();
   if (std::exchange(last_commit_point_, commit_point) != commit_point ||
-      commit_point == context_.log.get_sync_point()) {
+      commit_point ==
+          (is_unreachable ? leader.heartbeat.sync_point : context_.log.get_sync_point())) {
     last_commit_time_ = context_.now.monotonic;
   }
   const ReplicaMask suspecting_peers = get_suspecting_peers();
@@ -248,12 +270,39 @@ bool LeadershipPolicy::is_leader_unable_to_commit() {
       context_.peers.select([](const Peer& peer) {
         return peer.heartbeat.state == ReplicaState::kNormal && !peer.heartbeat.is_lagging;
       });
-  return suspecting_peers != 0 &&
-         count_replicas(suspecting_peers | current_followers) >=
-             context_.quorums.get_fault_limit() &&
+  const bool can_elect =
+      suspecting_peers != 0 &&
+      count_replicas(suspecting_peers | current_followers) >= context_.quorums.get_fault_limit();
+  return (is_unreachable || can_elect) &&
          context_.now.monotonic - last_commit_time_ >
              leader_timer_.get_timeout() +
                  2 * extend_view_change_timeout(context_.options.disk_stall_timeout);
+}
+
+// A leader answers nothing until it has executed its log. The ranking does not prevent such a
+// leader: its view may have been chosen while the better candidates were down.
+std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
+  if (!is_leading) return std::nullopt;
+  const Position own_position = context_.execution.get_commit_position();
+  const std::optional<ReplicaIndex> successor =
+      choose_successor(context_.peers.select([&](const Peer& peer) {
+        return peer.heartbeat.state == ReplicaState::kNormal &&
+               peer.heartbeat.commit_position > own_position + kMaxUnexecutedWrites;
+      }));
+  if (!successor) {
+    execution_backlog_since_.reset();
+    return std::nullopt;
+  }
+  const MonotonicTime now = context_.now.monotonic;
+  execution_backlog_since_ = execution_backlog_since_.value_or(now);
+  if (now < *execution_backlog_since_ + kExecutionBacklogTimeout ||
+      get_rank(*successor).is_behind) {
+    return std::nullopt;
+  }
+  log_event(LogLevel::kWarning, "leader_slow",
+            "handing over to replica {}, which has executed {} more writes", *successor,
+            context_.peers[*successor].heartbeat.commit_position - own_position);
+  return get_next_view_of(*successor);
 }
 
 // Every commit waits for the leader, while a majority can leave a slow follower out.

@@ -7,6 +7,9 @@
 
 namespace cidrel {
 
+// A replica executes this many writes in under 100 ms.
+inline constexpr uint64_t kMaxUnexecutedWrites = 50'000;
+
 // Decides when the leader changes, and who succeeds it. Only liveness and latency depend on it; see
 // journal/leadership-policy.md.
 //
@@ -49,11 +52,13 @@ class LeadershipPolicy {
     bool is_stalled = false;
     bool is_silent = false;  // It may just have failed.
     bool is_behind = false;  // It would have to catch up before its view could start.
+    bool has_execution_backlog = false;
     View next_view;
     auto operator<=>(const Rank&) const = default;
   };
 
   bool is_behind(ReplicaState state, bool is_lagging, LogIndex sync_point) const;
+  bool has_execution_backlog(Position commit_position) const;
   Rank get_rank(ReplicaIndex peer_index) const;
   View get_next_view_of(ReplicaIndex replica) const;
   ReplicaMask get_connected_peers() const;
@@ -68,6 +73,7 @@ class LeadershipPolicy {
   bool is_leader_unable_to_commit();
   std::optional<View> run_election(bool is_lagging);
   std::optional<View> hand_over_if_slow();
+  std::optional<View> hand_over_if_backlogged(bool is_leading);
 
   const ReplicaContext& context_;
   LeaderTimer leader_timer_;
@@ -77,6 +83,7 @@ class LeadershipPolicy {
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
+  std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;
   int handover_doublings_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "protocol/batch_group.h"
 
 namespace cidrel {
 namespace {
@@ -15,6 +16,8 @@ constexpr uint64_t kQueuedKeysPerBurst = 4 * kMaxKeysPerRequest;
 constexpr uint64_t kMaxQueuedKeys = FetchPace::kMaxBurstCount * kQueuedKeysPerBurst;
 constexpr uint64_t kMaxRepeatedKeys = 8 * kMaxKeysPerDatagram;
 constexpr Duration kMinLag = 50ms;
+// The ordering thread compresses this much in about 1 ms.
+constexpr uint64_t kMaxPoppedBytes = 512 << 10;
 // For the forwarded payloads that go with the answer to a small gap.
 constexpr size_t kMaxPayloadBytesPerAnswer = 16 << 10;
 
@@ -60,7 +63,7 @@ void answer_key_request(ReplicaContext& context, ReplicaIndex source, const KeyR
       request.first_index > context.log.get_last_index() + 1) {
     return;
   }
-  context.last_key_request_time = context.now.monotonic;
+  context.key_request_times[source] = context.now.monotonic;
   const LogIndex end_index =
       std::min(request.first_index + std::min<uint64_t>(request.max_count, kMaxKeysPerRequest),
                context.log.get_last_index() + 1);
@@ -127,7 +130,8 @@ void LogFetcher::poll() {
   if (awaited_index_ && previous_hash_ && awaited_index_ < get_first_missing_index())
     finish_round();
   const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
-  if (!needs_keys) return;
+  // The stream's next page would replace whatever is fetched here.
+  if (!needs_keys || context_.is_streaming) return;
   const uint64_t burst_count = choose_fetch_pace(context_, source_).burst_count;
   if (keys_.size() + burst_count * kMaxKeysPerRequest <= burst_count * kQueuedKeysPerBurst &&
       context_.is_due(timer_.get_due_time())) {
@@ -188,6 +192,24 @@ void LogFetcher::update_lag() {
       (is_slow && lag_sample_) || was_last_sample_slow_ || round_trip.get_queueing_delay() > limit;
 }
 
+bool LogFetcher::lacks_many_payloads() const {
+  const LogIndex stored_index = context_.peers[source_].heartbeat.stored_index;
+  return is_lagging_ && payload_wait_start_ && stored_index > next_index_ &&
+         payload_fetcher_.estimate_missing_bytes(stored_index - next_index_) >
+             context_.options.log_memory_bytes / 4;
+}
+
+// A sync can overtake the proxy's own copy of a batch, the further the longer the queues are. A
+// needless fetch would lengthen them again (journal/long-run.md).
+Duration LogFetcher::get_grace_period() const {
+  constexpr Duration kMinGracePeriod = 60us;
+  constexpr int kQueueingDelayFactor = 8;
+  if (context_.last_policy.uses_forwarding && was_last_batch_forwarded_) return 0us;
+  if (is_lagging_ || context_.state != ReplicaState::kNormal) return kMinGracePeriod;
+  const Duration queueing_delay = context_.peers[source_].round_trip.get_queueing_delay();
+  return std::min(kMinGracePeriod + kQueueingDelayFactor * queueing_delay, kMinLag / 2);
+}
+
 ReplicaMask LogFetcher::find_other_holders() const {
   if (!is_lagging_) return 0;
   const ReplicaMask holders = ~get_mask(source_) & context_.peers.select([&](const Peer& peer) {
@@ -218,11 +240,25 @@ std::optional<KeyedBatch> LogFetcher::pop_entry() {
     if (const auto start = std::exchange(payload_wait_start_, std::nullopt)) {
       context_.counters.payload_wait.record(context_.now.monotonic - *start);
     }
+    was_last_batch_forwarded_ = is_batch_group(*batch->payload);
     return KeyedBatch{*pop_key(), std::move(batch)};
   }
   payload_wait_start_ = payload_wait_start_.value_or(context_.now.monotonic);
-  payload_fetcher_.request_missing(keys_, source_, find_other_holders());
+  payload_fetcher_.request_missing(keys_, source_, find_other_holders(), get_grace_period());
   return std::nullopt;
+}
+
+std::vector<KeyedBatch> LogFetcher::pop_entries(OrderKey previous_key, LogIndex last_index) {
+  std::vector<KeyedBatch> entries;
+  for (uint64_t byte_count = 0; byte_count < kMaxPoppedBytes && next_index_ <= last_index &&
+                                !keys_.empty() && keys_.front() > previous_key;) {
+    std::optional<KeyedBatch> entry = pop_entry();
+    if (!entry) break;
+    byte_count += entry->batch->get_memory_bytes();
+    previous_key = entry->key;
+    entries.push_back(*std::move(entry));
+  }
+  return entries;
 }
 
 }  // namespace cidrel

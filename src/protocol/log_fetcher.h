@@ -35,11 +35,16 @@ class LogFetcher {
 
   // Whether entries wait for longer than a few losses can explain, as of the last poll.
   bool is_lagging() const { return is_lagging_; }
+  // Whether so many payloads are missing that a CatchUp would fetch them sooner.
+  bool lacks_many_payloads() const;
 
   std::optional<OrderKey> pop_key();
   // Returns the next entry if its payload is here and the write-ahead log has room for it, and
   // otherwise asks for the payload.
   std::optional<KeyedBatch> pop_entry();
+  // Calls pop_entry() for up to one page of entries, through `last_index`. It stops before a key
+  // that does not increase, starting from `previous_key`.
+  std::vector<KeyedBatch> pop_entries(OrderKey previous_key, LogIndex last_index);
 
  private:
   LogIndex get_first_missing_index() const { return next_index_ + keys_.size(); }
@@ -49,6 +54,7 @@ class LogFetcher {
   void request_missing_keys(uint64_t burst_count);
   void update_lag();
   ReplicaMask find_other_holders() const;
+  Duration get_grace_period() const;
 
   ReplicaContext& context_;
   ReplicaIndex source_;
@@ -66,6 +72,7 @@ class LogFetcher {
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;
   bool is_lagging_ = false;
+  bool was_last_batch_forwarded_ = true;  // It predicts the kind of a missing one.
   std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;
 };

@@ -4,13 +4,9 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "protocol/quorum.h"
 
 namespace cidrel {
-namespace {
-
-constexpr size_t kMaxReplacedLogs = 16;
-
-}  // namespace
 
 std::string format_log_id(LogId id) {
   return id == LogId{} ? "" : fmt::format("{:016x}", id.value);
@@ -32,11 +28,33 @@ void LogLineage::add_replaced_log(LogId other) {
   }
 }
 
+LogId LogLineage::get_predecessor_id() const {
+  return is_renewed && !replaced_ids.empty() ? replaced_ids.front() : LogId{};
+}
+
+bool LogLineage::is_past_renewal(View view, LogIndex commit_point) const {
+  // The entries of an earlier epoch are compared by hash before any use.
+  return renewal_point && get_epoch(view) == get_epoch(renewal_point->view) &&
+         (view >= renewal_point->view || commit_point > renewal_point->index);
+}
+
+LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {
+  if (!lineage.is_renewal_pending()) {
+    lineage.replaced_ids.insert(lineage.replaced_ids.begin(), lineage.id);
+    if (lineage.replaced_ids.size() > kMaxReplacedLogs) lineage.replaced_ids.pop_back();
+  }
+  lineage.id = make_log_id(compute_checksum(encode_values(lineage.id, random_bits)));
+  lineage.is_derived = false;
+  lineage.is_renewed = true;
+  lineage.renewal_point.reset();
+  return lineage;
+}
+
 LogLineage derive_lineage(std::string_view cluster_id, uint64_t epoch) {
   const auto derive_id = [&] {
     return make_log_id(compute_checksum(encode_values(cluster_id, epoch)));
   };
-  LogLineage lineage{.id = derive_id(), .is_established = epoch > 0};
+  LogLineage lineage{.id = derive_id(), .is_established = epoch > 0, .is_derived = true};
   while (epoch-- > 0) lineage.add_replaced_log(derive_id());
   return lineage;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,8 +9,10 @@
 
 namespace cidrel {
 
-// Names one history. Founding, restoring and accepting a loss each yield a new one. 0 is none.
+// Names one history. Founding, restoring, renewal and accept-loss each yield a new one. 0 is none.
 using LogId = Ordinal<struct LogIdTag>;
+
+inline constexpr size_t kMaxReplacedLogs = 16;
 
 // Returns a LogId that is not 0 and is valid in a message.
 constexpr LogId make_log_id(uint64_t random_bits) { return {random_bits >> 3 | uint64_t{1} << 61}; }
@@ -18,21 +21,45 @@ std::string format_log_id(LogId id);
 // Returns 0 for text of any other form.
 LogId parse_log_id(std::string_view text);
 
+// The first view that was led under a renewed LogId, and the end of the log that it began with.
+struct RenewalPoint {
+  View view;
+  LogIndex index;
+  CIDREL_FIELDS(view, index)
+  bool operator==(const RenewalPoint&) const = default;
+};
+
 // A log's identity, and what it descends from.
 struct LogLineage {
   LogId id;
   uint64_t origin_hash = 0;  // Of the restored state at founding, or 0.
-  // The logs whose further entries the operator has given up in favor of this one, newest first.
+  // The logs that this one succeeds through an accepted loss or a renewal, newest first.
   std::vector<LogId> replaced_ids;
   // A majority has joined this log after an accepted loss. Until then, the loss may never happen.
   bool is_established = false;
-  CIDREL_FIELDS(id, origin_hash, replaced_ids, is_established)
+  bool is_derived = false;  // By derive_lineage(). No replica votes under such an ID.
+  // It continues the first of `replaced_ids` in the same epoch, from disks that may be snapshots.
+  bool is_renewed = false;
+  std::optional<RenewalPoint> renewal_point;
+  CIDREL_FIELDS(id, origin_hash, replaced_ids, is_established, is_derived, is_renewed,
+                renewal_point)
   bool operator==(const LogLineage&) const = default;
 
+  // While this holds, the replica has voted for nothing under `id`, and may take another ID.
+  bool is_renewal_pending() const { return is_renewed && !renewal_point; }
+  // Returns 0 unless `is_renewed`.
+  LogId get_predecessor_id() const;
+  // Returns the ID of the log that the replica's entries come from.
+  LogId get_stable_id() const { return is_renewal_pending() ? get_predecessor_id() : id; }
+  // Whether a disk of the predecessor, last normal in `view`, has run past `renewal_point`.
+  bool is_past_renewal(View view, LogIndex commit_point) const;
   bool replaces_log(LogId other) const;
   // Only the first few are kept, so that a heartbeat fits in a datagram.
   void add_replaced_log(LogId other);
 };
+
+// Returns a pending renewal of `lineage`, or of its predecessor if `lineage` is itself pending.
+LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits);
 
 // Release 0.1.0 stored no lineage. All its replicas of one epoch derive the same one.
 LogLineage derive_lineage(std::string_view cluster_id, uint64_t epoch);

@@ -12,6 +12,11 @@ LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
     : context_(context), peers_(peers) {
   context.outbox.set_log_id(context.get_log_id());
   const Metadata& metadata = context.metadata.get();
+  // The original of this disk may have gone on to vote under the pending ID.
+  if (const LogLineage& own = context.metadata.get_lineage();
+      own.is_renewal_pending() && context.disk_trust == DiskTrust::kCopied) {
+    join_log(renew_lineage(own, context.boot_nonce));
+  }
   if (!metadata.is_newly_formatted || !metadata.is_complete) return;
   // A restore has made the state's hash that of the log's first entry.
   join_log({.id = make_log_id(context.boot_nonce),
@@ -22,6 +27,13 @@ bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbe
   const bool has_changed = peer_logs_[source].lineage.id != heartbeat.lineage.id;
   peer_logs_[source] = {heartbeat.lineage, heartbeat.is_newly_formatted, heartbeat.state,
                         heartbeat.view};
+  // A follower installs a view only after its leader's heartbeat, so it stores this before it
+  // votes.
+  if (const LogLineage& own = context_.metadata.get_lineage(); own.is_renewal_pending() &&
+                                                               heartbeat.lineage.id == own.id &&
+                                                               heartbeat.lineage.renewal_point) {
+    context_.metadata.set_lineage(heartbeat.lineage);
+  }
   return has_changed;
 }
 
@@ -52,16 +64,19 @@ ReplicaMask LogMembership::get_identified_peers() const {
 bool LogMembership::update_founding_id(const std::optional<MajorityLog>& majority) {
   const LogLineage& own = context_.metadata.get_lineage();
   std::pair best(true, own.id);
+  const LogLineage* best_lineage = &own;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
     if (peer.lineage.origin_hash == own.origin_hash && get_epoch(peer.view) == 0 &&
         peer.state != ReplicaState::kDiverged &&
-        (!majority || peer.lineage.id == majority->lineage.id)) {
-      best = std::min(best, {peer.is_newly_formatted, peer.lineage.id});
+        (!majority || peer.lineage.id == majority->lineage.id) &&
+        std::pair(peer.is_newly_formatted, peer.lineage.id) < best) {
+      best = {peer.is_newly_formatted, peer.lineage.id};
+      best_lineage = &peer.lineage;
     }
   });
   if (best.second == own.id) return false;
-  join_log({.id = best.second, .origin_hash = own.origin_hash});
+  join_log(*best_lineage);
   return true;
 }
 
@@ -110,12 +125,19 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
   const auto is_served = [&](LogId id) {
     return count_participants(id) >= context_.quorums.get_majority();
   };
+  const uint64_t own_epoch = get_epoch(context_.get_view());
+  // Only an accepted loss gives up entries. A renewal in the same epoch does not.
+  const auto gives_up_own_log = [&](const LogLineage& lineage, View view) {
+    return lineage.replaces_log(context_.metadata.get_lineage().get_stable_id()) &&
+           (!lineage.is_renewed || get_epoch(view) > own_epoch);
+  };
   std::optional<MajorityLog> majority;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
-    if (peer.lineage.id == own_id) return;
-    const bool is_successor =
-        peer.lineage.is_established && peer.lineage.replaces_log(own_id) && !is_served(own_id);
+    // A pending renewal serves nothing, and its replicas may yet join this replica's log.
+    if (peer.lineage.id == own_id || peer.lineage.is_renewal_pending()) return;
+    const bool is_successor = peer.lineage.is_established &&
+                              gives_up_own_log(peer.lineage, peer.view) && !is_served(own_id);
     const std::pair rank(is_served(peer.lineage.id), peer.view);
     if ((rank.first || is_successor) &&
         (!majority || rank > std::pair(is_served(majority->lineage.id), majority->view))) {
@@ -127,17 +149,90 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
     return std::nullopt;
   }
 
-  const uint64_t own_epoch = get_epoch(context_.get_view());
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
-  const bool may_leave = own_id == LogId{} || is_empty || majority->lineage.replaces_log(own_id);
+  const bool may_leave =
+      own_id == LogId{} || is_empty || gives_up_own_log(majority->lineage, majority->view);
   if (!may_leave || own_epoch > get_epoch(majority->view)) {
     majority->conflict = fmt::format(
         "this replica holds log_id {:?} through position {}, but a majority serves log_id {:?}, "
-        "which comes from another format, restore or accept-loss",
+        "which comes from another format, restore, upgrade, copy or accept-loss",
         format_log_id(own_id), context_.execution.get_commit_position(),
         format_log_id(majority->lineage.id));
   }
   return majority;
+}
+
+// A leader can fail before any peer learns its renewal point. The others may then take another ID.
+std::optional<LogMembership::MajorityLog> LogMembership::find_served_sibling() const {
+  const LogLineage& own = context_.metadata.get_lineage();
+  const LogIndex commit_point = context_.log.get_commit_point();
+  std::optional<MajorityLog> sibling;
+  if (!own.renewal_point || commit_point > own.renewal_point->index) return sibling;
+  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
+    const PeerLog& peer = peer_logs_[replica];
+    if (peer.lineage.id != own.id && peer.lineage.renewal_point &&
+        peer.lineage.get_predecessor_id() == own.get_predecessor_id() &&
+        !peer.lineage.is_past_renewal(context_.metadata.get().last_normal_view, commit_point) &&
+        count_participants(peer.lineage.id) >= context_.quorums.get_majority()) {
+      sibling = {.lineage = peer.lineage, .view = peer.view};
+    }
+  });
+  return sibling;
+}
+
+std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() const {
+  const LogLineage& own = context_.metadata.get_lineage();
+  const Metadata& metadata = context_.metadata.get();
+  const LogId stable_id = own.get_stable_id();
+  if (stable_id == LogId{} || metadata.is_newly_formatted) return std::nullopt;
+  if (auto sibling = find_served_sibling()) return sibling;
+  const bool is_served = count_participants(stable_id) >= context_.quorums.get_majority();
+  const auto get_rank = [](const LogLineage& lineage) {
+    return std::pair(lineage.is_renewal_pending(), lineage.id);
+  };
+  const PeerLog* best = nullptr;
+  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
+    const PeerLog& peer = peer_logs_[replica];
+    if (peer.lineage.id == own.id || peer.state == ReplicaState::kDiverged ||
+        get_epoch(peer.view) != get_epoch(metadata.view) ||
+        (is_served ? peer.lineage.id : peer.lineage.get_predecessor_id()) != stable_id) {
+      return;
+    }
+    if (best == nullptr || get_rank(peer.lineage) < get_rank(best->lineage)) best = &peer;
+  });
+  if (best == nullptr || (own.is_renewal_pending() && get_rank(own) < get_rank(best->lineage))) {
+    return std::nullopt;
+  }
+  MajorityLog renewed{.lineage = best->lineage, .view = best->view};
+  if (!is_served &&
+      best->lineage.is_past_renewal(std::max(metadata.last_normal_view, context_.get_commit_view()),
+                                    context_.log.get_commit_point())) {
+    renewed.conflict = fmt::format(
+        "this replica holds log_id {:?} through position {}, but others resumed as log_id {:?} "
+        "from older copies, so it may have the only copy of acknowledged writes",
+        format_log_id(stable_id), context_.execution.get_commit_position(),
+        format_log_id(best->lineage.id));
+  }
+  return renewed;
+}
+
+bool LogMembership::has_peer_awaiting_renewal() const {
+  const LogLineage& own = context_.metadata.get_lineage();
+  bool has_peer = false;
+  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
+    const PeerLog& peer = peer_logs_[replica];
+    has_peer |= peer.lineage.id != own.id && peer.state != ReplicaState::kDiverged &&
+                peer.lineage.get_stable_id() == own.get_predecessor_id();
+  });
+  return has_peer;
+}
+
+void LogMembership::record_renewal_point() {
+  if (!context_.metadata.get_lineage().is_renewal_pending()) return;
+  LogLineage lineage = context_.metadata.get_lineage();
+  lineage.renewal_point = RenewalPoint{context_.get_view(), context_.log.get_last_index()};
+  context_.metadata.set_lineage(std::move(lineage));
+  context_.metadata.persist();
 }
 
 void LogMembership::join_log(const LogLineage& lineage) {

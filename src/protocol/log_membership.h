@@ -12,6 +12,7 @@ namespace cidrel {
 // Replicas of different logs exchange nothing but their lineages. Newly formatted replicas agree on
 // a random LogId. After that, a replica leaves its log only at the operator's command, or for a log
 // that a majority has joined, and then only if the operator has given up its own or that is empty.
+// A renewal changes only the LogId, so replicas keep their views, entries and promises across it.
 class LogMembership {
  public:
   struct MajorityLog {
@@ -23,7 +24,7 @@ class LogMembership {
 
   LogMembership(ReplicaContext& context, PeerTable& peers);
 
-  // Records the sender's lineage. Returns whether it has changed.
+  // Records the sender's lineage and its renewal point. Returns whether its LogId has changed.
   bool note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
   // Returns the part of another log's heartbeat that is of use here: that of an empty disk.
   Heartbeat redact_heartbeat(const Heartbeat& heartbeat) const;
@@ -34,6 +35,13 @@ class LogMembership {
   // Returns another log that a majority serves. Unless a majority serves this replica's log, one
   // peer's word that an established log has replaced it is enough.
   std::optional<MajorityLog> find_majority_log() const;
+  // Returns the renewal of this replica's log to join: one that has had a leader, or else the
+  // lowest pending one. A pending renewal ends instead if a majority serves its predecessor.
+  std::optional<MajorityLog> find_renewed_log() const;
+  // Whether a live peer has yet to join this replica's renewal. Its disk looks empty until then.
+  bool has_peer_awaiting_renewal() const;
+  // Call it before leading a view. It ends a pending renewal.
+  void record_renewal_point();
   // Whether a majority takes part in this replica's log, and one of them has installed it.
   bool can_log_serve() const;
   void update_establishment();
@@ -53,7 +61,8 @@ class LogMembership {
 
   // The live peers that have answered this process, and that have a LogId.
   ReplicaMask get_identified_peers() const;
-  // Among those and this replica.
+  std::optional<MajorityLog> find_served_sibling() const;
+  // Among the identified peers and this replica.
   uint32_t count_participants(LogId id) const;
 
   ReplicaContext& context_;

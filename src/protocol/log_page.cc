@@ -1,5 +1,10 @@
 #include "protocol/log_page.h"
 
+#include <zstd.h>
+
+#include "protocol/command_compression.h"
+#include "protocol/write_ahead_log.h"
+
 namespace cidrel {
 
 Hash128 compute_key_hash(const OrderKey& key) {
@@ -18,6 +23,18 @@ OrderKey read_compact_key(ByteReader& reader) {
   reader.read(key.deadline, key.batch_id.proxy_incarnation);
   key.batch_id.sequence = reader.read_varint();
   return key;
+}
+
+std::optional<LogPage> LogPage::decompress_frame(const LogRange& range, ByteView frame) {
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > kMaxWalRecordBytes) return std::nullopt;
+  LogPage page{range, Bytes(size, '\0'), Bytes(frame)};
+  if (!decompress_commands(frame, page.entries)) return std::nullopt;
+  return page;
+}
+
+void LogPage::compress_entries() {
+  if (frame.empty()) compress_commands(entries, frame);
 }
 
 void LogPage::append_entry(const OrderKey& key, ByteView payload) {
@@ -41,6 +58,7 @@ std::optional<std::vector<LogPageEntry>> LogPage::decode_entries() const {
 }
 
 void LogPage::drop_entries_through(LogIndex index) {
+  if (range.previous.index < index) frame.clear();
   ByteReader reader(entries);
   for (ByteView payload; range.previous.index < index; reader.read(payload)) {
     range.previous = extend_point(range.previous, read_compact_key(reader));

@@ -38,8 +38,14 @@ struct LogPageEntry {
 struct LogPage {
   LogRange range;
   Bytes entries;  // For each: a compact key, and the payload with a varint length.
-  CIDREL_FIELDS(range, entries)
+  Bytes frame;    // Empty, or `entries` as a zstd frame, in which form they are sent and stored.
 
+  // Returns nothing if `frame` is malformed. decode_entries() verifies the content.
+  static std::optional<LogPage> decompress_frame(const LogRange& range, ByteView frame);
+  // Sets `frame`, unless it is set. It takes about 2 ms for 1 MiB.
+  void compress_entries();
+
+  // Requires an empty `frame`.
   void append_entry(const OrderKey& key, ByteView payload);
   // The payloads point into `entries`. Returns nothing unless the keys lead from `range.previous`
   // to `range.last`.

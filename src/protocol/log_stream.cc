@@ -1,6 +1,7 @@
 #include "protocol/log_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/logging.h"
 
@@ -30,8 +31,11 @@ ReplicaMask LogStream::find_holders(LogIndex index) const {
 
 void LogStream::poll(LogIndex last_index) {
   for (size_t index = 0; index < slots_.size(); ++index) collect_read(index);
+  abandon_overtaken_read();
   while (slots_.size() < kMaxActiveSlots && end_index_ <= last_index) {
     const uint64_t entry_count = std::min(entries_per_page_, last_index + 1 - end_index_);
+    // A short page costs its source nearly as many reads as a full one.
+    if (entry_count < entries_per_page_ && !slots_.empty()) break;
     slots_.push_back({end_index_, end_index_ + entry_count - 1});
     end_index_ = end_index_ + entry_count;
   }
@@ -78,6 +82,19 @@ void LogStream::collect_read(size_t slot_index) {
   split_slot(slot_index, range.last.index);
 }
 
+// Otherwise the slowest source would set the rate of all. Its read still counts as pending, so it
+// gets fewer new ones.
+void LogStream::abandon_overtaken_read() {
+  if (slots_.empty()) return;
+  Slot& slot = slots_.front();
+  if (!slot.outcome || slot.source == context_.self || slot.slow_sources != 0) return;
+  const auto overtaking_count = std::ranges::count_if(
+      slots_, [&](const Slot& later) { return later.page && later.source != slot.source; });
+  if (std::cmp_less(overtaking_count, kMaxActiveSlots - kMaxPageReadsPerReplica)) return;
+  slot.slow_sources = get_mask(slot.source);
+  slot.outcome.reset();
+}
+
 void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
   Slot& slot = slots_[slot_index];
   if (last_index >= slot.last_index) return;
@@ -98,11 +115,13 @@ void LogStream::start_read(Slot& slot) {
     if ((sources & preferred) != 0) sources &= preferred;
   };
   prefer_sources(get_mask(context_.self));
+  prefer_sources(~slot.slow_sources);
   // A replica that lags has a busy or a slow disk.
   prefer_sources(
       context_.peers.select([](const Peer& peer) { return !peer.heartbeat.is_lagging; }));
-  // A single follower is in every commit's majority too, so the leader shares the load.
-  if (count_replicas(sources) > 2) prefer_sources(~get_mask(context_.get_leader()));
+  // If every commit needs each of the sources, the leader shares the load.
+  if (count_replicas(sources) > context_.quorums.get_majority())
+    prefer_sources(~get_mask(context_.get_leader()));
 
   size_t least_pending_count = kMaxPageReadsPerReplica;
   for_each_replica(sources, [&](ReplicaIndex replica) {

@@ -22,6 +22,9 @@ class LogStream {
   bool is_unavailable() const;
   // An estimate, from the pages so far.
   uint64_t get_entries_per_page() const { return entries_per_page_; }
+  uint64_t estimate_entry_count(uint64_t byte_count) const {
+    return entries_per_page_ * byte_count / get_page_bytes();
+  }
 
  private:
   struct Slot {
@@ -32,6 +35,7 @@ class LogStream {
     std::shared_ptr<std::optional<Result<LogPage>>> outcome;
     ReplicaIndex source = 0;
     ReplicaMask failed_sources = 0;  // In this round.
+    ReplicaMask slow_sources = 0;
     bool has_transient_failure = false;
     uint32_t failed_round_count = 0;
     MonotonicTime retry_time;
@@ -40,6 +44,7 @@ class LogStream {
   uint64_t get_page_bytes() const;
   ReplicaMask find_holders(LogIndex index) const;
   void collect_read(size_t slot_index);
+  void abandon_overtaken_read();
   // Moves the entries after `last_index`, if any, to a new slot.
   void split_slot(size_t slot_index, LogIndex last_index);
   void start_read(Slot& slot);

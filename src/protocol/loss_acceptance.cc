@@ -22,6 +22,17 @@ uint64_t get_log_epoch(const ReplicaStatus& status) {
                                                                                         : epoch;
 }
 
+bool continues_log(const ReplicaStatus& successor, const ReplicaStatus& other) {
+  const LogLineage& lineage = successor.lineage;
+  const LogId other_id = other.lineage.get_stable_id();
+  if (lineage.id == other.lineage.id || lineage.get_stable_id() == other_id) return true;
+  if (!lineage.is_renewed || get_epoch(successor.view) > get_epoch(other.view)) {
+    return lineage.replaces_log(other_id);
+  }
+  return lineage.get_predecessor_id() == other_id &&
+         !lineage.is_past_renewal(other.last_normal_view, other.commit_point);
+}
+
 // Views and indexes rank only logs that descend from each other. Between others, only the operator
 // can choose.
 Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex> replicas) {
@@ -31,7 +42,8 @@ Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex
   for (const ReplicaIndex replica : replicas) {
     const ReplicaStatus& newest = *statuses[replicas.front()];
     const ReplicaStatus& other = *statuses[replica];
-    if (other.lineage.id == newest.lineage.id || newest.lineage.replaces_log(other.lineage.id)) {
+    if (continues_log(newest, other) ||
+        (other.lineage.is_renewed && continues_log(other, newest))) {
       continue;
     }
     return make_error(

@@ -90,15 +90,15 @@ struct Reply {
   bool has_space = false;
   bool is_far_behind = false;  // It has no room for further batches, and will fetch them.
   // The proxy's lowest sequence that the leader has accepted and not yet answered.
-  std::optional<uint64_t> first_held_sequence;
+  std::optional<uint64_t> first_buffered_sequence;
   MonotonicTime newest_sent;           // Of the proxy's messages that have arrived, relayed or not.
   std::optional<ClockEcho> echo;       // Of the newest message that came without a relay.
   std::optional<SubmitPolicy> policy;  // From the leader only, and not with a large result.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
-                commit_position, has_space, is_far_behind, first_held_sequence, newest_sent, echo,
-                policy, votes, results)
+                commit_position, has_space, is_far_behind, first_buffered_sequence, newest_sent,
+                echo, policy, votes, results)
 };
 
 // ---- Replica to replica
@@ -144,7 +144,7 @@ struct Heartbeat {
   IncarnationVector incarnations;
   StateDigest digest;
   DiskMark own_mark;
-  bool has_copied_disk = false;  // The sender is restarting with DiskTrust::kCopied.
+  bool has_copied_disk = false;  // After a crash, the sender would have DiskTrust::kCopied.
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
   // The following fields are about the receiver.

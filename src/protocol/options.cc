@@ -11,7 +11,7 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_duration(
       {"protocol.fixed_hold_us",
        "Time from sending a batch to its deadline. 0 derives it from measured delays."},
-      fixed_hold, 0us, 1s);
+      fixed_release_delay, 0us, 1s);
   visitor.visit_integer(
       {"protocol.forwarding_datagram_rate",
        "Datagrams per second from the proxies above which small batches go to the leader alone, "

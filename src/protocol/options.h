@@ -13,14 +13,14 @@ enum class FastQuorum : uint8_t { kSuper, kDesignated };
 // The largest payload of one batch, and the largest encoded results of one batch.
 inline constexpr size_t kMaxPayloadBytes = size_t{256} << 10;
 inline constexpr size_t kMaxResultBytes = size_t{960} << 10;
-// A larger batch fills its datagrams, so forwarding would save no packets, and would only move the
+// A larger batch costs more for its bytes than for its sends, and forwarding would only move those
 // bytes to the leader's link.
-inline constexpr size_t kMaxForwardedBytes = 1024;
+inline constexpr size_t kMaxForwardedBytes = 8192;
 
 // Settings shared by replicas and proxies.
 struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
-  Duration fixed_hold = 0us;
+  Duration fixed_release_delay = 0us;
   uint64_t forwarding_datagram_rate = 20000;
   // kDesignated needs 6 packets a batch instead of 10, and keeps the fast path with a zone down. It
   // is off because each change of its members is a view change, and forwarding is faster under
@@ -35,7 +35,7 @@ struct ProtocolOptions {
   uint64_t max_in_flight_bytes = uint64_t{1} << 20;
 
   // A deadline further ahead than this is treated as late.
-  Duration get_max_hold() const { return 2 * fixed_hold + 50ms; }
+  Duration get_max_release_delay() const { return 2 * fixed_release_delay + 50ms; }
 
   void visit_options(OptionVisitor& visitor);
 };

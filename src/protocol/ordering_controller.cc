@@ -18,7 +18,7 @@ constexpr uint64_t kBytesPerDatagram = 1300;
 // A stall must not pass for a low load.
 constexpr Duration kLowLoadDelay = 500ms;
 
-// A batch that is held and then commits on the slow path is slower than one without a deadline.
+// A batch that waits and then commits on the slow path is slower than one without a deadline.
 constexpr uint64_t kFastShareSampleCount = 512;
 constexpr uint64_t kMaxSlowPercent = 75;
 constexpr Duration kDeadlinePause = 5s;

@@ -5,11 +5,12 @@
 
 namespace cidrel {
 
-// The largest margin of the hold. A batch that is later than this is no reason to raise the margin.
+// The largest margin of the release delay. A batch that is later than this is no reason to raise
+// the margin.
 inline constexpr Duration kMaxMargin = 150us;
 
-// The leader's choice, for all proxies, of the commit path and the margin of the hold. Only latency
-// depends on it.
+// The leader's choice, for all proxies, of the commit path and the margin of the release delay.
+// Only latency depends on it.
 class OrderingController {
  public:
   // `previous_policy` is the previous leader's: the load has not changed with the view.

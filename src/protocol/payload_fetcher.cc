@@ -21,9 +21,6 @@ constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
 constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
 
-// A sync can overtake the proxy's own copy of a batch, unless the batch was forwarded.
-constexpr Duration kGracePeriod = 60us;
-
 }  // namespace
 
 void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
@@ -42,7 +39,7 @@ void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
 }
 
 void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
-                                     ReplicaMask other_holders) {
+                                     ReplicaMask other_holders, Duration grace_period) {
   while (!slots_.empty() && slots_.front().key != keys.front()) {
     if (!slots_.front().batch) note_arrival(slots_.front());
     pop_slot();
@@ -61,7 +58,7 @@ void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIn
     earliest_sweep_time_ = context_.now.monotonic + pace_.get_interval();
     remove_arrived_payloads();
   }
-  add_slots(keys);
+  add_slots(keys, context_.now.monotonic + grace_period);
   if (is_sweep_due) send_due_requests(other_holders);
   // The first slot may have been outside the window at the last sweep.
   next_sweep_time_ = std::min(next_sweep_time_, slots_.front().timer.get_due_time());
@@ -109,9 +106,7 @@ void PayloadFetcher::remove_arrived_payloads() {
   for (const uint64_t number : missing_slot_numbers_) get_slot(number).timer.cancel_backoff();
 }
 
-void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys) {
-  const MonotonicTime due_time =
-      context_.now.monotonic + (context_.last_policy.uses_forwarding ? 0us : kGracePeriod);
+void PayloadFetcher::add_slots(const std::deque<OrderKey>& keys, MonotonicTime due_time) {
   const size_t end = std::min(keys.size(), slots_.size() + kMaxNewSlotsPerCall);
   while (slots_.size() < end && missing_slot_numbers_.size() < get_window() &&
          held_bytes_ < context_.options.max_uncommitted_bytes / 2) {
@@ -140,10 +135,18 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     while (!contains_replica(other_holders, last_holder_));
   }
   PerReplica<PayloadRequest> requests;
+  // Under heavy loss, the last few payloads of a long gap would take as many rounds as all others.
+  // So their repeated requests are sent twice.
+  const bool is_tail =
+      fetched_count_ > kMaxKeysPerBurst &&
+      missing_slot_numbers_.size() * mean_payload_bytes_ <= kExpectedBytesPerAnswer;
+  ReplicaMask repeated_holders = 0;
   const auto send_request = [&](ReplicaIndex holder) {
     if (requests[holder].keys.empty()) return;
     if (holder != source_) CIDREL_PROBE("protocol.payload_requested_from_follower");
     context_.outbox.send(PeerId{holder}, requests[holder]);
+    if (is_tail && contains_replica(repeated_holders, holder))
+      context_.outbox.send(PeerId{holder}, requests[holder]);
     requests[holder].keys.clear();
   };
 
@@ -191,6 +194,7 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
     if (slot.timer.get_due_time() <= now && now < postponed_time) slot.timer.reset(postponed_time);
     if (slot.timer.get_due_time() <= now && remaining_count > 0) {
       --remaining_count;
+      if (slot.request_number > 0) repeated_holders |= get_mask(holder);
       if (!is_queued) {
         slot.holder = holder;
         slot.request_number = ++request_count_;

@@ -18,16 +18,25 @@ class PayloadFetcher {
   explicit PayloadFetcher(ReplicaContext& context) : context_(context) {}
 
   // Call while the payload of `keys.front()` is missing. Between calls, `keys` may only lose keys
-  // at the front and gain keys at the back. First attempts go to `other_holders`, if there are any.
+  // at the front and gain keys at the back. First attempts go to `other_holders`, if there are any,
+  // after `grace_period`.
   void request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
-                       ReplicaMask other_holders = 0);
+                       ReplicaMask other_holders = 0, Duration grace_period = {});
   // Call when the queue is empty.
   void release_batches() {
     while (!slots_.empty()) pop_slot();
   }
+  // Extrapolates from the first keys of the queue. It is 0 unless most of those are missing.
+  uint64_t estimate_missing_bytes(uint64_t key_count) const {
+    return 2 * missing_slot_numbers_.size() > slots_.size() && fetched_count_ >= kMinSampleCount
+               ? key_count * mean_payload_bytes_
+               : 0;
+  }
   void note_last_reply() { next_sweep_time_ = {}; }
 
  private:
+  static constexpr uint64_t kMinSampleCount = 64;  // For `mean_payload_bytes_` to settle.
+
   // One for each of the first keys of the queue.
   struct Slot {
     OrderKey key;
@@ -57,7 +66,7 @@ class PayloadFetcher {
   }
   bool try_hold_batch(Slot& slot);
   void remove_arrived_payloads();
-  void add_slots(const std::deque<OrderKey>& keys);
+  void add_slots(const std::deque<OrderKey>& keys, MonotonicTime due_time);
   void send_due_requests(ReplicaMask other_holders);
 
   ReplicaContext& context_;

@@ -55,14 +55,14 @@ void ProxyTable::queue_session(Session& session) {
   if (!std::exchange(session.is_queued, true)) queued_sessions_.push_back(&session);
 }
 
-void ProxyTable::note_held_batch(BatchId batch_id) {
+void ProxyTable::note_buffered_batch(BatchId batch_id) {
   const auto found = sessions_.find(batch_id.proxy_incarnation);
-  if (found != sessions_.end()) found->second->held_sequences.insert(batch_id.sequence);
+  if (found != sessions_.end()) found->second->buffered_sequences.insert(batch_id.sequence);
 }
 
-void ProxyTable::release_held_batch(BatchId batch_id) {
+void ProxyTable::forget_buffered_batch(BatchId batch_id) {
   const auto found = sessions_.find(batch_id.proxy_incarnation);
-  if (found != sessions_.end()) found->second->held_sequences.erase(batch_id.sequence);
+  if (found != sessions_.end()) found->second->buffered_sequences.erase(batch_id.sequence);
 }
 
 void ProxyTable::queue_reply(uint64_t incarnation) { find_and_queue(incarnation); }
@@ -100,7 +100,7 @@ void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
     session->result_bytes += size;
     session->reply.results.push_back(result);
   }
-  session->held_sequences.erase(result.sequence);
+  session->buffered_sequences.erase(result.sequence);
 }
 
 // Without timestamps and indexes, the copies are nearly always the same message, so their fragments
@@ -125,8 +125,9 @@ void ProxyTable::send_reply(Session& session) {
   reply.commit_point = std::max(context_.log.get_commit_point(), known_commit_point_);
   reply.commit_position = context_.execution.get_commit_position();
   reply.is_far_behind = is_far_behind_;
-  reply.first_held_sequence.reset();
-  if (!session.held_sequences.empty()) reply.first_held_sequence = *session.held_sequences.begin();
+  reply.first_buffered_sequence.reset();
+  if (!session.buffered_sequences.empty())
+    reply.first_buffered_sequence = *session.buffered_sequences.begin();
   reply.newest_sent = session.newest_sent;
   reply.policy = policy_;
   if (session.timestamp) {
@@ -155,7 +156,7 @@ void ProxyTable::reset_view() {
     session->reply.votes.clear();
     session->reply.results.clear();
     session->result_bytes = 0;
-    session->held_sequences.clear();
+    session->buffered_sequences.clear();
   }
   durable_sync_point_ = known_commit_point_ = {};
   is_far_behind_ = false;

@@ -27,9 +27,9 @@ class ProxyTable {
   void relay_reply(uint64_t incarnation, ByteView message);
 
   // The leader has accepted the batch, and will call queue_result() for it.
-  void note_held_batch(BatchId batch_id);
+  void note_buffered_batch(BatchId batch_id);
   // Another replica answers the batch.
-  void release_held_batch(BatchId batch_id);
+  void forget_buffered_batch(BatchId batch_id);
   void queue_reply(uint64_t incarnation);
   void queue_reply_to_all();
   void queue_vote(BatchId batch_id, Hash128 log_hash);
@@ -60,7 +60,7 @@ class ProxyTable {
     MonotonicTime last_receive_time;
     bool is_queued = false;
     size_t result_bytes = 0;
-    absl::btree_set<uint64_t> held_sequences;
+    absl::btree_set<uint64_t> buffered_sequences;
     Reply reply;
   };
 

@@ -147,11 +147,13 @@ void Replica::tick() {
 }
 
 void Replica::update_buffers() {
-  const bool is_behind = !catch_up_.is_active() && (follower_ ? follower_->is_lagging() : !leader_);
+  const bool is_behind = catch_up_.is_active() ? !catch_up_.is_far_behind()
+                         : follower_           ? follower_->is_lagging()
+                                               : !leader_;
   context_.late_buffer.set_backlog_bytes(is_behind ? context_.options.log_memory_bytes : 0);
   context_.late_buffer.drop_unneeded(context_.now.monotonic);
   context_.fetched_buffer.drop_unneeded(context_.now.monotonic);
-  proxies_.set_far_behind(catch_up_.is_active() || context_.late_buffer.is_backlog_full());
+  proxies_.set_far_behind(catch_up_.is_far_behind() || context_.late_buffer.is_backlog_full());
 }
 
 void Replica::update_leadership() {
@@ -203,8 +205,12 @@ void Replica::end_role(ReplicaState next_state) {
 }
 
 void Replica::finish_restart() {
+  if (disk_marks_.is_unverified_copy() && membership_.has_peer_awaiting_renewal()) return;
   const DiskMarks::Verdict verdict = disk_marks_.classify_own_disk();
   if (verdict == DiskMarks::Verdict::kPending) return;
+  if (verdict == DiskMarks::Verdict::kNeedsRenewal) {
+    return renew_log_id(renew_lineage(context_.metadata.get_lineage(), context_.boot_nonce));
+  }
   if (verdict == DiskMarks::Verdict::kOld) {
     CIDREL_PROBE("protocol.old_disk_detected");
     start_recovery("the disk is an old one");
@@ -240,6 +246,7 @@ void Replica::start_leading() {
                                 count_replicas(quorum) == context_.quorums.get_majority()),
                 "designated quorum {:b}", quorum);
   end_role(ReplicaState::kNormal);
+  membership_.record_renewal_point();
   leader_.emplace(context_, proxies_, executor_);
   log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", metadata.view,
             log.get_sync_point());
@@ -335,10 +342,11 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
 }
 
 void Replica::poll_catch_up() {
-  const std::optional<LogPage> page = catch_up_.poll();
+  std::optional<LogPage> page =
+      catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads());
   if (catch_up_.has_contradiction()) return discard_abandoned_state();
   if (!page) return;
-  const auto append_page = [&] { context_.log.append_page(*page); };
+  const auto append_page = [&] { context_.log.append_page(*std::move(page)); };
   if (page->range.view > context_.get_view() || context_.get_leader() == context_.self) {
     return restart_role(page->range.view, append_page);
   }

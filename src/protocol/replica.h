@@ -43,6 +43,7 @@ class Replica {
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }
   LogId get_log_id() const { return context_.get_log_id(); }
+  const LogLineage& get_lineage() const { return context_.metadata.get_lineage(); }
   // The log that the committed entries are known to belong to, or 0. Only nodes of that log may
   // copy the checkpoint or the history.
   LogId get_stored_log_id() const;
@@ -90,9 +91,11 @@ class Replica {
   void update_buffers();
   void update_leadership();
   void update_membership();
+  void renew_log_id(const LogLineage& lineage);
   bool is_participating() const;
   // Whether its log or its execution is too far behind for a prompt vote or for leading.
   bool is_lagging() const;
+  bool is_backlogged_leader() const;
 
   void end_role(ReplicaState next_state);
   void finish_restart();

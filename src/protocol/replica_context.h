@@ -143,9 +143,10 @@ struct ReplicaContext {
 
   LogAdmission admission{wal};  // Replica.
   // answer_key_request(). It is a sign of lost or delayed syncs.
-  std::optional<MonotonicTime> last_key_request_time;
+  PerReplica<std::optional<MonotonicTime>> key_request_times;
   // LogFetcher sets it to the index that only the peers' disks reach, and CatchUp clears it.
   LogIndex catch_up_index;
+  bool is_streaming = false;                 // CatchUp, while pages arrive.
   MonotonicTime next_transfer_request_time;  // request_state_transfer().
 
  private:

@@ -16,6 +16,10 @@ LogId Replica::get_stored_log_id() const {
 void Replica::update_membership() {
   if (context_.state == ReplicaState::kDiverged) return;
   membership_.update_establishment();
+  if (const auto renewed = membership_.find_renewed_log()) {
+    if (!renewed->conflict.empty()) return stop_on_contradiction(renewed->conflict);
+    return renew_log_id(renewed->lineage);
+  }
   const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
   const bool is_new = context_.metadata.get().is_newly_formatted;
   // The other founding members may have begun a moment earlier.
@@ -39,6 +43,17 @@ void Replica::update_membership() {
   if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
   }
+}
+
+void Replica::renew_log_id(const LogLineage& lineage) {
+  log_event(LogLevel::kWarning, "log_renewed",
+            "log_id {:?} continues as {:?}, after an upgrade or a copy of most data directories",
+            format_log_id(context_.get_log_id()), format_log_id(lineage.id));
+  membership_.join_log(lineage);
+  needs_heartbeat_round_ = true;
+  // Nothing may commit under the new ID before a view change has set its renewal point.
+  if (leader_) start_view_change(context_.get_view() + 1);
+  if (recovery_) start_recovery("the log_id has changed");
 }
 
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {

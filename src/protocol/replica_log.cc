@@ -248,14 +248,33 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
   chunks_.add_chunk({point.index, wal_.get_last_sequence() + 1, wal_.get_last_sequence()});
 }
 
-void ReplicaLog::append_page(const LogPage& page) {
+void ReplicaLog::append_page(LogPage page) {
   index_committed_entries(page.range.view);
   if (!adopt_prefix(page.range.last)) return;
   note_change_after(page.range.previous.index);
+  write_page(std::move(page));
+}
+
+void ReplicaLog::append_committed(std::vector<KeyedBatch> entries, View commit_view) {
+  CIDREL_ASSERT(is_fully_committed() && !entries.empty(), "commit point {}, last index {}",
+                commit_point_, get_last_index());
+  index_committed_entries(commit_view);
+  const LogPoint previous = get_point(commit_point_);
+  LogPage page{{previous, previous, commit_view}};
+  for (KeyedBatch& entry : entries) {
+    page.append_entry(entry.key, *entry.batch->payload);
+    push_synced(std::move(entry));
+  }
+  commit_point_ = marked_index_ = get_sync_point();
+  write_page(std::move(page));
+}
+
+void ReplicaLog::write_page(LogPage page) {
+  page.compress_entries();
   // The record replaces the synced entries by itself.
   needs_truncation_marker_ = false;
-  marker_sequence_ = vote_barrier_ = writer_.append(PageRecord{page.range}, page.entries);
-  chunks_.add_chunk({base_.index, marker_sequence_, marker_sequence_});
+  marker_sequence_ = vote_barrier_ = writer_.append(PageRecord{page.range}, page.frame);
+  chunks_.add_chunk({page.range.last.index, marker_sequence_, marker_sequence_});
 }
 
 bool ReplicaLog::adopt_prefix(const LogPoint& point) {

@@ -96,6 +96,13 @@ class ReplicaLog {
   // with smaller keys and keeps those with greater ones. A follower must call write_sync_marker()
   // before its next vote.
   SyncOutcome append_synced(const OrderKey& key, const BatchPointer& batch);
+  // Whether nothing follows the commit point, not even in the early buffer.
+  bool is_fully_committed() const {
+    return commit_point_ == get_last_index() && early_buffer_.empty();
+  }
+  // Appends entries that were known to be committed in `commit_view` as one compressed record,
+  // which is their sync marker too. Requires is_fully_committed().
+  void append_committed(std::vector<KeyedBatch> entries, View commit_view);
   // Records the sync point, and returns the record that a sync acknowledgement must wait for.
   WalSequence write_sync_marker();
   void advance_commit_point(LogIndex index);
@@ -123,7 +130,7 @@ class ReplicaLog {
   // Makes a committed prefix that is after the commit point the base, keeping what is compatible.
   void adopt_checkpoint(const LogPoint& point);
   // Like adopt_checkpoint(), but stores the entries. `page` starts after the commit point.
-  void append_page(const LogPage& page);
+  void append_page(LogPage page);
   void clear();
 
   // ---- The log on disk
@@ -162,6 +169,7 @@ class ReplicaLog {
   };
 
   KeyedBatch store_payload(const OrderKey& key, const BatchPointer& batch);
+  void write_page(LogPage page);
   // Returns false if the log had the prefix, and true if that has become its base.
   bool adopt_prefix(const LogPoint& point);
   // Drops everything after `index`. The next sync marker records it.

@@ -190,7 +190,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .incarnations = metadata.incarnations,
                       .digest = context_.execution.get_summary().digest,
                       .own_mark = disk_marks_.get_own_mark(),
-                      .has_copied_disk = disk_marks_.is_unverified_copy(),
+                      .has_copied_disk = disk_marks_.has_copied_disk(),
                       .recorded_marks = metadata.peer_marks};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;

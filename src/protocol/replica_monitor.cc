@@ -11,9 +11,10 @@ constexpr Duration kReplicaTimeout = 1s;
 constexpr Duration kMaxDelay = 1s;
 constexpr Duration kMinResponderGain = 150us;
 constexpr Duration kResponderExclusion = 100ms;
+constexpr Duration kMaxExecutionLag = 100ms;
 
-// A stall of a replica delays many consecutive samples. A longer hold would not have helped those
-// batches, and would delay the following ones.
+// A stall of a replica delays many consecutive samples. A later deadline would not have helped
+// those batches, and would delay the following ones.
 Duration estimate_delay_bound(const DelayEstimator& delay) {
   return std::min(delay.get_high_quantile(), 2 * delay.get_low_quantile() + 50us);
 }
@@ -40,10 +41,28 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   info.queueing.add_round_trip(now.monotonic, round_trip);
   if (clock_.is_synchronized()) {
     // The replica's own estimate of cluster time decides when it releases, so its error belongs in
-    // the delay. But the delay cannot exceed the round trip: a jump must not inflate the hold.
+    // the delay. But the delay cannot exceed the round trip: a jump must not postpone deadlines.
     const ClusterTime sent = clock_.get_time(now) - (now.monotonic - echo.sent);
-    info.one_way_delay.add_sample(std::clamp(echo.replied - echo.held - sent, 0ns, round_trip));
+    info.one_way_delay.add_sample(
+        std::clamp(echo.replied - echo.turnaround - sent, 0ns, round_trip));
   }
+}
+
+// Every follower trails the leader's position, so the lag is the time that it takes to reach it.
+void ReplicaMonitor::note_commit_position(MonotonicTime now, const Reply& reply,
+                                          Position known_position) {
+  ReplicaInfo& info = replicas_[reply.replica];
+  const bool is_overdue =
+      reply.commit_position < known_position && now - info.target_time > kMaxExecutionLag;
+  // `known_position` decreases when the log is replaced.
+  if (reply.commit_position < std::min(info.target_position, known_position)) {
+    info.has_execution_lag |= is_overdue;
+    return;
+  }
+  // A late report of `target_position` may only reflect the probe interval, so it changes nothing.
+  if (!is_overdue) info.has_execution_lag = false;
+  info.target_position = known_position;
+  info.target_time = now;
 }
 
 void ReplicaMonitor::note_probe(MonotonicTime now, ReplicaMask replicas) {
@@ -144,7 +163,9 @@ std::vector<ReplicaIndex> ReplicaMonitor::list_read_sources(MonotonicTime now,
   for_each_replica(get_normal_replicas(now),
                    [&](ReplicaIndex replica) { sources.push_back(replica); });
   std::ranges::stable_sort(sources, {}, [&](ReplicaIndex replica) {
-    return std::tuple(!is_reachable(now, replica), replica == leader,
+    const bool is_lagging =
+        replicas_[replica].has_execution_lag || contains_replica(far_behind_replicas_, replica);
+    return std::tuple(!is_reachable(now, replica), is_lagging, replica == leader,
                       replicas_[replica].round_trip.get_median());
   });
   return sources;

@@ -20,6 +20,8 @@ class ReplicaMonitor {
 
   // `is_direct`: the reply did not come through a relay.
   void note_reply(ClockReading now, const Reply& reply, bool is_direct);
+  // `known_position` is the newest position that any replica has reported.
+  void note_commit_position(MonotonicTime now, const Reply& reply, Position known_position);
   void note_probe(MonotonicTime now, ReplicaMask replicas);
   // The replicas that have echoed no new message for half of `interval`.
   ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration interval) const;
@@ -48,6 +50,7 @@ class ReplicaMonitor {
   const ClusterClock& get_clock() const { return clock_; }
 
   bool has_space(MonotonicTime now) const;
+  // Current followers by round trip, then the leader, then the replicas whose execution lags.
   std::vector<ReplicaIndex> list_read_sources(MonotonicTime now, ReplicaIndex leader) const;
   std::string describe_replicas(MonotonicTime now) const;
 
@@ -64,6 +67,9 @@ class ReplicaMonitor {
     QueueingEstimator queueing;
     MonotonicTime last_result_time;
     MonotonicTime exclusion_end_time;
+    Position target_position;  // The known position at `target_time`.
+    MonotonicTime target_time;
+    bool has_execution_lag = false;
   };
 
   bool is_alive(MonotonicTime now, ReplicaIndex replica) const;

@@ -4,6 +4,10 @@
 
 namespace cidrel {
 
+bool Replica::is_backlogged_leader() const {
+  return leader_ && (is_lagging() || lag_monitor_.count_lag_commands() > kMaxUnexecutedWrites);
+}
+
 ReplicaStatus Replica::get_status() const {
   const Metadata& metadata = context_.metadata.get();
   ReplicaStatus status{.state = context_.state,
@@ -45,6 +49,9 @@ ReplicaStatus Replica::get_status() const {
     status.reason =
         fmt::format("{} commands behind; fetching {} from the other replicas", status.lag_commands,
                     catch_up_.needs_checkpoint() ? "a checkpoint" : "the log");
+  } else if (is_backlogged_leader()) {
+    status.reason = fmt::format("{} commands behind; the leader has executed {} of {} log entries",
+                                status.lag_commands, status.executed_index, status.sync_point);
   } else if (!leader_ && !lag_monitor_.is_current()) {
     status.reason = fmt::format(
         "{} commands behind; not known to have stored and executed what was committed 1 s ago",
@@ -72,8 +79,9 @@ void Replica::report_metrics(MetricSink& sink) const {
                  static_cast<double>(context_.execution.get_commit_position().value));
   sink.add_gauge({"replica_lag_commands", "Committed writes that the replica has yet to execute."},
                  static_cast<double>(lag_monitor_.count_lag_commands()));
-  sink.add_gauge({"replica_is_behind", "1 while the replica is over a second behind the leader."},
-                 catch_up_.is_active() || !lag_monitor_.is_current() ? 1 : 0);
+  sink.add_gauge(
+      {"replica_is_behind", "1 while the replica is over a second behind the leader."},
+      catch_up_.is_active() || !lag_monitor_.is_current() || is_backlogged_leader() ? 1 : 0);
   sink.add_counter({"replica_catch_up_bytes_total", "Log fetched from the other replicas' disks."},
                    counters.streamed_bytes);
   add_index({"replica_last_index", "Index of the newest batch in the log."}, log.get_last_index());

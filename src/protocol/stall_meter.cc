@@ -18,7 +18,7 @@ StallMeter::StallMeter(const ReplicaContext& context)
 
 Duration StallMeter::measure_stall(Progress& progress, WalSequence sequence) const {
   const bool has_advanced = std::exchange(progress.sequence, sequence) != sequence;
-  const bool has_capacity = context_.wal.has_capacity();
+  const bool has_capacity = context_.wal.has_capacity() && !context_.wal.has_backlog();
   const bool is_idle = has_capacity && sequence == context_.wal.get_last_sequence();
   // A record may have been appended just now, however long ago the last update was.
   const bool was_idle = std::exchange(progress.is_idle, is_idle);

@@ -25,6 +25,10 @@ constexpr Duration kVoteTimeout = 40ms;
 constexpr Duration kVoteTimeoutPerByte = 4us;
 // After an overdue commit, batches go to the replicas outside a designated quorum for this long.
 constexpr Duration kOverduePeriod = 10ms;
+// A queue this long may be that of the leader's link, so a batch that nearly fills a datagram then
+// goes to all replicas. The spacing keeps such batches few (journal/commit-path.md).
+constexpr Duration kCongestedQueueingDelay = 1ms;
+constexpr size_t kMaxCongestedForwardedBytes = 1024;
 
 }  // namespace
 
@@ -76,33 +80,42 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
   batch.deadline.reset();
   batch.responder.reset();
   batch.skipped_replicas = 0;
-  hold_ = 0ns;
+  release_delay_ = 0ns;
   if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
-    hold_ = options_.fixed_hold > 0ns
-                ? options_.fixed_hold
-                : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader(),
-                                                          policy_.designated_quorum) +
-                               policy_.margin_us * 1us,
-                           options_.get_max_hold() / 2);
-    hold_histogram_.record(hold_);
-    batch.deadline = monitor_.get_clock().get_time(now_) + hold_;
+    release_delay_ = options_.fixed_release_delay > 0ns
+                         ? options_.fixed_release_delay
+                         : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader(),
+                                                                   policy_.designated_quorum) +
+                                        policy_.margin_us * 1us,
+                                    options_.get_max_release_delay() / 2);
+    release_delay_histogram_.record(release_delay_);
+    batch.deadline = monitor_.get_clock().get_time(now_) + release_delay_;
     if (sequence * options_.injected_late_percent % 100 < options_.injected_late_percent) {
-      *batch.deadline -= hold_ + 200us;
+      *batch.deadline -= release_delay_ + 200us;
     }
     if (contains_replica(policy_.designated_quorum, get_leader()) &&
         now_.monotonic > last_overdue_time_ + kOverduePeriod) {
       batch.skipped_replicas =
           quorums_.get_all_replicas() & ~ReplicaMask{policy_.designated_quorum};
     }
-  } else if (policy_.uses_forwarding && !relay_ && batch.payload.size() <= kMaxForwardedBytes) {
+  } else if (policy_.uses_forwarding && !relay_ &&
+             batch.payload.size() <= get_max_forwarded_bytes()) {
     batch.responder = responder_;
   }
   send_batch(sequence, batch,
              batch.responder ? get_mask(get_leader())
                              : quorums_.get_all_replicas() & ~ReplicaMask{batch.skipped_replicas});
-  batch.timer.reset(now_.monotonic + get_resend_timeout() +
-                    (batch.responder ? commit_latency_.get_median() : 0ns));
+  const MonotonicTime result_time = now_.monotonic + get_resend_timeout();
+  batch.probe_time = result_time + (batch.responder ? commit_latency_.get_median() : 0ns);
+  // The leader's answers to other batches can show a loss before the commit is overdue.
+  batch.timer.reset(batch.responder == get_leader() ? result_time : batch.probe_time);
   next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+}
+
+size_t Submitter::get_max_forwarded_bytes() const {
+  return monitor_.get_queueing_delay(get_leader()) < kCongestedQueueingDelay
+             ? kMaxForwardedBytes
+             : kMaxCongestedForwardedBytes;
 }
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
@@ -117,7 +130,8 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
 
 // When the leader's result is overdue.
 Duration Submitter::get_resend_timeout() const {
-  return hold_ + compute_first_timeout(monitor_.get_round_trip(get_leader()) * (relay_ ? 2 : 1));
+  return release_delay_ +
+         compute_first_timeout(monitor_.get_round_trip(get_leader()) * (relay_ ? 2 : 1));
 }
 
 // A second probe within one round trip would add only packets, at a time when they are scarce.
@@ -143,6 +157,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   const bool is_normal = reply->state == ReplicaState::kNormal;
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
   monitor_.note_reply(now, *reply, source.value == reply->replica);
+  monitor_.note_commit_position(now.monotonic, *reply, known_position_);
   if (!is_normal || reply->view < view_) return;
 
   const bool is_new_view = reply->view > view_;
@@ -150,7 +165,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
     leader_receive_time_ = now.monotonic;
-    note_answered(reply->newest_sent, reply->first_held_sequence);
+    note_answered(reply->newest_sent, reply->first_buffered_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
@@ -226,7 +241,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     overdue_probe_timer_.reset(next_probe_time);
     next_resend_time_ = std::min(next_resend_time_, next_probe_time);
   }
-  commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_hold()));
+  commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_release_delay()));
   was_last_commit_slow_ = batch->second.deadline && path == CommitPath::kSlow;
   listener_.handle_commit(batch->first, tracker.get_results(), *path);
   return erase_batch(batch);
@@ -255,10 +270,10 @@ MonotonicTime Submitter::poll(ClockReading now) {
 }
 
 void Submitter::note_answered(MonotonicTime send_time,
-                              std::optional<uint64_t> first_held_sequence) {
-  const std::pair evidence(send_time, first_held_sequence.value_or(UINT64_MAX));
-  if (evidence <= std::pair(answered_send_time_, first_held_sequence_)) return;
-  std::tie(answered_send_time_, first_held_sequence_) = evidence;
+                              std::optional<uint64_t> first_buffered_sequence) {
+  const std::pair evidence(send_time, first_buffered_sequence.value_or(UINT64_MAX));
+  if (evidence <= std::pair(answered_send_time_, first_buffered_sequence_)) return;
+  std::tie(answered_send_time_, first_buffered_sequence_) = evidence;
   if (std::exchange(awaits_answer_, false)) next_resend_time_ = now_.monotonic;
 }
 
@@ -284,8 +299,9 @@ void Submitter::resend_overdue_batches() {
     const bool lacks_votes =
         sequence == pending_.begin()->first &&
         now - batch.send_time >
-            hold_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
-    const bool is_lost = batch.send_time < answered_send_time_ && sequence < first_held_sequence_;
+            release_delay_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
+    const bool is_lost =
+        batch.send_time < answered_send_time_ && sequence < first_buffered_sequence_;
     if (is_lost && (!has_result || lacks_votes)) {
       if (!has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
@@ -302,8 +318,11 @@ void Submitter::resend_overdue_batches() {
       ++resend_count_;
       resend_pause_end_ =
           std::max(resend_pause_end_, now) + std::ssize(batch.payload) * kResendPausePerByte;
-      batch.timer.record_attempt(now, get_resend_timeout() - hold_);
+      batch.timer.record_attempt(now, get_resend_timeout() - release_delay_);
       next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+    } else if (!has_result && now < batch.probe_time) {
+      awaits_answer_ = true;
+      next_resend_time_ = std::min(next_resend_time_, batch.probe_time);
     } else {
       // With a result, a vote, a sync or an acknowledgement is missing.
       probed_replicas |= has_result ? quorums_.get_all_replicas() : get_mask(get_leader());
@@ -316,7 +335,7 @@ void Submitter::resend_overdue_batches() {
     if (overdue_probe_timer_.get_attempt_count() > 0) probed_replicas = quorums_.get_all_replicas();
     last_overdue_time_ = now;
     send_probe(probed_replicas, probed_replicas == quorums_.get_all_replicas());
-    overdue_probe_timer_.record_attempt(now, get_resend_timeout() - hold_);
+    overdue_probe_timer_.record_attempt(now, get_resend_timeout() - release_delay_);
   }
   next_resend_time_ = std::min(next_resend_time_, overdue_probe_timer_.get_due_time());
 }
@@ -393,7 +412,7 @@ void Submitter::report_metrics(MetricSink& sink) const {
   sink.add_counter({"proxy_resent_batches_total", "Batches sent again after a timeout."},
                    resend_count_);
   sink.add_histogram({"proxy_hold_seconds", "From sending a batch to its deadline."},
-                     hold_histogram_);
+                     release_delay_histogram_);
   sink.add_histogram({"proxy_result_seconds", "From sending a batch to the leader's result."},
                      result_histogram_);
 }

@@ -86,6 +86,7 @@ class Submitter {
     MonotonicTime submit_time;
     MonotonicTime send_time;  // Of the newest copy.
     CommitTracker tracker;
+    MonotonicTime probe_time;  // Until then, a missing result causes no probe.
     RetryTimer timer;
   };
   using PendingMap = std::map<uint64_t, PendingBatch>;
@@ -94,6 +95,7 @@ class Submitter {
   bool has_leader() const;
   // Chooses the batch's path for this view, and sends it.
   void stamp_and_send(uint64_t sequence, PendingBatch& batch);
+  size_t get_max_forwarded_bytes() const;
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
   Duration get_resend_timeout() const;
   Duration get_probe_spacing(Duration minimum) const;
@@ -103,7 +105,7 @@ class Submitter {
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
-  void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_held_sequence);
+  void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
   void resend_overdue_batches();
   void send_probes();
   void send_probe(ReplicaMask destinations, bool needs_sync);
@@ -140,7 +142,7 @@ class Submitter {
   // The leader has answered a message sent at this time. An earlier batch without a result is lost,
   // or its result is, if its sequence is below the first that the leader holds.
   MonotonicTime answered_send_time_;
-  uint64_t first_held_sequence_ = 0;
+  uint64_t first_buffered_sequence_ = 0;
   bool awaits_answer_ = false;  // An overdue batch may still be in the leader's queue.
   RetryTimer overdue_probe_timer_;
   bool needs_sync_ = false;
@@ -148,10 +150,10 @@ class Submitter {
 
   DelayEstimator commit_latency_;
   bool was_last_commit_slow_ = false;
-  Duration hold_{};
+  Duration release_delay_{};
   Duration reply_delay_{};
   uint64_t resend_count_ = 0;
-  Histogram hold_histogram_;
+  Histogram release_delay_histogram_;
   Histogram result_histogram_;
 };
 

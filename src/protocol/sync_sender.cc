@@ -10,17 +10,19 @@ namespace {
 
 constexpr Duration kLazySyncInterval = 1ms;
 // A sync costs a packet to and from each follower. A command waits half the interval between two,
-// which is 4% of the commit latency.
-constexpr int kSyncsPerCommitLatency = 12;
-constexpr Duration kMinSyncInterval = 20us;
+// which is 5% of the commit latency.
+constexpr int kSyncsPerCommitLatency = 10;
+constexpr Duration kMinSyncInterval = 30us;
 constexpr Duration kMaxSyncInterval = 250us;
 constexpr uint64_t kMaxKeysPerSync = 256;
 
 }  // namespace
 
-SyncSender::SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum)
+SyncSender::SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum,
+                       const AcknowledgementTable& acknowledgements)
     : context_(context),
       active_quorum_(active_quorum),
+      acknowledgements_(acknowledgements),
       all_sent_index_(context.log.get_sync_point()) {
   sent_indexes_.fill(all_sent_index_);
 }
@@ -50,18 +52,24 @@ void SyncSender::send_to_all() {
   if (awaited_followers_ != 0) last_sync_time_ = context_.now.monotonic;
   // Only payloads are worth a detour. The newest entry stands for the others.
   ReplicaMask passive_followers = 0;
-  if (std::max(all_sent_index_, log.get_base_index()) < log.get_sync_point()) {
+  if (log.get_base_index() < log.get_sync_point()) {
     const ReplicaMask skipped = log.get_entry(log.get_sync_point()).skipped_replicas;
     passive_followers = skipped & context_.peers.get_all() & ~awaited_followers_;
     if (contains_replica(skipped, context_.self)) {
       passive_followers &= ~active_quorum_.get_active_followers();
     }
   }
+  for_each_replica(passive_followers, [&](ReplicaIndex follower) {
+    if (acknowledgements_[follower] == log.get_sync_point())
+      passive_followers &= ~get_mask(follower);
+  });
   ReplicaMask suppliers = context_.peers.get_all() & ~passive_followers;
   send_directly(suppliers);
   for_each_replica(passive_followers, [&](ReplicaIndex follower) {
     const std::optional<ReplicaIndex> supplier = active_quorum_.find_supplier(follower, suppliers);
-    if (supplier) suppliers &= ~get_mask(*supplier);
+    if (!supplier) return send_directly(get_mask(follower));
+    suppliers &= ~get_mask(*supplier);
+    supplied_followers_ |= get_mask(follower);
     send_entries(get_mask(follower), supplier);
   });
   awaited_followers_ = 0;
@@ -71,6 +79,13 @@ void SyncSender::send_to_all() {
 }
 
 void SyncSender::send_directly(ReplicaMask followers) {
+  // The supplier may have stalled. If not, this sync would overtake it, which looks like a loss.
+  for_each_replica(followers & supplied_followers_, [&](ReplicaIndex follower) {
+    LogIndex& index = sent_indexes_[follower];
+    const LogIndex acknowledged_index = std::min(acknowledgements_[follower], index);
+    if (index - acknowledged_index <= kMaxKeysPerSync) index = acknowledged_index;
+  });
+  supplied_followers_ &= ~followers;
   while (followers != 0) {
     const LogIndex sent_index = sent_indexes_[std::countr_zero(followers)];
     ReplicaMask equal_followers = 0;

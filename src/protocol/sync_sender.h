@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/acknowledgement_table.h"
 #include "protocol/active_quorum.h"
 
 namespace cidrel {
@@ -8,7 +9,8 @@ namespace cidrel {
 // them, and decides when: at once where a commit waits for it, and otherwise once a millisecond.
 class SyncSender {
  public:
-  SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum);
+  SyncSender(ReplicaContext& context, ActiveQuorum& active_quorum,
+             const AcknowledgementTable& acknowledgements);
 
   // A commit waits until `followers` have the entries that are in the log now.
   void await_sync(ReplicaMask followers) { awaited_followers_ |= followers; }
@@ -27,7 +29,9 @@ class SyncSender {
 
   ReplicaContext& context_;
   ActiveQuorum& active_quorum_;
+  const AcknowledgementTable& acknowledgements_;
   PerReplica<LogIndex> sent_indexes_;
+  ReplicaMask supplied_followers_ = 0;  // Their last entries went through a supplier.
   ReplicaMask awaited_followers_ = 0;
   MonotonicTime last_sync_time_;
   // What every follower has been sent, and since when that is not everything.

@@ -85,7 +85,7 @@ struct IndexRecord {
   CIDREL_FIELDS(range)
 };
 
-// The body is LogPage::entries. The range's end becomes the base of the log, as a checkpoint would.
+// The body is LogPage::frame. The range's end becomes the base of the log, as a checkpoint would.
 struct PageRecord {
   LogRange range;
   CIDREL_FIELDS(range)

@@ -61,6 +61,12 @@ void WalReplay::apply(const AcceptRecord& record) {
 }
 
 void WalReplay::apply(const SyncRecord& record) {
+  if (const KeyRange& range = record.range;
+      !range.keys.empty() && range.first_index <= checkpoint_.point.index) {
+    const size_t offset =
+        std::min<size_t>(checkpoint_.point.index - range.first_index, range.keys.size() - 1);
+    checkpoint_epoch_ = std::max(checkpoint_epoch_, get_epoch(range.keys[offset].view));
+  }
   if (has_gap_) guess_lost_keys(record.range);
   truncate_markers(record.range.first_index - 1);
   replace_from(synced_, record.range);
@@ -229,8 +235,8 @@ Result<RestoredReplica> WalReplay::finish() {
   staged_.clear();
   accepted_.clear();
   accepted_at_gaps_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log),       metadata_, commit_view,
-                         lineage_,         std::move(fragments), held_index};
+  return RestoredReplica{std::move(pool_), std::move(log),       metadata_,  commit_view,
+                         lineage_,         std::move(fragments), held_index, checkpoint_epoch_};
 }
 
 }  // namespace cidrel

@@ -28,6 +28,7 @@ struct RestoredReplica {
   // If the disk is incomplete: its intact records, and the newest synced entry that it has held.
   LogFragments fragments;
   LogIndex held_index;
+  uint64_t checkpoint_epoch = 0;  // The highest among the recorded keys that the checkpoint covers.
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
@@ -92,6 +93,7 @@ class WalReplay : public WalReplayHandler {
   std::vector<SyncMarker> markers_;
   Hash128 sync_point_hash_;
   LogIndex commit_point_;
+  uint64_t checkpoint_epoch_ = 0;
   bool has_gap_ = false;
   WalSequence sequence_;  // Of the record being applied.
   ByteView payload_;      // Of the record being applied.

@@ -35,14 +35,17 @@ void WalReplay::apply(const IndexRecord& record) {
 
 void WalReplay::apply(const PageRecord& record) {
   if (record.range.last.index <= stored_.point.index) return;
-  LogPage page{record.range, {}};
-  if (page.range.previous.index < stored_.point.index) {
-    page.entries = payload_;
+  const auto decompress_page = [&] {
+    return LogPage::decompress_frame(record.range, payload_).value_or(LogPage{record.range});
+  };
+  LogRange range = record.range;
+  if (range.previous.index < stored_.point.index) {
+    LogPage page = decompress_page();
     if (page.decode_entries()) page.drop_entries_through(stored_.point.index);
+    range = page.range;
   }
-  const LogRange& range = page.range;
   accepted_.erase(accepted_.begin(), accepted_.upper_bound(range.last.key));
-  if (range.previous != stored_.point) return keep_detached_page({record.range, Bytes(payload_)});
+  if (range.previous != stored_.point) return keep_detached_page(decompress_page());
   CIDREL_PROBE("protocol.replay_page");
   accept_chunk(range, sequence_);
   move_base(stored_);

@@ -28,12 +28,16 @@ class WriteAheadLog {
   // While set, throughput matters and latency does not. A growing log then creates each segment
   // with its records, instead of writing it twice.
   virtual void set_bulk_mode(bool /*is_bulk*/) {}
+  // Whether records arrive faster than the disk takes them. That implies bulk mode.
+  virtual bool has_backlog() const { return false; }
   // A moving average of the duration of one flush.
   virtual Duration get_flush_time() const = 0;
 
   // False while the disk is full or far behind. The replica then appends no payloads, and the log
   // keeps a reserve for its other records.
   virtual bool has_capacity() const = 0;
+  // Whether has_capacity() is false because of `wal.max_bytes`, which only a release can change.
+  virtual bool is_at_size_limit() const { return false; }
 
   // No replay and no later chunk needs the records before `sequence`. A replay may start earlier.
   virtual void release_before(WalSequence sequence) = 0;

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include "base/background_task.h"
 #include "proxy/password_hash.h"
 
 namespace cidrel {
@@ -89,9 +90,9 @@ void Authenticator::verify_next_attempt() {
                                          : "";
   if (!runner_) runner_ = runner_factory_.create_runner("password", TaskPriority::kBackground);
   is_verifying_ = true;
-  const auto is_match = std::make_shared<bool>(false);
-  runner_->submit([=] { *is_match = verify_password(hash, password); },
-                  [=, this] { finish_verification(credentials, user, password, *is_match); });
+  submit_with_result(
+      *runner_, [=] { return verify_password(hash, password); },
+      [=, this](bool is_match) { finish_verification(credentials, user, password, is_match); });
 }
 
 void Authenticator::finish_verification(const Credentials& credentials,

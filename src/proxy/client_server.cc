@@ -20,11 +20,14 @@ constexpr size_t kMaxTransferThreads = 5;
 // A group of this size takes several times as long as waking a thread for it.
 constexpr size_t kMinOffloadedReads = 32;
 constexpr size_t kMinOffloadedWrites = 16;
+// Threads get work only under a lasting backlog: once this many more reads were in long queues than
+// in short ones. A mere burst would wait longer for a thread's core than for the event loop.
+constexpr int64_t kMinBacklogReads = 512;
+constexpr int64_t kMaxBacklogReads = 4 * kMinBacklogReads;
 constexpr size_t kMaxSocketChangesPerPoll = 8;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr Duration kRefusalLogInterval = 1s;
 // For the node's own sockets and files, so that status and LOG.READ work at the client limit.
 constexpr uint64_t kReservedDescriptors = 128;
 
@@ -88,6 +91,10 @@ void ClientServer::stop_listening() {
 MonotonicTime ClientServer::poll(ClockReading now) {
   now_ = now;
   queue_changed_connections();
+  const int64_t read_count = std::ssize(read_queue_);
+  backlog_read_count_ = std::clamp<int64_t>(
+      backlog_read_count_ + (read_queue_.size() >= kMinOffloadedReads ? read_count : -read_count),
+      0, kMaxBacklogReads);
   // The batch leaves before the replies. A reply costs three times as much as a read, and commands
   // that arrived during a pass over the replies would otherwise miss the batch.
   serve_queue(read_queue_, TransferKind::kRead);
@@ -242,7 +249,8 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
       kind == TransferKind::kRead ? kMinOffloadedReads : kMinOffloadedWrites;
   // A client that is queued again, for a bulk transfer, waits for the next iteration.
   size_t count = queue.size();
-  while (count >= min_group_size && transfer_pool_.has_free_group()) {
+  while (backlog_read_count_ >= kMinBacklogReads && count >= min_group_size &&
+         transfer_pool_.has_free_group()) {
     const size_t remaining_count = count < 3 * min_group_size ? 0 : count - 2 * min_group_size;
     prefetch_clients(queue, count - remaining_count);
     for (; count > remaining_count && !transfer_pool_.is_group_full(); --count) {
@@ -372,12 +380,6 @@ void ClientServer::close_client(Client& client) {
   runtime_.get_event_loop().remove_descriptor(client.descriptor);
   --client_count_;
   clients_[client.descriptor].reset();
-}
-
-bool ClientServer::should_log_refusal() {
-  if (now_.monotonic < next_refusal_log_time_) return false;
-  next_refusal_log_time_ = now_.monotonic + kRefusalLogInterval;
-  return true;
 }
 
 void ClientServer::report_metrics(MetricSink& sink) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/event_loop.h"
+#include "net/log_limiter.h"
 #include "net/socket_address.h"
 #include "net/tcp_stream.h"
 #include "node/node_runtime.h"
@@ -92,7 +93,7 @@ class ClientServer {
   void start_lingering(Client& client);
   void set_close_time(Client& client, MonotonicTime time);
   void close_client(Client& client);
-  bool should_log_refusal();
+  bool should_log_refusal() { return refusal_log_limiter_.admit_event(now_.monotonic); }
 
   NodeRuntime& runtime_;
   ProxyCore& core_;
@@ -108,10 +109,11 @@ class ClientServer {
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.
   std::deque<int> read_queue_;
   std::deque<int> write_queue_;
+  int64_t backlog_read_count_ = 0;
   std::set<std::pair<MonotonicTime, int>> close_times_;
   std::vector<char> read_buffer_;
 
-  MonotonicTime next_refusal_log_time_{};
+  LogLimiter refusal_log_limiter_{1s};
   uint64_t refused_count_ = 0;
   uint64_t failed_handshake_count_ = 0;
   uint64_t read_call_count_ = 0;

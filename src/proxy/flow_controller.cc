@@ -22,7 +22,11 @@ constexpr Duration kReductionExpiry = 1s;
 constexpr uint64_t kBatchesPerReducedWindow = 4;
 
 // Wake-ups and polling threads cause this much queueing delay at any load.
-constexpr Duration kNormalQueueingDelay = 100us;
+constexpr Duration kNormalQueueingDelay = 35us;
+// A short queue is one of packets, which larger batches shorten. A long one is mostly of bytes, so
+// it gets no more than this extra spacing (journal/commit-path.md).
+constexpr int kExtraSpacingFactor = 2;
+constexpr Duration kMaxExtraSpacing = 300us;
 constexpr Duration kMaxQueueingSpacing = 5ms;
 // Beyond this many batches in flight, the cluster is stalled or far away. A stall yields no sample
 // of the queueing delay, and its backlog should consist of few large batches too.
@@ -30,11 +34,13 @@ constexpr int64_t kUnspacedBatchCount = 32;
 constexpr Duration kSpacingPerPendingBatch = 4us;
 constexpr Duration kMaxBacklogSpacing = 1ms;
 
-// A command waits half the spacing, so a spacing as long as the queueing delay costs at most half
-// of what it can save.
+// A command waits half the spacing. It also saves time in the queues of client sockets, which the
+// queueing delay does not include.
 Duration compute_spacing(const SubmitLoad& load) {
   const int64_t excess_count = static_cast<int64_t>(load.pending_count) - kUnspacedBatchCount;
-  return std::clamp(load.queueing_delay - kNormalQueueingDelay, 0ns, kMaxQueueingSpacing) +
+  const Duration delay = std::max(load.queueing_delay - kNormalQueueingDelay, 0ns);
+  const Duration extra_spacing = std::min(kExtraSpacingFactor * delay, kMaxExtraSpacing);
+  return std::min(delay + extra_spacing, kMaxQueueingSpacing) +
          std::clamp(excess_count * kSpacingPerPendingBatch, 0ns, kMaxBacklogSpacing);
 }
 

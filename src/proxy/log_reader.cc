@@ -83,6 +83,7 @@ void LogReader::handle_tail(MonotonicTime now, Connection& connection, Position 
   const bool is_sequential = read.range.from == connection.next_log_position;
   connection.next_log_position = read.range.from + read.range.count;
   if (read.range.from <= tail) {
+    read.timeout_time = connection.log_read->arrival_time + options_.request_timeout;
     join_group(now, client_id, read, tail);
     if (is_sequential) prefetch_pages(now, read.range, tail);
     return;
@@ -107,12 +108,13 @@ void LogReader::limit_blocking(const Connection& connection, MonotonicTime time)
   read.block_end_time = time;
 }
 
-void LogReader::detach_connection(const Connection& connection) {
-  auto node = reads_.extract(connection.client_id);
+void LogReader::erase_read(ClientId client_id) {
+  auto node = reads_.extract(client_id);
   if (!node) return;
-  unblock_read(node.key(), node.mapped());
-  const auto group = open_groups_.find(node.mapped().range);
-  if (group != open_groups_.end()) group->second->readers.erase(node.key());
+  Read& read = node.mapped();
+  unblock_read(client_id, read);
+  timeout_times_.erase({read.timeout_time, client_id});
+  if (read.group) read.group->readers.erase(client_id);
 }
 
 void LogReader::drop_cached_pages() {
@@ -129,11 +131,12 @@ void LogReader::unblock_read(ClientId client_id, Read& read) {
 MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   for (const GroupPointer& group : std::exchange(fetched_groups_, {})) handle_outcome(now, group);
   abandon_stalled_fetches(now, submitter);
-  while (!prefetches_.empty() && prefetches_.front()->timeout_time <= now) {
+  while (!prefetches_.empty() && prefetches_.front()->prefetch_expiry_time <= now) {
     const GroupPointer group = prefetches_.front();
     drop_prefetch(group);
   }
   deliver_replies();
+  expire_reads(now);
   const Position known_position = submitter.get_known_position();
   wake_readers(now, known_position);
   if (!answered_groups_.empty() ||
@@ -142,6 +145,7 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   }
 
   MonotonicTime next_time = block_end_times_.empty() ? kNever : block_end_times_.begin()->first;
+  if (!timeout_times_.empty()) next_time = std::min(next_time, timeout_times_.begin()->first);
   while (!scheduled_groups_.empty()) {
     Worker* worker = find_idle_worker();
     if (worker == nullptr) break;
@@ -165,6 +169,7 @@ void LogReader::wake_readers(MonotonicTime now, Position known_position) {
     Read& read = reads_.at(client_id);
     unblock_read(client_id, read);
     if (has_entry) {
+      read.timeout_time = now + options_.request_timeout;
       join_group(now, client_id, read, known_position);
     } else {
       finish_read(client_id, Bytes(kEmptyArray));
@@ -172,13 +177,24 @@ void LogReader::wake_readers(MonotonicTime now, Position known_position) {
   }
 }
 
-void LogReader::join_group(MonotonicTime now, ClientId client_id, const Read& read, Position tail) {
-  const GroupPointer group = find_or_create_group(now, read.range);
+void LogReader::expire_reads(MonotonicTime now) {
+  while (!timeout_times_.empty() && timeout_times_.begin()->first <= now) {
+    const ClientId client_id = timeout_times_.begin()->second;
+    const Read& read = reads_.at(client_id);
+    const std::string message =
+        fmt::format("no replica served position {} within {} ms ({})", read.range.from,
+                    options_.request_timeout / 1ms, read.group->failure);
+    finish_read(client_id, encode_error("TIMEOUT", message));
+  }
+}
+
+void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail) {
+  const GroupPointer group = read.group = find_or_create_group(now, read.range);
+  timeout_times_.emplace(read.timeout_time, client_id);
   group->tail = std::max(group->tail, tail);
   group->readers.insert(client_id);
   if (!group->is_prefetch) return;
   drop_prefetch(group);
-  group->timeout_time = now + options_.request_timeout;
   if (!group->reply.empty()) answered_groups_.push_back(group);
 }
 
@@ -187,7 +203,6 @@ LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const
   if (!group) {
     group = std::make_shared<Group>();
     group->range = range;
-    group->timeout_time = now + options_.request_timeout;
     scheduled_groups_.emplace(now, group);
   }
   return group;
@@ -203,6 +218,7 @@ void LogReader::prefetch_pages(MonotonicTime now, LogRange range, Position tail)
     Group& group = *prefetches_.emplace_back(find_or_create_group(now, range));
     group.tail = tail;
     group.is_prefetch = true;
+    group.prefetch_expiry_time = now + options_.request_timeout;
   }
 }
 
@@ -225,12 +241,13 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
     const GroupPointer group = worker.group;
     detach_group(worker);
     if (group->is_prefetch) drop_prefetch(group);
-    scheduled_groups_.emplace(
-        now, std::make_shared<Group>(Group{.range = group->range,
-                                           .tail = group->tail,
-                                           .timeout_time = group->timeout_time,
-                                           .readers = std::exchange(group->readers, {}),
-                                           .is_replacement = true}));
+    const auto replacement =
+        std::make_shared<Group>(Group{.range = group->range,
+                                      .tail = group->tail,
+                                      .readers = std::exchange(group->readers, {}),
+                                      .is_replacement = true});
+    for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
+    scheduled_groups_.emplace(now, replacement);
   }
 }
 
@@ -246,12 +263,12 @@ LogReader::Worker* LogReader::find_idle_worker() {
 
 void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                             const Submitter& submitter) {
-  if (!group->fetch) {
+  if (!group->is_prefetch) {
     const auto entry = open_groups_.find(group->range);
-    if (!group->is_prefetch && entry != open_groups_.end() && entry->second == group) {
-      open_groups_.erase(entry);
-    }
-    if (!group->is_prefetch && group->readers.empty()) return;
+    if (entry != open_groups_.end() && entry->second == group) open_groups_.erase(entry);
+    if (group->readers.empty()) return;
+  }
+  if (!group->fetch) {
     // Each reader gets a copy, and together they must stay far from the eviction limit.
     const uint64_t page_bytes =
         connections_.is_buffer_memory_low()
@@ -270,7 +287,8 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     });
   }
   group->quorum_sources = submitter.has_quorum() ? sources : std::vector<ReplicaIndex>();
-  if (sources.empty()) {
+  // A replacement's call is never abandoned, so it must not begin while the proxy is partitioned.
+  if (sources.empty() || (group->is_replacement && !submitter.is_reachable(sources.front()))) {
     group->outcome = LogFetch::Outcome::kFailed;
     fetched_groups_.push_back(group);
     return;
@@ -321,18 +339,15 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group) {
   const bool is_denied = fetch.is_denied_by(group->quorum_sources);
   if (group->outcome == LogFetch::Outcome::kComplete) {
     group->reply = fetch.take_reply();
-  } else if (is_denied && fetch.get_oldest_position()) {
+  } else if (is_denied && fetch.get_oldest_position() && fetch.get_archive_failure().empty()) {
     group->reply = encode_error(
         "TRIMMED", fmt::format("the oldest stored position is {}, which is after the requested one",
                                *fetch.get_oldest_position()));
   } else if (is_denied && !fetch.get_archive_failure().empty()) {
     group->reply = encode_error("ERR", fmt::format("no replica can read position {}: {}",
                                                    group->range.from, fetch.get_archive_failure()));
-  } else if (now >= group->timeout_time) {
-    group->reply = encode_error(
-        "TIMEOUT", fmt::format("no replica served position {} within {} ms ({})", group->range.from,
-                               options_.request_timeout / 1ms, fetch.get_failure()));
   } else {
+    group->failure = fetch.get_failure();
     const size_t doublings =
         std::min(attempt_count - 1, is_loading && attempt_count < kPromptLoadingAttempts
                                         ? kPromptLoadingDoublings
@@ -349,10 +364,14 @@ void LogReader::deliver_replies() {
                          !answered_groups_.empty();
        ++count) {
     Group& group = *answered_groups_.front();
-    const ClientId client_id = group.readers.extract(group.readers.begin()).value();
+    if (group.readers.empty()) {
+      answered_groups_.pop_front();
+      continue;
+    }
+    const ClientId client_id = *group.readers.begin();
     entry_count_ +=
         group.outcome == LogFetch::Outcome::kComplete ? group.fetch->get_entry_count() : 0;
-    if (group.readers.empty()) {
+    if (group.readers.size() == 1) {
       finish_read(client_id, std::move(group.reply));
       answered_groups_.pop_front();
     } else {
@@ -363,9 +382,8 @@ void LogReader::deliver_replies() {
 }
 
 void LogReader::finish_read(ClientId client_id, Bytes reply) {
-  const auto node = reads_.extract(client_id);
-  if (!node) return;  // The connection has closed.
-  Request& request = *node.mapped().connection->log_read;
+  Request& request = *reads_.at(client_id).connection->log_read;
+  erase_read(client_id);
   request.bytes = std::move(reply);
   connections_.finish_request(request);
 }

@@ -17,7 +17,7 @@ namespace cidrel {
 // A blocked reader is an entry in two ordered sets; it wakes when the submitter's known position
 // reaches it. Readers that wait for the same range share one fetch. A few background threads fetch
 // and encode, and none of them ever waits for a commit. For a consumer that is catching up, they
-// fetch its next pages in parallel.
+// fetch its next pages in parallel. A fetch can block for seconds, so no timeout waits for one.
 class LogReader {
  public:
   LogReader(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
@@ -29,7 +29,7 @@ class LogReader {
   void handle_tail(MonotonicTime now, Connection& connection, Position tail);
   // Makes the connection's BLOCK, if any, end by `time`.
   void limit_blocking(const Connection& connection, MonotonicTime time);
-  void detach_connection(const Connection& connection);
+  void detach_connection(const Connection& connection) { erase_read(connection.client_id); }
   // For a change of the log, once every connection has been detached.
   void drop_cached_pages();
 
@@ -40,18 +40,12 @@ class LogReader {
  private:
   using ClientId = uint64_t;
 
-  struct Read {
-    Connection* connection = nullptr;
-    LogRange range;
-    Duration block_duration{};
-    MonotonicTime block_end_time = kNever;
-    bool is_blocked = false;
-  };
   struct Group {
     LogRange range;
     Position tail;
-    MonotonicTime timeout_time;
+    MonotonicTime prefetch_expiry_time;
     std::set<ClientId> readers;
+    std::string failure = "no replica has answered";
     bool is_prefetch = false;     // No reader has asked for the range yet.
     bool is_replacement = false;  // Of a group whose fetch has stalled.
     // The rest is set by the first fetch.
@@ -64,6 +58,15 @@ class LogReader {
     Bytes reply;
   };
   using GroupPointer = std::shared_ptr<Group>;
+  struct Read {
+    Connection* connection = nullptr;
+    LogRange range;
+    Duration block_duration{};
+    MonotonicTime block_end_time = kNever;
+    bool is_blocked = false;
+    GroupPointer group;
+    MonotonicTime timeout_time;  // While it has a group.
+  };
   struct Worker {
     bool is_busy = false;
     GroupPointer group;  // Null while idle, and once the running fetch has been abandoned.
@@ -74,7 +77,8 @@ class LogReader {
 
   void unblock_read(ClientId client_id, Read& read);
   void wake_readers(MonotonicTime now, Position known_position);
-  void join_group(MonotonicTime now, ClientId client_id, const Read& read, Position tail);
+  void expire_reads(MonotonicTime now);
+  void join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail);
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail);
   void drop_prefetch(const GroupPointer& group);
@@ -86,6 +90,7 @@ class LogReader {
   void handle_outcome(MonotonicTime now, const GroupPointer& group);
   void deliver_replies();
   void finish_read(ClientId client_id, Bytes reply);
+  void erase_read(ClientId client_id);
 
   const ProxyOptions options_;
   const CommandTable& commands_;
@@ -96,6 +101,7 @@ class LogReader {
   std::map<ClientId, Read> reads_;
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
+  std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;
   std::map<LogRange, GroupPointer> open_groups_;                 // Those that a reader may join.
   std::vector<GroupPointer> prefetches_;                         // The oldest first.
   std::multimap<MonotonicTime, GroupPointer> scheduled_groups_;  // By their next attempt.

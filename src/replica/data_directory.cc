@@ -13,8 +13,8 @@
 namespace cidrel {
 namespace {
 
-// This version covers the whole directory. Raise it with kBatchFormatVersion: a replay would treat
-// the acknowledged batches of an older write-ahead log as malformed, and skip them.
+// This version covers the whole directory. Raise it with kOldestBatchFormatVersion: a replay would
+// treat the acknowledged batches of an older write-ahead log as malformed, and skip them.
 constexpr BlockFormat kIdentityFormat{"identity", 2};
 constexpr std::string_view kIdentityFileName = "identity";
 // The root of a freshly made ext4 file system has it.

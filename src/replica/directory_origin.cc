@@ -38,12 +38,14 @@ Result<bool> is_directory_copied(FileSystem& file_system, const std::string& dir
   CIDREL_RETURN_IF_ERROR(anchor);
   if (compute_anchor_checksum(*anchor) != record.anchor_checksum) return true;
 
-  // `rsync -a` replaces only the files that differ, and dates each back to before its birth.
+  // `rsync -a` replaces only the files that differ, and dates each back to before its birth. A
+  // write after a backward step of the wall clock does that too, but also to the change time.
   const std::string wal_directory = join_path(directory, kWalDirectoryName);
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(wal_directory));
   return std::ranges::any_of(names, [&](const std::string& name) {
     const auto file = file_system.get_file_origin(join_path(wal_directory, name));
-    return file && file->birth_time > std::max(file->modification_time, anchor->change_time);
+    return file && file->change_time >= file->birth_time &&
+           file->birth_time > std::max(file->modification_time, anchor->change_time);
   });
 }
 

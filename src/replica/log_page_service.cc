@@ -10,7 +10,9 @@ namespace cidrel {
 namespace {
 
 constexpr size_t kMaxReceivedBytes = kMaxLogPageBytes + kMaxPayloadBytes * 5 / 4;
-static_assert(kMaxReceivedBytes + 2 * sizeof(LogRange) < kMaxWalRecordBytes);
+// A frame of incompressible entries is up to 1/256 larger than they are.
+constexpr size_t kMaxFrameBytes = kMaxReceivedBytes + kMaxReceivedBytes / 128;
+static_assert(kMaxFrameBytes + 2 * sizeof(LogRange) < kMaxWalRecordBytes);
 
 }  // namespace
 
@@ -18,8 +20,9 @@ void LogPageService::register_methods(RpcRegistry& registry) {
   registry.register_method(kReadLogPageMethod, [this](ByteView bytes) -> Result<Bytes> {
     const auto request = decode_value<LogPageRequest>(bytes);
     if (!request) return make_error("malformed request of {} bytes for a log page", bytes.size());
-    CIDREL_ASSIGN_OR_RETURN(const LogPage page, read_local_page(*request));
-    return encode_values(page);
+    CIDREL_ASSIGN_OR_RETURN(LogPage page, read_local_page(*request));
+    page.compress_entries();
+    return encode_values(page.range) + page.frame;
   });
 }
 
@@ -32,7 +35,11 @@ Result<LogPage> LogPageService::fetch_page(ReplicaIndex replica,
                                            const LogPageRequest& request) const {
   CIDREL_ASSIGN_OR_RETURN(const Bytes response,
                           peers_.call(replica, kReadLogPageMethod, encode_values(request)));
-  std::optional<LogPage> page = decode_value<LogPage>(response);
+  ByteReader reader(response);
+  std::optional<LogPage> page;
+  if (LogRange range; reader.read(range) && reader.get_remainder().size() <= kMaxFrameBytes) {
+    page = LogPage::decompress_frame(range, reader.get_remainder());
+  }
   if (!page || page->range.previous.index + 1 != request.first_index ||
       page->range.last.index > request.last_index || page->entries.empty() ||
       page->entries.size() > kMaxReceivedBytes || !page->decode_entries()) {

@@ -6,32 +6,6 @@
 #include "storage/transfer_messages.h"
 
 namespace cidrel {
-namespace {
-
-// Refuses a checkpoint of another log. One that nothing connects to the write-ahead log makes the
-// disk incomplete, so that a recovery compares its hash.
-Status check_checkpoint_origin(const Manifest& manifest, bool has_manifest_copy,
-                               RestoredReplica& restored) {
-  Metadata& metadata = restored.metadata;
-  const uint64_t epoch = get_epoch(metadata.last_normal_view);
-  if (!restored.lineage || metadata.is_newly_formatted || epoch != get_epoch(metadata.view))
-    return {};
-  const LogId id = restored.lineage->id;
-  const LogId checkpoint_id{manifest.log_id};
-  if (id != LogId{} && checkpoint_id != LogId{} && checkpoint_id != id &&
-      get_epoch(manifest.view) == epoch) {
-    return make_error(
-        "the checkpoint of log_id {:?} comes from another data directory than the write-ahead log "
-        "of log_id {:?}; put the original back, or move the whole data directory away",
-        format_log_id(checkpoint_id), format_log_id(id));
-  }
-  if ((!has_manifest_copy || checkpoint_id != id) && manifest.get_index() > restored.held_index) {
-    metadata.is_complete = false;
-  }
-  return {};
-}
-
-}  // namespace
 
 ReplicaNodeOptions ReplicaNodeOptions::make_tiny() {
   return {.protocol = {.log_memory_bytes = 32 << 10},
@@ -55,11 +29,12 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity));
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
+  node->cluster_id_ = storage.cluster_id;
   CIDREL_ASSIGN_OR_RETURN(
       node->stored_log_,
       SegmentedLog::open(storage.file_system, join_path(storage.directory, kWalDirectoryName)));
-  const bool has_manifest_copy =
-      read_manifest(storage.file_system, storage.directory, kManifestCopyName).is_ok();
+  CIDREL_ASSIGN_OR_RETURN(node->log_origin_,
+                          LogOrigin::open(storage.file_system, storage.directory));
   StorageEnvironment scoped_storage = storage;
   scoped_storage.stored_log = node->stored_log_.get();
   scoped_storage.peers = node->peers_.emplace(storage.peers.get());
@@ -91,12 +66,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .stored_log = node->stored_log_},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
-  if (const CheckpointPin manifest = node->storage_->get_checkpoint_store().pin_published()) {
-    CIDREL_RETURN_IF_ERROR(check_checkpoint_origin(*manifest, has_manifest_copy, restored));
-  }
-  if (!restored.lineage) {
-    restored.lineage = derive_lineage(storage.cluster_id, get_epoch(restored.metadata.view));
-  }
+  CIDREL_RETURN_IF_ERROR(node->log_origin_.check_replica(
+      restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id));
   CIDREL_ASSIGN_OR_RETURN(
       node->origin_, DirectoryOrigin::open(storage.file_system, storage.directory,
                                            node->wal_->get_last_sequence(), storage.boot_nonce));
@@ -148,6 +119,7 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   // With Durability::kMemory, a record is durable as soon as it is appended.
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   publish_log_id();
+  log_origin_.update_file(*replica_, *wal_, get_history(), cluster_id_);
   stored_log_->set_discarding(execution_->is_discarding());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
   const ReplicaLog& log = replica_->get_log();
@@ -163,14 +135,17 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
 void ReplicaNode::publish_log_id() {
   peers_->set_log_id(replica_->get_log_id());
   const LogId id = replica_->get_stored_log_id();
-  if (id == stored_log_id_.load()) return;
-  stored_log_id_ = id;
+  if (id != stored_log_id_.load()) stored_log_id_ = id;
+  // No checkpoint or archive object may name an ID that can still change.
+  const LogLineage& lineage = replica_->get_lineage();
+  const LogId final_id = lineage.is_renewal_pending() ? LogId{} : id;
+  if (std::exchange(final_log_id_, final_id) == final_id) return;
   const std::scoped_lock lock(log_identity_mutex_);
   log_identity_.reset();
-  if (id == LogId{}) return;
-  log_identity_ = LogIdentity{.id = id.value};
-  const ReplicaStatus status = replica_->get_status();
-  for (const LogId replaced : status.lineage.replaced_ids) {
+  if (final_id == LogId{}) return;
+  // The files of release 0.1.0 belong to log 0.
+  log_identity_ = LogIdentity{.id = lineage.is_derived ? 0 : id.value};
+  for (const LogId replaced : lineage.replaced_ids) {
     log_identity_->replaced_ids.push_back(replaced.value);
   }
 }

@@ -12,6 +12,7 @@
 #include "protocol/storage_server.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
+#include "replica/log_origin.h"
 #include "replica/log_page_service.h"
 #include "replica/log_salvager.h"
 #include "storage/storage_engine.h"
@@ -87,9 +88,11 @@ class ReplicaNode {
 
   uint64_t max_retained_wal_bytes_ = 0;
   Status fatal_status_;
+  std::string cluster_id_;
   std::atomic<LogId> stored_log_id_;
+  LogId final_log_id_;  // Equal to `stored_log_id_`, or 0 while a renewal is pending.
   std::mutex log_identity_mutex_;
-  std::optional<LogIdentity> log_identity_;  // Of `stored_log_id_`.
+  std::optional<LogIdentity> log_identity_;  // Of `final_log_id_`.
   std::optional<LogRpcClient> peers_;
   std::shared_ptr<SegmentedLog> stored_log_;
   std::unique_ptr<StorageEngine> storage_;
@@ -97,6 +100,7 @@ class ReplicaNode {
   std::unique_ptr<StorageClient> execution_;
   std::unique_ptr<SegmentedWal> wal_;
   DirectoryOrigin origin_;
+  LogOrigin log_origin_;
   std::unique_ptr<LogPageService> page_service_;
   std::unique_ptr<Replica> replica_;
   std::optional<LogSalvager> log_salvager_;

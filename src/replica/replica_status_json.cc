@@ -33,6 +33,11 @@ void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
   output["log_id"] = format_log_id(lineage.id);
   output["log_origin"] = format_log_id({lineage.origin_hash});
   output["is_log_established"] = lineage.is_established;
+  output["is_log_renewed"] = lineage.is_renewed;
+  if (lineage.renewal_point) {
+    output["renewal_view"] = lineage.renewal_point->view.value;
+    output["renewal_index"] = lineage.renewal_point->index.value;
+  }
   nlohmann::json& replaced_ids = output["replaced_log_ids"] = nlohmann::json::array();
   for (const LogId id : lineage.replaced_ids) replaced_ids.push_back(format_log_id(id));
 }
@@ -43,6 +48,11 @@ LogLineage parse_lineage_fields(const nlohmann::json& input) {
                      .is_established = input.at("is_log_established")};
   for (const nlohmann::json& id : input.at("replaced_log_ids")) {
     lineage.add_replaced_log(parse_log_id(id.get<std::string>()));
+  }
+  lineage.is_renewed = input.value("is_log_renewed", false);
+  if (input.contains("renewal_view")) {
+    lineage.renewal_point = RenewalPoint{{input.at("renewal_view").get<uint64_t>()},
+                                         {input.at("renewal_index").get<uint64_t>()}};
   }
   return lineage;
 }

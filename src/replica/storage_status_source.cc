@@ -15,6 +15,10 @@ uint64_t count_entries_to_copy(const History& history) {
 
 }  // namespace
 
+std::string format_state_hash(const StateSummary& summary) {
+  return format_hash(summary.table_hash + summary.request_hash);
+}
+
 void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   const StorageEngine& storage = node_.get_application();
   const StateDigest digest = storage.get_newest_digest();
@@ -29,7 +33,13 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   const StateSummary& summary = storage.get_committed_summary();
   status["commit_position"] = storage.get_commit_position().value;
   status["applied_index"] = summary.point.index.value;
-  status["state_hash"] = format_hash(summary.table_hash + summary.request_hash);
+  status["state_hash"] = format_state_hash(summary);
+  // A log_id from an upgrade does not tell the logs of release 0.1.0 apart, but these fields do.
+  const LogBranches branches = node_.get_history().get_branches({{1}, summary.position});
+  const LogBranch first =
+      branches.elements.empty() ? LogBranch{summary.position + 1} : branches.elements.front();
+  status["untagged_position"] = first.first_position.value - 1;
+  status["first_log_tag"] = first.log_tag;
   if (std::string damage = storage.describe_damage(); !damage.empty()) {
     const auto& failure = storage.get_rebuilder().get_failure();
     status["state"] = "recovering";

@@ -5,6 +5,9 @@
 
 namespace cidrel {
 
+// Returns the `state_hash` of a status.
+std::string format_state_hash(const StateSummary& summary);
+
 // The storage's part of a replica's status and metrics. It runs on the execution thread.
 class StorageStatusSource final : public StatusSource {
  public:

@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "base/prefetch.h"
 #include "protocol/batch_group.h"
+#include "state/logged_write.h"
 
 namespace cidrel {
 namespace {
@@ -68,6 +69,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
                 point.index, executed_.point.index);
   BatchQueue::Entry& queued = queue_.advance_to(payload);
   const PreparedBatch& batch = queued.batch;
+  for (const auto& prepared : batch.segments) streams_.prefetch_slot(prepared.segment.stream_id);
   // Members may repeat a request ID, so all of them judge collisions alike. Without a collision, a
   // lookup is exact for any lower threshold too.
   Position collision_threshold;
@@ -80,6 +82,11 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
     return false;
   }
 
+  for (const auto& prepared : batch.segments) {
+    const StreamSegment& segment = prepared.segment;
+    streams_.prefetch_record(segment.stream_id);
+    read_replies_.prefetch_bucket({segment.stream_id, segment.first_sequence});
+  }
   transaction_.begin_entry(collision_threshold);
   write_locations_.clear();
   results_.clear();
@@ -328,8 +335,7 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   check_reply_size(spec);
   transaction_.finish_write(
       key, {executed_.position, fingerprint, results_.get_view().substr(elements_offset)});
-  executed_.request_hash =
-      executed_.request_hash + compute_hash128(get_reply(), key.low ^ fingerprint);
+  executed_.request_hash = executed_.request_hash + hash_write(key, fingerprint, get_reply());
   write_locations_.append_value(WriteLocation{
       member_->header.wall_time_us,
       static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
@@ -348,6 +354,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
     const ByteView payload = *entry.payload;
     prefetch_bytes(payload.substr(0, kPrefetchBytes));
     prefetch_bytes(locations.substr(0, kPrefetchBytes));
+    if (write_count > 0) observer.begin_writes(entry.summary.point, payload);
     for (size_t write_index = 0; write_index < write_count; ++write_index) {
       WriteLocation location{};
       std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));

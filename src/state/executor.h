@@ -16,6 +16,8 @@ namespace cidrel {
 class CommitObserver {
  public:
   virtual ~CommitObserver() = default;
+  // Precedes the writes of an entry that has any.
+  virtual void begin_writes(const LogPoint& /*point*/, ByteView /*payload*/) {}
   // `command` starts at `command_offset` in the entry's payload.
   virtual void handle_write(Position position, int64_t wall_time_us, ByteView command,
                             uint32_t command_offset, ByteView reply) = 0;

@@ -3,12 +3,18 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace cidrel {
 
 // The reads of one stream use adjacent buckets, which share cache lines.
 size_t ReadReplyCache::get_bucket(const Key& key) {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   return ((key.stream_id * kGoldenRatio >> 32) + key.sequence) % kBucketCount;
+}
+
+void ReadReplyCache::prefetch_bucket(const Key& key) const {
+  prefetch_line(&newest_numbers_[get_bucket(key)]);
 }
 
 void ReadReplyCache::insert_reply(const Key& key, LogIndex index, Position tail, ByteView reply) {
@@ -19,6 +25,11 @@ void ReadReplyCache::insert_reply(const Key& key, LogIndex index, Position tail,
     byte_count_ -= sizeof(Entry) + entries_.front().reply.size();
     note_eviction(entries_.front());
     entries_.pop_front();
+    // The oldest entries have left the cache.
+    if (constexpr size_t kDistance = 2; entries_.size() > 2 * kDistance) {
+      prefetch_object(entries_[2 * kDistance]);
+      prefetch_line(&evictions_[get_bucket({entries_[kDistance].key.stream_id})]);
+    }
   }
 }
 

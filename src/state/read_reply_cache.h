@@ -27,6 +27,7 @@ class ReadReplyCache {
   explicit ReadReplyCache(Position complete_position = {})
       : complete_position_(complete_position) {}
 
+  void prefetch_bucket(const Key& key) const;
   // Neither `index` nor `tail` is below that of an entry.
   void insert_reply(const Key& key, LogIndex index, Position tail, ByteView reply);
   // Searches the replies that were computed at a tail of `known_position` or later.

@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "state/batch.h"
 
 namespace cidrel {
@@ -35,6 +36,15 @@ class StreamTable {
 
   explicit StreamTable(const std::vector<StreamRecord>& records = {});
 
+  // A lookup misses the cache twice. The second function reads what the first loads.
+  void prefetch_slot(uint64_t stream_id) const {
+    prefetch_line(&record_indexes_[stream_id % kSlotCount]);
+  }
+  void prefetch_record(uint64_t stream_id) const {
+    const StreamRecord& record = records_[record_indexes_[stream_id % kSlotCount]];
+    prefetch_line(&record.stream_id);
+    prefetch_line(&record.end_position);
+  }
   StreamRecord get_record(uint64_t stream_id) const;
   // `index` is that of the log entry being executed.
   void put_record(LogIndex index, const StreamRecord& record);

@@ -40,9 +40,12 @@ void CheckpointExchange::cancel_transfer() {
 
 void CheckpointExchange::update_transfer(const LocalState& state) {
   if (state.is_installing) return cancel_transfer();
+  // After a rebuild, execution of the local log may supply what the peers have lost.
+  const bool allows_history_gap = !state.is_repairing || state.has_rebuild_failed;
   if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
-    transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names()});
+    transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
+                       allows_history_gap});
   } else if (scrubber_.has_unrepairable_file() && has_peers()) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =
@@ -51,7 +54,8 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     is_repairing_ = state.is_repairing;
     is_pausing_ |= is_repairing_;
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX}, peers_,
-                       is_pausing_ || is_first_round, scrubber_.list_damaged_names()});
+                       is_pausing_ || is_first_round, scrubber_.list_damaged_names(),
+                       allows_history_gap});
   } else {
     return cancel_transfer();
   }

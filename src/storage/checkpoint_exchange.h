@@ -24,6 +24,7 @@ class CheckpointExchange {
     LogIndex executed_index;
     bool is_installing = false;
     bool is_repairing = false;  // Nothing is executed until the damage is repaired.
+    bool has_rebuild_failed = false;
   };
 
   // `environment.staging_directory` is the parent of the directories that it uses.

@@ -43,10 +43,10 @@ CheckpointPin CheckpointStore::pin_manifest(Manifest manifest) {
   return pin;
 }
 
-Status CheckpointStore::publish(const CheckpointPin& manifest, uint64_t epoch) {
+Status CheckpointStore::publish(const CheckpointPin& manifest, uint64_t generation) {
   const std::lock_guard publication_lock(publication_mutex_);
   if (const CheckpointPin current = pin_published();
-      epoch != epoch_ || (current && current->get_index() > manifest->get_index())) {
+      generation != generation_ || (current && current->get_index() > manifest->get_index())) {
     return {};
   }
   CIDREL_RETURN_IF_ERROR(write_manifests(*manifest));
@@ -62,10 +62,20 @@ Status CheckpointStore::write_manifests(const Manifest& manifest) {
   // The copy goes first, so that a full disk leaves the published manifest unchanged.
   CIDREL_RETURN_IF_ERROR(
       write_manifest(file_system_, copy_directory_, manifest, kManifestCopyName));
-  Status status = write_manifest(file_system_, directory_, manifest);
-  if (status) return record_history_origin(file_system_, copy_directory_, manifest);
+  is_copy_ahead_ = true;
+  CIDREL_RETURN_IF_ERROR(write_manifest(file_system_, directory_, manifest));
+  is_copy_ahead_ = false;
+  return record_history_origin(file_system_, copy_directory_, manifest);
+}
+
+void CheckpointStore::abandon_publication() {
+  const std::lock_guard publication_lock(publication_mutex_);
+  if (!std::exchange(is_copy_ahead_, false)) return;
+  // The removal frees the space for a copy of the stored manifest.
   std::ignore = file_system_.remove_file(join_path(copy_directory_, kManifestCopyName));
-  return status;
+  if (const Result<Manifest> stored = read_manifest(file_system_, directory_)) {
+    std::ignore = write_manifest(file_system_, copy_directory_, *stored, kManifestCopyName);
+  }
 }
 
 Result<Manifest> CheckpointStore::read_stored_manifest() const {
@@ -91,7 +101,7 @@ Result<Manifest> CheckpointStore::read_stored_manifest() const {
 
 Status CheckpointStore::unpublish() {
   const std::lock_guard publication_lock(publication_mutex_);
-  ++epoch_;
+  ++generation_;
   if (!copy_directory_.empty()) {
     CIDREL_RETURN_IF_ERROR(file_system_.remove_file(join_path(copy_directory_, kManifestCopyName)));
     CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(copy_directory_));

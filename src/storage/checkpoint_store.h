@@ -39,9 +39,11 @@ class CheckpointStore {
 
   // Blocks. Durably replaces the published manifest, unless that has a greater index. The files
   // must be durable. It does not retire the files of the replaced manifest. It does nothing if
-  // unpublish() was called since `epoch` was read.
-  Status publish(const CheckpointPin& manifest, uint64_t epoch = 0);
-  uint64_t get_epoch() const { return epoch_; }
+  // unpublish() was called since `generation` was read.
+  Status publish(const CheckpointPin& manifest, uint64_t generation = 0);
+  // For a failed publish() that will not be retried. The manifest's copy may name its files.
+  void abandon_publication();
+  uint64_t get_generation() const { return generation_; }
   // Blocks. Durably removes the published manifest.
   Status unpublish();
   // Blocks. Reads the manifest, or else its copy. Fails with ENOENT if there is neither. It also
@@ -76,7 +78,8 @@ class CheckpointStore {
   SpareFilePool spare_files_;
 
   std::mutex publication_mutex_;  // Held during I/O, so only background threads take it.
-  std::atomic<uint64_t> epoch_ = 0;
+  bool is_copy_ahead_ = false;    // Of the manifest. Guarded by `publication_mutex_`.
+  std::atomic<uint64_t> generation_ = 0;
   mutable std::mutex mutex_;
   uint64_t name_count_ = 0;
   CheckpointPin published_;

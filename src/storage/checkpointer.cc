@@ -112,7 +112,7 @@ void Checkpointer::publish_oldest() {
   submit_with_result(
       *runner_,
       [&store = store_, pin = store_.pin_manifest(std::move(manifest)),
-       epoch = store_.get_epoch()] { return store.publish(pin, epoch); },
+       generation = store_.get_generation()] { return store.publish(pin, generation); },
       [this, generation = generation_](const Status& status) {
         is_writing_ = false;
         if (!status) return handle_write_error(status.get_error());
@@ -128,8 +128,11 @@ void Checkpointer::publish_transferred(const CheckpointPin& manifest,
                                        std::function<void(Status)> completion) {
   submit_with_result(
       *runner_,
-      [&store = store_, manifest, epoch = store_.get_epoch()] {
-        return store.publish(manifest, epoch);
+      [&store = store_, manifest, generation = store_.get_generation()] {
+        Status status = store.publish(manifest, generation);
+        // Any other error is fatal, and leaves the same files as a crash.
+        if (!status && is_resource_exhaustion(status.get_error())) store.abandon_publication();
+        return status;
       },
       std::move(completion));
 }

@@ -1,6 +1,9 @@
 #include "storage/history_origin.h"
 
+#include <algorithm>
+
 #include "disk/block_file.h"
+#include "history/segment_name.h"
 #include "storage/state_file.h"
 #include "storage/storage_engine.h"
 
@@ -8,6 +11,8 @@ namespace cidrel {
 namespace {
 
 constexpr BlockFormat kOriginFormat{"logid", 1};
+constexpr BlockFormat kUntaggedFormat{"segments", 1};
+constexpr std::string_view kUntaggedFileName = "identity.segments";
 
 std::string get_origin_path(const std::string& directory) {
   return join_path(join_path(directory, kHistoryDirectoryName), "log-id");
@@ -60,6 +65,39 @@ Status record_history_origin(FileSystem& file_system, const std::string& directo
   const Status written = write_metadata_file(file_system, get_origin_path(directory), kOriginFormat,
                                              format_origin(manifest));
   return !written && is_resource_exhaustion(written.get_error()) ? Status() : written;
+}
+
+Result<SegmentChecksums> read_untagged_segments(FileSystem& file_system,
+                                                const std::string& directory) {
+  const Result<Bytes> encoded =
+      read_metadata_file(file_system, join_path(directory, kUntaggedFileName), kUntaggedFormat);
+  if (!encoded && !indicates_damage(encoded.get_error())) return encoded.get_error();
+  return encoded ? decode_value<std::vector<uint64_t>>(*encoded) : SegmentChecksums();
+}
+
+Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
+                                                  const std::string& directory,
+                                                  const Manifest& manifest) {
+  CIDREL_ASSIGN_OR_RETURN(SegmentChecksums checksums,
+                          read_untagged_segments(file_system, directory));
+  if (checksums || manifest.summary.position == Position() ||
+      manifest.branches.find_branch({1}).log_tag != 0)
+    return checksums;
+  const std::string history_directory = join_path(directory, kHistoryDirectoryName);
+  CIDREL_RETURN_IF_ERROR(file_system.create_directories(history_directory));
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(history_directory));
+  checksums.emplace();
+  for (const std::string& name : names) {
+    if (!parse_segment_name(name)) continue;
+    const auto reader = BlockFileReader::open(file_system, join_path(history_directory, name), {});
+    if (!reader && !indicates_damage(reader.get_error())) return reader.get_error();
+    if (reader && reader->get_version() == 1) checksums->push_back(reader->get_digest().checksum);
+  }
+  std::ranges::sort(*checksums);
+  const Status written = write_metadata_file(file_system, join_path(directory, kUntaggedFileName),
+                                             kUntaggedFormat, encode_values(*checksums));
+  if (!written && !is_resource_exhaustion(written.get_error())) return written.get_error();
+  return checksums;
 }
 
 }  // namespace cidrel

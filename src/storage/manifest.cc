@@ -31,8 +31,10 @@ Result<Manifest> decode_manifest(ByteView encoded) {
                              kManifestVersion);
   }
   Bytes fields(reader.get_remainder());
-  if (version == 1)
-    fields += encode_values(Manifest().dedup_window, Manifest().streams, Manifest().log_id);
+  if (const Manifest empty; version == 1) {
+    fields += encode_values(empty.dedup_window, empty.streams, empty.log_id, empty.branches,
+                            empty.branch_view, empty.inherited_ranges);
+  }
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

@@ -7,6 +7,7 @@
 #include "base/log_point.h"
 #include "dedup/dedup_index.h"
 #include "disk/block_file.h"
+#include "history/log_branches.h"
 #include "state/state_summary.h"
 #include "state/stream_table.h"
 
@@ -27,12 +28,16 @@ struct Manifest {
   // These two are the parts of the state that the history lacks. Version 1 has neither.
   Bytes dedup_window;  // The value of kDedupWindowKey, or empty.
   std::vector<StreamRecord> streams;
-  uint64_t log_id = 0;  // Of the log in which it was taken, if that was known. Not in version 1.
+  uint64_t log_id = 0;   // Of the log in which it was taken, if that was known. Not in version 1.
+  LogBranches branches;  // Through `summary.position`. Not in version 1.
+  std::optional<View> branch_view;   // Of the last branch, unless a restore has ended that.
+  InheritedRanges inherited_ranges;  // They differ between replicas. Not in version 1.
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
-                dedup_window, streams, log_id)
+                dedup_window, streams, log_id, branches, branch_view, inherited_ranges)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
+  LogPrefix get_log_prefix() const { return {branches, summary.position, inherited_ranges}; }
   std::vector<CheckpointFile> list_files() const;
 };
 

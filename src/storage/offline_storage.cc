@@ -109,7 +109,12 @@ Status OfflineStorage::replay_through(const HistorySource& history, Position las
         "belongs to another state or another state machine",
         position);
   };
-  return visit_history(history, {storage_->get_commit_position() + 1, last_position}, replay_entry);
+  const HistorySource source = [&](const HistoryReadRequest& request) {
+    Result<HistoryPage> page = history(request);
+    if (page) storage_->get_history().append_branches(page->branches);
+    return page;
+  };
+  return visit_history(source, {storage_->get_commit_position() + 1, last_position}, replay_entry);
 }
 
 Status OfflineStorage::publish_checkpoint() {

@@ -4,10 +4,23 @@
 #include "storage/transfer_messages.h"
 
 namespace cidrel {
+namespace {
 
-Status compare_history_prefix(History& history, Position last_position, PeerRpcClient& peers,
-                              std::span<const ReplicaIndex> sources) {
+Error make_foreign_prefix_error(ReplicaIndex source, Position position) {
+  return {fmt::format("this replica's history differs from that of replica {} at position {}; move "
+                      "its data directory away and start it again",
+                      source, position),
+          kForeignPrefixError};
+}
+
+}  // namespace
+
+Status compare_history_prefix(History& history, Position last_position, const LogBranches& branches,
+                              PeerRpcClient& peers, std::span<const ReplicaIndex> sources) {
   if (last_position == Position{}) return {};
+  const PositionRange range{{1}, last_position};
+  if (const auto conflict = history.get_branches(range).find_conflict(branches, range))
+    return make_foreign_prefix_error(sources.front(), *conflict);
   const HistoryReadRequest request{
       .from = last_position, .max_count = 1, .is_archive_allowed = false};
   const Result<HistoryPage> local = history.read(request);
@@ -20,10 +33,7 @@ Status compare_history_prefix(History& history, Position last_position, PeerRpcC
     if (!remote || remote->entry_count == 0) continue;
     CIDREL_PROBE("transfer.prefix_compared");
     if (local->entries == remote->entries) return {};
-    return Error{fmt::format("this replica's history differs from that of replica {} at "
-                             "position {}; move its data directory away and start it again",
-                             source, last_position),
-                 kForeignPrefixError};
+    return make_foreign_prefix_error(source, last_position);
   }
   return {};
 }

@@ -11,10 +11,10 @@ namespace cidrel {
 inline constexpr int kForeignPrefixError = ENOTRECOVERABLE;
 
 // A transferred checkpoint continues the local history, although the log entries that would connect
-// the two have been trimmed. So this compares the local entry at `last_position` with that of the
-// first of `sources` that has it. An entry holds a request ID, a reply and the microsecond of its
-// batch, so it differs between histories that have parted. Blocks.
-Status compare_history_prefix(History& history, Position last_position, PeerRpcClient& peers,
-                              std::span<const ReplicaIndex> sources);
+// the two have been trimmed. So this compares the local branches through `last_position` with the
+// checkpoint's `branches`, and the local entry there with that of the first of `sources` that has
+// it. Blocks.
+Status compare_history_prefix(History& history, Position last_position, const LogBranches& branches,
+                              PeerRpcClient& peers, std::span<const ReplicaIndex> sources);
 
 }  // namespace cidrel

@@ -5,6 +5,7 @@
 
 #include "dedup/run.h"
 #include "history/history_tools.h"
+#include "state/logged_write.h"
 #include "state/request_record.h"
 #include "storage/state_file.h"
 
@@ -36,9 +37,10 @@ class RunSalvager {
   // `ranges` are ascending.
   Status load_history_records(std::span<const PrefixRange> ranges) {
     PositionRange positions = positions_;
-    if (const auto page = history_({positions.first, 1}); page && page->is_trimmed) {
-      positions.first = page->oldest_position;
-    }
+    Result<HistoryPage> page = history_({positions.first, 1});
+    if (!page && page.get_error().error_number == kUnavailableObjectError)
+      page = history_({.from = positions.first, .max_count = 1, .is_archive_allowed = false});
+    if (page && page->is_trimmed) positions.first = page->oldest_position;
     Status status =
         visit_history(history_, positions, [&](Position position, const HistoryEntry& entry) {
           return add_history_record(ranges, position, entry);
@@ -68,11 +70,7 @@ class RunSalvager {
 
   Status add_history_record(std::span<const PrefixRange> ranges, Position position,
                             const HistoryEntry& entry) {
-    preparer_.prepare_batch(
-        std::make_shared<const Bytes>(encode_values(BatchHeader(), entry.command)), batch_);
-    if (batch_.request_keys.size() != 1) {
-      return make_error("the entry at position {} is not a write", position);
-    }
+    CIDREL_RETURN_IF_ERROR(prepare_logged_write(preparer_, position, entry.command, batch_));
     const uint64_t prefix = get_key_prefix(batch_.request_keys[0], 32);
     const auto range = std::ranges::lower_bound(ranges, prefix, {}, &PrefixRange::last);
     if (range == ranges.end() || range->first > prefix) return {};
@@ -187,10 +185,13 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
   CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager)
                              : rebuild_all_blocks(damaged.digest.size, salvager));
   CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
+  // Entries of release 0.1.0 name no log. A replay from position 1 compares their hash.
+  const bool needs_replay = manifest.branches.find_branch(positions.first).log_tag == 0 &&
+                            read_next_entries(history, {{1}, {1}});
   // With a window, unpinning an ID adds a record that only execution can yield.
   return SalvagedRun{output->get_file(), positions,
                      output->get_file().digest == damaged.digest ||
-                         (manifest.summary.dedup_window_commands == 0 &&
+                         (!needs_replay && manifest.summary.dedup_window_commands == 0 &&
                           manifest.dedup_window.empty() && salvager.has_read_all_positions())};
 }
 

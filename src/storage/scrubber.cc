@@ -143,14 +143,14 @@ void Scrubber::start_manifest_verification() {
   is_verifying_ = true;
   verification_runner_->submit(
       [&store = environment_.store] {
-        const uint64_t epoch = store.get_epoch();
+        const uint64_t generation = store.get_generation();
         const CheckpointPin published = store.pin_published();
         if (!published) return;
         const Result<Manifest> manifest =
             read_manifest(store.get_file_system(), store.get_directory());
         if (manifest) return;
         CIDREL_PROBE("scrubber.manifest_rewritten");
-        const Status status = store.publish(published, epoch);
+        const Status status = store.publish(published, generation);
         log_event(LogLevel::kError, "manifest_damaged", "{}; {}", manifest.get_error().message,
                   status ? "rewrote it" : status.get_error().message);
       },

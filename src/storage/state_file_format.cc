@@ -35,10 +35,13 @@ uint64_t find_block_offset(const StateFileIndex& index, KeyHash hash) {
 }
 
 Status StateFileWriter::write_block() {
-  constexpr int kCompressionLevel = 1;
+  // A hash table that stays in the first-level cache (journal/execution-cost.md).
+  ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_hashLog, 10);
+  ZSTD_CCtx_setParameter(compressor_.get(), ZSTD_c_minMatch, 5);
   frame_.resize(ZSTD_compressBound(block_.size()));
-  const size_t size = ZSTD_compressCCtx(compressor_.get(), frame_.data(), frame_.size(),
-                                        block_.data(), block_.size(), kCompressionLevel);
+  const size_t size =
+      ZSTD_compress2(compressor_.get(), frame_.data(), frame_.size(), block_.data(), block_.size());
   CIDREL_ASSERT(ZSTD_isError(size) == 0, "{}", ZSTD_getErrorName(size));
   index_.push_back({Mutation(block_.data()).get_hash(), output_.get_size()});
   CIDREL_RETURN_IF_ERROR(output_.append_block(ByteView(frame_).substr(0, size)));

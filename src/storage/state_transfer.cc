@@ -9,6 +9,21 @@
 #include "storage/prefix_comparison.h"
 
 namespace cidrel {
+namespace {
+
+// The local segments through `local_position` remain, and the source's ranges could refuse them.
+void keep_local_inherited_ranges(const History& history, Position local_position,
+                                 Manifest& manifest) {
+  const PositionRange local{{1}, std::min(local_position, manifest.summary.position)};
+  InheritedRanges ranges = select_inherited_ranges(history.get_inherited_ranges(), local);
+  std::ranges::copy(
+      select_inherited_ranges(manifest.inherited_ranges, {local.last + 1, kMaxPosition}),
+      std::back_inserter(ranges));
+  manifest.inherited_ranges = std::move(ranges);
+  manifest.branches.append_branches({.commit_epoch = history.get_branches(local).commit_epoch});
+}
+
+}  // namespace
 
 StateTransfer::StateTransfer(DownloadEnvironment environment, History& history,
                              TaskRunnerFactory& runner_factory)
@@ -122,6 +137,7 @@ void StateTransfer::start_round() {
   submit(
       workers_.front(),
       [this, request = *request_, downloaded_index = downloaded_index_,
+       local_position = history_.get_last_position(),
        unverified_position = is_prefix_compared_
                                  ? Position{}
                                  : history_.get_last_position()]() -> Result<DownloadPlan> {
@@ -130,7 +146,8 @@ void StateTransfer::start_round() {
         std::ranges::remove_copy(request.sources, std::back_inserter(sources), choice.source);
         CIDREL_RETURN_IF_ERROR(compare_history_prefix(
             history_, std::min(unverified_position, choice.manifest.summary.position),
-            environment_.peers, sources));
+            choice.manifest.branches, environment_.peers, sources));
+        keep_local_inherited_ranges(history_, local_position, choice.manifest);
         return plan_download(environment_, choice.source, std::move(choice.manifest),
                              request.damaged_names);
       },
@@ -151,8 +168,11 @@ void StateTransfer::start_round() {
 }
 
 MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
-  const Result<bool> has_history = history_.stage_through(
+  Result<bool> has_history = history_.stage_through(
       plan_->manifest->summary.position, get_epoch(plan_->manifest->view), plan_->source);
+  if (!request_->allows_history_gap && history_.has_staging_gap()) {
+    has_history = make_error("the peers lack entries that this replica's own log may hold");
+  }
   if (!has_history) {
     // Every peer was asked, so this is no reason to give up the source either.
     plan_.reset();

@@ -5,6 +5,8 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/peer_order.h"
+#include "protocol/quorum.h"
 #include "storage/history_origin.h"
 #include "storage/offline_storage.h"
 
@@ -75,14 +77,6 @@ std::string get_rebuild_directory(const StorageEnvironment& environment) {
   return join_path(join_path(environment.directory, kStagingDirectoryName), "rebuild");
 }
 
-std::vector<ReplicaIndex> list_peers(const StorageEnvironment& environment) {
-  std::vector<ReplicaIndex> peers;
-  for (uint32_t distance = 1; distance < environment.replica_count; ++distance) {
-    peers.push_back((environment.replica_index + distance) % environment.replica_count);
-  }
-  return peers;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironment& environment,
@@ -107,6 +101,9 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
       remove_recursively(environment.file_system, get_rebuild_directory(environment)));
 
   CIDREL_ASSIGN_OR_RETURN(
+      SegmentChecksums untagged_segments,
+      record_untagged_segments(environment.file_system, environment.directory, manifest));
+  CIDREL_ASSIGN_OR_RETURN(
       std::unique_ptr<History> history,
       History::open(
           {.file_system = environment.file_system,
@@ -120,8 +117,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
            .staging_directory = join_path(join_path(environment.directory, kStagingDirectoryName),
                                           kHistoryDirectoryName),
            .get_log_identity = environment.get_log_identity,
-           .stored_log = environment.stored_log},
-          history_options, manifest.summary.position));
+           .stored_log = environment.stored_log,
+           .untagged_segments = std::move(untagged_segments)},
+          history_options, manifest.summary.position, manifest.branches,
+          manifest.inherited_ranges));
   if (stored && environment.keeps_manifest_copy) {
     CIDREL_RETURN_IF_ERROR(
         record_history_origin(environment.file_system, environment.directory, manifest));
@@ -159,7 +158,8 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                      environment.runner_factory, environment.stored_log}),
       exchange_({options_.transfer, *store_, environment.peers,
                  join_path(environment.directory, kStagingDirectoryName), environment.boot_nonce},
-                list_peers(environment), *history_, environment.runner_factory),
+                list_peers(environment.replica_index, environment.replica_count), *history_,
+                environment.runner_factory),
       rebuilder_(
           {*store_, commands_, hasher_, dedup_options}, *history_,
           [&store = *store_, parameters =
@@ -202,6 +202,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
   commit_view_ = manifest.view;
+  branch_view_ = manifest.branch_view;
   committed_log_bytes_ = manifest.summary.log_bytes;
   last_started_index_ = manifest.get_index();
   newest_digest_ = {};
@@ -258,8 +259,28 @@ void StorageEngine::roll_back(LogIndex index) {
   }
 }
 
+void StorageEngine::begin_writes(const LogPoint& point, ByteView payload) {
+  const View view = point.key.view;
+  is_entry_inherited_ = get_epoch(view) < get_epoch(commit_view_);
+  // Replicas replay different parts of the log of 0.1.0, so its batches begin no branch. An offline
+  // replay has no keys, and keeps the branches of its source.
+  if (branch_view_ == view || payload.front() == kOldestBatchFormatVersion ||
+      point.key == OrderKey())
+    return;
+  const Position previous = history_->get_last_position();
+  const uint64_t tag = point.hash.low | 1;
+  LogBranch branch{previous + 1, tag, tag};
+  if (branch_view_ && get_epoch(*branch_view_) == get_epoch(view)) {
+    branch.log_tag = history_->get_branches({previous, previous}).find_branch(previous).log_tag;
+  }
+  branch_view_ = view;
+  history_->append_branches({{branch}});
+}
+
 void StorageEngine::handle_write(Position position, int64_t wall_time_us, ByteView command,
                                  uint32_t command_offset, ByteView reply) {
+  if (is_entry_inherited_)
+    history_->add_inherited_range({{position, position}, get_epoch(commit_view_)});
   history_->append(position, {wall_time_us, command, reply},
                    {executor_.get_committed().point.index + 1, command_offset});
 }
@@ -285,7 +306,10 @@ void StorageEngine::start_checkpoint() {
                                   .view = commit_view_,
                                   .dedup_window = committed_dedup_window_,
                                   .streams = executor_.get_streams().list_committed_records(),
-                                  .log_id = get_log_identity_().value_or(LogIdentity()).id});
+                                  .log_id = get_log_identity_().value_or(LogIdentity()).id,
+                                  .branches = history_->get_branches({{1}, get_commit_position()}),
+                                  .branch_view = branch_view_,
+                                  .inherited_ranges = history_->get_inherited_ranges()});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
@@ -297,7 +321,7 @@ CheckpointExchange::LocalState StorageEngine::get_local_state() const {
   return {executor_.get_committed().point.index, executor_.get_executed().point.index,
           transferred_ || lifecycle_ == StorageLifecycle::kLoading ||
               lifecycle_ == StorageLifecycle::kDiscarding,
-          lifecycle_ == StorageLifecycle::kRepairing};
+          lifecycle_ == StorageLifecycle::kRepairing, rebuilder_.get_failure().has_value()};
 }
 
 void StorageEngine::request_state_transfer(LogIndex minimum_index,
@@ -320,14 +344,12 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
   }
   transferred_ = fetched;
   is_publishing_transferred_ = true;
-  checkpointer_.publish_transferred(fetched.manifest,
-                                    [this, epoch = store_->get_epoch()](const Status& outcome) {
-                                      is_publishing_transferred_ = false;
-                                      if (!outcome && !is_resource_exhaustion(outcome.get_error()))
-                                        fatal_status_ = outcome;
-                                      if (!outcome || epoch != store_->get_epoch())
-                                        drop_transferred_checkpoint();
-                                    });
+  checkpointer_.publish_transferred(
+      fetched.manifest, [this, generation = store_->get_generation()](const Status& outcome) {
+        is_publishing_transferred_ = false;
+        if (!outcome && !is_resource_exhaustion(outcome.get_error())) fatal_status_ = outcome;
+        if (!outcome || generation != store_->get_generation()) drop_transferred_checkpoint();
+      });
 }
 
 void StorageEngine::drop_transferred_checkpoint() {
@@ -364,6 +386,11 @@ CheckpointPoint StorageEngine::adopt_transferred_checkpoint() {
   roll_back(executor_.get_committed().point.index);
   auto old_table = executor_.reset(std::make_unique<StateTable>(), manifest->summary);
   install_state(*manifest, std::make_unique<StateTable>());
+  history_->append_branches(manifest->branches);
+  for (const InheritedRange& range : select_inherited_ranges(
+           manifest->inherited_ranges, {history_->get_last_position() + 1, kMaxPosition})) {
+    history_->add_inherited_range(range);
+  }
   history_->skip_to(manifest->summary.position);
   start_table_load(manifest, std::move(old_table), shared_file_count);
   return manifest->get_checkpoint();
@@ -412,8 +439,8 @@ void StorageEngine::discard_state() {
   install_state(Manifest(), std::make_unique<StateTable>());
   lifecycle_ = StorageLifecycle::kDiscarding;
   checkpointer_.set_suspended(true);
-  history_->discard([this, epoch = store_->get_epoch()] {
-    if (epoch != store_->get_epoch()) return;
+  history_->discard([this, generation = store_->get_generation()] {
+    if (generation != store_->get_generation()) return;
     lifecycle_ = StorageLifecycle::kServing;
     checkpointer_.set_suspended(false);
   });

@@ -97,6 +97,7 @@ class StorageEngine final : public Application, private CommitObserver {
                 const DedupOptions& dedup_options, const HistoryOptions& history_options,
                 std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
 
+  void begin_writes(const LogPoint& point, ByteView payload) override;
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
                     uint32_t command_offset, ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
@@ -140,6 +141,8 @@ class StorageEngine final : public Application, private CommitObserver {
 
   Deduplication deduplication_ = Deduplication::kEnabled;
   View commit_view_;
+  std::optional<View> branch_view_;  // See Manifest::branch_view.
+  bool is_entry_inherited_ = false;  // Of the entry being committed. See InheritedRange.
   uint64_t committed_log_bytes_ = 0;
   LogIndex last_started_index_;  // Of a checkpoint.
   StateDigest newest_digest_;

@@ -7,6 +7,8 @@ namespace {
 
 // Beyond this, only the payloads of the first chunk are buffered.
 constexpr size_t kMaxBufferedBytes = size_t{8} << 20;
+// The largest chunk, which a page includes whole or not at all.
+constexpr size_t kChunkBytes = size_t{256} << 10;
 
 }  // namespace
 
@@ -19,19 +21,26 @@ PageBuilder::PageBuilder(const ChunkRecord& first_chunk, LogIndex first_index, L
   const DecodedWalRecord decoded =
       decode_wal_record(first_chunk.bytes).value_or(DecodedWalRecord{});
   if (const auto* record = std::get_if<PageRecord>(&decoded.record)) {
-    const LogPage page{record->range, Bytes(decoded.body)};
-    if (const auto entries = page.decode_entries()) add_entries(page.range, *entries);
+    add_page(record->range, decoded.body);
+    needed_sequences_.push_back(first_chunk_sequence_ + 1);
   } else if (const auto* index = std::get_if<IndexRecord>(&decoded.record)) {
     first_range_ = index->range;
     first_references_ = decode_entry_references(decoded.body).value_or(first_references_);
     for (const auto& reference : first_references_) needed_sequences_.push_back(reference.sequence);
     std::ranges::sort(needed_sequences_);
   }
-  is_finished_ = needed_sequences_.empty();
+  is_finished_ |= needed_sequences_.empty();
+}
+
+bool PageBuilder::can_skip_to_first_chunk() const {
+  return page_ && !is_finished_ && last_sequence_ < first_chunk_sequence_ &&
+         payload_bytes_.size() - first_chunk_end_offset_ + page_->entries.size() >
+             max_bytes_ + kChunkBytes;
 }
 
 void PageBuilder::handle_record(WalSequence sequence, ByteView record) {
-  if (is_finished_) return;
+  if (is_finished_ || sequence <= last_sequence_) return;
+  last_sequence_ = sequence;
   const std::optional<DecodedWalRecord> decoded = decode_wal_record(record);
   if (!decoded) return;
   if (const OrderKey* key = decoded->find_payload_key()) {
@@ -39,18 +48,27 @@ void PageBuilder::handle_record(WalSequence sequence, ByteView record) {
   }
   if (!page_) {
     if (sequence >= needed_sequences_.back()) {
+      first_chunk_end_offset_ = payload_bytes_.size();
       add_referenced_entries(first_range_, first_references_);
     }
     return;
   }
   const std::optional<LogRange> range = decode_chunk_range(record);
   if (!range || sequence <= first_chunk_sequence_) return;
-  const bool continues_page = std::holds_alternative<IndexRecord>(decoded->record) &&
-                              range->previous == page_->range.last &&
-                              get_epoch(range->view) == get_epoch(page_->range.view);
-  const auto references = continues_page ? decode_entry_references(decoded->body) : std::nullopt;
+  is_finished_ = range->previous != page_->range.last ||
+                 get_epoch(range->view) != get_epoch(page_->range.view);
+  if (is_finished_) return;
+  if (std::holds_alternative<PageRecord>(decoded->record)) return add_page(*range, decoded->body);
+  const auto references = decode_entry_references(decoded->body);
   is_finished_ = !references;
   if (references) add_referenced_entries(*range, *references);
+}
+
+void PageBuilder::add_page(const LogRange& range, ByteView frame) {
+  const std::optional<LogPage> page = LogPage::decompress_frame(range, frame);
+  const auto entries = page ? page->decode_entries() : std::nullopt;
+  is_finished_ = !entries;
+  if (entries) add_entries(range, *entries);
 }
 
 void PageBuilder::buffer_payload(WalSequence sequence, const OrderKey& key, ByteView payload) {

@@ -22,6 +22,9 @@ class PageBuilder final : public WalReplayHandler {
 
   WalSequence get_first_needed_sequence() const { return needed_sequences_.front(); }
   bool has_entries() const { return page_.has_value(); }
+  // Chunks follow their payloads by the commit latency. True once the page's payloads are buffered,
+  // while the records before the first chunk are still to come.
+  bool can_skip_to_first_chunk() const;
   bool is_finished() const { return is_finished_; }
   // Returns nothing if the first chunk or one of its records is damaged or missing.
   std::optional<LogPage> take_page() { return std::move(page_); }
@@ -39,6 +42,7 @@ class PageBuilder final : public WalReplayHandler {
 
   void buffer_payload(WalSequence sequence, const OrderKey& key, ByteView payload);
   void add_referenced_entries(const LogRange& range, const std::vector<EntryReference>& references);
+  void add_page(const LogRange& range, ByteView frame);
   void add_entries(const LogRange& range, const std::vector<LogPageEntry>& entries);
 
   const WalSequence first_chunk_sequence_;
@@ -50,6 +54,8 @@ class PageBuilder final : public WalReplayHandler {
   std::vector<WalSequence> needed_sequences_;  // Of `first_references_`, sorted.
   std::vector<BufferedPayload> payloads_;
   Bytes payload_bytes_;
+  size_t first_chunk_end_offset_ = 0;  // In `payload_bytes_`.
+  WalSequence last_sequence_;
   std::optional<LogPage> page_;
   bool is_finished_ = false;
 };

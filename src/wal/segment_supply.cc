@@ -68,9 +68,13 @@ File* SegmentSupply::find_file(BlockNumber block) const {
 }
 
 bool SegmentSupply::has_capacity(BlockNumber append_block) const {
+  return !is_at_size_limit(append_block) &&
+         (append_block + blocks_per_segment_ < get_end_block() || is_creation_deferred_);
+}
+
+bool SegmentSupply::is_at_size_limit(BlockNumber append_block) const {
   const BlockNumber reserve_end = append_block + blocks_per_segment_;
-  return reserve_end < (first_segment_ + max_segment_count_) * blocks_per_segment_ &&
-         (reserve_end < get_end_block() || is_creation_deferred_);
+  return reserve_end >= (first_segment_ + max_segment_count_) * blocks_per_segment_;
 }
 
 bool SegmentSupply::awaits_content(BlockNumber block) const {

@@ -39,6 +39,7 @@ class SegmentSupply {
   // Tells whether more than the reserve, one segment, is left after `append_block`. Segments whose
   // creation is deferred count.
   bool has_capacity(BlockNumber append_block) const;
+  bool is_at_size_limit(BlockNumber append_block) const;
   uint64_t get_retained_bytes(BlockNumber append_block) const;
   uint64_t get_allocated_bytes() const;
   uint64_t get_created_count() const { return created_count_; }

@@ -216,18 +216,23 @@ Result<LogPage> SegmentedLog::read_page(LogIndex first_index, LogIndex last_inde
   const uint64_t tolerance = std::min(max_bytes / kPageBytesPerToleratedBlock, kMaxSearchTolerance);
   CIDREL_ASSIGN_OR_RETURN(const ChunkRecord chunk, find_chunk(first_index, tolerance));
   PageBuilder builder(chunk, first_index, last_index, max_bytes);
-  if (!builder.is_finished()) {
-    CIDREL_ASSIGN_OR_RETURN(const auto start,
-                            find_record(builder.get_first_needed_sequence(), tolerance));
+  const auto scan_from = [&](WalSequence sequence, bool may_skip) -> Status {
+    CIDREL_ASSIGN_OR_RETURN(const auto start, find_record(sequence, tolerance));
     if (!start) {
       return make_system_error(ENOENT, "{} has trimmed entry {}", directory_, first_index);
     }
     uint64_t extra_bytes = 0;
-    CIDREL_RETURN_IF_ERROR(
-        scan_blocks(start->number, choose_blocks_per_read(tolerance), builder, [&](Bookmark) {
-          if (builder.has_entries()) extra_bytes += kWalBlockBytes;
-          return builder.is_finished() || extra_bytes / kMaxReadAmplification > max_bytes;
-        }));
+    return scan_blocks(start->number, choose_blocks_per_read(tolerance), builder, [&](Bookmark) {
+      if (builder.has_entries()) extra_bytes += kWalBlockBytes;
+      return builder.is_finished() || extra_bytes / kMaxReadAmplification > max_bytes ||
+             (may_skip && builder.can_skip_to_first_chunk());
+    });
+  };
+  if (!builder.is_finished()) {
+    CIDREL_RETURN_IF_ERROR(scan_from(builder.get_first_needed_sequence(), /*may_skip=*/true));
+  }
+  if (builder.can_skip_to_first_chunk()) {
+    CIDREL_RETURN_IF_ERROR(scan_from(chunk.sequence, /*may_skip=*/false));
   }
   if (std::optional<LogPage> page = builder.take_page()) return *std::move(page);
   return make_system_error(EBADMSG, "the records near entry {} in {} are damaged", first_index,

@@ -98,13 +98,20 @@ class OpenWal final : public SegmentedWal {
   }
   Duration get_flush_time() const override { return typical_flush_time_; }
   bool is_flush_awaited() const override { return !tail_; }
-  void set_bulk_mode(bool is_bulk) override { supply_->set_bulk_mode(is_bulk); }
+  void set_bulk_mode(bool is_bulk) override { is_bulk_ = is_bulk; }
+  bool has_backlog() const override {
+    return get_unflushed_bytes() > std::min(options_.segment_bytes, options_.buffer_bytes) / 4;
+  }
   WalSequence get_flushed_sequence() const override { return flushed_sequence_; }
   WalSequence get_last_sequence() const override { return encoder_.get_last_sequence(); }
 
   bool has_capacity() const override {
     return get_unflushed_bytes() < options_.buffer_bytes &&
            supply_->has_capacity(encoder_.get_append_block());
+  }
+
+  bool is_at_size_limit() const override {
+    return supply_->is_at_size_limit(encoder_.get_append_block());
   }
 
   void release_before(WalSequence sequence) override {
@@ -130,6 +137,9 @@ class OpenWal final : public SegmentedWal {
 
   MonotonicTime start_writes(MonotonicTime now) override {
     if (!status_) return kNever;
+    supply_->set_bulk_mode(is_bulk_ || has_backlog());
+    // On a slow disk, no flush completes while a segment is being created.
+    if (has_backlog()) report_log_activity(now);
     supply_->poll(now, {flushed_end_, encoder_.get_append_block(),
                         std::min(released_sequence_, flushed_sequence_ + 1),
                         encoder_.get_bookmark().get_index(), first_peer_index_});
@@ -236,11 +246,22 @@ class OpenWal final : public SegmentedWal {
     return flushes_.back();
   }
 
+  void report_log_activity(MonotonicTime now) const {
+    // A new segment costs the same with any content. If those records counted, background work
+    // would yield to empty blocks, and no checkpoint would end the log's growth.
+    const bool lacks_spare_segment =
+        supply_->find_file(encoder_.get_append_block() + blocks_per_segment_) == nullptr;
+    const uint64_t content_bytes =
+        lacks_spare_segment ? std::min(options_.segment_bytes, options_.buffer_bytes / 2) : 0;
+    environment_.file_system.get_io_scheduler().record_log_write(
+        now, std::max(get_unflushed_bytes(), content_bytes) - content_bytes);
+  }
+
   void complete_flush(Flush& flush, MonotonicTime now) {
     flush.is_complete = true;
     const Duration flush_time = now - flush.start_time;
     flush_histogram_.record(flush_time);
-    environment_.file_system.get_io_scheduler().record_log_write(now, get_unflushed_bytes());
+    report_log_activity(now);
     // The cap keeps one stall from delaying the flushes after it.
     typical_flush_time_ +=
         (std::min(flush_time, 2 * typical_flush_time_) - typical_flush_time_) / 8;
@@ -276,6 +297,7 @@ class OpenWal final : public SegmentedWal {
   LogIndex first_peer_index_ = StoredLog::kRetainNothing;
   MonotonicTime pending_since_ = kNever;
   Duration typical_flush_time_ = 100us;
+  bool is_bulk_ = false;
   uint64_t retired_flush_count_ = 0;
   Histogram flush_histogram_;
   Status status_;

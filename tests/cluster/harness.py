@@ -7,6 +7,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -74,7 +75,7 @@ def reserve_port_range():
     """
     with socket.socket(type=socket.SOCK_DGRAM) as reservation:
         def find_free_range():
-            for base_port in range(19000, 32000, PORT_RANGE_SIZE):
+            for base_port in range(12000, 32000, PORT_RANGE_SIZE):
                 with contextlib.suppress(OSError):
                     if is_port_range_free(base_port):
                         reservation.bind(("127.0.0.1", base_port + PORT_RANGE_SIZE - 1))
@@ -112,6 +113,12 @@ class Cluster:
 
     def stop(self):
         self.run_with_directory("stop")
+
+    def reformat_replicas(self):
+        """Deletes the data of the stopped cluster, and founds a new log."""
+        shutil.rmtree(self.directory / "data")
+        for name in self.list_node_names("replicas"):
+            self.run_with_config("format", "--name", name)
 
     def start_node(self, name):
         self.run_with_directory("start-node", name)

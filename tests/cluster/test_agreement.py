@@ -4,6 +4,8 @@ import re
 import secrets
 import shutil
 import signal
+import socket
+import struct
 
 import pytest
 import redis
@@ -189,3 +191,21 @@ def test_reload_names_unapplied_settings_and_fails_without_nodes(start_cluster):
     cluster.stop()
     result = cluster.run_with_config("reload", check=False)
     assert result.returncode == 1 and "no node was reached" in result.stderr
+
+
+def test_senders_of_release_0_1_0_are_named(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    key_id = int(cluster.get_node_status("replica-0")["key_fingerprints"][0], 16)
+    host, port = cluster.read_config()["replicas"][0]["address"].split(":")
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.connect((host, int(port)))
+        for node_id, subject in ((2**31, "the proxy"), (2, "replica 2")):
+            text = f"{subject} at {host}:{sender.getsockname()[1]} runs release 0.1.0"
+
+            def is_sender_named():
+                sender.send(struct.pack("<B3xII60x", 1, key_id, node_id))  # Datagram version 1.
+                return f"mismatch: {text}" in cluster.run_with_config("status").stdout
+
+            wait_until(is_sender_named)
+            wait_until(lambda: text in cluster.read_log("replica-0"))
+    cluster.wait_until_ready()

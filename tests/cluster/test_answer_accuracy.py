@@ -61,7 +61,7 @@ def test_restore_keeps_archived_entries_from_before_the_backup(start_cluster, tm
     source = start_cluster(*layout, *archive_option)
     append_entries(source, 1, 600)
     wait_until(lambda: re.search(r"positions 1 to [4-6]\d\d", run_cidrel(
-        "verify", "--archive-of", source.config_path).stdout))
+        "verify", "--archive-of", source.config_path, check=False).stdout))
     backup = tmp_path / "backup"
     output = source.run_with_config("backup", "--to", backup, "--log-from", 300).stdout
     assert "from position 1," not in output

@@ -10,8 +10,8 @@ import pytest
 import redis
 from harness import run_cidrel, wait_until
 from mock_s3 import MockS3, make_error
-from test_archive import (PAYLOAD_BYTES, RETENTION_OPTIONS, append_entries, check_log,
-                          create_payload)
+from test_archive import (PAYLOAD_BYTES, RETENTION_BYTES, RETENTION_OPTIONS, append_entries,
+                          check_log, create_payload)
 from test_backup import copy_key, create_restore_target
 from test_log_identity import accept_loss, read_request_ids, replace_disks, wait_for_position
 from test_log_identity import append_entries as append_named_entries
@@ -140,8 +140,49 @@ def test_silent_store_delays_only_readers_of_archived_positions(start_archiving_
         assert connection.read_response()[0][1][2] == create_payload(position)
 
 
-def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, store):
+def test_lost_objects_are_named_and_justify_no_trim(start_archiving_cluster, store):
     cluster = start_archiving_cluster()
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 200)
+    client = cluster.connect_client()
+    lost_objects = {}
+    for keys in (find_keys(store, 1), store.objects):
+        lost_objects |= {key: store.objects.pop(key) for key in list(keys)}
+        with pytest.raises(redis.ResponseError, match="position 1 was archived, but is missing"):
+            client.execute_command("LOG.READ", 1, 1)
+        assert cluster.run_cidrel("verify", "--archive-of", cluster.config_path,
+                                  check=False).returncode == 1
+    append_entries(cluster, 601, 1200)
+    for name in cluster.list_node_names("replicas"):
+        wait_until(lambda: "was archived, but is missing" in cluster.read_log(name))
+        wait_until(lambda: cluster.get_metric(name, "history_bytes") > 3 * RETENTION_BYTES)
+        assert cluster.get_metric(name, "history_first_position") < 600
+    wait_until(lambda: cluster.get_metric("replica-0", "history_unarchived_entries") > 700)
+    store.objects.update(lost_objects)
+    check_log(cluster, 1, 1200)
+    wait_for_trim(cluster, 800)
+
+
+def test_trim_is_attempted_and_refused_while_uploads_continue(start_archiving_cluster, store):
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.always_compress=true")
+    names = cluster.list_node_names("replicas")
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 200)
+    wait_until(lambda: find_keys(store, 500))
+    # The newest objects remain, so later entries are archived and a trim becomes due.
+    for key in list(store.objects):
+        if key.endswith(".segment") and parse_range(key).stop <= 500:
+            del store.objects[key]
+    append_entries(cluster, 601, 1200)
+    for name in names:
+        wait_until(lambda: re.search("history_trim_failed.*was archived, but is missing",
+                                     cluster.read_log(name)))
+        assert cluster.get_metric(name, "history_first_position") < 500
+    check_log(cluster, 450, 1200)
+
+
+def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, store):
+    cluster = start_archiving_cluster(*RETENTION_OPTIONS, "--set", "log.archive_expires=true")
     append_entries(cluster, 1, 1500)
     wait_for_trim(cluster, 1000)
     client = cluster.connect_client()
@@ -231,9 +272,7 @@ def test_second_founding_archives_apart_from_the_first(start_archiving_cluster, 
     wait_until(lambda: cluster.get_metric("replica-0", "history_uploaded_bytes_total") > 0)
     log_ids = [cluster.get_node_status("replica-0")["log_id"]]
     cluster.stop()
-    shutil.rmtree(cluster.directory / "data")
-    for name in cluster.list_node_names("replicas"):
-        cluster.run_with_config("format", "--name", name)
+    cluster.reformat_replicas()
     cluster.start()
     append_entries(cluster, 1, 1500)
     wait_for_trim(cluster, 1000)

@@ -1,93 +1,52 @@
-"""A replica that is killed while it writes a checkpoint or a merge loses nothing."""
+"""A replica that is killed at any step of its background work loses nothing."""
 
+import concurrent.futures
 import contextlib
-import os
-import signal
-import time
-from pathlib import Path
+import shutil
+import threading
 
 import pytest
 
-from harness import wait_until
-from resp_client import RespClient, encode_command
+from harness import run_cidrel
+from kill_injection import run_replica_until_call
+from resp_client import RespClient
+from test_state_transfer import make_leader
 
-CHECKPOINT_BYTES = 65536
-PIPELINE_DEPTH = 1000
-MAX_COMMAND_COUNT = 500_000
-KILL_COUNT = 3
+pytestmark = pytest.mark.release_only
+PIPELINE_DEPTH = 250
 REPLICA = "replica-0"
 
 
-def list_files_being_written(pid):
-    """Returns the name and the size of each file that the process has open for writing."""
-    files = []
-    for link in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            path = link.readlink()
-            if path.parent.name == "checkpoint" and link.lstat().st_mode & 0o200:
-                files.append((path.name, path.stat().st_size))
-    return files
-
-
-def is_stopped(pid):
-    states = []
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            states.append((task / "stat").read_text().rpartition(")")[2].split()[0])
-    return set(states) == {"T"}
-
-
-def stop_while_writing(pid, prefix, min_bytes):
-    """Returns True, with the process stopped, if it is in the middle of such a file."""
-    def is_writing():
-        return any(name.startswith(prefix) and size >= min_bytes
-                   for name, size in list_files_being_written(pid))
-
-    deadline = time.monotonic() + 0.02
-    while time.monotonic() < deadline:
-        if is_writing():
-            os.kill(pid, signal.SIGSTOP)
-            wait_until(lambda: is_stopped(pid))
-            if is_writing():
-                return True
-            os.kill(pid, signal.SIGCONT)
-    return False
-
-
-def get_account(number):
-    return f"account-{number:0100}"
-
-
 def list_credits(first_number):
-    return [("LEDGER.CREDIT", f"credit-{number}", get_account(number), number + 1)
+    return [("LEDGER.CREDIT", f"credit-{number}", f"account-{number:0100}", number + 1)
             for number in range(first_number, first_number + PIPELINE_DEPTH)]
 
 
-# Only a merge writes a file that is larger than the log between two checkpoints.
-@pytest.mark.release_only
-@pytest.mark.parametrize("prefix, min_bytes", [
-    pytest.param("manifest", 0, id="checkpoint"),
-    pytest.param("state-", 3 * CHECKPOINT_BYTES, id="state_merge"),
-    pytest.param("dedup-", 3 * CHECKPOINT_BYTES, id="index_merge")])
-def test_kill_in_the_middle_loses_nothing(start_cluster, prefix, min_bytes):
-    # A single replica has no peer that could repair what the kill leaves behind.
-    cluster = start_cluster(
-        "--replicas", 1, "--proxies", 1, "--set=proxy.request_timeout_ms=120000",
-        f"--set=storage.checkpoint_interval_bytes={CHECKPOINT_BYTES}")
-    with RespClient(cluster.get_client_port()) as client:
-        replies = []
-        kill_count = 0
-        while kill_count < KILL_COUNT:
-            assert len(replies) < MAX_COMMAND_COUNT, f"no {prefix} file was seen being written"
-            client.send_bytes(b"".join(encode_command(*words)
-                                       for words in list_credits(len(replies))))
-            if stop_while_writing(cluster.get_pid(REPLICA), prefix, min_bytes):
-                cluster.kill_nodes(REPLICA)
-                cluster.start_node(REPLICA)
-                kill_count += 1
-            replies += [client.read_reply() for _ in range(PIPELINE_DEPTH)]
+@contextlib.contextmanager
+def send_credits(cluster, pause_s):
+    """Sends credits on another thread. Yields the list that receives their replies."""
+    replies = []
+    is_stopped = threading.Event()
 
-        assert replies == [[number + 1, b"ok", number + 1, 0] for number in range(len(replies))]
+    def send_pipelines():
+        with RespClient(cluster.get_client_port()) as client:
+            while not is_stopped.wait(pause_s):
+                replies.extend(client.call_pipeline(list_credits(len(replies))))
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        sender = pool.submit(send_pipelines)
+        try:
+            yield replies
+        finally:
+            is_stopped.set()
+        sender.result()
+
+
+def check_credits(cluster, replies):
+    """Checks the replies, the request IDs, the balances and the log."""
+    assert replies and replies == [[number, b"ok", number, 0]
+                                   for number in range(1, len(replies) + 1)]
+    with RespClient(cluster.get_client_port()) as client:
         for first_number in range(0, len(replies), PIPELINE_DEPTH):
             credits = list_credits(first_number)
             expected = replies[first_number:first_number + PIPELINE_DEPTH]
@@ -98,3 +57,75 @@ def test_kill_in_the_middle_loses_nothing(start_cluster, prefix, min_bytes):
         while page := client.call_command("LOG.READ", len(entries) + 1, 1000):
             entries += page
         assert [reply for _, _, reply in entries] == replies
+
+
+def list_write_steps(thread, path):
+    """Returns the calls of `thread` that write the file `path`, the last on its directory."""
+    return [*(f"{thread} {function} .*{path}" for function in ("pwrite", "fsync", "rename")),
+            f"{thread} fsync .*/(checkpoint|history)$"]
+
+
+def check_kills_under_load(start_cluster, patterns, *options, pause_s=0.005):
+    # A single replica has no peer that could repair what a kill leaves behind.
+    cluster = start_cluster("--replicas", 1, "--proxies", 1,
+                            "--set=proxy.request_timeout_ms=120000",
+                            "--set=storage.checkpoint_interval_bytes=65536", *options)
+    cluster.stop_node(REPLICA)
+    with send_credits(cluster, pause_s) as replies:
+        for pattern in patterns:
+            run_replica_until_call(cluster, REPLICA, pattern)
+        cluster.start_node(REPLICA)
+    check_credits(cluster, replies)
+    cluster.stop()
+    assert "intact" in run_cidrel("verify", cluster.get_data_directory(REPLICA)).stdout
+
+
+def test_kill_at_each_step_of_a_checkpoint_loses_nothing(start_cluster):
+    check_kills_under_load(start_cluster, [
+        *list_write_steps("checkpoint", "/state-"), *list_write_steps("dedup-seal", "/dedup-"),
+        *list_write_steps("history-write", "/from-"),
+        *list_write_steps("checkpoint", "/manifest-copy")[:-1],
+        *list_write_steps("checkpoint", "/manifest.tmp")[:-1]])
+
+
+def test_kill_at_each_step_of_a_merge_loses_nothing(start_cluster):
+    check_kills_under_load(start_cluster, [
+        *list_write_steps("state-merge", "/state-"), "(rename|remove) .*/state-[^.]*$",
+        *list_write_steps("dedup-merge", "/dedup-"), "(rename|remove) .*/dedup-[^.]*$"])
+
+
+def test_kill_at_each_step_of_an_upload_and_a_trim_loses_nothing(start_cluster, tmp_path):
+    # The disk scheduler does not slow the archive while the log is idle.
+    check_kills_under_load(start_cluster, [
+        *list_write_steps("archive", "/archive/.*tmp")[:-1],
+        *list_write_steps("archive-plan", "/bounds"),
+        *list_write_steps("history-retain", "/bounds"),
+        "history-retain (rename|remove) .*segment$",
+        "history-retain (rename|remove) .*segment.tmp$",
+    ], "--set=log.retention_bytes=20000", f"--set=log.archive_dir={tmp_path / 'archive'}",
+        pause_s=0.15)
+
+
+def test_kill_at_each_step_of_a_transfer_loses_nothing(start_cluster):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set=wal.catch_up_bytes=0",
+                            "--set=storage.checkpoint_interval_bytes=500000",
+                            "--set=protocol.log_memory_bytes=65536")
+    with RespClient(cluster.get_client_port()) as client:
+        replies = [reply for first_number in range(0, 30_000, PIPELINE_DEPTH)
+                   for reply in client.call_pipeline(list_credits(first_number))]
+    name = cluster.list_followers()[0]
+    cluster.kill_nodes(name)
+    shutil.rmtree(cluster.get_data_directory(name))
+    # At the second rename, one file has been moved and the others have not.
+    for pattern, call_number in [("pwrite .*partial$", 1), ("fsync .*partial$", 1),
+                                 ("rename .*partial$", 2), ("rename .*/transfer/[^.]*$", 2),
+                                 ("checkpoint rename .*/manifest-copy", 1),
+                                 ("checkpoint rename .*/manifest.tmp", 1),
+                                 ("history-.* rename .*/(from-|.*segment)", 1)]:
+        run_replica_until_call(cluster, name, pattern, call_number)
+    cluster.start_node(name)
+    cluster.wait_until_ready()
+    make_leader(cluster, name)
+    check_credits(cluster, replies)
+    cluster.stop()
+    assert "positions 1 to" in run_cidrel("verify", cluster.get_data_directory(name)).stdout

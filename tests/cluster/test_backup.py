@@ -100,7 +100,7 @@ def test_restore_from_the_archive_up_to_a_position(start_cluster, tmp_path):
         credit_account(client, number)
 
     def get_archived_position():
-        output = run_cidrel("verify", "--archive-of", source.config_path).stdout
+        output = run_cidrel("verify", "--archive-of", source.config_path, check=False).stdout
         match = re.search(r"positions 1 to (\d+)", output)
         return int(match[1]) if match else 0
 

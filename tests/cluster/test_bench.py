@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -50,6 +51,18 @@ def test_checks_a_cluster_with_earlier_entries(shared_cluster, tmp_path, check_m
     assert result["check"]["final_retries"] > 0
     assert result["fast_commits"] + result["slow_commits"] > 0
     assert set(result["latency_by_class"]) == {"write", "read", "retry", "oldest_retry"}
+
+
+def test_check_reads_the_log_only_through_its_own_proxy(shared_cluster, tmp_path):
+    def count_read_entries():
+        return [shared_cluster.get_metric(name, "proxy_log_entries_total")
+                for name in shared_cluster.list_node_names("proxies")]
+
+    expected_counts = count_read_entries()
+    result = run_bench(tmp_path, "--config", shared_cluster.config_path,
+                       "--check-address", f"127.0.0.1:{shared_cluster.get_client_port(2)}")
+    expected_counts[2] += result["check"]["log_entries"]
+    wait_until(lambda: count_read_entries() == expected_counts)
 
 
 def test_check_reads_pages_past_a_paused_and_a_killed_proxy(cluster):
@@ -138,6 +151,34 @@ def test_failover_profile_replaces_the_leader(tmp_path, profile):
     assert result["check"]["log_entries"] > 0
 
 
+def test_leader_fault_waits_for_a_leader(cluster):
+    arguments = (BINARY, "bench", *SMALL_LOAD, "--duration", 2, "--config", cluster.config_path,
+                 "--tolerate-unavailability", "--fault", "kill-leader")
+    client = cluster.connect_client()
+    replicas = cluster.list_node_names("replicas")
+    with subprocess.Popen(map(str, arguments), stderr=subprocess.PIPE, text=True) as process:
+        wait_until(lambda: client.execute_command("LOG.TAIL"))
+        for name in replicas:
+            cluster.signal_node(name, signal.SIGSTOP)
+        time.sleep(2)  # Past the fault's time and the timeout of the first status call.
+        for name in replicas:
+            cluster.signal_node(name, signal.SIGCONT)
+        _, output = process.communicate()
+    assert process.returncode == 0 and "injecting kill-leader" in output, output
+
+
+def test_counts_one_view_change_that_skips_view_numbers(start_cluster, tmp_path):
+    cluster = start_cluster("--set", "protocol.leader_timeout_ms=10000",
+                            "--set", "protocol.disk_stall_timeout_ms=10000",
+                            "--set", "protocol.slow_leader_timeout_ms=0")
+    successor = (int(cluster.wait_for_leader().removeprefix("replica-")) + 3) % 5
+    result = run_bench(
+        tmp_path, "--config", cluster.config_path, "--fault-command",
+        f"{BINARY} transfer-leader --config {cluster.config_path} --to replica-{successor}",
+        duration=3)
+    assert result["view_changes"] == 1
+
+
 def test_log_read_profile_parses_the_log(tmp_path):
     assert run_profile(tmp_path, "log-read")["log_read_rate"] > 0
 
@@ -152,6 +193,14 @@ def test_zone_down_profile_kills_two_followers(tmp_path):
     result = run_profile(tmp_path, "zone-down")
     assert sum(node["status"] is None for node in result["nodes"].values()) >= 2
     assert result["fast_commits"] == 0
+
+
+def test_slow_followers_delay_every_message_that_they_send(tmp_path):
+    result = run_profile(tmp_path, "peak", "--fault", "slow-followers", "--replicas", 3)
+    delayed_counts = [
+        result["nodes"][f"replica-{index}"]["metrics"]["network_injected_lateness_seconds"]["count"]
+        for index in range(3)]
+    assert delayed_counts.count(0) == 1
 
 
 def test_uses_tls_and_a_password(start_cluster, tmp_path):

@@ -2,9 +2,13 @@
 
 import shutil
 
+import pytest
+import redis
+
+import test_log_identity
 from harness import run_cidrel, wait_until
-from test_archive import append_entries, check_log
-from test_backup import SMALL_CLUSTER
+from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
+from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
 
 
 def get_verify_error(directory):
@@ -47,15 +51,11 @@ def read_files(directory):
 def test_history_of_another_log_is_refused_and_kept(start_cluster, tmp_path):
     cluster = start_cluster(*SMALL_CLUSTER)
     history = cluster.get_data_directory("replica-0") / "history"
-    append_entries(cluster, 1, 200)
-    wait_until(lambda: all(cluster.get_metric(name, "checkpoints_total")
-                           for name in cluster.list_node_names("replicas")))
+    append_until_checkpoint(cluster, "first")
     cluster.run_with_config("backup", "--to", tmp_path / "backup")
     cluster.stop()
     shutil.copytree(history, tmp_path / "history")
-    shutil.rmtree(cluster.directory / "data")
-    for name in cluster.list_node_names("replicas"):
-        cluster.run_with_config("format", "--name", name)
+    cluster.reformat_replicas()
     cluster.start()
     append_entries(cluster, 1, 200)
     wait_until(lambda: cluster.get_metric("replica-0", "checkpoints_total"))
@@ -75,12 +75,99 @@ def test_history_of_another_log_is_refused_and_kept(start_cluster, tmp_path):
     check_log(cluster, 1, 200)
 
 
+def append_until_checkpoint(cluster, prefix):
+    names = cluster.list_node_names("replicas")
+    request_ids = []
+    for number in range(4):
+        request_ids += test_log_identity.append_entries(cluster, f"{prefix}{number}", 320)
+    for name in names:
+        wait_until(lambda: cluster.get_metric(name, "checkpoints_total") >= 4)
+    return request_ids
+
+
+@pytest.mark.parametrize("cause", ["format", "accept-loss"])
+def test_segments_of_another_branch_yield_no_entry_and_no_request_id(start_cluster, tmp_path,
+                                                                     cause):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    names = cluster.list_node_names("replicas")
+    data = cluster.directory / "data"
+    request_ids = append_until_checkpoint(cluster, "kept")
+    cluster.stop()
+    shutil.copytree(data, tmp_path / "prefix")
+    cluster.start()
+    append_until_checkpoint(cluster, "old")
+    cluster.stop()
+    data.rename(tmp_path / "other")
+    if cause == "format":
+        request_ids = []
+        for name in names:
+            cluster.run_with_config("format", "--name", name)
+    else:
+        (tmp_path / "prefix").rename(data)
+        for name in names:
+            if name != "replica-0":
+                shutil.rmtree(data / name)
+            cluster.start_node(name)
+            cluster.get_node_status(name)
+        cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    cluster.start()
+    position = len(request_ids) + 1
+    request_ids += append_until_checkpoint(cluster, "new")
+    cluster.stop()
+
+    shutil.copytree(data / "replica-0/history", tmp_path / "own")
+    for name in names:
+        for path in (data / name).glob("history/*.segment"):
+            path.unlink()
+        for path in (tmp_path / "other" / name).glob("history/*.segment"):
+            shutil.copy(path, data / name / "history")
+        assert "segment belongs to another log" in get_verify_error(data / name)
+    for name in cluster.list_node_names():
+        cluster.start_node(name)
+    cluster.wait_until_ready("proxy-0")
+    with pytest.raises(redis.ResponseError, match="belongs to another log"):
+        cluster.connect_client().execute_command("LOG.READ", position, 1)
+    cluster.stop()
+
+    for path in data.glob("*/checkpoint/dedup-*"):
+        path.unlink()
+    for name in names:
+        cluster.start_node(name)
+    wait_until(lambda: "some request IDs" in cluster.get_node_status("replica-0")["reason"])
+    cluster.stop()
+    shutil.copytree(tmp_path / "own", data / "replica-0/history", dirs_exist_ok=True)
+    cluster.start()
+    assert cluster.connect_client().execute_command(
+        "LOG.APPEND", request_ids[position - 1], "x" * 200) == [position, b"ok"]
+    assert test_log_identity.read_request_ids(cluster) == request_ids
+
+
+def test_archived_objects_of_another_log_are_not_served(start_cluster, tmp_path):
+    cluster = start_cluster(*RETENTION_OPTIONS, "--set", f"log.archive_dir={tmp_path}")
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 600)
+    cluster.stop()
+    other, = tmp_path.glob("*/log-*")
+    cluster.reformat_replicas()
+    cluster.start()
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 600)
+    own, = set(tmp_path.glob("*/log-*")) - {other}
+    for path in own.glob(f"*/*-{1:020}.segment"):
+        path.unlink()
+    for path in other.glob(f"*/*-{1:020}.segment"):
+        shutil.copy(path, own / path.parent.name)
+    with pytest.raises(redis.ResponseError, match="belongs to another log"):
+        cluster.connect_client().execute_command("LOG.READ", 1, 1)
+    assert "belongs to another log" in run_cidrel(
+        "verify", "--archive-of", cluster.config_path, "--log-id", own.name.removeprefix("log-"),
+        check=False).stderr
+
+
 def test_mixed_or_misplaced_backup_is_refused(start_cluster, tmp_path):
     cluster = start_cluster(*SMALL_CLUSTER)
     cluster.run_with_config("backup", "--to", tmp_path / "old")
-    append_entries(cluster, 1, 200)
-    wait_until(lambda: all(cluster.get_metric(name, "checkpoints_total")
-                           for name in cluster.list_node_names("replicas")))
+    append_until_checkpoint(cluster, "first")
     cluster.run_with_config("backup", "--to", tmp_path / "new")
     shutil.copy(tmp_path / "old/backup", tmp_path / "new")
     assert "mixes two backups" in get_verify_error(tmp_path / "new")
@@ -88,3 +175,46 @@ def test_mixed_or_misplaced_backup_is_refused(start_cluster, tmp_path):
     inside = cluster.get_data_directory("replica-0") / "checkpoint/backup"
     result = cluster.run_with_config("backup", "--to", inside, check=False)
     assert "inside the data directory" in result.stderr and not inside.exists()
+
+
+def test_backup_without_log_id_file_still_refuses_another_log(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    for name in ("own", "other"):
+        cluster.start()
+        append_until_checkpoint(cluster, name)
+        cluster.run_with_config("backup", "--to", tmp_path / name)
+        (tmp_path / name / "history/log-id").unlink()
+        run_cidrel("verify", tmp_path / name)
+        cluster.stop()
+        shutil.rmtree(cluster.directory / "data")
+        for replica in cluster.list_node_names("replicas"):
+            cluster.run_with_config("format", "--name", replica)
+    shutil.rmtree(tmp_path / "own/history")
+    (tmp_path / "other/history").rename(tmp_path / "own/history")
+    assert "belongs to another log" in get_verify_error(tmp_path / "own")
+
+
+def test_segments_of_another_restore_of_the_same_backup_are_refused(start_cluster, tmp_path):
+    source = start_cluster(*SMALL_CLUSTER)
+    # A restored cluster begins in view 1, so no change of the view marks the restore.
+    source.run_with_config("transfer-leader", "replica-1")
+    append_until_checkpoint(source, "kept")
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    source.stop()
+    target = create_restore_target(start_cluster)
+    copy_key(tmp_path / "backup/request-id.key", target)
+    for name in ("old", "new"):
+        output = restore_replicas(target, "--from", tmp_path / "backup").stdout
+        target.start()
+        assert target.get_node_status("replica-0")["state_hash"] in output
+        append_until_checkpoint(target, name)
+        target.stop()
+        (target.directory / "data").rename(tmp_path / name)
+
+    directory = tmp_path / "new/replica-0"
+    run_cidrel("verify", directory)
+    for path in directory.glob("history/*.segment"):
+        path.unlink()
+    for path in tmp_path.glob("old/replica-0/history/*.segment"):
+        shutil.copy(path, directory / "history")
+    assert "segment belongs to another log" in get_verify_error(directory)

@@ -86,46 +86,67 @@ def test_repeated_accept_loss_keeps_both_histories(start_cluster):
     cluster.start_node("proxy-0")
     accept_loss(cluster)
     kept_ids += append_entries(cluster, "second", 1000)
+    wait_for_position(cluster, 1010, *REPLICAS[1:])
     cluster.signal_node("replica-0", signal.SIGCONT)
 
-    status = wait_for_verdict(cluster, "replica-0")
+    def get_majority_position():
+        return min(cluster.get_node_status(name)["commit_position"] for name in REPLICAS[1:])
+
+    wait_until(lambda: cluster.get_node_status("replica-0")["protocol_state"] == "diverged"
+               or get_majority_position() < 1010)
+    assert get_majority_position() == 1010
+    status = cluster.get_node_status("replica-0")
     assert read_request_ids(cluster) == kept_ids
     assert "a majority serves log_id" in status["reason"] and status["commit_position"] == 30
     replace_disks(cluster, "replica-0")
     wait_for_position(cluster, 1010, *REPLICAS)
 
 
-def test_replicas_restored_to_different_positions_never_mix(start_cluster, tmp_path):
+def restore_first_half(start_cluster, backup):
+    """Returns a stopped cluster with 100 of the 200 writes in `backup`, and their request IDs."""
     source = start_cluster(*SMALL_CLUSTER)
     kept_ids = append_entries(source, "old", 200)[:100]
     wait_for_position(source, 200, *REPLICAS)
-    backup = tmp_path / "backup"
     source.run_with_config("backup", "--to", backup)
     source.stop()
     target = create_restore_target(start_cluster)
     copy_key(backup / "request-id.key", target)
-
-    def restore_first_replica(*arguments):
-        shutil.rmtree(target.get_data_directory("replica-0"))
-        target.run_with_config("restore", "--name", "replica-0", "--from", backup, *arguments)
-        target.start_node("replica-0")
-
     restore_replicas(target, "--from", backup, "--position", 100)
-    restore_first_replica("--position", 50)
+    return target, kept_ids
+
+
+def restore_first_replica(target, *arguments):
+    shutil.rmtree(target.get_data_directory("replica-0"))
+    target.run_with_config("restore", "--name", "replica-0", *arguments)
+    target.start_node("replica-0")
+
+
+def test_replicas_restored_to_different_positions_never_mix(start_cluster, tmp_path):
+    target, kept_ids = restore_first_half(start_cluster, tmp_path)
+    restore_first_replica(target, "--from", tmp_path, "--position", 50)
     for name in ("replica-1", "replica-2", "proxy-0"):
         target.start_node(name)
     wait_until(lambda: "replica 0 was not restored from the same source"
-               in target.get_node_status("replica-1")["reason"], timeout=30)
-    assert not target.get_node_status("proxy-0")["ready"]
+               in target.get_node_status("replica-1")["reason"]
+               or target.get_node_status("proxy-0")["ready"], timeout=30)
+    assert not target.get_node_status("proxy-0")["ready"], \
+        f"LOG.TAIL is {target.connect_client().execute_command('LOG.TAIL')}"
 
     target.kill_nodes("replica-0")
-    restore_first_replica("--position", 100)
+    restore_first_replica(target, "--from", tmp_path, "--position", 100)
     target.wait_until_ready()
-    kept_ids += append_entries(target, "new", 1000)
-    target.stop_node("replica-0")
-    restore_first_replica()
-    assert "a majority serves log_id" in wait_for_verdict(target, "replica-0")["reason"]
     assert read_request_ids(target) == kept_ids
+
+
+def test_replica_restored_beyond_its_peers_serves_no_foreign_prefix(start_cluster, tmp_path):
+    target, kept_ids = restore_first_half(start_cluster, tmp_path)
+    target.start("--set", "protocol.log_memory_bytes=1048576")
+    kept_ids += append_entries(target, "new", 6000)  # More than the log in memory.
+    target.stop_node("replica-0")
+    restore_first_replica(target, "--from", tmp_path)
+    status = wait_for_verdict(target, "replica-0")
+    assert read_request_ids(target) == kept_ids
+    assert not status["ready"] and "a majority serves log_id" in status["reason"]
 
 
 def test_founding_again_yields_another_log_id_and_refuses_an_earlier_disk(start_cluster, tmp_path):
@@ -140,39 +161,58 @@ def test_founding_again_yields_another_log_id_and_refuses_an_earlier_disk(start_
     for name in REPLICAS:
         cluster.run_with_config("format", "--name", name)
     cluster.start()
-    assert cluster.connect_client().info().get("log_id") != old_log_id
+    new_log_id = cluster.connect_client().info().get("log_id")
 
     request_ids = append_entries(cluster, "new", 5)
     cluster.kill_nodes("replica-2")
     shutil.rmtree(directory)
     (tmp_path / "earlier").rename(directory)
     cluster.start_node("replica-2")
-    assert "a majority serves log_id" in wait_for_verdict(cluster, "replica-2")["reason"]
+    status = wait_for_verdict(cluster, "replica-2")
     assert read_request_ids(cluster) == request_ids
+    assert not status["ready"] and "a majority serves log_id" in status["reason"]
+    assert new_log_id != old_log_id
 
 
-def test_consumers_notice_a_rewind(start_cluster, get_example_command, tmp_path):  # noqa: F811
-    cluster = start_cluster("--replicas", 3)
+def prepare_rewind(cluster):
+    """Commits 200 writes, and returns the request IDs of the 100 that replica-2 has."""
     request_ids = append_entries(cluster, "kept", 100)
     wait_for_position(cluster, 100, *REPLICAS)
     cluster.stop_node("replica-2")
     append_entries(cluster, "lost", 100)
-    output_path = tmp_path / "feed.jsonl"
-    output_path.touch()
-    command = [*get_example_command("feed_consumer"), output_path]
+    return request_ids
+
+
+def rewind_and_append(cluster):
+    """Returns the request IDs of the new positions 101 to 250."""
+    replace_disks(cluster, "replica-0", "replica-1")
+    cluster.start_node("replica-2")
+    cluster.get_node_status("replica-2")
+    accept_loss(cluster)
+    return append_entries(cluster, "new", 150)
+
+
+def test_blocked_read_skips_no_write_after_a_rewind(start_cluster):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    prepare_rewind(cluster)
     connection = redis.Connection(port=cluster.get_client_port(), host="127.0.0.1",
                                   socket_timeout=60)
     connection.send_command("LOG.READ", 201, 10, "BLOCK", 0)
+    rewind_and_append(cluster)
+    with pytest.raises(redis.ConnectionError):
+        connection.read_response()
+
+
+def test_consumers_notice_a_rewind(start_cluster, get_example_command, tmp_path):  # noqa: F811
+    cluster = start_cluster("--replicas", 3)
+    request_ids = prepare_rewind(cluster)
+    output_path = tmp_path / "feed.jsonl"
+    output_path.touch()
+    command = [*get_example_command("feed_consumer"), output_path]
 
     with start_example(cluster, *command) as consumer:
         wait_until(lambda: output_path.read_text().count("\n") == 200)
-        replace_disks(cluster, "replica-0", "replica-1")
-        cluster.start_node("replica-2")
-        cluster.get_node_status("replica-2")
-        accept_loss(cluster)
-        request_ids += append_entries(cluster, "new", 150)
-        with pytest.raises(redis.ConnectionError):
-            connection.read_response()
+        request_ids += rewind_and_append(cluster)
         assert consumer.wait(timeout=60) == 1
     lines = output_path.read_text().splitlines(keepends=True)
     assert len(lines) == 200
@@ -218,3 +258,52 @@ def test_checkpoint_of_another_log_never_replaces_the_state(start_cluster, tmp_p
     if outcome[1]:
         assert wait_for_verdict(cluster, "replica-0")["protocol_state"] == "diverged"
     assert read_request_ids(cluster) == request_ids
+
+
+def check_directory_is_refused(cluster, name, message):
+    for result in (cluster.run_cidrel("verify", cluster.get_data_directory(name), check=False),
+                   cluster.run_with_config("replica", "--name", name, check=False, timeout=30)):
+        assert result.returncode == 1 and re.search(message, result.stderr), result.stderr
+
+
+def test_log_segments_of_another_log_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    append_entries(cluster, "old", 100)
+    cluster.stop()
+    directory = cluster.get_data_directory("replica-0")
+    directory.rename(tmp_path / "other")
+    cluster.run_with_config("format", "--name", "replica-0")
+    cluster.start()
+    request_ids = append_entries(cluster, "new", 1)
+    cluster.stop()
+    segment = min(directory.glob("wal/segment-*"))
+    original = segment.read_bytes()
+    shutil.copy(tmp_path / "other/wal" / segment.name, segment)
+    check_directory_is_refused(cluster, "replica-0", r"write-ahead log of log_id \S+ comes from")
+    segment.write_bytes(original)
+    cluster.start()
+    assert read_request_ids(cluster) == request_ids
+
+
+def test_checkpoint_with_abandoned_writes_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    append_entries(cluster, "kept", 1)
+    wait_for_position(cluster, 1, *REPLICAS)
+    cluster.stop_node("replica-2")
+    append_entries(cluster, "lost", 1000)
+    wait_until(lambda: cluster.get_metric("replica-0", "checkpoints_total"))
+    cluster.stop_node("replica-0")
+    cluster.get_data_directory("replica-0").rename(tmp_path / "other")
+    replace_disks(cluster, "replica-1")
+    cluster.start_node("replica-2")
+    cluster.get_node_status("replica-2")
+    accept_loss(cluster)
+    append_entries(cluster, "new", 1)
+    wait_for_position(cluster, 2, "replica-2")
+    cluster.stop()
+    directory = cluster.get_data_directory("replica-2")
+    for name in ("checkpoint", "history"):
+        shutil.rmtree(directory / name)
+        (tmp_path / "other" / name).rename(directory / name)
+    shutil.copy(directory / "checkpoint/manifest", directory / "manifest-copy")
+    check_directory_is_refused(cluster, "replica-2", r"checkpoint of log_id \S+ comes from")

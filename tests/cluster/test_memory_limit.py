@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from harness import BINARY, run_command
+
 LIMIT_BYTES = 512 << 20
 PAYLOAD = bytes(65536)
 
@@ -13,11 +15,32 @@ def read_peak_resident_bytes(pid):
     return int(re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())[1]) << 10
 
 
+def mock_control_group(directory):
+    """Returns a wrapper command, in whose own mount namespace `directory` is /sys/fs/cgroup.
+
+    The files have LIMIT_BYTES for both versions of control groups. The kernel does not enforce it.
+    """
+    (directory / "memory").mkdir()
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        (directory / name).write_text(f"{LIMIT_BYTES}\n")
+    wrapper = ("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /sys/fs/cgroup && exec "$@"',
+               directory)
+    if run_command(*wrapper, "true", check=False).returncode != 0:
+        pytest.skip("namespaces need CAP_SYS_ADMIN")
+    return wrapper
+
+
 @pytest.mark.release_only
-def test_absent_follower_causes_neither_excess_memory_nor_refusals(start_cluster):
-    cluster = start_cluster("--replicas", 3, "--proxies", 1,
-                            "--set", f"storage.memory_limit_bytes={LIMIT_BYTES}",
-                            "--set", "proxy.request_timeout_ms=60000")
+@pytest.mark.parametrize("limit_source", ["setting", "control_group"])
+def test_absent_follower_causes_neither_excess_memory_nor_refusals(create_cluster, tmp_path,
+                                                                   limit_source):
+    cluster = create_cluster()
+    options = ["--replicas", 3, "--proxies", 1, "--set", "proxy.request_timeout_ms=60000"]
+    if limit_source == "setting":
+        options += ["--set", f"storage.memory_limit_bytes={LIMIT_BYTES}"]
+    else:
+        cluster.command = (*mock_control_group(tmp_path), BINARY)
+    cluster.start(*options)
     follower = cluster.list_followers()[0]
     cluster.kill_nodes(follower)
     pipeline = cluster.connect_client().pipeline(transaction=False)

@@ -95,11 +95,14 @@ def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):
         cluster.stop_node(HOLDER)
 
 
-def test_cluster_starts_from_copies_of_all_directories(start_cluster, tmp_path):
-    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_copies_of_all_directories_resume_as_a_new_log(start_cluster, tmp_path, replica_count):
+    cluster = start_cluster("--replicas", replica_count, "--proxies", 1)
+    log_id = cluster.get_node_status(HOLDER)["log_id"]
     cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
     cluster.stop()
     shutil.copytree(cluster.directory / "data", tmp_path / "copy")
     replace_directory(tmp_path / "copy", cluster.directory / "data")
     cluster.start()
+    assert cluster.get_node_status(HOLDER)["log_id"] != log_id
     assert read_balance(cluster) == 10

@@ -10,7 +10,8 @@ from harness import wait_until
 from resp_client import RespClient, encode_command
 from test_client_security import create_client_context, start_tls_cluster
 
-CLIENT_COUNT = 100
+# The threads get work after a backlog of 512 reads.
+CLIENT_COUNT = 700
 
 
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs a second core")

@@ -5,13 +5,15 @@ It committed the credits 1 to 1,200 of credit_account(), was backed up, and comm
 last of which are only in its write-ahead log. The oldest entries are only in the archive.
 """
 
+import itertools
 import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness import run_cidrel
+from harness import run_cidrel, wait_until
+from kill_injection import run_replica_until_call
 from test_backup import MEMO, copy_key, credit_account, restore_replicas
 
 
@@ -23,10 +25,14 @@ def create_empty_cluster(start_cluster, release_directory, *options):
     return cluster
 
 
+def extract_release(directory, file_name="release-0.1.0.tar.xz"):
+    with tarfile.open(Path(__file__).with_name(file_name)) as archive:
+        archive.extractall(directory)
+
+
 @pytest.fixture
 def old_cluster(start_cluster, tmp_path):
-    with tarfile.open(Path(__file__).with_name("release-0.1.0.tar.xz")) as archive:
-        archive.extractall(tmp_path)
+    extract_release(tmp_path)
     cluster = create_empty_cluster(start_cluster, tmp_path,
                                    "--set", f"log.archive_dir={tmp_path / 'archive'}")
     prefix, = (tmp_path / "archive").iterdir()
@@ -56,6 +62,24 @@ def test_data_directory_and_archive_open_whole(old_cluster):
         old_cluster.kill_nodes("replica-0")
 
 
+@pytest.mark.release_only
+def test_kill_at_each_step_of_the_migration_loses_nothing(old_cluster, tmp_path):
+    for call_number in itertools.count(1):
+        call = run_replica_until_call(old_cluster, "replica-0", "(rename|remove) .*/replica-0/",
+                                      call_number)
+        old_cluster.start()
+        check_credits(old_cluster, 1550)
+        old_cluster.stop()
+        # The archive's new position is the first change that is not part of the migration.
+        if call.startswith("archive-plan"):
+            break
+        for directory in (old_cluster.directory / "data", tmp_path / "archive"):
+            shutil.rmtree(directory)
+        extract_release(tmp_path)
+        shutil.move(tmp_path / "data", old_cluster.directory)
+    assert call_number > 8
+
+
 def test_backup_and_archive_restore_whole(old_cluster, start_cluster, tmp_path):
     assert "intact" in run_cidrel("verify", tmp_path / "backup").stdout
     assert "intact" in run_cidrel("verify", "--archive-of", old_cluster.config_path).stdout
@@ -64,3 +88,64 @@ def test_backup_and_archive_restore_whole(old_cluster, start_cluster, tmp_path):
                      "--position", 1300)
     target.start()
     check_credits(target, 1300)
+
+
+@pytest.mark.parametrize("first_position", [1, 11])
+def test_backup_with_the_history_of_another_log_is_refused(start_cluster, tmp_path, first_position):
+    """backups-0.1.0.tar.xz has two logs of one cluster, each backed up with --log-from 1 and 11.
+
+    They have dedup.retention_commands=60, and a checkpoint at their last position, 200. Request IDs
+    have expired, been reused and been unpinned. Only the request ID at position 164 differs.
+    """
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    backup = (tmp_path / f"own-{first_position}").rename(tmp_path / "backup")
+    mixed = tmp_path / f"other-{first_position}"
+    for directory in (backup, mixed):
+        assert "intact" in run_cidrel("verify", directory).stdout
+    shutil.copytree(backup / "history", mixed / "history", dirs_exist_ok=True)
+    target = create_empty_cluster(start_cluster, tmp_path)
+    for result in (restore_replicas(target, "--from", mixed, check=False),
+                   restore_replicas(target, "--from", mixed, "--log-from", 164, check=False),
+                   run_cidrel("verify", mixed, check=False)):
+        assert result.returncode == 1 and "history belongs to another log" in result.stderr
+
+    for log_from in (1, 164, 201):
+        assert "through position 200" in restore_replicas(
+            target, "--from", backup, "--log-from", log_from).stdout
+        shutil.rmtree(target.directory / "data")
+
+
+def test_segment_that_arrives_after_the_upgrade_is_not_trusted(old_cluster, tmp_path):
+    directory = old_cluster.get_data_directory("replica-0")
+    segment = max(directory.glob("history/*.segment"))
+    segment.rename(tmp_path / "segment")
+    old_cluster.start_node("replica-0")
+    old_cluster.get_node_status("replica-0")
+    old_cluster.stop()
+    (tmp_path / "segment").rename(segment)
+    assert "may belong to another log" in run_cidrel("verify", directory, check=False).stderr
+    (directory / "identity.segments").unlink()
+    run_cidrel("verify", directory)
+
+
+def test_checkpoint_of_an_earlier_upgrade_is_refused(old_cluster, tmp_path):
+    directory = old_cluster.get_data_directory("replica-0")
+    shutil.copytree(directory, tmp_path / "original")
+    old_cluster.start("--set", "storage.checkpoint_interval_bytes=65536")
+    abandoned_log_id = old_cluster.get_node_status("replica-0")["log_id"]
+    client = old_cluster.connect_client()
+    for number in range(30):
+        client.execute_command("LOG.APPEND", f"abandoned-{number}", bytes(10_000))
+    wait_until(lambda: old_cluster.get_metric("replica-0", "checkpoints_pending") == 0)
+    old_cluster.stop()
+    directory.rename(tmp_path / "abandoned")
+    (tmp_path / "original").rename(directory)
+    old_cluster.start()
+    check_credits(old_cluster, 1550)
+    check_credits(old_cluster, 1551)
+    assert old_cluster.get_node_status("replica-0")["log_id"] != abandoned_log_id
+    old_cluster.stop()
+    for name in ("checkpoint", "history", "manifest-copy"):
+        shutil.rmtree(directory / name, ignore_errors=True)
+        (tmp_path / "abandoned" / name).rename(directory / name)
+    assert "another data directory" in run_cidrel("verify", directory, check=False).stderr

@@ -118,8 +118,9 @@ def test_damaged_log_yields_every_readable_entry(start_cluster, is_last_disk):
     damage_logged_credit(cluster, SURVIVOR, credits[90])
     if is_last_disk:
         start_with_last_disk(cluster)
-        assert "give up 10 batches" in accept_loss(cluster)
+        plan = accept_loss(cluster)
         check_credits(cluster, replies[:90])
+        assert "give up 10 batches" in plan
     else:
         start_nodes(cluster)
         wait_until(lambda: "log_salvaged" in cluster.read_log(SURVIVOR))

@@ -154,6 +154,11 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
   });
 }
 
+void Cluster::abandon_served_logs() {
+  unrelated_log_ids_ = served_log_ids_;
+  invariants_.emplace(world_, options_.replica_count);
+}
+
 bool Cluster::has_unrelated_log(const ReplicaHost& replica) const {
   return replica.get_node() &&
          unrelated_log_ids_.contains(replica.get_node()->get_replica().get_log_id());
@@ -191,11 +196,7 @@ bool Cluster::is_converged() {
 }
 
 bool Cluster::wait_for_convergence() {
-  return require("convergence", [this, next_test = MonotonicTime()]() mutable {
-    if (world_.get_time() < next_test) return false;
-    next_test = world_.get_time() + 1ms;
-    return is_converged();
-  });
+  return require("convergence", world_.limit_test_rate([this] { return is_converged(); }));
 }
 
 Bytes Cluster::read_log() {

@@ -58,6 +58,8 @@ class Cluster {
   void heal();
   // Does what `cidrel accept-loss` does. Returns whether the plan and every replica accepted it.
   bool accept_loss(ReplicaMask unreachable = 0);
+  // Call it after rolling all disks back. The invariants then cover only later logs.
+  void abandon_served_logs();
   // Whether the replica holds a log that the last accept_loss() knew nothing of. It must then stop.
   bool has_unrelated_log(const ReplicaHost& replica) const;
   void mark_log_unrelated(LogId id) { unrelated_log_ids_.insert(id); }

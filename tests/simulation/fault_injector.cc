@@ -385,7 +385,6 @@ void FaultInjector::wipe_disk(ReplicaHost& target) {
 }
 
 void FaultInjector::damage_file(ReplicaHost& target) {
-  has_damaged_files_ = true;
   if (!may_lose_data(target)) return;
   const bool is_offline = random_.draw_chance(0.8);
   if (is_offline) {
@@ -397,6 +396,7 @@ void FaultInjector::damage_file(ReplicaHost& target) {
   const std::string& path = random_.draw_element(paths);
   const Bytes& content = target.get_disk().get_content(path);
   if (content.empty()) return;
+  has_damaged_files_ = true;
   uint64_t offset = random_.draw_below(content.size());
   // Most of a write-ahead log segment is padding.
   if (random_.draw_chance(0.8)) offset = std::min(offset, content.find_last_not_of('\0', offset));

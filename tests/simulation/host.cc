@@ -40,7 +40,9 @@ void Host::start() {
   world_.set_running_host(name_);
   ++start_count_;
   if (index_ >= kMaxReplicas) peer_id_ = peer_id_ + kMaxHosts;
-  runner_factory_.emplace(world_.get_scheduler(), [this] { request_poll(); });
+  runner_factory_.emplace(
+      world_.get_scheduler(), [this] { request_poll(); },
+      [this] { world_.set_running_host(name_); });
   runner_factory_->set_mean_delay(task_delay_);
   is_running_ = true;
   if (create_process()) request_poll();
@@ -139,7 +141,7 @@ void Host::request_poll() {
 }
 
 void Host::arm_timer() {
-  const MonotonicTime time = std::max({poll_time_, resume_time_, busy_until_});
+  const MonotonicTime time = std::max(poll_time_, get_runnable_time());
   if (time >= timer_time_) return;
   timer_time_ = time;
   world_.get_scheduler().schedule_at(time, [this, time] {

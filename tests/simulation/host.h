@@ -69,6 +69,8 @@ class Host : protected MessageSender {
   // For a failure inside the process: it sends nothing more, and is destroyed by the next event.
   void begin_crash(std::function<void()> finish_crash);
   bool is_crashing() const { return is_crashing_; }
+  // The end of the newest pause, or of the processor time that messages have taken.
+  MonotonicTime get_runnable_time() const { return std::max(resume_time_, busy_until_); }
   // After a reboot, the monotonic clock has a new origin.
   void reset_monotonic_clock();
 

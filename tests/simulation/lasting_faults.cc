@@ -28,7 +28,8 @@ void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
                     replica.get_status().view == successor->get_status().view;
            }) >= quorums.get_majority();
   };
-  cluster.require("a view change on slow links", has_new_majority, 5s + 60 * delay);
+  cluster.require("a view change on slow links", world.limit_test_rate(has_new_majority),
+                  5s + 60 * delay);
   cluster.heal();
   workload.start();
   workload.require_progress(20);

@@ -134,6 +134,10 @@ class SeedRunner {
                get_median(&SeedRecord::simulated_ms));
     fmt::print("{} seeds committed 1,000 commands across a view change\n", substantial_count);
     const auto slowest = std::ranges::max_element(records_, {}, &SeedRecord::cpu_ms);
+    uint64_t total_cpu_ms = 0;
+    for (const SeedRecord& record : passed) total_cpu_ms += record.cpu_ms;
+    fmt::print("CPU time of a seed: median {} ms, mean {} ms\n", get_median(&SeedRecord::cpu_ms),
+               total_cpu_ms / passed.size());
     fmt::print("the slowest seed, {}, took {} ms of CPU time\n",
                arguments_.first_seed + (slowest - records_.begin()), slowest->cpu_ms);
     return 2 * substantial_count > passed.size();

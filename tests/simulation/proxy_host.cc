@@ -138,11 +138,27 @@ void ProxyHost::receive_output(ConnectionId id) {
   if (core_->is_finished(id)) close_connection(connection);
 }
 
+// A proxy may parse a command only after it has answered the connection's previous one.
+void ProxyHost::check_reply_time(const Connection& connection, const Attempt& attempt) {
+  constexpr Duration kMaxSchedulingDelay = 5ms;
+  const Duration wait =
+      world_.get_time() -
+      std::max({attempt.send_time, connection.last_finish_time, get_runnable_time()});
+  if (wait <= options_.request_timeout + kMaxSchedulingDelay ||
+      attempt.command.find("\r\nBLOCK\r\n") != Bytes::npos) {
+    return;
+  }
+  world_.report_violation("{} did not answer {} for {} ms, with a request timeout of {} ms",
+                          get_name(), check::describe_value(attempt.command), wait / 1ms,
+                          options_.request_timeout / 1ms);
+}
+
 void ProxyHost::finish_attempt(Connection& connection, ByteView reply) {
   Attempt& attempt = *connection.pending_attempts.front();
   connection.pending_attempts.pop_front();
   attempt.reply = reply;
-  attempt.receive_time = world_.get_time();
+  check_reply_time(connection, attempt);
+  attempt.receive_time = connection.last_finish_time = world_.get_time();
   attempt.is_finished = true;
   if (world_.is_tracing(TraceLevel::kMessages)) {
     world_.trace("  {} connection {}: {} => {}", get_name(), connection.number,

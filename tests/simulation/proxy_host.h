@@ -31,6 +31,7 @@ struct Connection {
   Bytes unsent_bytes;
   Bytes received_bytes;
   std::deque<Attempt*> pending_attempts;
+  MonotonicTime last_finish_time;
   // Runs inside the proxy's iteration, so it may only schedule further work.
   std::function<void(const Attempt&)> handle_finish;
 };
@@ -66,6 +67,7 @@ class ProxyHost final : public Host {
   bool pass_close(ConnectionId id, Connection& connection);
   void receive_output(ConnectionId id);
   void finish_attempt(Connection& connection, ByteView reply);
+  void check_reply_time(const Connection& connection, const Attempt& attempt);
 
   uint32_t replica_count_;
   ProxyOptions options_;

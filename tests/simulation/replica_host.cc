@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "backup/stored_state.h"
+#include "history/history_tools.h"
 #include "support/metric_table.h"
 
 namespace cidrel::simulation {
@@ -70,6 +72,15 @@ void ReplicaHost::repair_configuration() {
 }
 
 bool ReplicaHost::create_process() {
+  // An RPC handler runs inside the caller's task, but its log events belong to this replica.
+  environment_.rpc_servers.get_server(get_index())
+      .set_handler_invoker([this](const RpcHandler& handler, ByteView request) {
+        const std::string_view caller = world_.get_running_host();
+        world_.set_running_host(get_name());
+        Result<Bytes> response = handler(request);
+        world_.set_running_host(caller);
+        return response;
+      });
   const ReplicaNodeOptions options = options_override_.value_or(options_);
   disk_.restart();
   failure_count_at_start_ = disk_.get_failure_count();
@@ -312,17 +323,29 @@ void ReplicaHost::record_loss() {
   ++loss_count_;
 }
 
-bool ReplicaHost::is_still_damaged(const DamagedFile& file) const {
-  // Without reference segments, only a start reads the write-ahead log, which may keep damage in
-  // bytes that it does not use.
-  if (file.path.starts_with(join_path(kDataDirectory, kWalDirectoryName))) {
-    if (file.start_count == get_start_count()) return true;
-    if (!options_.history.allows_references()) return false;
-  }
+// It reads a copy, so that the process does not learn of any damage.
+bool ReplicaHost::verify_stored_history() {
+  if (world_.get_time() < next_history_check_time_) return false;
+  next_history_check_time_ = world_.get_time() + 10ms;
+  Scheduler scheduler;
+  SimulatedFileSystem copy(scheduler);
+  copy.restore_image(disk_.copy_image());
+  const Result<HistorySource> source =
+      StoredState{kDataDirectory, std::string(kClusterId)}.open_history(copy);
+  return source && verify_history(*source);
+}
+
+bool ReplicaHost::is_still_damaged(const DamagedFile& file) {
+  const bool is_log = file.path.starts_with(join_path(kDataDirectory, kWalDirectoryName));
+  if (is_log && file.start_count == get_start_count()) return true;
   // A state transfer renames files.
-  return std::ranges::any_of(disk_.list_files(), [&](const std::string& path) {
+  const bool is_present = std::ranges::any_of(disk_.list_files(), [&](const std::string& path) {
     return disk_.get_content(path).starts_with(file.content);
   });
+  // After a start, damage to the write-ahead log matters only in commands that the history refers
+  // to.
+  return is_present &&
+         (!is_log || (options_.history.allows_references() && !verify_stored_history()));
 }
 
 bool ReplicaHost::may_be_incomplete() {

@@ -94,7 +94,9 @@ class ReplicaHost final : public Host {
   Result<MonotonicTime> poll_threads();
   void handle_fatal_error(const Error& error);
   void exit_and_restart(bool is_power_loss);
-  bool is_still_damaged(const DamagedFile& file) const;
+  bool is_still_damaged(const DamagedFile& file);
+  // False also if the previous check is too recent.
+  bool verify_stored_history();
 
   uint32_t replica_count_;
   ReplicaNodeOptions options_;
@@ -115,6 +117,7 @@ class ReplicaHost final : public Host {
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;
+  MonotonicTime next_history_check_time_;
 };
 
 }  // namespace cidrel::simulation

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/coverage.h"
 #include "simulation/fault_injector.h"
+#include "simulation/history_damage_counter.h"
 #include "simulation/lasting_faults.h"
 #include "simulation/read_barrier_checker.h"
 
@@ -23,18 +23,19 @@ NetworkConditions draw_network_conditions(Random& random) {
 }
 
 ProtocolOptions draw_protocol_options(Random& random) {
-  return {.ordering = random.draw_choice(
-              {Ordering::kAuto, Ordering::kDeadline, Ordering::kDeadline, Ordering::kLeader}),
-          .fixed_hold = random.draw_chance(0.2) ? random.draw_log_uniform(200us, 3ms) : 0us,
-          .forwarding_datagram_rate = random.draw_choice<uint64_t>({0, 0, 2000, 20000}),
-          .fast_quorum =
-              random.draw_choice({FastQuorum::kSuper, FastQuorum::kSuper, FastQuorum::kDesignated}),
-          .leader_timeout = random.draw_choice({10ms, 25ms, 25ms}),
-          .slow_leader_timeout = random.draw_choice<Duration>({20ms, 2s}),
-          .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
-          .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
-          .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),
-          .max_in_flight_bytes = random.draw_choice<uint64_t>({2 << 10, 1 << 20, 1 << 20})};
+  return {
+      .ordering = random.draw_choice(
+          {Ordering::kAuto, Ordering::kDeadline, Ordering::kDeadline, Ordering::kLeader}),
+      .fixed_release_delay = random.draw_chance(0.2) ? random.draw_log_uniform(200us, 3ms) : 0us,
+      .forwarding_datagram_rate = random.draw_choice<uint64_t>({0, 0, 2000, 20000}),
+      .fast_quorum =
+          random.draw_choice({FastQuorum::kSuper, FastQuorum::kSuper, FastQuorum::kDesignated}),
+      .leader_timeout = random.draw_choice({10ms, 25ms, 25ms}),
+      .slow_leader_timeout = random.draw_choice<Duration>({20ms, 2s}),
+      .disk_stall_timeout = random.draw_choice({50ms, 500ms}),
+      .max_uncommitted_bytes = random.draw_choice<uint64_t>({8 << 10, 64 << 10, 1 << 20}),
+      .log_memory_bytes = random.draw_log_uniform(16 << 10, 4 << 20),
+      .max_in_flight_bytes = random.draw_choice<uint64_t>({2 << 10, 1 << 20, 1 << 20})};
 }
 
 ClusterOptions draw_cluster_options(Random& random) {
@@ -97,6 +98,8 @@ void configure_machines(Cluster& cluster, Random& random) {
   for (ReplicaHost& replica : cluster.get_replicas()) {
     replica.get_disk().set_latency(random.draw_log_uniform(20us, max_disk_latency),
                                    random.draw_log_uniform(5us, max_disk_latency));
+    if (random.draw_chance(0.1))
+      replica.get_disk().set_write_time_per_byte(random.draw_log_uniform(20ns, 200ns));
   }
   for (Host* host : cluster.get_hosts()) {
     host->set_scheduling_delays(random.draw_log_uniform(1us, 50us),
@@ -243,14 +246,18 @@ void require_normal_replicas(Cluster& cluster) {
              return replica.get_status().view == cluster.get_replica(0).get_status().view;
            });
   };
-  cluster.require("every replica to be normal", are_replicas_normal, 20s);
+  cluster.require("every replica to be normal",
+                  cluster.get_world().limit_test_rate(are_replicas_normal), 20s);
 }
 
 void require_full_recovery(Cluster& cluster, Workload& workload) {
   cluster.heal();
   // A constant offset stays: cluster time must absorb it.
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
-  for (ReplicaHost& replica : cluster.get_replicas()) replica.get_disk().set_latency(80us, 5us);
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    replica.get_disk().set_latency(80us, 5us);
+    replica.get_disk().set_write_time_per_byte({});
+  }
   for (Host* host : cluster.get_hosts()) host->set_scheduling_delays(1us, 20us);
   require_normal_replicas(cluster);
   workload.require_progress(20);
@@ -281,10 +288,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   FaultInjector faults(cluster, workload);
   if (config_seed) random = Random(seed);
 
-  const auto count_damaged_segments = [] {
-    return get_probe_hit_counts().at("history.damage_found");
-  };
-  const uint64_t earlier_damage_count = count_damaged_segments();
+  HistoryDamageCounter damage_counter(cluster);
   cluster.start_all();
   workload.start();
   if (random.draw_chance(0.9)) workload.require_progress(1);
@@ -304,7 +308,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
   // A repair from peers would hide that the write-ahead log has dropped referenced commands.
-  if (!faults.has_damaged_files() && count_damaged_segments() > earlier_damage_count) {
+  if (!faults.has_damaged_files() && damage_counter.get_count() > 0) {
     world.report_violation("a history segment was damaged, although no fault damaged a file");
   }
   return {world.get_violation(),

@@ -5,9 +5,9 @@
 namespace cidrel::simulation {
 
 World::World(uint64_t seed, TraceLevel trace_level) : scheduler_(seed), trace_level_(trace_level) {
-  if (!is_tracing(TraceLevel::kEvents)) return;
   set_log_sink([this](LogLevel, std::string_view event, std::string_view message) {
     trace("{} logs {}: {}", running_host_, event, message);
+    if (log_observer_) log_observer_(event, message);
   });
 }
 
@@ -19,6 +19,14 @@ bool World::wait_until(const std::function<bool()>& condition, Duration timeout)
 
 void World::run_for(Duration duration) {
   wait_until([] { return false; }, duration);
+}
+
+std::function<bool()> World::limit_test_rate(std::function<bool()> condition) const {
+  return [this, test_condition = std::move(condition), next_test_time = MonotonicTime()]() mutable {
+    if (get_time() < next_test_time) return false;
+    next_test_time = get_time() + 1ms;
+    return test_condition();
+  };
 }
 
 void World::print_line(std::string_view line) const {

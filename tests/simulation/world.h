@@ -28,6 +28,9 @@ class World {
   bool is_tracing(TraceLevel level) const { return level <= trace_level_; }
   // Names the host that the trace attributes the product's log events to.
   void set_running_host(std::string_view name) { running_host_ = name; }
+  std::string_view get_running_host() const { return running_host_; }
+  using LogObserver = std::function<void(std::string_view event, std::string_view message)>;
+  void set_log_observer(LogObserver observer) { log_observer_ = std::move(observer); }
 
   template <typename... Args>
   void trace(fmt::format_string<Args...> format, Args&&... args) {
@@ -46,6 +49,9 @@ class World {
   // Both stop at the first violation. wait_until returns whether `condition` became true.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
   void run_for(Duration duration);
+  // Returns a condition that tests the expensive `condition` once a millisecond, and is otherwise
+  // false.
+  std::function<bool()> limit_test_rate(std::function<bool()> condition) const;
 
  private:
   void print_line(std::string_view line) const;
@@ -54,6 +60,7 @@ class World {
   MonotonicTime start_time_ = scheduler_.get_time();
   TraceLevel trace_level_;
   std::string_view running_host_;
+  LogObserver log_observer_;
   std::optional<std::string> violation_;
 };
 

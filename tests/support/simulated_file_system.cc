@@ -58,7 +58,8 @@ class SimulatedFileSystem::OpenFile : public File {
 
   Status write_at(uint64_t offset, ByteView data) override {
     CIDREL_RETURN_IF_ERROR(begin_write(offset, data));
-    CIDREL_RETURN_IF_ERROR(occupy_disk(data.size(), kTransferLatency));
+    CIDREL_RETURN_IF_ERROR(
+        occupy_disk(data.size(), kTransferLatency, disk_.reserve_write_bandwidth(data.size())));
     if (disk_.take_failure(disk_.write_failure_countdown_)) {
       const uint64_t sector_count =
           disk_.scheduler_.get_random().draw_below(data.size() / kSectorBytes + 1);
@@ -91,6 +92,12 @@ class SimulatedFileSystem::OpenFile : public File {
     return inode_->get_content().size();
   }
 
+  bool has_more_links_than(uint64_t name_count) const override {
+    if (!disk_.may_have_hard_links_) return name_count == 0 && disk_.files_.contains(path_);
+    return std::cmp_greater(std::ranges::count(disk_.files_, inode_, &InodeMap::value_type::second),
+                            name_count);
+  }
+
   Status write_durably(uint64_t offset, ByteView data) {
     CIDREL_RETURN_IF_ERROR(begin_write(offset, data));
     if (disk_.take_failure(disk_.sync_failure_countdown_)) {
@@ -103,8 +110,10 @@ class SimulatedFileSystem::OpenFile : public File {
   SimulatedInode& get_inode() { return *inode_; }
 
  private:
-  Status occupy_disk(size_t byte_count, Duration latency) const {
+  Status occupy_disk(size_t byte_count, Duration latency, Duration queueing_delay = {}) const {
     return disk_.io_scheduler_.run_request(byte_count, [&] {
+      Scheduler& scheduler = disk_.scheduler_;
+      scheduler.add_blocking_time(std::max(scheduler.take_blocking_time(), queueing_delay));
       disk_.block_for(latency);
       return Status();
     });
@@ -153,7 +162,8 @@ class SimulatedFileSystem::WriteQueue : public DurableWriteQueue {
     CIDREL_ASSERT(writes_.size() + completions_.size() < depth_, "depth {}", depth_);
     if (disk_.is_crashed_) return;
     writes_[next_write_id_] = {&dynamic_cast<OpenFile&>(file), offset, data, tag};
-    schedule_completion(next_write_id_++, disk_.draw_sync_latency());
+    schedule_completion(next_write_id_++,
+                        disk_.reserve_write_bandwidth(data.size()) + disk_.draw_sync_latency());
   }
 
   std::optional<WriteCompletion> take_completion() override {
@@ -249,6 +259,12 @@ bool SimulatedFileSystem::take_failure(uint64_t& countdown) {
 
 Duration SimulatedFileSystem::draw_sync_latency() {
   return minimum_latency_ + scheduler_.get_random().draw_exponential(latency_jitter_);
+}
+
+Duration SimulatedFileSystem::reserve_write_bandwidth(size_t byte_count) {
+  write_end_time_ = std::max(write_end_time_, scheduler_.get_time()) +
+                    static_cast<int64_t>(byte_count) * write_time_per_byte_;
+  return write_end_time_ - scheduler_.get_time();
 }
 
 void SimulatedFileSystem::block_for(Duration latency) {
@@ -416,7 +432,13 @@ void SimulatedFileSystem::lose_power(double keep_probability) {
     if (random.draw_chance(keep_probability)) change.apply_to(durable_files_);
   }
   files_ = durable_files_;
-  for (const auto& [path, inode] : files_) inode->drop_unsynced_changes(random, keep_probability);
+  std::set<const SimulatedInode*> inodes;
+  for (const auto& [path, inode] : files_) {
+    inode->drop_unsynced_changes(random, keep_probability);
+    inodes.insert(inode.get());
+  }
+  // Keeping a rename and losing an earlier one leaves two names.
+  may_have_hard_links_ = inodes.size() < files_.size();
   shared_memory_.clear();
 }
 

@@ -52,6 +52,8 @@ class SimulatedFileSystem : public FileSystem {
   void set_latency(Duration minimum, Duration jitter);
   // A read takes this much longer for each byte of content that it returns.
   void set_read_time_per_byte(Duration time) { read_time_per_byte_ = time; }
+  // Limits the bandwidth, which all writes share in the order of their start.
+  void set_write_time_per_byte(Duration time) { write_time_per_byte_ = time; }
   // No operation completes before `time`. A later call may shorten the stall of queued writes.
   void stall_until(MonotonicTime time) { stall_end_ = time; }
   // A change that would take the sum of the file sizes above `bytes` fails with ENOSPC.
@@ -117,6 +119,8 @@ class SimulatedFileSystem : public FileSystem {
   Status check_growth(const SimulatedInode& inode, uint64_t size, const std::string& path) const;
   bool take_failure(uint64_t& countdown);
   Duration draw_sync_latency();
+  // Returns the time until the bytes have been written.
+  Duration reserve_write_bandwidth(size_t byte_count);
   void block_for(Duration latency);
   void change_directory(DirectoryChange change);
   void persist_directory(const std::string& path);
@@ -128,6 +132,7 @@ class SimulatedFileSystem : public FileSystem {
   InodeMap files_;
   InodeMap durable_files_;
   uint64_t inode_count_ = 0;
+  bool may_have_hard_links_ = false;
   std::vector<DirectoryChange> unsynced_changes_;
   std::set<std::string> directories_;
   std::map<std::string, std::shared_ptr<AlignedBuffer>> shared_memory_;
@@ -136,6 +141,8 @@ class SimulatedFileSystem : public FileSystem {
   Duration minimum_latency_ = 80us;
   Duration latency_jitter_ = 40us;
   Duration read_time_per_byte_{};
+  Duration write_time_per_byte_{};
+  MonotonicTime write_end_time_;
   MonotonicTime stall_end_{};
   static constexpr uint64_t kUnlimitedCapacity = uint64_t{1} << 40;
   uint64_t capacity_ = kUnlimitedCapacity;

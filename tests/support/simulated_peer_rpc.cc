@@ -8,7 +8,7 @@ Result<Bytes> SimulatedRpcServers::Server::dispatch(std::string_view method,
   if (handler == handlers_.end()) {
     return make_system_error(ECONNREFUSED, "no server has the method {}", method);
   }
-  return handler->second(request);
+  return invoke_handler_(handler->second, request);
 }
 
 Result<Bytes> SimulatedRpcClient::call(ReplicaIndex replica, std::string_view method,

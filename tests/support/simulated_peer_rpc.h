@@ -15,6 +15,9 @@ class SimulatedRpcServers {
  public:
   class Server : public RpcRegistry {
    public:
+    using HandlerInvoker = std::function<Result<Bytes>(const RpcHandler&, ByteView request)>;
+
+    void set_handler_invoker(HandlerInvoker invoker) { invoke_handler_ = std::move(invoker); }
     void register_method(std::string_view method, RpcHandler handler) override {
       handlers_[std::string(method)] = std::move(handler);
     }
@@ -24,6 +27,9 @@ class SimulatedRpcServers {
 
    private:
     std::map<std::string, RpcHandler, std::less<>> handlers_;
+    HandlerInvoker invoke_handler_ = [](const RpcHandler& handler, ByteView request) {
+      return handler(request);
+    };
   };
 
   Server& get_server(ReplicaIndex replica) { return servers_.at(replica); }

@@ -43,6 +43,7 @@ class SimulatedTaskRunnerFactory::Runner : public TaskRunner {
       const MonotonicTime now = factory_.scheduler_.get_time();
       const MonotonicTime resume_time = std::max(factory_.resume_time_, resume_time_);
       if (now < resume_time) return schedule_step(resume_time - now, step);
+      if (factory_.enter_owner_) factory_.enter_owner_();
       (this->*step)();
     });
   }

@@ -15,9 +15,12 @@ namespace cidrel::simulation {
 // factory must outlive its runners.
 class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
  public:
-  // `poll_owner` is called after each completion.
-  explicit SimulatedTaskRunnerFactory(Scheduler& scheduler, std::function<void()> poll_owner = {})
-      : scheduler_(scheduler), poll_owner_(std::move(poll_owner)) {}
+  // `poll_owner` is called after each completion, and `enter_owner` before each work or completion.
+  explicit SimulatedTaskRunnerFactory(Scheduler& scheduler, std::function<void()> poll_owner = {},
+                                      std::function<void()> enter_owner = {})
+      : scheduler_(scheduler),
+        poll_owner_(std::move(poll_owner)),
+        enter_owner_(std::move(enter_owner)) {}
 
   std::unique_ptr<TaskRunner> create_runner(std::string_view name, TaskPriority priority) override;
 
@@ -40,6 +43,7 @@ class SimulatedTaskRunnerFactory : public TaskRunnerFactory {
 
   Scheduler& scheduler_;
   std::function<void()> poll_owner_;
+  std::function<void()> enter_owner_;
   Duration mean_delay_ = 20us;
   MonotonicTime resume_time_{};
   std::map<std::string, MonotonicTime> resume_times_;  // By runner name.

@@ -115,9 +115,23 @@ TEST_P(Scenario, LeaderThatCannotCommitIsReplacedAlthoughFewerThanFReplicasAreCu
   EXPECT_EQ(call_command(1, {"LEDGER.CREDIT", "x", "alice", "1"}).balance, 1);
 }
 
+TEST_P(Scenario, LeaderThatCannotCommitIsReplacedByFollowersThatStillHearIt) {
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  start_cluster();
+  get_replica(1).get_disk().stall_until(world_.get_time() + 10s);
+  // Replicas 3 and 4 miss the entry's key, and their requests for it do not reach the leader.
+  get_network().add_rule({get_replica_mask(3, 4), get_replica_mask(0)});
+  const RuleId loss = get_network().add_rule({.destinations = get_replica_mask(3, 4)});
+  send_command(0, {"LEDGER.CREDIT", "x", "alice", "1"});
+  world_.run_for(10ms);
+  get_network().remove_rule(loss);
+  wait_until("a new leader", [&] { return cluster_->get_view_count() > 1; }, 3s);
+  EXPECT_EQ(call_command(1, {"LEDGER.CREDIT", "x", "alice", "1"}).balance, 1);
+}
+
 TEST_P(Scenario, FollowersKeepThePayloadsOfRestampedBatches) {
   options_.replica.protocol.ordering = Ordering::kDeadline;
-  options_.replica.protocol.fixed_hold = 200us;
+  options_.replica.protocol.fixed_release_delay = 200us;
   start_cluster();
   // Some batches are late on the leader only, and the followers miss their new keys.
   get_network().add_rule({.destinations = get_replica_mask(0),

@@ -87,6 +87,31 @@ TEST_P(CatchUpScenario, EmptyReplicaNeedsOneCheckpointIfItsPeersKeepTheLog) {
   EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
 }
 
+// Only a checkpoint releases the log, so deferred execution would stop the stream for 500 ms.
+TEST_P(CatchUpScenario, ExecutionIsNotDeferredAtTheLogSizeLimit) {
+  options_.replica_count = 3;
+  options_.replica.wal.max_bytes = 1 << 20;
+  options_.replica.storage.checkpoint_interval_bytes = 128 << 10;
+  options_.replica.history.segment_bytes = 64 << 10;
+  start_cluster();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(80us, 5us);
+  commit_credits(0, "account", 10);
+  get_subject().crash();
+  for (int number = 0; number < 500; ++number) {
+    Bytes payload(4 << 10, 0);
+    for (char& byte : payload) byte = static_cast<char>(world_.get_random().draw_bits());
+    wait_for_reply(send_command(0, {"LOG.APPEND", fmt::format("entry-{}", number), payload}));
+  }
+
+  const LogIndex end_index = get_replica(0).get_status().commit_point;
+  get_subject().start();
+  wait_until("the first page", [&] { return count_probe_hits("protocol.log_page_streamed") > 0; });
+  wait_until(
+      "replica 2 to store the missing entries",
+      [&] { return get_subject().get_status().commit_point >= end_index; }, 400ms);
+  EXPECT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0);
+}
+
 // The peers finish a segment in less time than one call and the syncs of one copy take. With one
 // call for each segment and one stream, every round would be longer than the one before.
 TEST_P(CatchUpScenario, EmptyReplicaOutpacesHistoryOfTinySegments) {

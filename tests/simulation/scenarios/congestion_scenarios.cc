@@ -27,6 +27,16 @@ class CongestionScenario : public Scenario {
   uint64_t get_lag(ReplicaIndex index) {
     return get_replica(0).get_status().sync_point - get_replica(index).get_status().sync_point;
   }
+  // Isolates replica 4 for 10 ms, and waits until a proxy omits it from a batch's destinations.
+  void isolate_follower_and_wait_for_skip(Duration timeout) {
+    const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+    world_.run_for(10ms);
+    get_network().remove_rule(isolation);
+    observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
+      ++(contains_replica(destinations, 4) ? submit_count_ : skipping_submit_count_);
+    });
+    wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, timeout);
+  }
 
   // Observers run until the end of TearDown(), so their state lives here.
   std::set<std::pair<uint64_t, uint64_t>> batch_ids_;
@@ -99,6 +109,27 @@ TEST_P(CongestionScenario, FollowerWithALossyLinkStaysCurrent) {
   EXPECT_GT(count_probe_hits("protocol.key_gap_filled"), 0u);
 }
 
+TEST_P(CongestionScenario, FollowerWithLongQueuesDoesNotFetchDelayedPayloads) {
+  options_.replica.protocol.ordering = Ordering::kLeader;
+  options_.replica.protocol.forwarding_datagram_rate = 1'000'000'000;
+  start_cluster();
+  start_load_without_log_reads();
+  delay_messages_to(4, 500us);
+  get_network().add_rule({.destinations = get_replica_mask(4),
+                          .types = kMessageTypes<Submit>,
+                          .action = LinkRule::Action::kDelay,
+                          .delay = 2ms});
+  const auto count_fetches = [this] {
+    return get_replica(4).collect_metrics().at("replica_fetched_payloads_total");
+  };
+  world_.run_for(300ms);
+  const auto earlier_count = count_fetches();
+  const LogIndex earlier_index = get_replica(4).get_status().sync_point;
+  world_.run_for(200ms);
+  EXPECT_GT(get_replica(4).get_status().sync_point, earlier_index + 100);
+  EXPECT_EQ(count_fetches(), earlier_count);
+}
+
 TEST_P(CongestionScenario, LaggingFollowerFetchesOnlyWhatItMissedAndFromFollowers) {
   start_cluster();
   start_load_without_log_reads();
@@ -123,13 +154,7 @@ TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatches) {
   start_load_without_log_reads();
   get_network().add_rule(
       {.destinations = get_replica_mask(4), .types = kMessageTypes<PayloadReply>});
-  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
-  world_.run_for(10ms);
-  get_network().remove_rule(isolation);
-  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
-    ++(contains_replica(destinations, 4) ? submit_count_ : skipping_submit_count_);
-  });
-  wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, 5s);
+  isolate_follower_and_wait_for_skip(5s);
   // The leader has the missing entries in memory, so no catch-up from disk causes the skip.
   EXPECT_LE(get_replica(0).get_node()->get_replica().get_log().get_base_index(),
             get_replica(4).get_status().sync_point);
@@ -143,13 +168,7 @@ TEST_P(CongestionScenario, FollowerThatIsFarBehindIsSentNoBatchesUntilItCatchesU
   start_load_without_log_reads();
   const RuleId loss = get_network().add_rule(
       {.destinations = get_replica_mask(4), .types = kMessageTypes<PayloadReply>});
-  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
-  world_.run_for(10ms);
-  get_network().remove_rule(isolation);
-  observe_messages<Submit>([this](HostIndex, HostMask destinations, const Submit&) {
-    ++(contains_replica(destinations, 4) ? submit_count_ : skipping_submit_count_);
-  });
-  wait_until("a batch that skips replica 4", [&] { return skipping_submit_count_ > 0; }, 1s);
+  isolate_follower_and_wait_for_skip(1s);
   get_network().remove_rule(loss);
   for (ReplicaHost& host : cluster_->get_replicas()) host.get_disk().set_read_time_per_byte({});
   wait_until("replica 4 to catch up", [&] { return get_lag(4) < 20; }, 1s);

@@ -64,5 +64,49 @@ TEST_P(ForwardingScenario, NothingIsAcknowledgedWhileForwardedPayloadsReachNoMaj
   EXPECT_EQ(workload_->get_acknowledged_count(), acknowledged_count);
 }
 
+class ActiveQuorumScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    options_.network = {.delay = 50us, .jitter = 0us};
+    options_.replica.protocol.ordering = Ordering::kLeader;
+    options_.replica.protocol.forwarding_datagram_rate = 0;
+    start_cluster();
+    start_load_without_log_reads(40);
+    world_.run_for(100ms);
+    get_network().add_observer(
+        [this](HostIndex source, HostMask destinations, const Message& message) {
+          key_request_count_ += std::holds_alternative<KeyRequest>(message);
+          if (const auto* batch = std::get_if<ForwardedBatch>(&message); batch && source == 0) {
+            direct_receivers_[batch->batch_id] |= destinations;
+          }
+        });
+  }
+
+  double compute_mean_receiver_count() const {
+    double count = 0;
+    for (const auto& [id, receivers] : direct_receivers_) count += std::popcount(receivers);
+    return count / static_cast<double>(direct_receivers_.size());
+  }
+
+  std::map<BatchId, HostMask> direct_receivers_;
+  uint64_t key_request_count_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(, ActiveQuorumScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(ActiveQuorumScenario, TwoFollowersStayPassiveThroughShortStalls) {
+  for (ReplicaIndex round = 0; round < 8; ++round) {
+    const RuleId stall = get_network().add_rule(
+        {.sources = get_replica_mask(1 + round % 4), .types = kMessageTypes<SyncAck>});
+    world_.run_for(2ms);
+    get_network().remove_rule(stall);
+    world_.run_for(20ms);
+  }
+  EXPECT_GT(count_probe_hits("protocol.active_replica_replaced"), 0u);
+  EXPECT_EQ(key_request_count_, 0u);
+  EXPECT_LT(compute_mean_receiver_count(), 2.5);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

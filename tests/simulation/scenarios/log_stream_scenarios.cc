@@ -21,6 +21,41 @@ class LogStreamScenario : public Scenario {
                [&] { return get_log(0).get_base_index() > index + 1000; });
   }
 
+  // Sends 4 MB/s in an open loop. An entry compresses to a fifth.
+  void append_entries_for(Duration duration) {
+    for (const MonotonicTime end_time = world_.get_time() + duration;
+         world_.get_time() < end_time;) {
+      Random random(++entry_count_);
+      Bytes data;
+      while (data.size() < 1500) data += fmt::format("{:016x}", random.draw_bits());
+      data.resize(4000);
+      send_command(0, {"LOG.APPEND", fmt::format("entry-{}", entry_count_), data});
+      world_.run_for(1ms);
+    }
+  }
+  // The log's buffers hold about as long a time of that load as the defaults do of 60 MB/s.
+  void start_cluster_for_appends(uint64_t log_memory_bytes = 2 << 20) {
+    options_.replica.protocol.log_memory_bytes = log_memory_bytes;
+    options_.replica.wal = {
+        .buffer_bytes = 512 << 10, .segment_bytes = 256 << 10, .flush_bytes = 16 << 10};
+    options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+    options_.replica.storage.transfer.scrub_interval = 1h;
+    options_.replica.dedup = {};
+    options_.replica.history.segment_bytes = 1 << 20;
+    options_.replica.history.block_bytes = 32 << 10;
+    start_cluster();
+  }
+  void delay_replica(ReplicaIndex index, Duration delay) {
+    get_network().add_rule({.sources = get_mask(index),
+                            .action = LinkRule::Action::kDelay,
+                            .delay = delay,
+                            .delays_calls = true,
+                            .is_bidirectional = true});
+  }
+  uint64_t count_uncommitted_entries(ReplicaIndex index) {
+    return entry_count_ - get_replica(index).get_status().commit_position.value;
+  }
+
   // The new view needs replicas 3 and 4.
   void expect_prompt_failover_without_checkpoint() {
     get_replica(0).lose_power();
@@ -30,6 +65,8 @@ class LogStreamScenario : public Scenario {
     EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
     EXPECT_EQ(count_probe_hits("protocol.state_transfer_requested"), 0);
   }
+
+  uint64_t entry_count_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(, LogStreamScenario, testing::Values(1),
                          testing::PrintToStringParamName());
@@ -61,6 +98,105 @@ TEST_P(LogStreamScenario, S30_FollowersWithSlowDisksAreNotReadyAndNeedNoCheckpoi
   expect_prompt_failover_without_checkpoint();
 }
 
+TEST_P(LogStreamScenario, S30_FollowersWithLessBandwidthThanTheLogNeedNoPages) {
+  start_cluster_for_appends();
+  for (const ReplicaIndex index : {3, 4})
+    get_replica(index).get_disk().set_write_time_per_byte(300ns);
+  append_entries_for(3s);
+  EXPECT_GT(count_probe_hits("protocol.committed_entries_compressed"), 0);
+  EXPECT_EQ(count_probe_hits("protocol.log_page_streamed"), 0);
+  for (const ReplicaIndex index : {3, 4}) {
+    const LogIndex stored_index = get_log(index).get_stored_index();
+    EXPECT_GT(stored_index + 400, get_log(0).get_commit_point());
+    get_replica(index).lose_power();
+    get_replica(index).get_disk().set_write_time_per_byte({});
+    get_replica(index).start();
+    EXPECT_GE(get_log(index).get_stored_index(), stored_index);
+  }
+  get_replica(0).lose_power();
+  get_replica(1).lose_power();
+  append_entries_for(700ms);
+  EXPECT_LT(count_uncommitted_entries(2), 20);
+  EXPECT_EQ(count_probe_hits("protocol.recovered"), 0);
+  EXPECT_EQ(count_probe_hits("protocol.state_transfer_requested"), 0);
+}
+
+TEST_P(LogStreamScenario, CompressedEntriesAreCommittedAndAcknowledgedOnlyOnceDurable) {
+  start_cluster_for_appends();
+  LogIndex acknowledged_index;
+  get_network().add_rule({.sources = get_replica_mask(4),
+                          .types = kMessageTypes<SyncAck>,
+                          .predicate = [&](const Message& message) {
+                            acknowledged_index = std::get<SyncAck>(message).durable_sync_point;
+                            return false;
+                          }});
+  get_replica(4).get_disk().set_write_time_per_byte(300ns);
+  get_replica(4).get_disk().stall_until(world_.get_time() + 200ms);
+  append_entries_for(150ms);
+  get_network().add_rule({.sources = get_replica_mask(1, 2, 3), .types = kMessageTypes<SyncAck>});
+  append_entries_for(50ms);
+  wait_until("replica 4 to compress entries",
+             [&] { return count_probe_hits("protocol.committed_entries_compressed") > 0; });
+  world_.run_for(2ms);
+  EXPECT_LE(get_log(4).get_commit_point().value, get_log(0).get_commit_point().value);
+
+  const LogIndex compressed_index = get_log(4).get_commit_point();
+  wait_until("their acknowledgement", [&] { return acknowledged_index >= compressed_index; });
+  get_network().remove_all_rules();
+  get_replica(4).lose_power();
+  get_replica(4).get_disk().set_write_time_per_byte({});
+  get_replica(4).start();
+  EXPECT_GE(get_log(4).get_sync_point().value, acknowledged_index.value);
+}
+
+TEST_P(LogStreamScenario, LeaderWithLessBandwidthThanTheLogResigns) {
+  start_cluster_for_appends();
+  get_replica(0).get_disk().set_write_time_per_byte(300ns);
+  append_entries_for(900ms);
+  EXPECT_GT(get_replica(1).get_status().view.value, 0);
+  EXPECT_LT(count_uncommitted_entries(1), 20);
+}
+
+// A page takes 60 ms to fetch, in which the log grows by more than a page.
+TEST_P(LogStreamScenario, StreamEndsAlthoughItNeverReachesTheEndOfTheLog) {
+  start_cluster_for_appends();
+  get_replica(4).crash();
+  append_entries_for(1s);
+  delay_replica(4, 30ms);
+  get_replica(4).start();
+  append_entries_for(1500ms);
+  const uint64_t page_count = count_probe_hits("protocol.log_page_streamed");
+  EXPECT_GT(page_count, 0);
+  append_entries_for(300ms);
+  EXPECT_EQ(count_probe_hits("protocol.log_page_streamed"), page_count);
+  EXPECT_TRUE(is_ready(4));
+}
+
+TEST_P(LogStreamScenario, SlowSourceDoesNotLimitTheStream) {
+  start_cluster_for_appends();
+  get_replica(4).crash();
+  append_entries_for(2s);
+  get_replica(1).get_disk().set_read_time_per_byte(2us);
+  const LogIndex missed_index = get_log(0).get_commit_point();
+  get_replica(4).start();
+  append_entries_for(200ms);
+  EXPECT_GT(get_log(4).get_commit_point().value, missed_index.value * 3 / 4);
+  get_replica(1).get_disk().set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
+  start_cluster_for_appends(8 << 20);
+  get_replica(4).crash();
+  append_entries_for(1s);
+  get_network().add_rule(
+      {.types = kMessageTypes<PayloadReply>, .action = LinkRule::Action::kDelay, .delay = 40ms});
+  get_replica(4).start();
+  append_entries_for(700ms);
+  EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
+  EXPECT_LT(get_replica(4).collect_metrics().at("replica_fetched_payloads_total"), 700);
+  EXPECT_TRUE(is_ready(4));
+}
+
 TEST_P(LogStreamScenario, ReplicaVotesBeforeItHasExecutedAndSurvivesPowerLoss) {
   options_.replica_count = 3;
   start_cluster();
@@ -87,6 +223,16 @@ TEST_P(LogStreamScenario, ReplicaVotesBeforeItHasExecutedAndSurvivesPowerLoss) {
   wait_until("the subject to be ready", [&] { return is_ready(2); });
   EXPECT_EQ(count_probe_hits("protocol.recovered"), 0);
   EXPECT_EQ(count_probe_hits("protocol.state_transfer_requested"), 0);
+}
+
+TEST_P(LogStreamScenario, ReplicaThatHasExecutedItsLogLeadsAfterARestartOfAll) {
+  start_three_replicas_with_long_log();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.lose_power();
+  get_replica(0).start();
+  world_.run_for(100ms);
+  get_replica(1).start();
+  get_replica(1).delay_storage_queue(ReplicaHost::kRequests, 300ms);
+  EXPECT_EQ(wait_for_leader_after(View{}).get_index(), 0);
 }
 
 TEST_P(LogStreamScenario, RestartedPeersKeepTheLogForAnAbsentReplica) {

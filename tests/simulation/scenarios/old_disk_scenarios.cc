@@ -12,6 +12,7 @@ class OldDiskScenario : public Scenario {
     start_cluster();
     commit_credits(0, "bob", 3);
     wait_for_convergence();
+    first_log_id_ = get_replica(0).get_status().lineage.id;
     for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
     world_.run_for(300ms);
     for (ReplicaHost& replica : cluster_->get_replicas()) {
@@ -43,6 +44,7 @@ class OldDiskScenario : public Scenario {
   }
 
   PerReplica<DiskImage> images_;
+  LogId first_log_id_;
 };
 INSTANTIATE_TEST_SUITE_P(, OldDiskScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
@@ -68,7 +70,7 @@ TEST_P(OldDiskScenario, TwoCopiesDoNotConfirmEachOther) {
 }
 
 // Only replicas 0 and 1 have X, and their logs would be the last to reach a candidate.
-TEST_P(OldDiskScenario, MovedClusterResumesFromTheBestLog) {
+TEST_P(OldDiskScenario, MovedClusterResumesFromTheBestLogWithANewLogId) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(images_[2]);
   for (ReplicaHost& replica : cluster_->get_replicas()) move_disk(replica);
@@ -76,8 +78,11 @@ TEST_P(OldDiskScenario, MovedClusterResumesFromTheBestLog) {
   for (const ReplicaIndex index : {0, 1}) {
     get_replica(index).get_disk().stall_until(world_.get_time() + 1s);
   }
+  // A proxy closes its connections when the log_id changes.
+  wait_for_convergence();
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 10);
   EXPECT_EQ(count_probe_hits("protocol.copied_disk_resumed"), 3u);
+  EXPECT_NE(get_replica(0).get_status().lineage.id, first_log_id_);
 }
 
 TEST_P(OldDiskScenario, CopyBesideTwoEmptyDisksNeedsAnAcceptedLoss) {

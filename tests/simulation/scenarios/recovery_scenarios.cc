@@ -110,9 +110,12 @@ TEST_P(RecoveryScenario, RepliesToAnEarlierRecoveryAreIgnored) {
   const RuleId fresh_replies = get_network().add_rule({.types = kMessageTypes<RecoveryReply>});
   wipe_and_start();
   wait_until("fresh replies", [&] { return get_network().get_match_count(fresh_replies) > 0; });
+  const uint64_t incarnation = get_subject().get_status().incarnation;
   get_network().remove_rule(strays);
   world_.run_for(100ms);
   EXPECT_EQ(get_subject().get_status().state, ReplicaState::kRecovering);
+  // The stray replies would complete only the first of the two rounds, which takes an incarnation.
+  EXPECT_EQ(get_subject().get_status().incarnation, incarnation);
 }
 
 TEST_P(RecoveryScenario, IncarnationOfAnAbortedRecoveryRestartsTheRecovery) {

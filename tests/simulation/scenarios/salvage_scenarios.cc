@@ -113,6 +113,32 @@ TEST_P(SalvageScenario, CheckpointsWithADedupWindowAreRebuiltUnderLoad) {
   EXPECT_GT(count_probe_hits("storage.checkpoint_rebuilt"), 0u);
 }
 
+TEST_P(SalvageScenario, UnexecutedEntriesAreNotGivenUpForACheckpointWithADamagedHistory) {
+  options_.replica_count = 3;
+  commit_and_stop(200);
+  cluster_->start_all();
+  wait_for_convergence();
+  ReplicaHost& leader = *cluster_->find_leader();
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    if (&replica != &leader) replica.delay_storage_queue(ReplicaHost::kRequests, 1h);
+  }
+  commit_credits(0, "account", 300);
+  world_.run_for(100ms);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    replica.crash();
+    replica.repair_hardware();
+    if (&replica == &leader) continue;
+    for (const std::string& path : list_checkpoint_files(replica.get_index()))
+      replica.delete_file(path);
+  }
+  const std::vector<std::string> paths = leader.get_disk().list_files();
+  // A segment's name begins with its last position.
+  leader.flip_bit(*std::ranges::lower_bound(paths, fmt::format("/data/history/{:020}", 350)), 200);
+  cluster_->start_all();
+  expect_credits(500);
+  EXPECT_GT(count_probe_hits("history.damage_found"), 0u);
+}
+
 TEST_P(SalvageScenario, S25LastDiskHasADamagedDedupRun) {
   commit_and_stop(400);
   flip_random_bit(1, list_checkpoint_files(1).back());

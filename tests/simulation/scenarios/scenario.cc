@@ -44,6 +44,17 @@ void Scenario::start_cluster() {
   wait_for_convergence();
 }
 
+void Scenario::start_three_replicas_with_long_log() {
+  options_.replica_count = 3;
+  options_.replica = {.wal = {.segment_bytes = 1 << 20}};
+  verifies_history_ = false;
+  start_cluster();
+  for (uint64_t number = 1; number <= kLongLogWriteCount; ++number) {
+    const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", std::to_string(number), "a", "1"});
+    if (number % 500 == 0) wait_for_reply(attempt);
+  }
+}
+
 void Scenario::start_load(WorkloadOptions options) {
   options.burst_length = options.burst_period;
   options.think_time = 2ms;

@@ -30,12 +30,16 @@ constexpr HostMask get_proxy_mask(uint32_t index) { return get_mask(kMaxReplicas
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:
   using Arguments = std::initializer_list<ByteView>;
+  static constexpr uint64_t kLongLogWriteCount = 55'000;
 
   Scenario();
   void TearDown() override;
 
   // Applies `options_`, and waits until the cluster serves.
   void start_cluster();
+  // Commits so many writes that a restarted replica has an execution backlog. The history is not
+  // verified.
+  void start_three_replicas_with_long_log();
   // Starts clients that send without a break, and waits for their first replies.
   void start_load(WorkloadOptions options = {});
   void start_load_without_log_reads(uint32_t client_count = WorkloadOptions{}.client_count);

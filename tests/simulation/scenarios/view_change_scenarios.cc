@@ -121,7 +121,7 @@ class LongLogScenario : public Scenario {
  protected:
   LongLogScenario() {
     options_.replica.protocol.ordering = Ordering::kDeadline;
-    options_.replica.protocol.fixed_hold = 1ms;
+    options_.replica.protocol.fixed_release_delay = 1ms;
     options_.replica.protocol.leader_timeout = 4s;
     options_.proxy.request_timeout = 60s;
     // With the tiny prefixes, some of the counted credits would be deferred.

@@ -125,7 +125,7 @@ TEST(ConfigTest, SettingsAreTypedByTheirKey) {
   EXPECT_EQ(config.durability, Durability::kDisk);
   EXPECT_EQ(config.cluster_id, "123");
   EXPECT_TRUE(config.enable_faults);
-  EXPECT_EQ(config.protocol.fixed_hold, 1ms);
+  EXPECT_EQ(config.protocol.fixed_release_delay, 1ms);
   EXPECT_EQ(config.key_ring_file, "/etc/cidrel/secrets/cluster.keys");
 
   const auto get_error = [&](const char* setting) {

@@ -57,7 +57,7 @@ TEST(DedupIndexTest, MatchesModelUnderRandomOperationsAndCrashes) {
   }
   for (const std::string name :
        {"collision_near_threshold", "filter_bucket_overflow", "lookup_discarded", "merge_finished",
-        "rollback_across_tables", "run_expired", "superseded_record_dropped"}) {
+        "rollback_across_tables", "run_expired", "runs_moved", "superseded_record_dropped"}) {
     EXPECT_GT(get_probe_hit_counts().at("dedup." + name), 0) << name;
   }
 }
@@ -69,7 +69,7 @@ TEST(DedupIndexTest, SurvivesPowerLossAtEveryOperationOfSealAndMerge) {
     IndexModel model(operation_count);
     fill_index(model, 8);
     model.disk.crash_after(operation_count);
-    // The ninth run starts a merge in the first tier, and its output one in the second.
+    // The ninth run starts a move to the second tier, and that a merge there.
     fill_index(model, 2);
     has_crashed = model.disk.is_crashed();
     model.restart_after_power_loss();
@@ -186,11 +186,20 @@ TEST(DedupIndexTest, LacksCapacityWhileFilterUpdatesAreStalled) {
   EXPECT_TRUE(model.check_all_keys());
 }
 
-// Seals runs of one record while the index has capacity. Returns their count.
-size_t seal_until_paused(IndexModel& model, size_t max_count) {
+// Tiny, but the first tier merges up to 127 records before it moves them.
+DedupOptions make_merging_options() {
+  DedupOptions options = DedupOptions::make_tiny();
+  options.first_tier_size_bits = 7;
+  return options;
+}
+
+// Seals runs while the index has capacity. Returns their count.
+size_t seal_until_paused(IndexModel& model, size_t max_count, size_t records_per_seal = 1) {
   size_t count = 0;
   for (; count < max_count && model.index->has_capacity(); ++count) {
-    model.insert(IndexModel::make_key(model.get_last_position().value));
+    for (size_t index = 0; index < records_per_seal; ++index) {
+      model.insert(IndexModel::make_key(model.get_last_position().value));
+    }
     model.seal();
     model.scheduler.run_for(100ms);
   }
@@ -208,7 +217,7 @@ TEST(DedupIndexTest, RunCountIsBoundedWhileMergesAreStalled) {
 }
 
 TEST(DedupIndexTest, FailedMergeEndsThePauseAndItsBacklogAdmitsFurtherRuns) {
-  IndexModel model(1);
+  IndexModel model(1, make_merging_options());
   model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
   ASSERT_LT(seal_until_paused(model, 50), 50);
   const std::string path = IndexModel::get_path(model.checkpoint_files.front());
@@ -247,15 +256,61 @@ TEST(DedupIndexTest, LoadBuildsManyShardsInParallel) {
   EXPECT_TRUE(model.check_all_keys());
 }
 
-TEST(DedupIndexTest, OneFilterUpdateCoversSeveralSealsOfALargeFirstTier) {
+TEST(DedupIndexTest, RunsAreFirstMergedIntoTheThirdTier) {
+  IndexModel model(1);
+  fill_index(model, 8);
+  EXPECT_EQ(model.index->count_merge_steps(), 0);
+  model.restart_after_power_loss();
+  ASSERT_TRUE(model.check_all_keys());
+  ASSERT_TRUE(model.wait_until_idle());
+  // Opening the files counts as one update, and the load builds each tier's filter once.
+  EXPECT_EQ(model.index->count_filter_updates(), 3);
+  fill_index(model, 2);
+  // Seven runs of 20 records exceed the second tier's limit of 128.
+  EXPECT_THAT(model.checkpoint_files, testing::SizeIs(4));
+  EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, ExpiryOfMovedRunsAddsNoFilterUpdate) {
   IndexModel model(1);
   model.window_size = 200;  // A quarter of it is less than a merge's output.
-  fill_index(model, 20);
-  const uint64_t update_count = model.index->count_filter_updates();
   fill_index(model, 21);
-  EXPECT_LE(model.index->count_filter_updates() - update_count, 11);
+  const uint64_t update_count = model.index->count_filter_updates();
+  const uint64_t step_count = model.index->count_merge_steps();
+  fill_index(model, 21);
+  // One update for each seal, and one in both tiers for each move.
+  EXPECT_EQ(model.index->count_filter_updates() - update_count, 21 + 2 * 7);
+  EXPECT_EQ(model.index->count_merge_steps(), step_count);
   EXPECT_TRUE(model.check_all_keys());
   model.reset_to_checkpoint();
+  EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, MoveOfDamagedRunIsUndoneAndResumesAfterRepair) {
+  IndexModel model(1);
+  fill_index(model, 2);
+  const DedupFile file = model.checkpoint_files.front();
+  const std::string path = IndexModel::get_path(file);
+  const Bytes content = model.disk.get_content(path);
+  model.disk.truncate_file(path, 0);
+  fill_index(model, 20);
+  EXPECT_TRUE(model.index->has_capacity());
+  EXPECT_THAT(model.index->take_damaged_files(), ElementsAre(file));
+  EXPECT_THAT(model.checkpoint_files, testing::SizeIs(22));
+  EXPECT_THAT(model.disk.list_files(), testing::SizeIs(22));
+  ASSERT_TRUE(replace_file_atomically(model.disk, path, content));
+  fill_index(model, 2);
+  EXPECT_THAT(model.checkpoint_files, testing::Not(Contains(file)));
+  EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, RunCountIsBoundedWhileMergesOfMovedRunsAreStalled) {
+  IndexModel model(1);
+  model.runners.suspend_runners("dedup-merge", model.scheduler.get_time() + 10s);
+  // A merge has 7 inputs and admits 21 further runs, which move three at a time.
+  EXPECT_EQ(seal_until_paused(model, 50, 20), 30);
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_TRUE(model.index->has_capacity());
   EXPECT_TRUE(model.check_all_keys());
 }
 
@@ -295,7 +350,7 @@ TEST(DedupIndexTest, MergesTheRecordsThatOldBatchesNeedBeyondASmallWindow) {
     const Position tail = model.get_last_position();
     model.index->expire_through(tail - std::min(tail.value, kMaxBatchAge + kWindowSize),
                                 kWindowSize);
-    ASSERT_LT(model.checkpoint_files.size(), 25);
+    ASSERT_LT(model.checkpoint_files.size(), 35);
   }
 }
 
@@ -346,7 +401,7 @@ TEST(DedupIndexTest, NoDamageYieldsWrongAnswerAfterRestart) {
 }
 
 TEST(DedupIndexTest, MergeOfDamagedRunResumesAfterRepair) {
-  IndexModel model(1);
+  IndexModel model(1, make_merging_options());
   fill_index(model, 2);
   const DedupFile file = model.checkpoint_files.front();
   const std::string path = IndexModel::get_path(file);
@@ -362,7 +417,7 @@ TEST(DedupIndexTest, MergeOfDamagedRunResumesAfterRepair) {
 }
 
 TEST(DedupIndexTest, DamagedMergeOutputIsDroppedAndMergedAgain) {
-  IndexModel model(1);
+  IndexModel model(1, make_merging_options());
   fill_index(model, 2);
   for (uint64_t number = 40; number < 60; ++number) model.insert(IndexModel::make_key(number));
   model.seal();

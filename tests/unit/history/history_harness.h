@@ -54,6 +54,7 @@ class HistoryHarness {
     StoredLog* stored_log = nullptr;
     Position checkpoint_position;
     LogIdentity log;
+    LogBranches branches;
     Status status;
   };
 
@@ -82,7 +83,7 @@ class HistoryHarness {
         History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
                        static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
                        [&replica] { return replica.log; }, replica.stored_log},
-                      options, replica.checkpoint_position));
+                      options, replica.checkpoint_position, replica.branches));
     replica.history->register_methods(servers.get_server(index));
     return {};
   }

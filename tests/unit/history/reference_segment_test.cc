@@ -205,6 +205,23 @@ TEST_F(ReferenceSegmentTest, OrphansRetainTheLogUntilTheyAreReplaced) {
   EXPECT_TRUE(wait_until([&] { return log.get_retained_index() == StoredLog::kRetainNothing; }));
 }
 
+TEST(ReferenceCrashTest, FailedTrimLeavesNoSegmentWithoutItsLog) {
+  for (uint64_t skip_count = 0; skip_count < 3; ++skip_count) {
+    SCOPED_TRACE(skip_count);
+    ReferenceHarness harness(1);
+    HistoryHarness::Replica& replica = harness.replicas[0];
+    ASSERT_TRUE(harness.open_replica(0) && harness.commit_through(400));
+    harness.options.retention_bytes = 30 << 10;
+    ASSERT_TRUE(harness.open_replica(0));
+    replica.disk.fail_next_write(skip_count);
+    harness.run_for(2 * harness.options.retry_interval + 30ms);
+    ASSERT_EQ(replica.disk.get_failure_count(), 1);
+    ASSERT_GT(harness.get_first_local_position(0), 1);
+    EXPECT_EQ(harness.count_files(".references") + harness.count_files(".segment"),
+              collect_metric_table(*replica.history).at("history_segments"));
+  }
+}
+
 TEST(ReferenceCrashTest, PowerLossInAWriteTrimOrConversionLosesNothing) {
   for (uint64_t operation_count = 0;; ++operation_count) {
     SCOPED_TRACE(operation_count);

@@ -89,7 +89,16 @@ TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
               testing::HasSubstr("mount log.archive_dir"));
 
   ASSERT_TRUE(disk.create_directories("/archive/cluster"));
-  EXPECT_TRUE(wait_for_trim(0, 2000));
+  run_for(200ms);
+  EXPECT_LE(get_first_local_position(0), 1001);
+  EXPECT_THAT(get_source(0)({Position{1}}).get_error().message,
+              testing::HasSubstr("position 1 was archived, but is missing"));
+  options.archive.abandoned_location = "/archive/cluster";
+  EXPECT_TRUE(open_replica(0) && wait_for_trim(0, 2000));
+  const PositionRange range = *get_history_range(get_source(0));
+  EXPECT_LE(range.first.value, 1001);
+  EXPECT_TRUE(check_entries(get_source(0), range));
+  options.archive.abandoned_location = "";
 
   for (const char* directory : {"", "/new-archive"}) {
     options.archive.directory = directory;
@@ -100,6 +109,81 @@ TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
   }
   options.archive.abandoned_location = "/archive/cluster";
   EXPECT_TRUE(open_replica(0) && commit_checkpoint(0, 5000) && wait_for_trim(0, 4000));
+}
+
+TEST_F(RetentionTest, LostObjectsAreUploadedAgainBeforeTrim) {
+  options.retention_bytes = 0;
+  enable_archive();
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 2000));
+  run_for(200ms);
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[5]));
+  options.retention_bytes = 40 << 10;
+  ASSERT_TRUE(open_replica(0) && wait_for_trim(0, 1000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
+TEST_F(RetentionTest, ScrubUploadsALostObjectAgain) {
+  options.retention_bytes = 0;
+  options.scrub_interval = 100ms;
+  enable_archive();
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 1000));
+  run_for(200ms);
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[5]));
+  run_for(400ms);
+  EXPECT_TRUE(
+      check_entries(*open_history_archive(archive_disk, {"/archive"}, "cluster"), {{1}, {1000}}));
+}
+
+TEST_F(RetentionTest, EmptiedArchiveGetsNoSecondFork) {
+  enable_archive();
+  replicas[0].log.id = 7;
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 1000) && wait_for_trim(0, 500));
+  run_for(200ms);
+  for (const std::string& path : archive_disk.list_files())
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  ASSERT_TRUE(commit_checkpoint(0, 2000));
+  run_for(200ms);
+  EXPECT_THAT(archive_disk.list_files(), testing::IsEmpty());
+}
+
+TEST_F(RetentionTest, RepeatedUpgradeArchivesApartFromTheFirst) {
+  enable_archive();
+  for (const ReplicaIndex index : {0, 1}) {
+    replicas[index].log = {.id = 8 + index, .replaced_ids = {7}};
+    replicas[index].branches = {{{{1}, index + 1, index + 1}}};
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 1000, index) &&
+                wait_for_trim(index, 500));
+    EXPECT_TRUE(check_entries(get_source(index), {{1}, {1000}}, index));
+  }
+}
+
+TEST_F(RetentionTest, ArchiveReplacesTheBoundsThatEveryReplicaHasLost) {
+  enable_archive();
+  start_cluster(1000);
+  run_for(300ms);
+  for (ReplicaIndex index = 0; index < 5; ++index) {
+    ASSERT_GT(get_first_local_position(index), 500);
+    ASSERT_TRUE(replicas[index].disk.remove_file("/history/bounds") && open_replica(index));
+  }
+  ASSERT_TRUE(commit_checkpoint(0, 2000) && wait_for_trim(0, 1200));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
+TEST_F(RetentionTest, EntriesFromBeforeTheArchiveStayTrimmedOnAReplacedDisk) {
+  start_cluster(1000);
+  run_for(100ms);
+  enable_archive();
+  for (ReplicaIndex index = 0; index < 5; ++index)
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 2000));
+  for (ReplicaIndex index = 0; index < 5; ++index) ASSERT_TRUE(wait_for_trim(index, 1200));
+  stop_replica(4);
+  replicas[4].disk.wipe();
+  ASSERT_TRUE(open_replica(4) && wait_for_trim(4, 1200));
+  ASSERT_TRUE(wait_until([&] { return replicas[4].history->get_missing_count() == 0; }));
+  const PositionRange range = *get_history_range(get_source(4));
+  EXPECT_THAT(range.first.value, testing::AllOf(testing::Gt(1), testing::Lt(1000)));
+  EXPECT_TRUE(check_entries(get_source(4), range));
 }
 
 TEST_F(RetentionTest, DamagedUploadIsReplacedBeforeTrim) {

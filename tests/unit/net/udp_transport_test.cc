@@ -341,6 +341,26 @@ TEST_P(UdpTransportTest, CommunicatesWhileItsThreadsAreSuspended) {
   EXPECT_THAT(proxy.messages, ElementsAre("reply", "reply"));
 }
 
+TEST_P(UdpTransportTest, SendsTheQueueOfASuspendedThreadOnceAndInOrder) {
+  TestNode& replica = add_node(0);
+  TestNode& proxy = add_node(kProxy);
+  proxy.transport->send(PeerId{0}, "request");
+  wait_for_messages(replica, 1);
+  const uint64_t thread_count = GetParam() == SendOffload::kOn ? 3 : 0;
+  wait_for_io_threads(replica, thread_count);
+  {
+    const IoThreadSuspension suspension;
+    for (const char* message : {"1", "2"}) replica.transport->send(replica.sources.at(0), message);
+    wait_for_io_threads(replica, 0);
+    replica.transport->send(replica.sources.at(0), "3");
+    wait_for_messages(proxy, 3);
+  }
+  wait_for_io_threads(replica, thread_count);
+  replica.transport->send(replica.sources.at(0), "4");
+  wait_for_messages(proxy, 4);
+  EXPECT_THAT(proxy.messages, ElementsAre("1", "2", "3", "4"));
+}
+
 TEST_P(UdpTransportTest, EchoesSeveralRingsOfMessagesIntact) {
   TestNode& replica = add_node(0);
   TestNode& proxy = add_node(kProxy);

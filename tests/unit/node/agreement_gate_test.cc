@@ -6,7 +6,6 @@ namespace cidrel {
 namespace {
 
 using testing::ElementsAre;
-using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr MonotonicTime kStartTime{1h};
@@ -53,14 +52,6 @@ TEST(AgreementGateTest, ReplicaListsTheNewestProxyAtAnAddressUntilTheRetentionEn
   EXPECT_THAT(replica.gate.list_proxies(now),
               ElementsAre(testing::FieldsAre("proxy-1", "a", "127.0.0.1:1")));
   EXPECT_THAT(replica.gate.list_proxies(now + 1s), IsEmpty());
-}
-
-TEST(AgreementGateTest, ReplicaNamesAPeerOfMessageVersion4) {
-  TestNode replica("replica-1", true);
-  EXPECT_FALSE(replica.gate.admit_message(kStartTime, kReplica, "\x04\x02" + Bytes(60, '\0')));
-  EXPECT_THAT(replica.gate.list_mismatches(kStartTime, false),
-              ElementsAre(HasSubstr("127.0.0.1:1 has message version 4, but replica-1 has")));
-  EXPECT_THAT(replica.gate.list_mismatches(kStartTime + 1min, false), IsEmpty());
 }
 
 }  // namespace

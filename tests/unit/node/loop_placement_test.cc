@@ -26,7 +26,7 @@ TEST(LoopPlacementTest, FewProxiesReserveACoreEach) {
 TEST(LoopPlacementTest, ManyProxiesShareAPoolAndReplicasDoNot) {
   const Config config = make_local_config(40);
   EXPECT_THAT(choose_core_pool(config, config.proxies[17], 32),
-              testing::Optional(testing::FieldsAre(17, 40, 6)));
+              testing::Optional(testing::FieldsAre(17, 40, 5)));
   EXPECT_FALSE(choose_core_pool(config, config.replicas[0], 32));
 }
 
@@ -35,7 +35,7 @@ TEST(LoopPlacementTest, ProxiesOfOtherHostsDoNotCount) {
   config.proxies[0].address = "192.0.2.1:1";
   EXPECT_FALSE(choose_core_pool(config, config.proxies[0], 4));
   EXPECT_THAT(choose_core_pool(config, config.proxies[17], 32),
-              testing::Optional(testing::FieldsAre(16, 39, 6)));
+              testing::Optional(testing::FieldsAre(16, 39, 5)));
 }
 
 }  // namespace

@@ -81,9 +81,11 @@ TEST_F(FlowControllerTest, LossesHalveTheWindowOnceInARoundTripAndNeverRaiseIt) 
 }
 
 TEST_F(FlowControllerTest, BatchesAreSpacedOnlyByQueueingOrABacklog) {
-  SubmitLoad load{true, 0, 32, 100us, now_};
+  SubmitLoad load{true, 0, 32, 35us, now_};
   EXPECT_EQ(flow_.get_next_submit_time(load), now_);
-  load.queueing_delay = 400us;
+  load.queueing_delay = 1035us;
+  EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 1300us);
+  load.queueing_delay = 135us;
   EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 300us);
   load.pending_count = 42;
   EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 340us);

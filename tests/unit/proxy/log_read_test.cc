@@ -87,6 +87,42 @@ TEST_F(LogReadTest, ReadsDoNotWaitForAReplicaThatHasJustPaused) {
   }
 }
 
+TEST_F(LogReadTest, TimesOutWhileItsFetchIsBlockedOrQueued) {
+  are_calls_dropped_ = true;
+  // More distinct ranges than threads.
+  std::vector<ConnectionId> readers;
+  for (int count = 1; count <= 20; ++count) {
+    send_command(readers.emplace_back(connect_client()), {"LOG.READ", "1", std::to_string(count)});
+  }
+  scheduler_.run_for(options_.request_timeout - 1ms);
+  for (const ConnectionId id : readers) EXPECT_EQ(clients_[id].received, "");
+  scheduler_.run_for(2ms);
+  for (const ConnectionId id : readers) EXPECT_THAT(clients_[id].received, StartsWith("-TIMEOUT"));
+}
+
+TEST_F(LogReadTest, TimeoutIncludesTheCommitOfTheTailAndEndsTheFetch) {
+  update_applications([](auto& application) { application.visible_position = {3}; });
+  is_proxy_connected_ = false;
+  send_command(reader_, {"LOG.READ", "1", "10"});
+  EXPECT_EQ(receive_bytes(reader_, options_.request_timeout - 1s), "");
+  is_proxy_connected_ = true;
+  EXPECT_THAT(receive_bytes(reader_, 1001ms), StartsWith("-TIMEOUT no replica served"));
+  update_applications([](auto& application) { application.visible_position = {5}; });
+  send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "500"});
+  EXPECT_EQ(receive_bytes(reader_, 1s), "*0\r\n");
+}
+
+TEST_F(LogReadTest, ResumesPromptlyAfterAPartitionOfTheProxy) {
+  are_calls_dropped_ = true;
+  send_command(reader_, {"LOG.READ", "1", "10"});
+  scheduler_.run_for(5ms);
+  is_proxy_connected_ = false;
+  EXPECT_EQ(receive_bytes(reader_, 1s), "");
+  is_proxy_connected_ = true;
+  are_calls_dropped_ = false;
+  EXPECT_EQ(receive_bytes(reader_, 500ms), format_entries(1, 5));
+}
+
 TEST_F(LogReadTest, IsTrimmedOnlyIfNoReplicaHasThePosition) {
   for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
     update_applications([](auto& application) { application.oldest_position = {5}; });

@@ -132,7 +132,7 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
         node.log, node.page_source, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
-          if (index != paused_replica_)
+          if (index != paused_replica_ && !are_calls_dropped_)
             return get_application(index).read_history(request.substr(sizeof(LogId)));
           scheduler_.add_blocking_time(3s);
           return make_error("the call timed out");

@@ -97,6 +97,7 @@ class ProxyFixture : public testing::Test {
   bool is_proxy_connected_ = true;
   // It receives no message, and a call to it times out after 3 s.
   std::optional<ReplicaIndex> paused_replica_;
+  bool are_calls_dropped_ = false;  // Every call times out in that way.
   std::map<ConnectionId, Client> clients_;
 
  private:

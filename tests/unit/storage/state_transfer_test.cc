@@ -52,6 +52,24 @@ TEST_F(StateTransferTest, StopsInsteadOfKeepingAForeignHistory) {
   EXPECT_EQ(local.storage->get_history().get_last_position(), position);
 }
 
+TEST(PrefixComparisonTest, EqualNewestEntryHidesNoEarlierDifference) {
+  ExchangeCluster cluster;
+  for (StorageHarness* harness : {&cluster.local, &cluster.get_peer(1)}) {
+    const bool is_local = harness == &cluster.local;
+    harness->order_key.batch_id.sequence = 1;
+    harness->log_hash.low = is_local ? 2 : 4;
+    harness->commit_line(is_local ? "LOG.APPEND local x" : "LOG.APPEND remote x");
+    harness->commit_line("LOG.APPEND resent x");
+  }
+  cluster.get_peer(1).commit_line("LOG.APPEND later x");
+  cluster.checkpoint_peers();
+  cluster.local.storage->request_state_transfer({3}, {1});
+  cluster.run_for(1s);
+  ASSERT_FALSE(cluster.local.fatal_status);
+  EXPECT_THAT(cluster.local.fatal_status.get_error().message,
+              HasSubstr("differs from that of replica 1 at position 1"));
+}
+
 TEST_F(StateTransferTest, RespectsRateLimitAndReportsProgress) {
   limit_transfer_rate();
   ASSERT_FALSE(transfer_state(200ms));

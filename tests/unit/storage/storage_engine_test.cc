@@ -179,6 +179,26 @@ TEST_F(StorageEngineTest, SoleReplicaKeepsACheckpointWithoutAnIntactManifest) {
   EXPECT_EQ(file_system.copy_image().files, files);
 }
 
+TEST_F(StorageEngineTest, FailedPublicationLeavesACopyOfTheManifest) {
+  commit_checkpointed_log(10);
+  close_storage();
+  CheckpointStore store(file_system, "/data/checkpoint", 1, "/data");
+  const CheckpointPin manifest = store.pin_manifest(*store.read_stored_manifest());
+  file_system.fail_next_write(/*skip_count=*/1);
+  EXPECT_THAT(store.publish(manifest, store.get_generation()).get_error().message,
+              HasSubstr("/data/checkpoint/manifest"));
+  EXPECT_TRUE(read_manifest(file_system, "/data", "manifest-copy"));
+  store.abandon_publication();
+  const uint64_t capacity = file_system.get_available_bytes();
+  file_system.set_capacity(0);
+  EXPECT_FALSE(store.publish(manifest, store.get_generation()));
+  store.abandon_publication();
+  file_system.set_capacity(capacity);
+  file_system.flip_bit("/data/checkpoint/manifest", 100);
+  replica_count = 1;
+  EXPECT_TRUE(open_storage());
+}
+
 TEST_F(StorageEngineTest, RefusesAnotherRequestIdKey) {
   commit_checkpointed_log(10);
   EXPECT_THAT(open_storage("fedcba9876543210").get_error().message,

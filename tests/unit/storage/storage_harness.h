@@ -55,11 +55,11 @@ struct StorageHarness {
   std::optional<Lines> commit_payload(const SharedBytes& payload, Duration timeout = 1s) {
     Bytes results;
     const MonotonicTime deadline = scheduler.get_time() + timeout;
-    while (!storage->execute({executed_index + 1}, payload, &results)) {
+    while (!storage->execute({executed_index + 1, order_key, log_hash}, payload, &results)) {
       if (!fatal_status || scheduler.get_time() > deadline) return std::nullopt;
       run_for(1ms);
     }
-    storage->commit(++executed_index, {});
+    storage->commit(++executed_index, commit_view);
     poll_storage();
     scheduler.run_for(50us);
     return format_results(commands, results);
@@ -117,6 +117,9 @@ struct StorageHarness {
   std::string directory = "/data";
   uint32_t replica_count = 3;
   MemorySpace memory;
+  OrderKey order_key;  // Of every entry, as is `log_hash`.
+  Hash128 log_hash;
+  View commit_view;
 
   LedgerExecutor reference;
   std::vector<std::pair<SharedBytes, Lines>> log;

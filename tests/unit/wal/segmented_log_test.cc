@@ -80,6 +80,17 @@ class SegmentedLogTest : public testing::Test, protected WalHarness {
     flush_entries();
   }
 
+  void append_committed(uint64_t count) {
+    std::vector<KeyedBatch> entries;
+    for (uint64_t number = log_->get_sync_point().value + 1; entries.size() < count; ++number) {
+      entries.push_back(
+          {make_key(number), pool_->intern(make_key(number).batch_id, make_payload(number))});
+    }
+    log_->append_committed(std::move(entries), view_);
+    EXPECT_EQ(log_->write_sync_marker(), wal->get_last_sequence());
+    flush_entries();
+  }
+
   // Returns the error number, or 0 after it has compared the entries with the model.
   int read_entries(uint64_t first, uint64_t last, size_t max_bytes = 20'000) const {
     for (uint64_t number = first; number <= last;) {
@@ -122,6 +133,37 @@ TEST_F(SegmentedLogTest, ReadsEveryEntryOfSealedAndOpenSegments) {
   stored_ = *SegmentedLog::open(disk, "/wal");
   EXPECT_EQ(read_entries(1, 800, 1 << 20), 0);
   EXPECT_EQ(read_entries(801, 801), ENOENT);
+}
+
+TEST_F(SegmentedLogTest, OneReadSpansCompressedAndPlainEntries) {
+  for (int round = 0; round < 5; ++round) {
+    append_committed(7);
+    append_committed(13);
+    commit_entries(20);
+  }
+  EXPECT_EQ(log_->get_base_index().value, 0);
+  disk.lose_power();
+  restart_replica();
+  EXPECT_EQ(log_->get_commit_point().value, 200);
+  EXPECT_EQ(stored_->read_page({3}, {200}, 1 << 20)->range.last.index.value, 200);
+  EXPECT_EQ(read_entries(3, 200, 1 << 20), 0);
+}
+
+TEST_F(SegmentedLogTest, ReadSkipsTheRecordsBetweenPayloadsAndALateCommit) {
+  options.max_bytes = 64 << 20;
+  restart_replica();
+  for (uint64_t number = 1; number <= 10'000; ++number) {
+    const OrderKey key = make_key(number);
+    log_->append_synced(key, pool_->intern(key.batch_id, make_payload(number)));
+  }
+  for (uint64_t number = 100; number <= 1000; number += 100) {
+    log_->advance_commit_point({number});
+    log_->index_committed_entries(view_);
+  }
+  flush_entries();
+  // A scan through the 3.5 MB would end at eight times the page's size, with one chunk.
+  EXPECT_EQ(stored_->read_page({1}, {500}, 200'000)->range.last.index.value, 500);
+  EXPECT_EQ(read_entries(1, 2000, 200'000), 0);
 }
 
 TEST_F(SegmentedLogTest, PageSurvivesRestartWithoutCheckpoint) {

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "history/history_read.h"
+#include "state/key_hasher.h"
+#include "state/state_machine.h"
+#include "storage/manifest.h"
+
+namespace cidrel {
+
+// Entries of release 0.1.0 have no branch, so only their content ties them to a checkpoint. If the
+// entry at `first_position` is one, this compares the request IDs, commands and replies of
+// `history` from there through the position of `manifest` with that checkpoint, and fails if they
+// differ. From position 1 it covers every entry, and otherwise those with a deduplication record.
+// Blocks.
+Status check_untagged_history(FileSystem& file_system, const std::string& checkpoint_directory,
+                              const Manifest& manifest, const HistorySource& history,
+                              Position first_position, const StateMachine& state_machine,
+                              const KeyHasher& hasher);
+
+}  // namespace cidrel

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <string>
+
+namespace cidrel {
+
+// `node` is a name or an address. Release 0.1.0 announces no settings that could be compared.
+inline std::string describe_old_release(std::string_view node) {
+  return fmt::format("{} runs release 0.1.0, with message version 4", node);
+}
+
+}  // namespace cidrel

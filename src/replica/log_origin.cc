@@ -1,0 +1,126 @@
+#include "replica/log_origin.h"
+
+#include "base/logging.h"
+#include "history/history.h"
+#include "protocol/replica.h"
+#include "storage/state_file.h"
+
+namespace cidrel {
+namespace {
+
+constexpr BlockFormat kLineageFormat{"lineage", 1};
+
+bool precedes_renewal(const Manifest& manifest, const LogLineage& lineage) {
+  // A cluster with few writes can keep one checkpoint through more renewals than the lineage lists.
+  return lineage.is_renewed &&
+         (lineage.replaces_log({manifest.log_id}) ||
+          lineage.replaced_ids.size() == kMaxReplacedLogs) &&
+         (!lineage.renewal_point || manifest.get_index() <= lineage.renewal_point->index);
+}
+
+}  // namespace
+
+Result<LogOrigin> LogOrigin::open(FileSystem& file_system, const std::string& directory) {
+  LogOrigin origin;
+  origin.file_system_ = &file_system;
+  origin.path_ = join_path(directory, "identity.lineage");
+  origin.has_manifest_copy_ = read_manifest(file_system, directory, kManifestCopyName).is_ok();
+  const Result<Bytes> encoded = read_metadata_file(file_system, origin.path_, kLineageFormat);
+  if (!encoded && !indicates_damage(encoded.get_error())) return encoded.get_error();
+  if (encoded) ByteReader(*encoded).read(origin.lineage_, origin.first_branch_);
+  return origin;
+}
+
+Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manifest,
+                                std::string_view cluster_id) const {
+  if (manifest != nullptr) CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest));
+  if (!restored.lineage)
+    restored.lineage = derive_lineage(cluster_id, get_epoch(restored.metadata.view));
+  if (manifest != nullptr && first_branch_ && restored.lineage->id == lineage_.id &&
+      !manifest->get_log_prefix().check_range({{*first_branch_}},
+                                              {{1}, first_branch_->first_position}, path_)) {
+    return make_error(
+        "the checkpoint comes from another data directory or another upgrade than {}; put the "
+        "original back, or move the whole data directory away",
+        path_);
+  }
+  return check_wal(restored);
+}
+
+Status LogOrigin::check_wal(RestoredReplica& restored) const {
+  const LogId id = restored.lineage->id;
+  if (lineage_.id == LogId{} || lineage_.id == id || restored.lineage->replaces_log(lineage_.id))
+    return {};
+  // Damage to the newest records also leaves the ID of an earlier log of this directory, or none.
+  if (id == LogId{} || lineage_.replaces_log(id) || restored.held_index == LogIndex{}) {
+    restored.metadata.is_complete = restored.metadata.is_newly_formatted = false;
+    return {};
+  }
+  return make_error(
+      "the write-ahead log of log_id {:?} comes from another data directory than {}, which names "
+      "log_id {:?}; put the original back, or move the whole data directory away",
+      format_log_id(id), path_, format_log_id(lineage_.id));
+}
+
+Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& manifest) const {
+  Metadata& metadata = restored.metadata;
+  const uint64_t epoch = get_epoch(metadata.last_normal_view);
+  if (!restored.lineage || metadata.is_newly_formatted || epoch != get_epoch(metadata.view))
+    return {};
+  const LogId id = restored.lineage->id;
+  const LogId checkpoint_id{manifest.log_id};
+  const bool is_unrelated = id != LogId{} && checkpoint_id != LogId{} && checkpoint_id != id &&
+                            get_epoch(manifest.view) == epoch &&
+                            !precedes_renewal(manifest, *restored.lineage);
+  const bool is_replaced =
+      restored.checkpoint_epoch == epoch && get_epoch(manifest.summary.point.key.view) < epoch;
+  if (is_unrelated || is_replaced) {
+    return make_error(
+        "the checkpoint of log_id {:?} comes from another data directory than the write-ahead log "
+        "of log_id {:?}; put the original back, or move the whole data directory away",
+        format_log_id(checkpoint_id), format_log_id(id));
+  }
+  if ((!has_manifest_copy_ || checkpoint_id != id) && manifest.get_index() > restored.held_index) {
+    metadata.is_complete = false;
+  }
+  return {};
+}
+
+void LogOrigin::update_file(const Replica& replica, const WriteAheadLog& wal,
+                            const History& history, std::string_view cluster_id) {
+  if (replica.get_lineage().is_renewal_pending()) return;
+  const bool is_empty = replica.get_log().get_last_index() == LogIndex{};
+  if ((is_empty ? LogId{} : replica.get_log_id()) != lineage_.id) [[unlikely]] {
+    const ReplicaStatus status = replica.get_status();
+    // A founder's ID is provisional, and an earlier ID must fail check_wal() again.
+    if (status.state == ReplicaState::kRestarting || status.lineage.id == LogId{} ||
+        (status.state != ReplicaState::kNormal && lineage_.replaces_log(status.lineage.id)))
+      return;
+    lineage_ = is_empty ? LogLineage() : status.lineage;
+    first_branch_.reset();
+    has_seen_branch_ = false;
+    awaited_sequence_ = wal.get_last_sequence();
+  }
+  if (!has_seen_branch_ && !is_empty) [[unlikely]] {
+    const LogBranches branches = history.get_branches({{1}, kMaxPosition});
+    has_seen_branch_ = !branches.elements.empty();
+    if (has_seen_branch_ && !first_branch_ &&
+        lineage_.get_predecessor_id() ==
+            derive_lineage(cluster_id, get_epoch(replica.get_status().view)).id) {
+      first_branch_ = branches.elements.front();
+      awaited_sequence_ = wal.get_last_sequence();
+    }
+  }
+  if (!awaited_sequence_ || wal.get_durable_sequence() < *awaited_sequence_) [[likely]]
+    return;
+  awaited_sequence_.reset();
+  // A replica with a full disk must still serve. Its next start tries again.
+  if (const Status status = write_metadata_file(*file_system_, path_, kLineageFormat,
+                                                encode_values(lineage_, first_branch_));
+      !status) {
+    log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
+    std::ignore = file_system_->remove_file(path_);
+  }
+}
+
+}  // namespace cidrel

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "protocol/wal_replay.h"
+#include "storage/manifest.h"
+
+namespace cidrel {
+
+class History;
+class Replica;
+
+// Names the log of a data directory in a file outside wal/ and checkpoint/, so that a start notices
+// when either comes from another log (journal/log-identity.md). The functions block.
+class LogOrigin {
+ public:
+  // A missing or damaged file names no log.
+  static Result<LogOrigin> open(FileSystem& file_system, const std::string& directory);
+
+  // Fails if the write-ahead log or `manifest`, which may be null, belongs to another log. If they
+  // only may, it marks `restored` as incomplete, so that a recovery compares the log's hash. It
+  // also derives the lineage that release 0.1.0 did not store.
+  Status check_replica(RestoredReplica& restored, const Manifest* manifest,
+                       std::string_view cluster_id) const;
+  // Call it in every iteration. It writes only once a change of the log is durable in `wal`.
+  void update_file(const Replica& replica, const WriteAheadLog& wal, const History& history,
+                   std::string_view cluster_id);
+
+ private:
+  Status check_wal(RestoredReplica& restored) const;
+  Status check_checkpoint(RestoredReplica& restored, const Manifest& manifest) const;
+
+  FileSystem* file_system_ = nullptr;
+  std::string path_;
+  bool has_manifest_copy_ = false;
+  LogLineage lineage_;  // Its ID is 0 while the log is empty, since the replica may then join any.
+  // Of a log from release 0.1.0, whose checkpoints name no log.
+  std::optional<LogBranch> first_branch_;
+  bool has_seen_branch_ = false;
+  std::optional<WalSequence> awaited_sequence_;  // Set while the file lacks `lineage_`.
+};
+
+}  // namespace cidrel

@@ -1,0 +1,3 @@
+if(NOT CIDREL_SANITIZERS)
+  add_library(kill_injection MODULE kill_injection.cc)
+endif()

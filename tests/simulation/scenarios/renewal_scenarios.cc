@@ -1,0 +1,174 @@
+// A cluster takes a new log_id without an operator, after an upgrade or a copy of most disks.
+
+#include <set>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class RenewalScenario : public Scenario {
+ protected:
+  static void move_disk(ReplicaHost& replica) {
+    replica.crash();
+    replica.restore_disk(replica.get_disk().copy_image(), RestoreEvidence::kInodeNumbers);
+  }
+
+  // Leaves all replicas stopped, with a lineage like the one derived for release 0.1.0.
+  void crash_with_derived_lineage() {
+    for (ReplicaHost& replica : cluster_->get_replicas()) {
+      const_cast<LogLineage&>(replica.get_node()->get_replica().get_lineage()).is_derived = true;
+    }
+    // Under load, each replica stores its metadata every 100 ms.
+    world_.run_for(150ms);
+    for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  }
+
+  void wait_for_new_log_id() {
+    wait_until("a leader whose log_id every proxy has", [&] {
+      const ReplicaHost* leader = cluster_->find_leader();
+      return leader && std::ranges::all_of(cluster_->get_proxies(), [&](const ProxyHost& proxy) {
+               return proxy.get_status().log_id == format_log_id(leader->get_status().lineage.id);
+             });
+    });
+    EXPECT_TRUE(log_ids_.insert(cluster_->find_leader()->get_status().lineage.id).second);
+  }
+
+  void wait_for_complete_disks() {
+    wait_until("complete disks", [&] {
+      return std::ranges::all_of(cluster_->get_replicas(), [](ReplicaHost& replica) {
+        return replica.is_normal() && !replica.may_be_incomplete();
+      });
+    });
+  }
+
+  // Starts all replicas, and restarts random ones in the middle of the renewal.
+  void start_with_crashes() {
+    cluster_->start_all();
+    for (uint64_t count = world_.get_random().draw_below(6); count > 0; --count) {
+      world_.run_for(world_.get_random().draw_log_uniform(50us, 10ms));
+      world_.get_random().draw_element(cluster_->get_replicas()).crash();
+      cluster_->start_all();
+    }
+  }
+
+  // Restores all disks from snapshots that lack 5 credits. Returns the last disk of replica 0.
+  DiskImage restore_snapshots() {
+    start_cluster();
+    wait_for_new_log_id();
+    commit_credits(0, "alice", 3);
+    wait_for_convergence();
+    for (ReplicaHost& replica : cluster_->get_replicas()) {
+      snapshots_[replica.get_index()] = replica.get_disk().copy_image();
+    }
+    commit_credits(0, "alice", 5);
+    world_.run_for(300ms);
+    DiskImage abandoned_image = get_replica(0).get_disk().copy_image();
+    resume_from_snapshots();
+    return abandoned_image;
+  }
+
+  void resume_from_snapshots() {
+    verifies_history_ = false;
+    for (ReplicaHost& replica : cluster_->get_replicas()) {
+      replica.restore_disk(snapshots_[replica.get_index()], RestoreEvidence::kInodeNumbers);
+    }
+    cluster_->abandon_served_logs();
+    cluster_->start_all();
+    wait_for_new_log_id();
+    wait_for_convergence();
+  }
+
+  std::set<LogId> log_ids_;
+  PerReplica<DiskImage> snapshots_;
+};
+INSTANTIATE_TEST_SUITE_P(, RenewalScenario, testing::Values(1, 2, 3, 34, 40, 66),
+                         testing::PrintToStringParamName());
+
+TEST_P(RenewalScenario, MovesAfterCrashesUnderLoadLoseNothing) {
+  options_.replica_count = GetParam() % 2 == 0 ? 3 : 5;
+  options_.has_archive = true;
+  start_cluster();
+  wait_for_new_log_id();
+  start_load();
+  for (int round = 0; round < 6; ++round) {
+    // Up to f replicas keep running, possibly with the leader.
+    const uint32_t count = options_.replica_count;
+    const uint64_t moved_count = count - world_.get_random().draw_below(count / 2 + 1);
+    const uint64_t first_index = world_.get_random().draw_below(count);
+    for (uint64_t offset = 0; offset < moved_count; ++offset) {
+      move_disk(get_replica((first_index + offset) % count));
+    }
+    start_with_crashes();
+    wait_for_complete_disks();
+    wait_for_new_log_id();
+    ASSERT_TRUE(workload_->require_progress(100, 5s));
+  }
+  EXPECT_GT(cluster_->count_fast_commits(), 0u);
+}
+
+TEST_P(RenewalScenario, UpgradeNeedsOnlyAMajority) {
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  const auto late_index = static_cast<ReplicaIndex>((GetParam() - 1) % 5);
+  get_replica((late_index + 1) % 5).wipe_disk();
+  for (const ReplicaIndex offset : {1, 2, 3, 4}) get_replica((late_index + offset) % 5).start();
+  wait_for_new_log_id();
+  ASSERT_TRUE(workload_->require_progress(100, 5s));
+  get_replica(late_index).start();
+  wait_for_complete_disks();
+  EXPECT_EQ(count_probe_hits("protocol.recovered"), 1u);
+}
+
+TEST_P(RenewalScenario, CrashesDuringAnUpgradeLoseNothing) {
+  options_.replica_count = GetParam() % 4 == 1 ? 3 : 5;
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  start_with_crashes();
+  wait_for_complete_disks();
+  wait_for_new_log_id();
+  ASSERT_TRUE(workload_->require_progress(100, 5s));
+}
+
+TEST_P(RenewalScenario, EachRestoreOfTheSameSnapshotsGetsAnotherLogId) {
+  restore_snapshots();
+  commit_credits(0, "alice", 2);
+  resume_from_snapshots();
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 3);
+}
+
+TEST_P(RenewalScenario, DiskWithWritesAfterTheSnapshotsStopsAndKeepsThem) {
+  const DiskImage abandoned_image = restore_snapshots();
+  commit_credits(0, "alice", 20);
+  get_replica(0).restore_disk(abandoned_image);
+  get_replica(0).start();
+  wait_until("replica 0 to stop",
+             [&] { return get_replica(0).get_status().state == ReplicaState::kDiverged; });
+  EXPECT_GE(get_replica(0).get_status().commit_point, LogIndex{8});
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 23);
+  get_replica(0).wipe_disk();
+}
+
+TEST_P(RenewalScenario, ArchiveContinuesAfterMoreIdleMovesThanALineageLists) {
+  options_.has_archive = true;
+  options_.replica.history.retention_bytes = 1;
+  start_cluster();
+  commit_credits(0, "alice", 400);
+  for (size_t round = 0; round < kMaxReplacedLogs + 2; ++round) {
+    world_.run_for(300ms);
+    for (ReplicaHost& replica : cluster_->get_replicas()) move_disk(replica);
+    cluster_->start_all();
+    wait_for_new_log_id();
+    wait_for_complete_disks();
+  }
+  wait_for_convergence();
+  ASSERT_GT(get_replica(0).collect_metrics().at("history_first_position"), 1);
+  commit_credits(0, "alice", 200);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
