@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 5;
+inline constexpr uint8_t kMessageVersion = 6;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 36;
