@@ -22,8 +22,9 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kBatchFormatVersion = 3;
-// Version 2 only lacks StreamSegment.
+inline constexpr uint8_t kBatchFormatVersion = 4;
+// Versions 2 and 3 begin no LogBranch, and version 2 also lacks StreamSegment.
+inline constexpr uint8_t kOldestBranchingBatchVersion = 4;
 inline constexpr uint8_t kOldestBatchFormatVersion = 2;
 
 // Never the first byte of a command's length.

@@ -336,10 +336,11 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   transaction_.finish_write(
       key, {executed_.position, fingerprint, results_.get_view().substr(elements_offset)});
   executed_.request_hash = executed_.request_hash + hash_write(key, fingerprint, get_reply());
-  write_locations_.append_value(WriteLocation{
-      member_->header.wall_time_us,
-      static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
-      static_cast<uint32_t>(command.canonical.size()), static_cast<uint32_t>(reply_offset_ - 1)});
+  write_locations_.append_value(
+      WriteLocation{member_->header.wall_time_us,
+                    static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
+                    static_cast<uint32_t>(command.canonical.size()),
+                    static_cast<uint32_t>(reply_offset_ - 1), executed_.request_hash});
 }
 
 void Executor::commit(LogIndex index, CommitObserver& observer) {
@@ -364,6 +365,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
       observer.handle_write(++committed_.position, location.wall_time_us,
                             payload.substr(location.command_offset, location.command_size),
                             location.command_offset, reply.read_raw(reply.read_varint()));
+      observer.handle_request_hash(location.request_hash);
     }
     committed_ = entry.summary;
     streams_.commit(committed_.point.index);

@@ -21,6 +21,8 @@ class CommitObserver {
   // `command` starts at `command_offset` in the entry's payload.
   virtual void handle_write(Position position, int64_t wall_time_us, ByteView command,
                             uint32_t command_offset, ByteView reply) = 0;
+  // Follows each write, with StateSummary::request_hash through it.
+  virtual void handle_request_hash(Hash128 /*hash*/) {}
   // Follows the entry's writes. `mutations` is a concatenation (see record.h).
   virtual void handle_entry(const StateSummary& summary, ByteView mutations) = 0;
 };
@@ -66,6 +68,7 @@ class Executor {
     uint32_t command_offset;
     uint32_t command_size;
     uint32_t reply_offset;  // Of its length.
+    Hash128 request_hash;
   };
   struct SpeculativeEntry {
     StateSummary summary;
