@@ -71,12 +71,18 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
                           {description.branches, checkpoint_position}, "a replica's history");
   const HistorySource source = [&](const HistoryReadRequest& read_request) {
     Result<HistoryPage> page = cluster(read_request);
-    if (page && page->entry_count > 0) description.branches.append_branches(page->branches);
+    if (!page || page->entry_count == 0) return page;
+    description.branches.append_branches(page->branches);
+    description.request_hash.reset();
+    if (!page->request_hashes.empty()) description.request_hash = page->request_hashes.back();
     return page;
   };
-  CIDREL_RETURN_IF_ERROR(copy_history(source, description.history, file_system,
-                                      join_path(request.directory, kHistoryDirectoryName),
-                                      request.cluster_id, description.branches));
+  // A segment ends at the checkpoint, so comparing their request hashes needs no key.
+  for (const Position last : {checkpoint_position, description.history.last}) {
+    CIDREL_RETURN_IF_ERROR(copy_history(source, {description.history.first, last}, file_system,
+                                        join_path(request.directory, kHistoryDirectoryName),
+                                        request.cluster_id, description.branches));
+  }
   if (manifest) {
     CIDREL_RETURN_IF_ERROR(record_history_origin(file_system, request.directory, *manifest));
   }
@@ -93,7 +99,8 @@ Result<BackupDescription> read_backup_description(FileSystem& file_system,
                           read_metadata_file(file_system, path, kBackupFormat));
   std::optional<BackupDescription> description = decode_value<BackupDescription>(encoded);
   if (!description)
-    description = decode_value<BackupDescription>(encoded + encode_values(LogBranches()));
+    description = decode_value<BackupDescription>(
+        encoded + encode_values(LogBranches(), std::optional<Hash128>()));
   if (!description) return make_system_error(EBADMSG, "{} is malformed", path);
   return *std::move(description);
 }

@@ -17,8 +17,10 @@ struct BackupDescription {
   std::string cluster_id;
   PositionRange history;  // The backup holds the state after `history.last`.
   bool has_checkpoint = false;
-  LogBranches branches;  // Through `history.last`. Not in version 1.
-  CIDREL_FIELDS(cluster_id, history, has_checkpoint, branches)
+  // These two cover the writes through `history.last`. Not in version 1.
+  LogBranches branches;
+  std::optional<Hash128> request_hash;
+  CIDREL_FIELDS(cluster_id, history, has_checkpoint, branches, request_hash)
 };
 
 struct BackupRequest {

@@ -4,6 +4,7 @@
 #include "backup/untagged_history.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
+#include "storage/entry_hasher.h"
 
 namespace cidrel {
 namespace {
@@ -80,9 +81,14 @@ Status copy_checkpoint(FileSystem& file_system, const std::string& from, const s
 
 // An archive may be far larger than a disk. So the entries before `first_local_position` go to the
 // new cluster's archive, if it has one.
-Status copy_old_entries(FileSystem& file_system, const HistorySource& history, PositionRange range,
+Status copy_old_entries(FileSystem& file_system, const HistorySource& source, PositionRange range,
                         Position first_local_position, const LogBranches& branches,
                         const RestoreTarget& target) {
+  const EntryHasher hasher = create_entry_hasher(target.state_machine, target.request_id_key);
+  const HistorySource history = [&](HistoryReadRequest request) {
+    request.needs_hashes = true;
+    return read_with_hashes(source, request, hasher);
+  };
   const Position dropped_position = range.first - 1;
   Status status;
   if (const ArchiveOptions& archive = target.options.history.archive; archive.is_enabled()) {

@@ -2,6 +2,7 @@
 
 #include "backup/untagged_history.h"
 #include "history/history_tools.h"
+#include "history/segment_name.h"
 #include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
 #include "replica/log_origin.h"
@@ -27,6 +28,19 @@ Status verify_wal(FileSystem& file_system, const StoredState& state, const Manif
       directory);
 }
 
+// An older backup that is copied over a newer one replaces its description, but not its segments.
+Status check_backup_segments(FileSystem& file_system, const std::string& directory,
+                             const BackupDescription& backup) {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    const std::optional<PositionRange> range = parse_segment_name(name);
+    if (!range || range->last <= backup.history.last) continue;
+    return make_error("{} mixes two backups: it has position {}, but the backup ends at {}",
+                      directory, range->last, backup.history.last);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string StoredState::get_checkpoint_directory() const {
@@ -38,11 +52,15 @@ Result<LogPrefix> StoredState::read_log_prefix(FileSystem& file_system) const {
   const Result<Manifest> copy = read_manifest(file_system, directory, kManifestCopyName);
   LogPrefix prefix = copy ? copy->get_log_prefix() : LogPrefix();
   if (backup) prefix = {backup->branches, backup->history.last};
+  if (backup && backup->request_hash)
+    prefix.hash_points.push_back({backup->history.last, *backup->request_hash});
   if (!manifest) return prefix;
   const Position position = manifest->summary.position;
   CIDREL_RETURN_IF_ERROR(
       prefix.check_range(manifest->branches, {{1}, position}, get_checkpoint_directory()));
-  return position > prefix.last_position ? manifest->get_log_prefix() : prefix;
+  if (position > prefix.last_position) return manifest->get_log_prefix();
+  prefix.hash_points.push_back({position, manifest->summary.request_hash});
+  return prefix;
 }
 
 Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
@@ -55,6 +73,7 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
   CIDREL_ASSIGN_OR_RETURN(const SegmentChecksums untagged,
                           read_untagged_segments(file_system, directory));
   const std::string path = join_path(directory, kHistoryDirectoryName);
+  if (backup) CIDREL_RETURN_IF_ERROR(check_backup_segments(file_system, path, *backup));
   CIDREL_ASSIGN_OR_RETURN(
       HistorySource source,
       open_history_directory(file_system, path, cluster_id, log, prefix, untagged));

@@ -76,14 +76,15 @@ class OpenHistory final : public History {
               Position checkpoint_position)
       : options_(fit_segments_to_retention(options)),
         catalog_(environment.file_system, environment.directory, environment.cluster_id,
-                 environment.stored_log, environment.untagged_segments),
+                 environment.stored_log, environment.untagged_segments, environment.hasher),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
         repair_(catalog_, get_source(), environment.peers,
                 list_peers(environment.replica_index, environment.replica_count), options_,
                 get_trim_check()),
-        staging_(catalog_, repair_, environment.staging_directory, options_),
+        staging_(catalog_, repair_, environment.staging_directory, options_,
+                 environment.get_log_identity),
         writer_(recent_, catalog_, environment.stored_log, environment.runner_factory, options_,
                 kMaxUnwrittenSegments * (options.segment_bytes + options.block_bytes)),
         // Staged entries are unreadable until this job has promoted them.
@@ -112,8 +113,14 @@ class OpenHistory final : public History {
   }
 
   Status load_catalog(const HistoryEnvironment& environment, const LogBranches& branches,
-                      const InheritedRanges& inherited_ranges) {
-    catalog_.set_log_prefix({branches, get_last_position(), inherited_ranges});
+                      const InheritedRanges& inherited_ranges,
+                      std::optional<Hash128> request_hash) {
+    LogPrefix prefix{branches, get_last_position(), inherited_ranges};
+    if (request_hash) {
+      prefix.hash_points.push_back({get_last_position(), *request_hash});
+      set_request_hash(*request_hash);
+    }
+    catalog_.set_log_prefix(prefix);
     CIDREL_RETURN_IF_ERROR(catalog_.load(/*is_strict=*/false));
     CIDREL_RETURN_IF_ERROR(check_archive_change(environment, options_.archive, catalog_));
     CIDREL_RETURN_IF_ERROR(staging_.load());
@@ -121,7 +128,8 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(catalog_.truncate(
         get_last_position(), archive_ ? archive_->get_location() : "",
         !abandoned.empty() && abandoned == catalog_.get_archive_location(), options_.block_bytes));
-    catalog_.set_log_prefix({branches, kMaxPosition, inherited_ranges});
+    prefix.last_position = kMaxPosition;
+    catalog_.set_log_prefix(std::move(prefix));
     return {};
   }
 
@@ -141,6 +149,7 @@ class OpenHistory final : public History {
     recent_.append(entry, writer_.needs_locations() ? &location : nullptr);
   }
 
+  void set_request_hash(Hash128 hash) override { recent_.set_request_hash(hash); }
   Position get_last_position() const override { return recent_.get_last_position(); }
   bool has_capacity() const override { return writer_.has_capacity(); }
   uint64_t get_written_segment_count() const override { return writer_.get_segment_count(); }
@@ -177,10 +186,16 @@ class OpenHistory final : public History {
     repair_job_.skip_pause();
   }
 
+  void set_checkpoint_hash(Hash128 hash) override {
+    set_request_hash(hash);
+    catalog_.add_hash_point({get_last_position(), hash});
+  }
+
   void discard(std::function<void()> on_durable) override {
     is_discarding_ = true;
     cancel_staging();
     recent_.set_last_position({});
+    set_request_hash({});
     recent_.drop_oldest_chunks(recent_.get_chunks().size());
     writer_.begin_discard();
     catalog_.set_discarding(true);
@@ -230,7 +245,10 @@ class OpenHistory final : public History {
     bounded.max_count = std::min<uint64_t>(request.max_count,
                                            PositionRange{request.from, last_position}.get_count());
     Result<HistoryPage> page =
-        bounded.max_count == 0 ? HistoryPage{} : read_across_segments(bounded);
+        bounded.max_count == 0
+            ? HistoryPage{}
+            : read_with_hashes(std::bind_front(&OpenHistory::read_across_segments, this), bounded,
+                               catalog_.get_hasher());
     if (!page) return page;
     page->last_position = last_position;
     page->branches = get_branches({request.from, request.from + page->entry_count - 1});
@@ -307,6 +325,7 @@ class OpenHistory final : public History {
 
   Result<HistoryPage> read_for_archive(HistoryReadRequest request) {
     request.is_archive_allowed = false;
+    request.needs_hashes = true;
     Result<HistoryPage> page = read(request);
     // Memory may already hold another log's entries.
     if (is_discarding_) return make_error("the history is being discarded");
@@ -325,7 +344,8 @@ class OpenHistory final : public History {
   }
 
   // A short page would shift a consumer's later requests off those that its proxy has prefetched.
-  Result<HistoryPage> read_across_segments(const HistoryReadRequest& request) {
+  Result<HistoryPage> read_across_segments(HistoryReadRequest request) {
+    request.needs_hashes = false;  // The caller hashes the whole page.
     CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read_committed(request));
     while (page.entry_count > 0 && page.entry_count < request.max_count &&
            page.entries.size() < request.max_bytes) {
@@ -466,7 +486,8 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
                                                const HistoryOptions& options,
                                                Position checkpoint_position,
                                                const LogBranches& branches,
-                                               const InheritedRanges& inherited_ranges) {
+                                               const InheritedRanges& inherited_ranges,
+                                               std::optional<Hash128> request_hash) {
   HistoryEnvironment completed = environment;
   if (!completed.archive_store) {
     CIDREL_ASSIGN_OR_RETURN(
@@ -479,7 +500,8 @@ Result<std::unique_ptr<History>> History::open(const HistoryEnvironment& environ
   CIDREL_RETURN_IF_ERROR(claim_history_directory(environment.file_system, environment.directory,
                                                  environment.cluster_id));
   auto history = std::make_unique<OpenHistory>(completed, options, checkpoint_position);
-  CIDREL_RETURN_IF_ERROR(history->load_catalog(completed, branches, inherited_ranges));
+  CIDREL_RETURN_IF_ERROR(
+      history->load_catalog(completed, branches, inherited_ranges, request_hash));
   return history;
 }
 

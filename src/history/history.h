@@ -8,7 +8,7 @@
 #include "base/task_runner.h"
 #include "disk/file_system.h"
 #include "history/history_options.h"
-#include "history/history_read.h"
+#include "history/request_hashes.h"
 
 namespace cidrel {
 
@@ -31,6 +31,7 @@ struct HistoryEnvironment {
   // The log that `location` in append() refers to. Without one, every segment is a full one.
   StoredLog* stored_log = nullptr;
   SegmentChecksums untagged_segments;
+  EntryHasher hasher;  // Without one, a copy of entries gets no request hashes.
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,
@@ -39,12 +40,14 @@ struct HistoryEnvironment {
 class History {
  public:
   // Drops the entries after `checkpoint_position`, which the caller will append again. Whatever is
-  // missing up to that position, or contradicts the checkpoint's `branches`, is fetched from peers.
+  // missing up to that position, or contradicts the checkpoint's `branches` or `request_hash`, is
+  // fetched from peers.
   static Result<std::unique_ptr<History>> open(const HistoryEnvironment& environment,
                                                const HistoryOptions& options,
                                                Position checkpoint_position,
                                                const LogBranches& branches = {},
-                                               const InheritedRanges& inherited_ranges = {});
+                                               const InheritedRanges& inherited_ranges = {},
+                                               std::optional<Hash128> request_hash = {});
   virtual ~History() = default;
 
   // A branch precedes the append() or skip_to() that reaches its first position.
@@ -58,6 +61,8 @@ class History {
   // once. It succeeds even when has_capacity() is false.
   virtual void append(Position position, const HistoryEntry& entry,
                       const CommandLocation& location) = 0;
+  // Follows append(), with the hash through its position. See request_hashes.h.
+  virtual void set_request_hash(Hash128 hash) = 0;
   virtual Position get_last_position() const = 0;
   // False while too many entries wait for a slow or full disk. Execution must then pause.
   virtual bool has_capacity() const = 0;
@@ -80,6 +85,8 @@ class History {
   virtual void cancel_staging() = 0;
   // After a state transfer: continues after `position`, which is at least get_last_position().
   virtual void skip_to(Position position) = 0;
+  // Follows skip_to(), with the checkpoint's request hash.
+  virtual void set_checkpoint_hash(Hash128 hash) = 0;
   // Forgets every entry; the last position becomes 0. No checkpoint, transferred or not, may be
   // published until `on_durable` has run, as a task completion.
   virtual void discard(std::function<void()> on_durable) = 0;

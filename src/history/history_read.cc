@@ -25,7 +25,8 @@ Result<HistoryPage> read_history_from_replica(PeerRpcClient& client, ReplicaInde
       const Bytes response,
       client.call(replica, kHistoryReadMethod, encode_values(kHistoryReadVersion, request)));
   CIDREL_ASSIGN_OR_RETURN(HistoryPage page, decode_message<HistoryPage>(response));
-  if (page.entry_count > request.max_count || count_entries(page.entries) != page.entry_count) {
+  if (page.entry_count > request.max_count || count_entries(page.entries) != page.entry_count ||
+      (!page.request_hashes.empty() && page.request_hashes.size() - 1 != page.entry_count)) {
     return make_error("replica {} sent a malformed page for position {}", replica, request.from);
   }
   return page;

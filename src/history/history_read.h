@@ -14,7 +14,7 @@
 namespace cidrel {
 
 inline constexpr std::string_view kHistoryReadMethod = "history.read";
-inline constexpr uint8_t kHistoryReadVersion = 2;
+inline constexpr uint8_t kHistoryReadVersion = 3;
 inline constexpr uint32_t kMaxHistoryPageBytes = uint32_t{4} << 20;
 
 // The log that a history belongs to.
@@ -46,7 +46,8 @@ struct HistoryReadRequest {
   uint32_t max_bytes = uint32_t{1} << 20;
   bool is_archive_allowed = true;  // If false, entries that are only archived count as trimmed.
   bool can_wait = true;            // For the archive. If false, the page may have `is_loading`.
-  CIDREL_FIELDS(from, max_count, max_bytes, is_archive_allowed, can_wait)
+  bool needs_hashes = false;       // See HistoryPage::request_hashes.
+  CIDREL_FIELDS(from, max_count, max_bytes, is_archive_allowed, can_wait, needs_hashes)
 };
 
 // Consecutive entries from the requested position. With a `max_count` above 0, a page is empty only
@@ -61,8 +62,11 @@ struct HistoryPage {
   Bytes entries;              // Decode with ByteReader::read(HistoryEntry&), `entry_count` times.
   LogBranches branches;       // Of the entries.
   Position dropped_position;  // If trimmed: see HistoryBounds.
+  std::optional<HashPoint> hash_point;  // Before the block that holds the first entry.
+  // Empty, or the request hash before the first entry and after each one. See read_with_hashes().
+  std::vector<Hash128> request_hashes;
   CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries,
-                branches, dropped_position)
+                branches, dropped_position, hash_point, request_hashes)
 };
 
 // An Error means that this source is unreachable, lacks the range or has a damaged copy of it.

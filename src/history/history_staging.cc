@@ -15,18 +15,21 @@ constexpr std::string_view kEpochName = "epoch";
 }  // namespace
 
 HistoryStaging::HistoryStaging(SegmentCatalog& catalog, HistoryRepair& repair,
-                               std::string directory, const HistoryOptions& options)
+                               std::string directory, const HistoryOptions& options,
+                               LogIdentitySource get_log_identity)
     : catalog_(catalog),
       repair_(repair),
       options_(options),
-      staged_(catalog.get_file_system(), std::move(directory), catalog.get_cluster_id()) {}
+      get_log_identity_(std::move(get_log_identity)),
+      staged_(catalog.get_file_system(), std::move(directory), catalog.get_cluster_id(),
+              /*log=*/nullptr, /*untagged_segments=*/{}, catalog.get_hasher()) {}
 
 Status HistoryStaging::load() {
   const Result<Bytes> epoch = read_metadata_file(
       staged_.get_file_system(), join_path(staged_.get_directory(), kEpochName), kEpochFormat);
   // Without a readable epoch, the next transfer deletes the segments.
   if (!epoch) return {};
-  epoch_ = decode_value<uint64_t>(*epoch);
+  ByteReader(*epoch).read(epoch_.emplace(), log_id_);
   CIDREL_RETURN_IF_ERROR(
       remove_temporary_files(staged_.get_file_system(), staged_.get_directory()));
   return staged_.load(/*is_strict=*/false);
@@ -44,9 +47,10 @@ bool HistoryStaging::contains(Position position) const {
   return staged && staged->range.contains(position);
 }
 
-// After an accepted loss, the same positions hold other entries.
+// After an accepted loss, a format or a restore, the same positions hold other entries.
 Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position) {
-  if (epoch_ == epoch) return {};
+  const uint64_t log_id = get_log_identity_().value_or(LogIdentity()).id;
+  if (epoch_ == epoch && log_id_ == log_id) return {};
   CIDREL_RETURN_IF_ERROR(promote_segments(durable_position));
   const std::scoped_lock removal_lock(removal_mutex_);
   epoch_.reset();
@@ -61,8 +65,9 @@ Status HistoryStaging::select_epoch(uint64_t epoch, Position durable_position) {
       claim_history_directory(file_system, staged_.get_directory(), staged_.get_cluster_id()));
   CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system,
                                              join_path(staged_.get_directory(), kEpochName),
-                                             kEpochFormat, encode_values(epoch)));
+                                             kEpochFormat, encode_values(epoch, log_id)));
   epoch_ = epoch;
+  log_id_ = log_id;
   return {};
 }
 
@@ -133,6 +138,7 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
     const auto page = read_next_entries(
         [this](HistoryReadRequest request) {
           request.is_archive_allowed = false;
+          request.needs_hashes = true;
           auto reply = repair_.read_from_peers(request);
           if (reply && reply->is_trimmed) record_trimmed_page(*reply);
           return reply;
@@ -195,7 +201,7 @@ Status HistoryStaging::promote_segments(Position durable_position) {
           copy_to_segment([this](const auto& request) { return staged_.read(request); },
                           missing->range, catalog_.get_file_system(), catalog_.get_directory(),
                           {options_.block_bytes}));
-      CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment));
+      CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment, /*is_checked=*/false));
     }
   }
 }
@@ -206,7 +212,7 @@ Status HistoryStaging::promote_segment(const CatalogEntry& staged) {
       file_system.rename_file(staged_.get_path(staged.range), catalog_.get_path(staged.range));
   if (renamed) {
     CIDREL_RETURN_IF_ERROR(file_system.sync_directory(catalog_.get_directory()));
-    CIDREL_RETURN_IF_ERROR(catalog_.add_segment(staged, staged.is_checked));
+    CIDREL_RETURN_IF_ERROR(catalog_.add_segment(staged, /*is_checked=*/false));
   } else if (renamed.get_error().error_number != ENOENT) {
     return renamed;
   }

@@ -22,7 +22,7 @@ struct FetchedBlocks {
 class HistoryStaging {
  public:
   HistoryStaging(SegmentCatalog& catalog, HistoryRepair& repair, std::string directory,
-                 const HistoryOptions& options);
+                 const HistoryOptions& options, LogIdentitySource get_log_identity);
 
   Status load();
   Status clear();
@@ -53,8 +53,10 @@ class HistoryStaging {
   SegmentCatalog& catalog_;
   HistoryRepair& repair_;
   const HistoryOptions options_;
+  const LogIdentitySource get_log_identity_;
   SegmentCatalog staged_;
   std::optional<uint64_t> epoch_;
+  uint64_t log_id_ = 0;       // Of the staged entries. Release 0.2.0 did not record it.
   std::mutex removal_mutex_;  // Held while a staged segment is moved or deleted.
   mutable std::mutex position_mutex_;
   Position oldest_peer_position_{1};  // The peers have trimmed the earlier ones.

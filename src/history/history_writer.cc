@@ -132,12 +132,14 @@ Result<bool> HistoryWriter::write_chunks(const Chunks& chunks,
   }
   for (const auto& chunk : chunks) {
     recent_.get_pool().refill_buffers();
+    CIDREL_RETURN_IF_ERROR(writer_->record_request_hash(chunk->get_previous_hash()));
     const Bytes references = writer_->takes_references()
                                  ? encode_references(chunk->get_entries(), chunk->locations)
                                  : Bytes();
     CIDREL_RETURN_IF_ERROR(
         writer_->append_block(references.empty() ? chunk->get_entries() : references,
                               chunk->get_entry_count(), is_urgent));
+    CIDREL_RETURN_IF_ERROR(writer_->record_request_hash(chunk->last_hash));
   }
   if (chunks.back()->ends_segment) {
     writer_->append_branches(catalog_.get_branches(writer_->get_range()));

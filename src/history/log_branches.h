@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "base/result.h"
 
 namespace cidrel {
@@ -20,6 +21,13 @@ struct PositionRange {
   bool operator==(const PositionRange&) const = default;
 };
 
+// The request hash of the writes through `position`. See request_hashes.h.
+struct HashPoint {
+  Position position;
+  Hash128 hash;
+  CIDREL_FIELDS(position, hash)
+};
+
 // The writes that one view has ordered. The tags are log hashes, so each covers the whole prefix,
 // and depends on the log alone.
 struct LogBranch {
@@ -31,7 +39,7 @@ struct LogBranch {
 
 // Identifies the log of each position in a range. A checkpoint lists all branches of its log, and
 // every stored or transmitted copy of entries lists theirs (journal/log-identity.md). The positions
-// before the first branch are those that release 0.1.0 has written.
+// before the first branch are those that releases 0.1.0 and 0.2.0 have written.
 struct LogBranches {
   // Beyond this count, the oldest views of one log become one branch with `view_tag` 0.
   static constexpr size_t kMaxCount = 1024;
@@ -75,6 +83,7 @@ struct LogPrefix {
   LogBranches branches;
   Position last_position;
   InheritedRanges inherited_ranges;
+  std::vector<HashPoint> hash_points;  // From checkpoints. They anchor the segments' hashes.
 
   Status check_range(const LogBranches& other, PositionRange range, std::string_view name) const {
     return branches.check_range(other, {range.first, std::min(range.last, last_position)}, name);

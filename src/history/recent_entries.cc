@@ -39,9 +39,10 @@ void ChunkBufferPool::refill_buffers() {
 }
 
 EntryChunk::EntryChunk(std::shared_ptr<ChunkBufferPool> pool, Position first_position,
-                       size_t min_capacity)
+                       size_t min_capacity, std::optional<Hash128> previous_hash)
     : pool_(std::move(pool)),
       first_position_(first_position),
+      previous_hash_(previous_hash),
       buffer_(pool_->take_buffer(min_capacity)),
       data_(buffer_.data()) {}
 
@@ -72,6 +73,8 @@ std::optional<HistoryPage> RecentEntries::read(const HistoryReadRequest& request
     const std::shared_ptr<const EntryChunk> chunk = next[-1];
     lock.unlock();
     const uint32_t old_count = page.entry_count;
+    if (const auto& hash = chunk->get_previous_hash(); hash && old_count == 0)
+      page.hash_point = {chunk->get_first_position() - 1, *hash};
     if (!extend_page(request, chunk->get_first_position(), chunk->get_entries(), page) ||
         page.entry_count == old_count) {
       break;
@@ -85,12 +88,14 @@ void RecentEntries::append(const HistoryEntry& entry, const CommandLocation* loc
   const size_t max_size = entry.command.size() + entry.reply.size() + kMaxEntryOverhead;
   if (open_chunk_ == nullptr || !open_chunk_->has_capacity_for(max_size)) begin_chunk(max_size);
   open_chunk_->append(entry);
+  request_hash_.reset();
   if (location != nullptr) open_chunk_->locations.push_back(*location);
   last_position_.store(get_last_position() + 1, std::memory_order_release);
 }
 
 void RecentEntries::begin_chunk(size_t min_capacity) {
   if (open_chunk_ != nullptr) {
+    open_chunk_->last_hash = request_hash_;
     const size_t size = open_chunk_->get_entries().size();
     open_segment_bytes_ += size;
     if (open_segment_bytes_ >= segment_bytes_) {
@@ -99,7 +104,8 @@ void RecentEntries::begin_chunk(size_t min_capacity) {
       byte_count_ += size;
     }
   }
-  auto chunk = std::make_shared<EntryChunk>(pool_, get_last_position() + 1, min_capacity);
+  auto chunk =
+      std::make_shared<EntryChunk>(pool_, get_last_position() + 1, min_capacity, request_hash_);
   if (!chunks_.empty()) chunk->locations.reserve(chunks_.back()->locations.size() / 4 * 5);
   open_chunk_ = chunk.get();
   const std::scoped_lock lock(mutex_);
@@ -109,6 +115,7 @@ void RecentEntries::begin_chunk(size_t min_capacity) {
 void RecentEntries::end_segment() {
   if (open_chunk_ == nullptr) return;
   byte_count_ += open_chunk_->get_entries().size();
+  open_chunk_->last_hash = request_hash_;
   std::exchange(open_chunk_, nullptr)->ends_segment = true;
   ++finished_segment_count_;
   open_segment_bytes_ = 0;
@@ -116,6 +123,7 @@ void RecentEntries::end_segment() {
 
 void RecentEntries::set_last_position(Position position) {
   end_segment();
+  request_hash_.reset();
   last_position_.store(position, std::memory_order_release);
 }
 

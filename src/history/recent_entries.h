@@ -30,10 +30,12 @@ class ChunkBufferPool {
 // The entries of one future block of a segment. One thread appends while others read.
 class EntryChunk {
  public:
-  EntryChunk(std::shared_ptr<ChunkBufferPool> pool, Position first_position, size_t min_capacity);
+  EntryChunk(std::shared_ptr<ChunkBufferPool> pool, Position first_position, size_t min_capacity,
+             std::optional<Hash128> previous_hash);
   ~EntryChunk() { pool_->return_buffer(std::move(buffer_)); }
 
   Position get_first_position() const { return first_position_; }
+  const std::optional<Hash128>& get_previous_hash() const { return previous_hash_; }
   ByteView get_entries() const { return {data_, size_.load(std::memory_order_acquire)}; }
 
   // For the appending thread, and for others once it has closed the chunk.
@@ -43,11 +45,13 @@ class EntryChunk {
 
   std::vector<CommandLocation> locations;  // Of each entry, or of none.
   bool ends_segment = false;
+  std::optional<Hash128> last_hash;  // Set when it is closed.
 
  private:
   const std::shared_ptr<ChunkBufferPool> pool_;
   const Position first_position_;
-  Bytes buffer_;  // Never reallocated.
+  const std::optional<Hash128> previous_hash_;  // The request hash before `first_position_`.
+  Bytes buffer_;                                // Never reallocated.
   const char* const data_;
   std::atomic<size_t> size_ = 0;
   uint64_t entry_count_ = 0;
@@ -67,6 +71,8 @@ class RecentEntries {
 
   // Either all entries have a location, or none has.
   void append(const HistoryEntry& entry, const CommandLocation* location);
+  // Records the request hash through get_last_position(). It holds until that changes.
+  void set_request_hash(Hash128 hash) { request_hash_ = hash; }
   void end_segment();
   // Ends the segment, and continues after `position`.
   void set_last_position(Position position);
@@ -88,6 +94,7 @@ class RecentEntries {
   mutable std::mutex mutex_;  // Held to change `chunks_`, and by other threads to read it.
   Chunks chunks_;
   EntryChunk* open_chunk_ = nullptr;
+  std::optional<Hash128> request_hash_;
   uint64_t open_segment_bytes_ = 0;  // Without `open_chunk_`.
   uint64_t byte_count_ = 0;          // Of the closed chunks.
   uint64_t finished_segment_count_ = 0;

@@ -49,6 +49,12 @@ LogBranches SegmentCatalog::get_branches(PositionRange range) const {
   return log_prefix_.branches.select_range(range);
 }
 
+void SegmentCatalog::add_hash_point(const HashPoint& point) {
+  const std::scoped_lock lock(mutex_);
+  log_prefix_.hash_points.push_back(point);
+  recheck_previous_segment({.range = {point.position + 1}, .previous_hash = point.hash});
+}
+
 void SegmentCatalog::add_inherited_range(const InheritedRange& range) {
   const std::scoped_lock lock(mutex_);
   log_prefix_.branches.append_branches({.commit_epoch = range.commit_epoch});
@@ -155,30 +161,114 @@ std::optional<CatalogEntry> SegmentCatalog::find_last_unchecked() {
   return std::nullopt;
 }
 
-Status SegmentCatalog::check_segment(const SegmentInfo& segment) {
+Status SegmentCatalog::check_segment(CatalogEntry& segment) {
   CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader, open_segment(segment));
+  const Position last = segment.range.last;
+  const std::optional<Hash128> last_hash = reader.find_request_hash(last);
+  segment.is_unlinked =
+      last_hash && !select_inherited_ranges(get_inherited_ranges(), {last, last}).empty() &&
+      std::ranges::count(list_expected_hashes(segment), last, &HashPoint::position) == 0;
+  if (!segment.is_unlinked) {
+    segment.previous_hash = reader.find_request_hash(segment.range.first - 1);
+    segment.last_hash = last_hash;
+  }
   const std::optional<ReferencedLog>& referenced = segment.referenced_log;
   if (!referenced || log_->has_whole_files(referenced->first_index, referenced->last_index))
     return {};
   return reader.verify();
 }
 
+Result<bool> SegmentCatalog::check_next_trailer() {
+  std::optional<CatalogEntry> segment = find_last_unchecked();
+  if (!segment) return false;
+  if (const Status status = check_segment(*segment); !status) {
+    if (is_transient(status.get_error())) return status.get_error();
+    record_failure(*segment, status.get_error());
+  }
+  const std::scoped_lock lock(mutex_);
+  const auto entry = segments_.find(segment->range.last);
+  if (entry == segments_.end() || entry->second.is_checked) return true;
+  CatalogEntry checked = entry->second;
+  checked.is_checked = true;
+  checked.is_unlinked = segment->is_unlinked;
+  checked.previous_hash = segment->previous_hash;
+  checked.last_hash = segment->last_hash;
+  insert_entry(checked);
+  // The next segment may have arrived during the check.
+  if (const auto next = segments_.upper_bound(checked.range.last); next != segments_.end())
+    recheck_previous_segment(next->second);
+  recheck_previous_segment(checked);
+  return true;
+}
+
 Result<bool> SegmentCatalog::check_next_trailers() {
   for (size_t count = 0; count < kTrailersPerCheck; ++count) {
-    const std::optional<CatalogEntry> segment = find_last_unchecked();
-    if (!segment) return count > 0;
-    if (const Status status = check_segment(*segment); !status) {
-      if (is_transient(status.get_error())) return status.get_error();
-      record_failure(*segment, status.get_error());
-    }
-    const std::scoped_lock lock(mutex_);
-    if (const auto entry = segments_.find(segment->range.last); entry != segments_.end()) {
-      CatalogEntry checked = entry->second;
-      checked.is_checked = true;
-      insert_entry(checked);
-    }
+    CIDREL_ASSIGN_OR_RETURN(const bool has_checked, check_next_trailer());
+    if (!has_checked) return count > 0;
   }
   return true;
+}
+
+std::vector<HashPoint> SegmentCatalog::list_expected_hashes(const SegmentInfo& segment) const {
+  const auto [first, last] = segment.range;
+  const std::scoped_lock lock(mutex_);
+  std::vector<HashPoint> points;
+  for (const HashPoint& point : log_prefix_.hash_points) {
+    if (PositionRange{first - 1, last}.contains(point.position)) points.push_back(point);
+  }
+  if (segment.last_hash) points.push_back({last, *segment.last_hash});
+  if (const auto next = segments_.upper_bound(last); next != segments_.end() &&
+                                                     next->second.range.first == last + 1 &&
+                                                     next->second.previous_hash) {
+    points.push_back({last, *next->second.previous_hash});
+  }
+  return points;
+}
+
+Status SegmentCatalog::check_request_hashes(const SegmentInfo& segment,
+                                            const SegmentReader& reader) const {
+  for (const auto& [position, expected_hash] : list_expected_hashes(segment)) {
+    std::optional<Hash128> hash = reader.find_request_hash(position);
+    if (!hash && hasher_ && position >= segment.range.first && position < segment.range.last) {
+      CIDREL_ASSIGN_OR_RETURN(
+          hash,
+          read_request_hash(std::bind_front(&SegmentReader::read, &reader), position, hasher_));
+    }
+    if (!hash || *hash == expected_hash) continue;
+    return Error{fmt::format("{} belongs to another log: its writes through position {} have "
+                             "another request hash",
+                             get_path(segment), position),
+                 EBADMSG};
+  }
+  return {};
+}
+
+void SegmentCatalog::recheck_previous_segment(const SegmentInfo& next) {
+  const auto entry = segments_.find(next.range.first - 1);
+  if (!next.previous_hash || entry == segments_.end() || entry->second.is_damaged) return;
+  const CatalogEntry& previous = entry->second;
+  if (!previous.is_unlinked && (!previous.last_hash || previous.last_hash == next.previous_hash))
+    return;
+  last_unchecked_position_ = std::max(last_unchecked_position_, previous.range.last);
+  insert_entry({{previous.range, previous.file_bytes, previous.referenced_log},
+                /*is_damaged=*/false,
+                /*is_checked=*/false});
+}
+
+Result<CatalogEntry> SegmentCatalog::find_readable_segment(Position position) {
+  while (true) {
+    const auto entry = find_at_or_after(position);
+    if (!entry || !entry->range.contains(position))
+      return Error{fmt::format("position {} is missing from {}", position, directory_), ENOENT};
+    if (entry->is_unlinked) {
+      return Error{fmt::format("{} may belong to another log: only the missing position {} can tie "
+                               "it to this one",
+                               get_path(*entry), entry->range.last + 1),
+                   ENOENT};
+    }
+    if (entry->is_checked) return *entry;
+    CIDREL_RETURN_IF_ERROR(check_next_trailer());
+  }
 }
 
 Status SegmentCatalog::truncate(Position last_position, const std::string& archive_location,
@@ -207,7 +297,10 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   while (!segments_.empty() && segments_.rbegin()->first > last_position) {
     erase_entry(segments_.rbegin()->first);
   }
-  if (shortened) insert_entry({*shortened});
+  if (shortened) {
+    insert_entry({*shortened});
+    recheck_previous_segment(*shortened);
+  }
 
   // The entries may belong to a log that was given up, so they must never be read again. They are
   // kept for the operator until this replica has those positions again, in case the checkpoint was
@@ -357,11 +450,16 @@ Status SegmentCatalog::add_segment(const SegmentInfo& segment, bool is_checked) 
     const auto replaced = segments_.find(segment.range.last);
     if (replaced != segments_.end() && replaced->second.referenced_log != segment.referenced_log)
       obsolete = replaced->second;
-    insert_entry({segment, /*is_damaged=*/false, is_checked});
-    update_retained_index();
-    if (!is_checked) {
+    if (is_checked) {
+      insert_entry({segment});
+      recheck_previous_segment(segment);
+    } else {
+      insert_entry({{segment.range, segment.file_bytes, segment.referenced_log},
+                    /*is_damaged=*/false,
+                    /*is_checked=*/false});
       last_unchecked_position_ = std::max(last_unchecked_position_, segment.range.last);
     }
+    update_retained_index();
   }
   return obsolete ? file_system_.remove_file(get_path(*obsolete)) : Status();
 }
@@ -402,11 +500,11 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
                  EBADMSG};
   }
   CIDREL_RETURN_IF_ERROR(check_branches(reader.get_branches(), segment.range, path));
-  if (reader.get_version() == 1 && !segment.referenced_log && untagged_segments_ &&
+  if (reader.get_version() == 1 && untagged_segments_ &&
       !std::ranges::binary_search(*untagged_segments_, reader.get_checksum())) {
     return Error{path +
                      " may belong to another log: identity.segments does not list it among the "
-                     "files of release 0.1.0",
+                     "files of an earlier release",
                  EBADMSG};
   }
   for (const auto& [positions, commit_epoch] : get_inherited_ranges()) {
@@ -418,6 +516,7 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
                    EBADMSG};
     }
   }
+  CIDREL_RETURN_IF_ERROR(check_request_hashes(segment, reader));
   return reader;
 }
 
@@ -439,22 +538,21 @@ Status SegmentCatalog::retire_file(const SegmentInfo& segment) {
 
 Result<HistoryPage> SegmentCatalog::read(const HistoryReadRequest& request) {
   while (true) {
-    const auto entry = find_at_or_after(request.from);
-    if (!entry || !entry->range.contains(request.from)) {
-      return Error{fmt::format("position {} is missing from {}", request.from, directory_), ENOENT};
-    }
-    const Result<SegmentReader> reader = open_segment(*entry);
-    Result<HistoryPage> page = reader ? reader->read(request) : reader.get_error();
-    if (page || record_failure(*entry, page.get_error())) return page;
+    CIDREL_ASSIGN_OR_RETURN(const CatalogEntry entry, find_readable_segment(request.from));
+    const Result<SegmentReader> reader = open_segment(entry);
+    Result<HistoryPage> page =
+        reader ? read_with_hashes(std::bind_front(&SegmentReader::read, &*reader), request, hasher_)
+               : reader.get_error();
+    if (page || record_failure(entry, page.get_error())) return page;
   }
 }
 
 Result<std::vector<CopiedBlock>> SegmentCatalog::read_blocks(PositionRange range,
                                                              size_t max_bytes) {
-  const auto entry = find_at_or_after(range.first);
-  if (!entry || !entry->range.contains(range.first)) return std::vector<CopiedBlock>();
+  const Result<CatalogEntry> entry = find_readable_segment(range.first);
+  if (!entry) return std::vector<CopiedBlock>();
   const Result<SegmentReader> reader = open_segment(*entry);
-  auto blocks = reader ? reader->read_blocks(range, max_bytes) : reader.get_error();
+  auto blocks = reader ? reader->read_blocks(range, max_bytes, hasher_) : reader.get_error();
   if (!blocks) record_failure(*entry, blocks.get_error());
   return blocks;
 }

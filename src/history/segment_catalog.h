@@ -47,32 +47,41 @@ struct CatalogSummary {
 struct CatalogEntry : SegmentInfo {
   bool is_damaged = false;
   bool is_checked = true;  // False from load() until its trailer has been read.
+  // It ends in an InheritedRange, and no request hash ties it to this log yet. It is not served.
+  bool is_unlinked = false;
 
   uint64_t count_intact_entries() const {
     return is_checked && !is_damaged ? range.get_count() : 0;
   }
 };
 
-// The segments of one directory: 112 bytes of memory each. Thread-safe. A call that has a Status or
+// The segments of one directory: 160 bytes of memory each. Thread-safe. A call that has a Status or
 // a Result blocks on the disk; the others hold a mutex that is never held across I/O.
+//
+// A segment must end with the request hash that the next one starts with, and the chain must pass
+// through the checkpoint's hash. So the segments are checked from the newest one down. The branches
+// cover those before a gap, until that is filled.
 class SegmentCatalog {
  public:
   static constexpr size_t kTrailersPerCheck = 128;
 
   // The catalog makes `log`, unless it is null, retain what the reference segments need.
   SegmentCatalog(FileSystem& file_system, std::string directory, std::string cluster_id,
-                 StoredLog* log = nullptr, SegmentChecksums untagged_segments = {})
+                 StoredLog* log = nullptr, SegmentChecksums untagged_segments = {},
+                 EntryHasher hasher = {})
       : file_system_(file_system),
         log_(log),
         directory_(std::move(directory)),
         cluster_id_(std::move(cluster_id)),
         untagged_segments_(std::move(untagged_segments)),
+        hasher_(std::move(hasher)),
         spare_files_(file_system, directory_) {}
 
   // A segment or a bounds file that contradicts `prefix` counts as damaged.
   void set_log_prefix(LogPrefix prefix);
   void append_branches(const LogBranches& branches);
   LogBranches get_branches(PositionRange range) const;
+  void add_hash_point(const HashPoint& point);
   void add_inherited_range(const InheritedRange& range);
   InheritedRanges get_inherited_ranges() const;
   // See LogPrefix::check_range().
@@ -100,6 +109,7 @@ class SegmentCatalog {
 
   FileSystem& get_file_system() const { return file_system_; }
   const std::string& get_cluster_id() const { return cluster_id_; }
+  const EntryHasher& get_hasher() const { return hasher_; }
   const std::string& get_directory() const { return directory_; }
   std::string get_path(const SegmentInfo& segment) const;
   std::string get_path(PositionRange range) const { return get_path(SegmentInfo{range}); }
@@ -114,12 +124,13 @@ class SegmentCatalog {
   // Returns the first range in [`from`, `through`] that is a damaged segment or in no segment.
   std::optional<CatalogEntry> find_missing(Position from, Position through) const;
 
-  // Adds a published file, or replaces the one with the same range.
+  // Adds a published file, or replaces the one with the same range. With `is_checked`, the hashes
+  // of `segment` are known to be this log's.
   Status add_segment(const SegmentInfo& segment, bool is_checked = true);
   // Forgets a segment, and deletes its file if that still exists.
   Status remove_segment(PositionRange range);
   // Reads from one segment. An Error other than a shortage marks it as damaged. A position in no
-  // segment gives ENOENT.
+  // segment, or in an unlinked one, gives ENOENT.
   Result<HistoryPage> read(const HistoryReadRequest& request);
   // See SegmentReader::read_blocks(). Returns none for a position in no segment.
   Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes);
@@ -143,7 +154,19 @@ class SegmentCatalog {
   // Drops the foreign segments that overlap `segment`, and returns whether `segment` fits then.
   Result<bool> resolve_overlap(const SegmentInfo& segment, bool is_strict);
   std::optional<CatalogEntry> find_last_unchecked();
-  Status check_segment(const SegmentInfo& segment);
+  // Returns false if no segment is unchecked.
+  Result<bool> check_next_trailer();
+  // Sets the hashes of `segment` once they are verified, or else `is_unlinked`.
+  Status check_segment(CatalogEntry& segment);
+  // Returns the hashes that this log is known to have in and just before `segment`.
+  std::vector<HashPoint> list_expected_hashes(const SegmentInfo& segment) const;
+  Status check_request_hashes(const SegmentInfo& segment, const SegmentReader& reader) const;
+  // Requires `mutex_`. Schedules another check of the segment before `next`, if `next` links or
+  // contradicts it.
+  void recheck_previous_segment(const SegmentInfo& next);
+  // Returns the segment that contains `position`, after its check. Fails with ENOENT if there is
+  // none, or if it is unlinked.
+  Result<CatalogEntry> find_readable_segment(Position position);
   Result<SegmentReader> open_segment(const SegmentInfo& segment);
   Status retire_file(const SegmentInfo& segment);
   // Returns false if `segment` has been replaced or trimmed, which explains the failure.
@@ -163,6 +186,7 @@ class SegmentCatalog {
   const std::string directory_;
   const std::string cluster_id_;
   const SegmentChecksums untagged_segments_;
+  const EntryHasher hasher_;
   std::atomic<bool> is_discarding_ = false;
   std::mutex bounds_file_mutex_;
   mutable std::mutex mutex_;

@@ -10,7 +10,7 @@ namespace cidrel {
 namespace {
 
 constexpr BlockFormat kSegmentFormat{"history", 2, 1};
-constexpr BlockFormat kReferenceFormat{"logrefs", 1};
+constexpr BlockFormat kReferenceFormat{"logrefs", 2, 1};
 constexpr uint32_t kMaxRawBlockBytes = uint32_t{16} << 20;
 
 struct SegmentIndex {
@@ -28,15 +28,26 @@ bool is_valid_index(const SegmentIndex& index, PositionRange range) {
   return index.first_position == range.first && previous == range.last;
 }
 
+std::optional<Hash128> find_hash(const std::vector<HashPoint>& points, Position position) {
+  const auto point = std::ranges::lower_bound(points, position, {}, &HashPoint::position);
+  if (point == points.end() || point->position != position) return std::nullopt;
+  return point->hash;
+}
+
 }  // namespace
 
 std::vector<CopiedBlock> split_into_blocks(const HistoryPage& page, uint64_t block_bytes) {
   std::vector<CopiedBlock> blocks;
+  size_t entry_index = 0;
   for (ByteView entries = page.entries; !entries.empty();) {
     HistoryPage part;
     extend_page({.max_bytes = static_cast<uint32_t>(block_bytes)}, {}, entries, part);
     entries.remove_prefix(part.entries.size());
     blocks.push_back({part.entry_count, std::nullopt, std::move(part.entries), page.branches});
+    if (page.request_hashes.empty()) continue;
+    blocks.back().previous_hash = page.request_hashes[entry_index];
+    entry_index += part.entry_count;
+    blocks.back().last_hash = page.request_hashes[entry_index];
   }
   return blocks;
 }
@@ -87,8 +98,21 @@ Status SegmentWriter::append_block(ByteView entries, uint64_t entry_count, bool 
 
 Status SegmentWriter::append_copied_block(const CopiedBlock& block) {
   append_branches(block.branches);
-  if (!block.raw_bytes) return append_block(block.content, block.entry_count);
-  return append_frame(block.content, block.entry_count, *block.raw_bytes);
+  CIDREL_RETURN_IF_ERROR(record_request_hash(block.previous_hash));
+  CIDREL_RETURN_IF_ERROR(block.raw_bytes
+                             ? append_frame(block.content, block.entry_count, *block.raw_bytes)
+                             : append_block(block.content, block.entry_count));
+  return record_request_hash(block.last_hash);
+}
+
+Status SegmentWriter::record_request_hash(const std::optional<Hash128>& hash) {
+  if (!hash) return {};
+  const std::optional<Hash128> recorded = find_hash(hash_points_, range_.last);
+  if (!recorded) hash_points_.push_back({range_.last, *hash});
+  if (!recorded || recorded == hash) return {};
+  return Error{fmt::format("the entry at position {} belongs to another log than the one before it",
+                           range_.last + 1),
+               EBADMSG};
 }
 
 Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_t raw_bytes) {
@@ -100,12 +124,14 @@ Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_
 }
 
 Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix) {
-  SegmentInfo segment{range_, 0, referenced_log_};
+  SegmentInfo segment{range_, 0, referenced_log_, find_hash(hash_points_, range_.first - 1),
+                      find_hash(hash_points_, range_.last)};
   const std::string path = join_path(directory_, segment.format_name().append(suffix));
-  CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
-                          output_.finish(encode_values(SegmentIndex{range_.first, blocks_}, owner_,
-                                                       branches_.select_range(range_)),
-                                         path));
+  CIDREL_ASSIGN_OR_RETURN(
+      const BlockFileDigest digest,
+      output_.finish(encode_values(SegmentIndex{range_.first, blocks_}, owner_,
+                                   branches_.select_range(range_), hash_points_),
+                     path));
   segment.file_bytes = digest.size;
   return segment;
 }
@@ -133,9 +159,22 @@ Result<SegmentReader> SegmentReader::open(std::shared_ptr<const File> file, cons
   SegmentReader reader(std::move(input), name, range, std::move(index.blocks));
   reader.referenced_log_ = segment.referenced_log;
   reader.log_ = log;
-  if (!fields.get_remainder().empty() && !fields.read(reader.owner_, reader.branches_))
+  if (reader.get_version() == 1) {
+    reader.owner_ = fields.get_remainder();
+  } else if (!fields.read(reader.owner_, reader.branches_, reader.hash_points_)) {
     return Error{name + " has malformed metadata", EBADMSG};
+  }
   return reader;
+}
+
+std::optional<Hash128> SegmentReader::find_request_hash(Position position) const {
+  return find_hash(hash_points_, position);
+}
+
+Result<HistoryPage> SegmentReader::read_hashed_page(HistoryReadRequest request,
+                                                    const EntryHasher& hasher) const {
+  request.needs_hashes = true;
+  return read_with_hashes(std::bind_front(&SegmentReader::read, this), request, hasher);
 }
 
 std::optional<ReferenceResolver> SegmentReader::create_resolver(uint64_t entry_count,
@@ -167,6 +206,8 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
   auto block = std::ranges::lower_bound(blocks_, request.from, {}, &SegmentBlock::last_position);
   for (; block != blocks_.end(); ++block) {
     const Position first = block == blocks_.begin() ? range_.first : block[-1].last_position + 1;
+    if (const auto hash = page.entry_count == 0 ? find_request_hash(first - 1) : std::nullopt)
+      page.hash_point = {first - 1, *hash};
     const Result<Bytes> entries = read_entries(*block, first, resolver);
     if (!entries && page.entry_count == 0) return entries.get_error();
     if (!entries || !extend_page(request, first, *entries, page)) break;
@@ -175,14 +216,16 @@ Result<HistoryPage> SegmentReader::read(const HistoryReadRequest& request) const
   return page;
 }
 
-Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
-                                                            size_t max_bytes) const {
+Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range, size_t max_bytes,
+                                                            const EntryHasher& hasher) const {
   if (referenced_log_) {
     CIDREL_ASSIGN_OR_RETURN(
         const HistoryPage page,
-        read({range.first,
-              static_cast<uint32_t>(std::min(range.last, range_.last) - range.first + 1),
-              static_cast<uint32_t>(max_bytes)}));
+        read_hashed_page(
+            {range.first,
+             static_cast<uint32_t>(std::min(range.last, range_.last) - range.first + 1),
+             static_cast<uint32_t>(max_bytes)},
+            hasher));
     return split_into_blocks(page, referenced_log_->entry_bytes / blocks_.size());
   }
   // Each read queues behind the flushes of a busy disk, so one for each block would be too slow.
@@ -203,10 +246,12 @@ Result<std::vector<CopiedBlock>> SegmentReader::read_blocks(PositionRange range,
       if (!frame)
         return Error{fmt::format("{} has no block at offset {}", name_, block->location.offset),
                      EBADMSG};
-      copies.push_back({count, block->raw_bytes, Bytes(*frame), branches_});
+      copies.push_back({count, block->raw_bytes, Bytes(*frame), branches_,
+                        find_request_hash(first - 1), find_request_hash(block->last_position)});
     } else {
-      CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read({range.first, count}));
-      copies.push_back({page.entry_count, std::nullopt, std::move(page.entries), branches_});
+      CIDREL_ASSIGN_OR_RETURN(const HistoryPage page,
+                              read_hashed_page({range.first, count}, hasher));
+      copies.push_back(std::move(split_into_blocks(page, kMaxHistoryPageBytes).front()));
       if (page.entry_count < count) break;
     }
     range.first = range.first + count;
@@ -237,12 +282,16 @@ Result<Bytes> SegmentReader::read_entries(const SegmentBlock& block, Position fi
 Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange range,
                                     FileSystem& file_system, const std::string& directory,
                                     const SegmentCopyOptions& options) {
+  const HistorySource hashed_source = [&source](HistoryReadRequest request) {
+    request.needs_hashes = true;
+    return source(request);
+  };
   // The first read precedes the creation of the file, because a failed one is often repeated.
-  Result<HistoryPage> page = read_next_entries(source, range);
+  Result<HistoryPage> page = read_next_entries(hashed_source, range);
   CIDREL_RETURN_IF_ERROR(page);
   CIDREL_ASSIGN_OR_RETURN(auto writer, SegmentWriter::create(file_system, directory, range.first,
                                                              {}, options.name_suffix));
-  for (; page; page = read_next_entries(source, range)) {
+  for (; page; page = read_next_entries(hashed_source, range)) {
     for (const CopiedBlock& block : split_into_blocks(*page, options.block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
       range.first = range.first + block.entry_count;

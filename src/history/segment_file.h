@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "disk/block_file.h"
+#include "history/request_hashes.h"
 #include "history/segment_name.h"
 
 // A segment is a block file with a range of entries. Each block is a zstd frame of encoded entries,
@@ -31,7 +32,10 @@ struct CopiedBlock {
   std::optional<uint32_t> raw_bytes;  // Set if `content` is compressed.
   Bytes content;
   LogBranches branches;  // They cover the block.
-  CIDREL_FIELDS(entry_count, raw_bytes, content, branches)
+  // The request hashes before and after the block, where they are known.
+  std::optional<Hash128> previous_hash;
+  std::optional<Hash128> last_hash;
+  CIDREL_FIELDS(entry_count, raw_bytes, content, branches, previous_hash, last_hash)
 };
 
 // Returns uncompressed blocks of at most `block_bytes`, or of one entry.
@@ -59,6 +63,8 @@ class SegmentWriter {
   Status append_copied_block(const CopiedBlock& block);
   // For the entries of append_block().
   void append_branches(const LogBranches& branches) { branches_.append_branches(branches); }
+  // Records the hash through the last appended entry. Fails if another one is recorded there.
+  Status record_request_hash(const std::optional<Hash128>& hash);
   // Durably publishes the segment, which has at least one block, under its name plus `suffix`.
   Result<SegmentInfo> finish(std::string_view suffix = {});
 
@@ -71,6 +77,7 @@ class SegmentWriter {
   std::string directory_;
   std::string owner_;
   LogBranches branches_;
+  std::vector<HashPoint> hash_points_;
   PositionRange range_;
   std::optional<ReferencedLog> referenced_log_;
   uint64_t raw_bytes_ = 0;
@@ -92,24 +99,29 @@ class SegmentReader {
                                     const SegmentInfo& segment, const StoredLog* log);
 
   PositionRange get_range() const { return range_; }
-  // The cluster ID (see history_owner.h) or an archived object's directory. Empty in version 1.
+  // The cluster ID (see history_owner.h) or an archived object's directory. Empty in the files
+  // of release 0.1.0, and in the archived objects of 0.2.0.
   const std::string& get_owner() const { return owner_; }
   uint32_t get_version() const { return input_.get_version(); }
   uint64_t get_checksum() const { return input_.get_digest().checksum; }
   const LogBranches& get_branches() const { return branches_; }
+  // Returns the request hash through `position`, if that is a block boundary and has one.
+  std::optional<Hash128> find_request_hash(Position position) const;
   const std::vector<SegmentBlock>& get_blocks() const { return blocks_; }
   // Returns entries from `request.from`, which is in the range, up to the end of the segment. A
   // damaged block ends the page; it is an Error if it holds the first entry.
   Result<HistoryPage> read(const HistoryReadRequest& request) const;
   // Returns about `max_bytes` of blocks from the start of `range`, which is in the segment. Whole
   // blocks of a full segment stay compressed.
-  Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes) const;
+  Result<std::vector<CopiedBlock>> read_blocks(PositionRange range, size_t max_bytes,
+                                               const EntryHasher& hasher) const;
   // Includes the referenced commands.
   Status verify() const;
 
  private:
   SegmentReader(BlockFileReader input, std::string name, PositionRange range,
                 std::vector<SegmentBlock> blocks);
+  Result<HistoryPage> read_hashed_page(HistoryReadRequest request, const EntryHasher& hasher) const;
   // Returns nothing for a full segment.
   std::optional<ReferenceResolver> create_resolver(uint64_t entry_count, uint64_t max_bytes) const;
   Result<Bytes> read_entries(const SegmentBlock& block, Position first_position,
@@ -119,6 +131,7 @@ class SegmentReader {
   std::string name_;
   std::string owner_;
   LogBranches branches_;
+  std::vector<HashPoint> hash_points_;  // By position.
   PositionRange range_;
   std::vector<SegmentBlock> blocks_;
   std::optional<ReferencedLog> referenced_log_;

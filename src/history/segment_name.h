@@ -19,8 +19,11 @@ struct SegmentInfo {
   PositionRange range;
   uint64_t file_bytes = 0;
   std::optional<ReferencedLog> referenced_log;  // Nothing for a full segment.
+  // The request hashes before and after `range`, where they are known.
+  std::optional<Hash128> previous_hash;
+  std::optional<Hash128> last_hash;
 
-  // The name has every field but `file_bytes`, so a start need not read the file.
+  // The name has `range` and `referenced_log`, so a start need not read the file.
   std::string format_name() const;
   static std::optional<SegmentInfo> parse_name(std::string_view name);
 };

@@ -28,9 +28,11 @@ Result<Bytes> read_origin(FileSystem& file_system, const std::string& directory)
   return read_metadata_file(file_system, get_origin_path(directory), kOriginFormat);
 }
 
-bool is_origin_recorded(FileSystem& file_system, const std::string& directory,
-                        const Manifest& manifest) {
+// A read that shutdown has cancelled says nothing about the file, so it is an Error.
+Result<bool> is_origin_recorded(FileSystem& file_system, const std::string& directory,
+                                const Manifest& manifest) {
   const Result<Bytes> origin = read_origin(file_system, directory);
+  if (!origin && !indicates_damage(origin.get_error())) return origin.get_error();
   return origin && *origin == format_origin(manifest);
 }
 
@@ -54,14 +56,18 @@ Status verify_history_origin_file(FileSystem& file_system, const std::string& di
 
 Status remove_outdated_history_origin(FileSystem& file_system, const std::string& directory,
                                       const Manifest& manifest) {
-  if (is_origin_recorded(file_system, directory, manifest)) return {};
+  CIDREL_ASSIGN_OR_RETURN(const bool is_recorded,
+                          is_origin_recorded(file_system, directory, manifest));
+  if (is_recorded) return {};
   CIDREL_RETURN_IF_ERROR(file_system.remove_file(get_origin_path(directory)));
   return file_system.sync_directory(join_path(directory, kHistoryDirectoryName));
 }
 
 Status record_history_origin(FileSystem& file_system, const std::string& directory,
                              const Manifest& manifest) {
-  if (is_origin_recorded(file_system, directory, manifest)) return {};
+  if (const auto is_recorded = is_origin_recorded(file_system, directory, manifest);
+      is_recorded && *is_recorded)
+    return {};
   const Status written = write_metadata_file(file_system, get_origin_path(directory), kOriginFormat,
                                              format_origin(manifest));
   return !written && is_resource_exhaustion(written.get_error()) ? Status() : written;
@@ -88,7 +94,7 @@ Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(history_directory));
   checksums.emplace();
   for (const std::string& name : names) {
-    if (!parse_segment_name(name)) continue;
+    if (!SegmentInfo::parse_name(name)) continue;
     const auto reader = BlockFileReader::open(file_system, join_path(history_directory, name), {});
     if (!reader && !indicates_damage(reader.get_error())) return reader.get_error();
     if (reader && reader->get_version() == 1) checksums->push_back(reader->get_digest().checksum);

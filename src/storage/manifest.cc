@@ -26,15 +26,15 @@ Bytes encode_manifest(const Manifest& manifest) {
 Result<Manifest> decode_manifest(ByteView encoded) {
   ByteReader reader(encoded);
   uint32_t version = 0;
-  if (reader.read(version) && version != 1 && version != kManifestVersion) {
+  if (reader.read(version) && (version == 0 || version > kManifestVersion)) {
     return make_system_error(EPROTO, "manifest has format version {}, expected {}", version,
                              kManifestVersion);
   }
   Bytes fields(reader.get_remainder());
-  if (const Manifest empty; version == 1) {
-    fields += encode_values(empty.dedup_window, empty.streams, empty.log_id, empty.branches,
-                            empty.branch_view, empty.inherited_ranges);
-  }
+  const Manifest empty;
+  if (version < 2) fields += encode_values(empty.dedup_window, empty.streams, empty.log_id);
+  if (version < 3)
+    fields += encode_values(empty.branches, empty.branch_view, empty.inherited_ranges);
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

@@ -29,20 +29,23 @@ struct Manifest {
   Bytes dedup_window;  // The value of kDedupWindowKey, or empty.
   std::vector<StreamRecord> streams;
   uint64_t log_id = 0;   // Of the log in which it was taken, if that was known. Not in version 1.
-  LogBranches branches;  // Through `summary.position`. Not in version 1.
+  LogBranches branches;  // Through `summary.position`. The rest is not in version 2.
   std::optional<View> branch_view;   // Of the last branch, unless a restore has ended that.
-  InheritedRanges inherited_ranges;  // They differ between replicas. Not in version 1.
+  InheritedRanges inherited_ranges;  // They differ between replicas.
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
                 dedup_window, streams, log_id, branches, branch_view, inherited_ranges)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
-  LogPrefix get_log_prefix() const { return {branches, summary.position, inherited_ranges}; }
+  LogPrefix get_log_prefix() const {
+    return {
+        branches, summary.position, inherited_ranges, {{summary.position, summary.request_hash}}};
+  }
   std::vector<CheckpointFile> list_files() const;
 };
 
 inline constexpr BlockFormat kManifestFormat{"manifest", 1};
-inline constexpr uint32_t kManifestVersion = 2;  // Of the encoding in the file.
+inline constexpr uint32_t kManifestVersion = 3;  // Of the encoding in the file.
 inline constexpr std::string_view kManifestFileName = "manifest";
 // In the data directory. No peer has the manifest, and without it no file can be repaired.
 inline constexpr std::string_view kManifestCopyName = "manifest-copy";

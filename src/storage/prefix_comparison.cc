@@ -22,7 +22,7 @@ Status compare_history_prefix(History& history, Position last_position, const Lo
   if (const auto conflict = history.get_branches(range).find_conflict(branches, range))
     return make_foreign_prefix_error(sources.front(), *conflict);
   const HistoryReadRequest request{
-      .from = last_position, .max_count = 1, .is_archive_allowed = false};
+      .from = last_position, .max_count = 1, .is_archive_allowed = false, .needs_hashes = true};
   const Result<HistoryPage> local = history.read(request);
   if (!local || local->entry_count == 0) return {};
   for (const ReplicaIndex source : sources) {
@@ -32,7 +32,10 @@ Status compare_history_prefix(History& history, Position last_position, const Lo
     }
     if (!remote || remote->entry_count == 0) continue;
     CIDREL_PROBE("transfer.prefix_compared");
-    if (local->entries == remote->entries) return {};
+    const bool has_hashes = !local->request_hashes.empty() && !remote->request_hashes.empty();
+    if (local->entries == remote->entries &&
+        (!has_hashes || local->request_hashes == remote->request_hashes))
+      return {};
     return make_foreign_prefix_error(source, last_position);
   }
   return {};

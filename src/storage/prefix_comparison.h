@@ -12,8 +12,8 @@ inline constexpr int kForeignPrefixError = ENOTRECOVERABLE;
 
 // A transferred checkpoint continues the local history, although the log entries that would connect
 // the two have been trimmed. So this compares the local branches through `last_position` with the
-// checkpoint's `branches`, and the local entry there with that of the first of `sources` that has
-// it. Blocks.
+// checkpoint's `branches`, and the local entry and request hash there with those of the first of
+// `sources` that has the entry. Blocks.
 Status compare_history_prefix(History& history, Position last_position, const LogBranches& branches,
                               PeerRpcClient& peers, std::span<const ReplicaIndex> sources);
 
