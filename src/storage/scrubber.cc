@@ -148,7 +148,7 @@ void Scrubber::start_manifest_verification() {
         if (!published) return;
         const Result<Manifest> manifest =
             read_manifest(store.get_file_system(), store.get_directory());
-        if (manifest) return;
+        if (manifest || !indicates_damage(manifest.get_error())) return;
         CIDREL_PROBE("scrubber.manifest_rewritten");
         const Status status = store.publish(published, generation);
         log_event(LogLevel::kError, "manifest_damaged", "{}; {}", manifest.get_error().message,
