@@ -4,6 +4,7 @@ package main
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"strings"
@@ -15,9 +16,22 @@ var fieldCounts = map[string]int{
 	"authorize": 4, "increment": 4, "capture": 6, "refund": 6, "void": 3, "expire": 3,
 }
 
+// strings.Fields would also split at the UTF-8 forms of other spaces, within a binary ID.
+func isASCIISpace(character rune) bool {
+	return strings.ContainsRune(" \t\n\v\f\r", character)
+}
+
+// An amount is at least 1, so a fee of 0 has no operation.
+func appendFeeTransfer(words []string, payer, payee, fee string) []string {
+	if strings.Trim(fee, "0") == "" {
+		return words
+	}
+	return append(words, "TRANSFER", payer, payee, fee)
+}
+
 // The event's ID is the request ID, so an event that is delivered twice takes effect once.
 func buildCommand(event string) ([]string, error) {
-	fields := strings.Fields(event)
+	fields := strings.FieldsFunc(event, isASCIISpace)
 	if len(fields) == 0 || len(fields) != fieldCounts[fields[0]] {
 		return nil, fmt.Errorf("unknown event type or wrong field count: %s", event)
 	}
@@ -28,12 +42,12 @@ func buildCommand(event string) ([]string, error) {
 		return []string{"LEDGER.ADJUSTHOLD", id, fields[2], fields[3]}, nil
 	case "capture":
 		holdID, merchant, amount, fee := fields[2], fields[3], fields[4], fields[5]
-		return []string{"LEDGER.TRANSACTION", id, "CAPTURE", holdID, amount, "TO", merchant, "KEEP",
-			"TRANSFER", merchant, "fees", fee}, nil
+		words := []string{"LEDGER.TRANSACTION", id, "CAPTURE", holdID, amount, "TO", merchant, "KEEP"}
+		return appendFeeTransfer(words, merchant, "fees", fee), nil
 	case "refund":
 		customer, merchant, amount, fee := fields[2], fields[3], fields[4], fields[5]
-		return []string{"LEDGER.TRANSACTION", id, "TRANSFER", "fees", merchant, fee,
-			"TRANSFER", merchant, customer, amount}, nil
+		words := appendFeeTransfer([]string{"LEDGER.TRANSACTION", id}, "fees", merchant, fee)
+		return append(words, "TRANSFER", merchant, customer, amount), nil
 	default: // void or expire
 		return []string{"LEDGER.RELEASE", id, fields[2], "MEMO", eventType}, nil
 	}
@@ -41,9 +55,18 @@ func buildCommand(event string) ([]string, error) {
 
 func main() {
 	client := NewClient()
-	scanner := bufio.NewScanner(os.Stdin)
-	for scanner.Scan() {
-		words, err := buildCommand(scanner.Text())
+	reader := bufio.NewReader(os.Stdin)
+	for {
+		event, err := reader.ReadString('\n')
+		switch {
+		case err == io.EOF && event == "":
+			return
+		case err == io.EOF: // The last field may be truncated.
+			log.Fatalf("the input ends within an event: %s", event)
+		case err != nil:
+			log.Fatal(err)
+		}
+		words, err := buildCommand(event)
 		if err != nil {
 			log.Fatal(err)
 		}
@@ -53,8 +76,5 @@ func main() {
 		}
 		reply[1] = string(reply[1].([]byte))
 		fmt.Println(reply...)
-	}
-	if err := scanner.Err(); err != nil {
-		log.Fatal(err)
 	}
 }

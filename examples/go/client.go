@@ -15,6 +15,7 @@ import (
 const (
 	// Longer than proxy.request_timeout_ms, so that it fires only for a dead proxy.
 	attemptTimeout = 10 * time.Second
+	connectTimeout = time.Second
 	retryTimeout   = time.Minute
 	firstBackoff   = 10 * time.Millisecond
 	maxBackoff     = time.Second
@@ -72,12 +73,14 @@ func (client *Client) RunCommand(words []string) (any, error) {
 
 func (client *Client) runAttempt(words []string) (any, error) {
 	if client.connection == nil {
-		connection, err := redis.DialURL(client.urls[client.proxyIndex])
+		connection, err := redis.DialURL(client.urls[client.proxyIndex],
+			redis.DialConnectTimeout(connectTimeout), redis.DialReadTimeout(attemptTimeout),
+			redis.DialWriteTimeout(attemptTimeout))
 		if err != nil {
 			return nil, err
 		}
 		client.connection = connection
 	}
 	arguments := redis.Args{}.AddFlat(words[1:])
-	return redis.DoWithTimeout(client.connection, attemptTimeout, words[0], arguments...)
+	return client.connection.Do(words[0], arguments...)
 }

@@ -1,13 +1,19 @@
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Scanner;
 import java.util.stream.Collectors;
 
 /** Turns card events on standard input into ledger writes. See ../README.md. */
 final class CardService {
+  // Maps each byte to one character and back, so that IDs and accounts stay binary strings.
+  private static final Charset EVENT_CHARSET = StandardCharsets.ISO_8859_1;
+
   /** The event's ID is the request ID, so an event that is delivered twice takes effect once. */
   private static List<String> buildCommand(String event) {
-    String[] fields = event.trim().split("\\s+");
+    String[] fields = event.replaceFirst("^\\s+", "").split("\\s+");
     switch (fields[0] + "/" + fields.length) {
       case "authorize/4":
         return List.of("LEDGER.HOLD", fields[1], fields[2], fields[3]);
@@ -27,14 +33,37 @@ final class CardService {
 
   private static List<String> buildCapture(
       String id, String holdId, String merchant, String amount, String fee) {
-    return List.of("LEDGER.TRANSACTION", id, "CAPTURE", holdId, amount, "TO", merchant, "KEEP",
-        "TRANSFER", merchant, "fees", fee);
+    List<String> words = new ArrayList<>(
+        List.of("LEDGER.TRANSACTION", id, "CAPTURE", holdId, amount, "TO", merchant, "KEEP"));
+    words.addAll(buildFeeTransfer(merchant, "fees", fee));
+    return words;
   }
 
   private static List<String> buildRefund(
       String id, String customer, String merchant, String amount, String fee) {
-    return List.of("LEDGER.TRANSACTION", id, "TRANSFER", "fees", merchant, fee,
-        "TRANSFER", merchant, customer, amount);
+    List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id));
+    words.addAll(buildFeeTransfer("fees", merchant, fee));
+    words.addAll(List.of("TRANSFER", merchant, customer, amount));
+    return words;
+  }
+
+  /** An amount is at least 1, so a fee of 0 has no operation. */
+  private static List<String> buildFeeTransfer(String payer, String payee, String fee) {
+    return fee.matches("0+") ? List.of() : List.of("TRANSFER", payer, payee, fee);
+  }
+
+  /** Returns null at the end. The last field of an unterminated line may be truncated. */
+  private static String readEvent(InputStream input) throws IOException {
+    StringBuilder event = new StringBuilder();
+    for (int value = input.read(); value != '\n'; value = input.read()) {
+      if (value < 0 && event.length() == 0) {
+        return null;
+      } else if (value < 0) {
+        throw new IOException("the input ends within an event: " + event);
+      }
+      event.append((char) value);
+    }
+    return event.toString();
   }
 
   private static String formatValue(Object value) {
@@ -42,11 +71,11 @@ final class CardService {
         ? new String((byte[]) value, StandardCharsets.UTF_8) : value.toString();
   }
 
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) throws InterruptedException, IOException {
     CidrelClient client = new CidrelClient();
-    Scanner input = new Scanner(System.in, StandardCharsets.UTF_8);
-    while (input.hasNextLine()) {
-      List<?> reply = (List<?>) client.runCommand(buildCommand(input.nextLine()));
+    for (String event = readEvent(System.in); event != null; event = readEvent(System.in)) {
+      List<?> reply = (List<?>) client.runCommand(buildCommand(event).stream()
+          .map(word -> word.getBytes(EVENT_CHARSET)).collect(Collectors.toList()));
       System.out.println(
           reply.stream().map(CardService::formatValue).collect(Collectors.joining(" ")));
     }

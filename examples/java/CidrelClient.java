@@ -1,5 +1,4 @@
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +26,7 @@ final class CidrelClient {
    * Sends the same words, and so the same request ID, until a reply is not an error. After an
    * exception the outcome is unknown: retry later with the same ID, or send REQUEST.CANCEL.
    */
-  Object runCommand(List<String> words) throws InterruptedException {
+  Object runCommand(List<byte[]> words) throws InterruptedException {
     long startNs = System.nanoTime();
     for (int backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       try {
@@ -46,12 +45,12 @@ final class CidrelClient {
     }
   }
 
-  private Object runAttempt(List<String> words) {
+  private Object runAttempt(List<byte[]> words) {
     if (connection == null) {
       connection = new Jedis(URI.create(urls[proxyIndex]));
     }
-    return connection.sendCommand(() -> words.get(0).getBytes(StandardCharsets.UTF_8),
-        words.subList(1, words.size()).toArray(String[]::new));
+    return connection.sendCommand(
+        () -> words.get(0), words.subList(1, words.size()).toArray(byte[][]::new));
   }
 
   private void closeConnection() {

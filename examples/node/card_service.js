@@ -2,34 +2,53 @@
 
 'use strict';
 
-const { createInterface } = require('node:readline');
 const { CidrelClient } = require('./cidrel_client');
+
+// Maps each byte to one character and back, so that IDs and accounts stay binary strings.
+const EVENT_ENCODING = 'latin1';
+
+// An amount is at least 1, so a fee of 0 has no operation.
+function buildFeeTransfer(payer, payee, fee) {
+  return /^0+$/.test(fee) ? [] : ['TRANSFER', payer, payee, fee];
+}
 
 // The event's ID is the request ID, so an event that is delivered twice takes effect once.
 const COMMAND_BUILDERS = new Map(Object.entries({
   authorize: (id, customer, amount) => ['LEDGER.HOLD', id, customer, amount],
   increment: (id, holdId, newAmount) => ['LEDGER.ADJUSTHOLD', id, holdId, newAmount],
   capture: (id, holdId, merchant, amount, fee) => ['LEDGER.TRANSACTION', id,
-    'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP', 'TRANSFER', merchant, 'fees', fee],
+    'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP', ...buildFeeTransfer(merchant, 'fees', fee)],
   refund: (id, customer, merchant, amount, fee) => ['LEDGER.TRANSACTION', id,
-    'TRANSFER', 'fees', merchant, fee, 'TRANSFER', merchant, customer, amount],
+    ...buildFeeTransfer('fees', merchant, fee), 'TRANSFER', merchant, customer, amount],
   void: (id, holdId) => ['LEDGER.RELEASE', id, holdId, 'MEMO', 'void'],
   expire: (id, holdId) => ['LEDGER.RELEASE', id, holdId, 'MEMO', 'expire'],
 }));
 
 function buildCommand(event) {
-  const [type, ...fields] = event.trim().split(/\s+/);
+  // \s would also match the byte 0xA0.
+  const [type, ...fields] = event.match(/[^ \t\v\f\r]+/g) ?? [];
   const builder = COMMAND_BUILDERS.get(type);
   if (!builder || builder.length !== fields.length) {
     throw new Error(`unknown event type or wrong field count: ${event}`);
   }
-  return builder(...fields);
+  return builder(...fields).map((word) => Buffer.from(word, EVENT_ENCODING));
+}
+
+// Yields the complete lines. The last field of an unterminated one may be truncated.
+async function* readEvents(input) {
+  let remainder = '';
+  for await (const chunk of input.setEncoding(EVENT_ENCODING)) {
+    const lines = (remainder + chunk).split('\n');
+    remainder = lines.pop();
+    yield* lines;
+  }
+  if (remainder) throw new Error(`the input ends within an event: ${remainder}`);
 }
 
 async function main() {
   const client = new CidrelClient();
-  for await (const line of createInterface({ input: process.stdin })) {
-    console.log((await client.runCommand(...buildCommand(line))).join(' '));
+  for await (const event of readEvents(process.stdin)) {
+    console.log((await client.runCommand(...buildCommand(event))).join(' '));
   }
   await client.closeConnection();
 }

@@ -5,6 +5,9 @@
 //
 // A Number is exact only up to 2^53, so balances and amounts arrive as decimal strings. Convert them
 // with BigInt(). Positions are Numbers.
+//
+// IDs, accounts, payloads and memos are binary strings. Pass a Buffer for one that is not UTF-8, and
+// set returnBuffers to read one.
 
 'use strict';
 
@@ -24,11 +27,13 @@ class UnknownOutcomeError extends Error {}
 
 // One instance runs one command at a time.
 class CidrelClient {
-  constructor(retryTimeoutMs = 60000) {
+  constructor(retryTimeoutMs = 60000, { returnBuffers = false } = {}) {
     this.urls = (process.env.CIDREL_PROXIES ?? 'redis://127.0.0.1:7400').split(',');
     this.proxyIndex = Math.floor(Math.random() * this.urls.length);
     this.retryTimeoutMs = retryTimeoutMs;
+    this.commandOptions = { returnBuffers };
     this.connection = null;
+    this.socketController = null;
   }
 
   // Sends the same words, and so the same request ID, until a reply is not an error.
@@ -61,8 +66,9 @@ class CidrelClient {
       timer = setTimeout(reject, ATTEMPT_TIMEOUT_MS, new Error('the proxy did not reply'));
     });
     try {
-      if (!this.connection) await Promise.race([this.openConnection(), timeout]);
-      const replies = commands.map((words) => this.connection.sendCommand(words.map(String)));
+      const connection = this.connection ?? await Promise.race([this.openConnection(), timeout]);
+      const replies = commands.map((words) => connection.sendCommand(
+        words.map((word) => (Buffer.isBuffer(word) ? word : String(word))), this.commandOptions));
       return await Promise.race([Promise.all(replies), timeout]);
     } finally {
       clearTimeout(timer);
@@ -70,22 +76,35 @@ class CidrelClient {
   }
 
   async openConnection() {
-    // The library would reconnect to the same proxy and hold commands meanwhile.
-    this.connection = createClient({
+    // The library would reconnect to the same proxy, hold commands meanwhile, and lose the
+    // connection's settings. It tries once whatever the strategy, which only the signal prevents.
+    this.socketController = new AbortController();
+    const connection = createClient({
       url: this.urls[this.proxyIndex],
-      socket: { connectTimeout: 1000, reconnectStrategy: () => new Error('connection lost') },
+      socket: {
+        connectTimeout: 1000,
+        reconnectStrategy: () => new Error('connection lost'),
+        signal: this.socketController.signal,
+      },
       disableOfflineQueue: true,
     });
+    this.connection = connection;
     // An error also rejects the pending command. Only a failure to connect is passed on here.
     await new Promise((resolve, reject) => {
-      this.connection.on('error', reject).connect().then(resolve, reject);
+      connection.on('error', (error) => {
+        reject(error);
+        if (this.connection === connection) this.closeConnection();
+      });
+      connection.connect().then(resolve, reject);
     });
-    await this.connection.sendCommand(['CLIENT', 'NUMBERS', 'STRING']);
+    await connection.sendCommand(['CLIENT', 'NUMBERS', 'STRING']);
+    return connection;
   }
 
   async closeConnection() {
     const connection = this.connection;
     this.connection = null;
+    this.socketController?.abort();
     if (connection?.isOpen) await connection.disconnect();
   }
 }

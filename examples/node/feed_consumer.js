@@ -5,23 +5,47 @@
 //
 // A position has a meaning only together with its log_id. When that changes, the consumer stops.
 // Undo the entries that the new log lacks, here by deleting their lines, and pass the new LOG_ID.
+//
+// A word of a command is a JSON string if it is valid UTF-8, and otherwise {"base64": "..."}.
+// A second consumer of the same file waits until the first has exited.
 
 'use strict';
 
+const { execFileSync } = require('node:child_process');
 const { open } = require('node:fs/promises');
 const { CidrelClient } = require('./cidrel_client');
 
+const FIRST_TAIL_BYTES = 65536;
+
+// Node.js has no flock(). The lock belongs to the open file, so it outlasts the child process.
+function lockFile(output) {
+  execFileSync('flock', ['3'], { stdio: ['ignore', 'inherit', 'inherit', output.fd] });
+}
+
 // Returns the last stored record, after removing a line that a crash left incomplete.
 async function recoverLastRecord(output) {
-  const content = await output.readFile();
-  const validSize = content.lastIndexOf('\n') + 1;
-  await output.truncate(validSize);
-  if (validSize === 0) return { position: 0 };
-  const lineOffset = content.lastIndexOf('\n', validSize - 2) + 1;
-  return JSON.parse(content.subarray(lineOffset, validSize));
+  const { size } = await output.stat();
+  for (let tailBytes = FIRST_TAIL_BYTES; ; tailBytes *= 2) {
+    const tailOffset = Math.max(0, size - tailBytes);
+    const tail = Buffer.alloc(size - tailOffset);
+    await output.read(tail, 0, tail.length, tailOffset);
+    const validSize = tail.lastIndexOf('\n') + 1;
+    const lineOffset = tail.subarray(0, Math.max(0, validSize - 1)).lastIndexOf('\n') + 1;
+    if (lineOffset > 0 || tailOffset === 0) {
+      const record = validSize ? JSON.parse(tail.subarray(lineOffset, validSize)) : { position: 0 };
+      await output.truncate(tailOffset + validSize);
+      return record;
+    }
+  }
+}
+
+function encodeWord(word) {
+  const text = word.toString();
+  return Buffer.from(text).equals(word) ? text : { base64: word.toString('base64') };
 }
 
 async function followLog(client, output, newLogId) {
+  lockFile(output);
   const lastRecord = await recoverLastRecord(output);
   let { position } = lastRecord;
   let expectedLogId = newLogId ?? lastRecord.log_id;
@@ -29,7 +53,7 @@ async function followLog(client, output, newLogId) {
     // All replies on one connection come from one log.
     const [info, entries] = await client.runCommands(
       ['INFO'], ['LOG.READ', position + 1, 1000, 'BLOCK', 2000]);
-    const logId = info.match(/^log_id:(\w*)/m)[1];
+    const logId = info.toString().match(/^log_id:(\w*)/m)[1];
     if (!logId) continue; // The proxy has only just started.
     expectedLogId = expectedLogId ?? logId;
     if (logId !== expectedLogId) {
@@ -39,7 +63,10 @@ async function followLog(client, output, newLogId) {
     let lines = '';
     for (const [entryPosition, command, reply] of entries) {
       position = entryPosition;
-      lines += `${JSON.stringify({ log_id: logId, position, status: reply[1], command })}\n`;
+      const record = {
+        log_id: logId, position, status: reply[1].toString(), command: command.map(encodeWord),
+      };
+      lines += `${JSON.stringify(record)}\n`;
     }
     await output.appendFile(lines);
     await output.sync();
@@ -50,7 +77,8 @@ async function main(commandArguments) {
   if (![1, 2].includes(commandArguments.length)) {
     throw new Error('usage: feed_consumer.js OUTPUT_FILE [LOG_ID]');
   }
-  await followLog(new CidrelClient(), await open(commandArguments[0], 'a+'), commandArguments[1]);
+  const client = new CidrelClient(undefined, { returnBuffers: true });
+  await followLog(client, await open(commandArguments[0], 'a+'), commandArguments[1]);
 }
 
 main(process.argv.slice(2)).catch((error) => {

@@ -5,26 +5,34 @@ import sys
 from cidrel_client import CidrelClient
 
 
-def build_command(event: str) -> list[str]:
+def build_fee_transfer(payer: bytes, payee: bytes, fee: bytes) -> list[str | bytes]:
+    """An amount is at least 1, so a fee of 0 has no operation."""
+    return ["TRANSFER", payer, payee, fee] if fee.strip(b"0") else []
+
+
+def build_command(event: bytes) -> list[str | bytes]:
     """The event's ID is the request ID, so an event that is delivered twice takes effect once."""
+    text = event.decode(errors="backslashreplace").strip()
+    if not event.endswith(b"\n"):  # Its last field may be truncated.
+        sys.exit(f"the input ends within an event: {text}")
     match event.split():
-        case ["authorize", event_id, customer, amount]:
+        case [b"authorize", event_id, customer, amount]:
             return ["LEDGER.HOLD", event_id, customer, amount]
-        case ["increment", event_id, hold_id, new_amount]:
+        case [b"increment", event_id, hold_id, new_amount]:
             return ["LEDGER.ADJUSTHOLD", event_id, hold_id, new_amount]
-        case ["capture", event_id, hold_id, merchant, amount, fee]:
+        case [b"capture", event_id, hold_id, merchant, amount, fee]:
             return ["LEDGER.TRANSACTION", event_id, "CAPTURE", hold_id, amount, "TO", merchant,
-                    "KEEP", "TRANSFER", merchant, "fees", fee]
-        case ["refund", event_id, customer, merchant, amount, fee]:
-            return ["LEDGER.TRANSACTION", event_id, "TRANSFER", "fees", merchant, fee,
+                    "KEEP", *build_fee_transfer(merchant, b"fees", fee)]
+        case [b"refund", event_id, customer, merchant, amount, fee]:
+            return ["LEDGER.TRANSACTION", event_id, *build_fee_transfer(b"fees", merchant, fee),
                     "TRANSFER", merchant, customer, amount]
-        case ["void" | "expire" as reason, event_id, hold_id]:
+        case [b"void" | b"expire" as reason, event_id, hold_id]:
             return ["LEDGER.RELEASE", event_id, hold_id, "MEMO", reason]
-    sys.exit(f"unknown event type or wrong field count: {event}")
+    sys.exit(f"unknown event type or wrong field count: {text}")
 
 
 if __name__ == "__main__":
     client = CidrelClient()
-    for line in sys.stdin:
+    for line in sys.stdin.buffer:
         position, status, *values = client.run_command(*build_command(line))
         print(position, status.decode(), *values, flush=True)

@@ -27,6 +27,14 @@ class UnknownOutcomeError(Exception):
     """
 
 
+class LogChangedError(Exception):
+    """A proxy serves the log `log_id`, not the expected one. This attempt has sent no command."""
+
+    def __init__(self, log_id: str) -> None:
+        super().__init__(f"log_id changed to {log_id}")
+        self.log_id = log_id
+
+
 def is_retryable(error: redis.RedisError) -> bool:
     if isinstance(error, redis.AuthenticationError):
         return False
@@ -40,14 +48,32 @@ def parse_info(text: bytes) -> dict[str, str]:
 
 
 class CidrelClient:
-    def __init__(self, retry_timeout_s: float = 60) -> None:
+    """With `expected_log_id`, no command is sent on a connection to another log."""
+
+    def __init__(self, retry_timeout_s: float = 60, expected_log_id: str | None = None) -> None:
         urls = os.environ.get("CIDREL_PROXIES", "redis://127.0.0.1:7400").split(",")
         self.proxies = [redis.Redis.from_url(url, socket_timeout=SOCKET_TIMEOUT_S,
-                                             socket_connect_timeout=1) for url in urls]
+                                             socket_connect_timeout=1,
+                                             redis_connect_func=self.initialize_connection)
+                        for url in urls]
         for proxy in self.proxies:
             proxy.set_response_callback("INFO", parse_info)
         self.proxy_index = random.randrange(len(urls))
         self.retry_timeout_s = retry_timeout_s
+        self.expected_log_id = expected_log_id
+
+    def initialize_connection(self, connection: Any) -> None:
+        """A proxy closes its connections when log_id changes, so one check covers a connection."""
+        connection.on_connect()
+        if self.expected_log_id is None:
+            return
+        connection.send_command("INFO")
+        log_id = parse_info(connection.read_response())["log_id"]
+        if log_id != self.expected_log_id:
+            connection.disconnect()
+            if not log_id:
+                raise redis.ConnectionError("the proxy has not reached a majority yet")
+            raise LogChangedError(log_id)
 
     def run_command(self, *words: str | bytes | int) -> Any:
         """Sends the same words, and so the same request ID, until a reply is not an error."""

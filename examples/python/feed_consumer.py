@@ -7,9 +7,15 @@ them. With a database, update the position in the transaction that applies the e
 
 A position has a meaning only together with its log_id. When that changes, the consumer stops. Undo
 the entries that the new log lacks, here by deleting their lines, and pass the new LOG_ID.
+
+A word of a command is a JSON string if it is valid UTF-8, and otherwise {"base64": "..."}.
+A second consumer of the same file waits until the first has exited.
 """
 
+import base64
+import fcntl
 import json
+import mmap
 import os
 import sys
 from typing import Any, BinaryIO
@@ -21,16 +27,23 @@ def recover_position(output: BinaryIO) -> tuple[str | None, int]:
     """Returns the last log_id and position, after removing a line that a crash left incomplete."""
     record: dict[str, Any] = {"position": 0}
     valid_size = 0
-    output.seek(0)
-    for line in output:
-        if line.endswith(b"\n"):
-            record = json.loads(line)
-            valid_size += len(line)
+    if output.seek(0, os.SEEK_END):
+        with mmap.mmap(output.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            if valid_size := content.rfind(b"\n") + 1:
+                record = json.loads(content[content.rfind(b"\n", 0, valid_size - 1) + 1:valid_size])
     output.truncate(valid_size)
     return record.get("log_id"), record["position"]
 
 
+def encode_word(word: bytes) -> str | dict[str, str]:
+    try:
+        return word.decode()
+    except UnicodeDecodeError:
+        return {"base64": base64.b64encode(word).decode()}
+
+
 def follow_log(client: CidrelClient, output: BinaryIO, new_log_id: str | None = None) -> None:
+    fcntl.flock(output, fcntl.LOCK_EX)
     stored_log_id, position = recover_position(output)
     expected_log_id = new_log_id or stored_log_id
     while True:
@@ -46,7 +59,7 @@ def follow_log(client: CidrelClient, output: BinaryIO, new_log_id: str | None = 
                      f"position {position} may have been replaced")
         for position, command, reply in entries:
             record = {"log_id": log_id, "position": position, "status": reply[1].decode(),
-                      "command": [word.decode(errors="replace") for word in command]}
+                      "command": [encode_word(word) for word in command]}
             output.write(json.dumps(record).encode() + b"\n")
         output.flush()
         os.fsync(output.fileno())

@@ -10,14 +10,17 @@ PGHOST, PGDATABASE and libpq's other variables select the database. See ../READM
 """
 
 import json
+import os
+import re
 import sys
 import time
 from datetime import timedelta
 from itertools import takewhile
 from pathlib import Path
+from typing import NoReturn
 
 import psycopg
-from cidrel_client import CidrelClient
+from cidrel_client import CidrelClient, LogChangedError, UnknownOutcomeError
 from projection import Database, Entry, parse_entry, project_entry
 
 BATCH_SIZE = 200
@@ -34,12 +37,16 @@ def read_log(client: CidrelClient, first_position: int, *options: str) -> tuple[
         time.sleep(0.1)  # The proxy has only just started.
 
 
+def exit_for_changed_log(expected_log_id: str, log_id: str) -> NoReturn:
+    sys.exit(f"expected log_id {expected_log_id}, got {log_id}; if this is the right cluster, "
+             f"run: statements.py rewind {log_id}")
+
+
 def read_entries(client: CidrelClient, expected_log_id: str, first_position: int,
                  *options: str) -> list[Entry]:
     log_id, entries = read_log(client, first_position, *options)
     if log_id != expected_log_id:
-        sys.exit(f"expected log_id {expected_log_id}, got {log_id}; if this is the right cluster, "
-                 f"run: statements.py rewind {log_id}")
+        exit_for_changed_log(expected_log_id, log_id)
     return entries
 
 
@@ -84,23 +91,61 @@ def print_statement(database: Database, account: bytes, start_time: str, end_tim
         "closing_balance": int(opening_balance) + sum(row[-1] for row in rows)}, indent=2))
 
 
-def expire_holds(database: Database, client: CidrelClient, max_age: timedelta) -> None:
+def migrate_tables(database: Database) -> None:
+    """Tables of release 0.2.0 lack projection_time. Their holds count as projected now."""
+    if not database.execute("SELECT FROM pg_attribute WHERE attrelid = 'hold_versions'::regclass "
+                            "AND attname = 'projection_time'").rowcount:
+        database.execute("ALTER TABLE hold_versions "
+                         "ADD IF NOT EXISTS projection_time timestamptz NOT NULL DEFAULT now()")
+
+
+def release_hold(client: CidrelClient, request_id: str, hold_id: bytes, open_position: int) -> str:
+    """Returns the status. The ID of a closed hold may have expired, and name a newer hold."""
+    hold_reply = client.run_command("REQUEST.GET", hold_id)
+    if not hold_reply or hold_reply[0] != open_position:
+        return "hold_not_found"
+    reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
+    return str(reply[1].decode())
+
+
+def expire_holds(database: Database, max_age: timedelta) -> None:
+    migrate_tables(database)
+    # The proxy's clock may be slow, but a hold is at least as old as its first row.
     holds = database.execute(
-        "SELECT log_id, open_holds.position, hold_id FROM feed_cursor, open_holds "
-        "WHERE time < now() - %s ORDER BY open_holds.position", [max_age]).fetchall()
-    for log_id, position, hold_id in holds:
-        read_entries(client, log_id, client.run_command("LOG.TAIL") + 1)  # Verifies the log_id.
-        # hold_id may already have the greatest length of a request ID, so it cannot be a part.
-        request_id = f"expire:{log_id}:{position}"
-        reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
-        print(request_id, reply[1].decode())
+        "SELECT log_id, open_holds.position, open_holds.hold_id FROM feed_cursor, open_holds "
+        "JOIN hold_versions ON start_position = open_holds.position "
+        "WHERE greatest(time, projection_time) < now() - %s ORDER BY open_holds.position",
+        [max_age]).fetchall()
+    if not holds:
+        return
+    log_id = holds[0][0]
+    client = CidrelClient(expected_log_id=log_id)
+    try:
+        for _, position, hold_id in holds:
+            # hold_id may already have the greatest length of a request ID, so it cannot be a part.
+            request_id = f"expire:{log_id}:{position}"
+            print(request_id, release_hold(client, request_id, hold_id, position))
+    except LogChangedError as error:
+        exit_for_changed_log(log_id, error.log_id)
+
+
+def find_readable_position(client: CidrelClient, position: int) -> int:
+    """Returns `position`, or the oldest position of the log if that is later."""
+    try:
+        client.run_command("LOG.READ", position, 1)
+    except UnknownOutcomeError as error:
+        if match := re.match(r"TRIMMED \D*(\d+)", str(error.__cause__)):
+            return int(match[1])
+        raise
+    return position
 
 
 def find_last_common_position(database: Database, client: CidrelClient, log_id: str,
                               cursor_position: int) -> int:
     """An entry that is sent again gets another time, so an equal entry implies an equal prefix."""
     for last_position in range(cursor_position, 0, -BATCH_SIZE):
-        next_position = first_position = max(1, last_position - BATCH_SIZE + 1)
+        page_position = max(1, last_position - BATCH_SIZE + 1)
+        next_position = first_position = find_readable_position(client, page_position)
         stored_entries = database.execute(
             "SELECT * FROM entries WHERE position BETWEEN %s AND %s",
             (first_position, last_position)).fetchall()
@@ -110,6 +155,9 @@ def find_last_common_position(database: Database, client: CidrelClient, log_id: 
             next_position = common_entries[-1].position + 1
         if next_position > first_position:
             return next_position - 1
+        if first_position > page_position:
+            sys.exit(f"the log starts at position {first_position}, and has no entry in common "
+                     "with the projection, so the lost entries are unknown")
     return 0
 
 
@@ -126,7 +174,10 @@ def rewind_projection(database: Database, client: CidrelClient, new_log_id: str)
 
 
 def connect_database() -> Database:
-    return psycopg.connect(autocommit=True)
+    database = psycopg.connect(autocommit=True, client_encoding="UTF8")
+    # In a zone with daylight saving time, a day may have 23 hours, and a time may be ambiguous.
+    database.execute("SET TIME ZONE 'UTC'")
+    return database
 
 
 if __name__ == "__main__":
@@ -136,9 +187,9 @@ if __name__ == "__main__":
         case ["follow"]:
             follow_log(connect_database(), CidrelClient())
         case ["statement", account_name, start, end]:
-            print_statement(connect_database(), account_name.encode(), start, end)
+            print_statement(connect_database(), os.fsencode(account_name), start, end)
         case ["expire", seconds] if seconds.isdecimal():
-            expire_holds(connect_database(), CidrelClient(), timedelta(seconds=int(seconds)))
+            expire_holds(connect_database(), timedelta(seconds=int(seconds)))
         case ["rewind", requested_log_id]:
             rewind_projection(connect_database(), CidrelClient(), requested_log_id)
         case _:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -137,3 +138,52 @@ def test_balances_are_exact_after_proxy_and_leader_kills(service_commands, start
     client = cluster.connect_client()
     for account, balance in balances.items():
         assert client.execute_command("LEDGER.BALANCE", account) == [tail, b"ok", balance, 0]
+
+
+def deliver_events(cluster, command, events):
+    result = subprocess.run(command, input=events, env=create_environment(cluster),
+                            capture_output=True, timeout=60)
+    return result.returncode, result.stdout.decode().splitlines()
+
+
+def test_unterminated_event_has_no_effect(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", 10**6)
+    events = b"authorize a alice 1\r\nauthorize b alice 125000\n"
+    replies = ["2 ok 1000000 1", "3 ok 1000000 125001"]
+    assert deliver_events(cluster, service_commands[0], events[:-4]) == (1, replies[:1])
+    assert deliver_events(cluster, service_commands[0], events) == (0, replies)
+
+
+def test_fields_are_binary_strings(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    client = cluster.connect_client()
+    names = [b"k\xe4", b"k\xf6", b"k\xa0\x85\x1c\0", "k\xa0\u2028\ufffd".encode()]
+    events = b"".join(b"authorize %s %s 5\n" % (name, name) for name in names)
+    assert deliver_events(cluster, service_commands[0], events)[0] == 0
+    assert [entry[1] for entry in client.execute_command("LOG.READ", 1, 10)] == [
+        [b"LEDGER.HOLD", name, name, b"5"] for name in names]
+
+
+def test_fee_may_be_zero(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", 100)
+    events = b"authorize a alice 50\ncapture b a shop 30 0\nrefund c alice shop 10 00\nvoid d a\n"
+    assert deliver_events(cluster, service_commands[0], events) == (
+        0, ["2 ok 100 50", "3 ok 0", "4 ok 0", "5 ok 80 0"])
+
+
+@pytest.mark.parametrize("service_commands", ["go"], indirect=True)
+def test_unanswered_login_times_out(service_commands):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(60)
+        url = f"redis://:password@127.0.0.1:{listener.getsockname()[1]}"
+        with subprocess.Popen(service_commands[0], env={**os.environ, "CIDREL_PROXIES": url},
+                              stdin=subprocess.PIPE) as service:
+            try:
+                service.stdin.write(b"void a b\n")
+                service.stdin.flush()
+                with listener.accept()[0] as first, listener.accept()[0] as second:
+                    assert b"AUTH" in first.recv(100) and b"AUTH" in second.recv(100)
+            finally:
+                service.kill()

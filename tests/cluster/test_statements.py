@@ -5,9 +5,12 @@ import json
 import os
 import random
 import shutil
+import subprocess
 import sys
 import tempfile
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
+from zoneinfo import ZoneInfo
 
 import psycopg
 import pytest
@@ -165,6 +168,9 @@ def test_statement_and_expiry(postgres, start_cluster):
 
     assert run_example(cluster, "expire", 3600).stdout == ""
     fetch_rows("UPDATE entries SET time = time - interval '2 hours' WHERE position < 4 RETURNING 1")
+    assert run_example(cluster, "expire", 3600).stdout == ""  # A proxy's clock may be slow.
+    fetch_rows("UPDATE hold_versions SET projection_time = projection_time - interval '2 hours' "
+               "WHERE start_position < 4 RETURNING 1")
     client.execute_command("LEDGER.CAPTURE", "unprojected", "racing", 5)
     for _ in range(2):
         assert run_example(cluster, "expire", 3600).stdout.splitlines() == [
@@ -209,3 +215,96 @@ def test_changed_log_id_stops_the_projection_until_a_rewind(postgres, start_clus
     with start_follower(cluster):
         assert_projection_matches_ledger(cluster)
     assert fetch_rows("SELECT amount FROM open_holds WHERE hold_id = 'reopened'") == [(60,)]
+
+
+def execute_sql(statement):
+    with psycopg.connect(autocommit=True) as database:
+        database.execute(statement)
+
+
+def project_writes(cluster, *commands):
+    """Sends `commands`, and runs `follow` until it has projected the whole log."""
+    client = cluster.connect_client()
+    for words in commands:
+        client.execute_command(*words)
+    tail = client.execute_command("LOG.TAIL")
+    with start_follower(cluster) as follower:
+        wait_until(lambda: follower.poll() is not None
+                   or fetch_rows("SELECT position FROM feed_cursor") == [(tail,)])
+        assert follower.poll() is None
+
+
+def start_cluster_with_hold(start_cluster, *arguments):
+    cluster = start_cluster("--replicas", 1, *arguments)
+    run_example(cluster, "init")
+    project_writes(cluster, ("LEDGER.CREDIT", "deposit", "alice", 100),
+                   ("LEDGER.HOLD", "hold", "alice", 10))
+    return cluster
+
+
+def test_expiry_ignores_a_newer_hold_with_the_same_id(postgres, start_cluster):
+    cluster = start_cluster_with_hold(start_cluster, "--set", "dedup.retention_commands=1000")
+    client = cluster.connect_client()
+    client.execute_command("LEDGER.RELEASE", "release", "hold")
+
+    def reuse_hold_id():
+        send_writes(cluster, client.execute_command("LOG.TAIL"), 1000)
+        client.execute_command("LEDGER.CREDIT", "deposit-bob", "bob", 100)
+        return client.execute_command("REQUEST.GET", "hold") is None
+
+    wait_until(reuse_hold_id)
+    client.execute_command("LEDGER.HOLD", "hold", "bob", 20)
+    assert run_example(cluster, "expire", 0).stdout.endswith(":2 hold_not_found\n")
+    assert client.execute_command("LEDGER.GETHOLD", "hold")[1:] == [b"ok", b"bob", 20]
+
+
+def test_expiry_ignores_daylight_saving_time(postgres, start_cluster):
+    cluster = start_cluster_with_hold(start_cluster)
+    now = datetime.now(timezone.utc)
+    zone, day_count = next(
+        (zone, day_count) for day_count in range(1, 300)
+        for zone in map(ZoneInfo, ("Europe/Berlin", "Australia/Sydney"))
+        if now.astimezone(zone).dst()
+        and not (now - timedelta(days=day_count - 1)).astimezone(zone).dst())
+    execute_sql(f"ALTER DATABASE postgres SET timezone = '{zone}'")
+    hold_time = now - timedelta(days=day_count, minutes=-30)
+    execute_sql(f"UPDATE entries SET time = '{hold_time}'; "
+                f"UPDATE hold_versions SET projection_time = '{hold_time}'")
+    assert run_example(cluster, "expire", day_count * 86400).stdout == ""
+    assert run_example(cluster, "expire", day_count * 86400 - 3600).stdout.endswith(":2 ok\n")
+
+
+def test_expiry_migrates_tables_of_release_0_2_0(postgres, start_cluster):
+    cluster = start_cluster_with_hold(start_cluster)
+    execute_sql("ALTER TABLE hold_versions DROP projection_time")
+    project_writes(cluster, ("LEDGER.ADJUSTHOLD", "adjustment", "hold", 20))
+    assert run_example(cluster, "expire", 0).stdout.endswith(":2 ok\n")
+
+
+def test_client_sends_nothing_to_another_log(start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    log_id = cluster.get_node_status("proxy-0")["log_id"]
+    script = ("import sys, cidrel_client\n"
+              f"client = cidrel_client.CidrelClient(expected_log_id='{log_id}')\n"
+              "for line in sys.stdin:\n"
+              "    print(client.run_command('LOG.APPEND', line, '')[0], flush=True)")
+    with subprocess.Popen([sys.executable, "-Bc", script], cwd=COMMAND[1].parent, text=True,
+                          env=create_environment(cluster), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        print("old", file=process.stdin, flush=True)
+        assert process.stdout.readline() == "1\n"
+        cluster.stop()
+        cluster.reformat_replicas()
+        cluster.start()
+        assert "LogChangedError" in process.communicate("new\n", timeout=90)[1]
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+
+
+def test_binary_account_in_a_sql_ascii_database(postgres, start_cluster, monkeypatch):
+    execute_sql("CREATE DATABASE legacy TEMPLATE template0 ENCODING 'SQL_ASCII'")
+    monkeypatch.setenv("PGDATABASE", "legacy")
+    cluster = start_cluster("--replicas", 1)
+    run_example(cluster, "init")
+    project_writes(cluster, ("LEDGER.CREDIT", "deposit", b"b\xe4cker", 100))
+    result = run_example(cluster, "statement", "b\udce4cker", "2000-01-01", "infinity")
+    assert json.loads(result.stdout)["closing_balance"] == 100
