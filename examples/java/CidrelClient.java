@@ -3,6 +3,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLParameters;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisException;
@@ -47,7 +48,10 @@ final class CidrelClient {
 
   private Object runAttempt(List<byte[]> words) {
     if (connection == null) {
-      connection = new Jedis(URI.create(urls[proxyIndex]));
+      // By default the library accepts a trusted certificate of any host.
+      SSLParameters tlsParameters = new SSLParameters();
+      tlsParameters.setEndpointIdentificationAlgorithm("HTTPS");
+      connection = new Jedis(URI.create(urls[proxyIndex]), null, tlsParameters, null);
     }
     return connection.sendCommand(
         () -> words.get(0), words.subList(1, words.size()).toArray(byte[][]::new));

@@ -18,6 +18,8 @@ RETRYABLE_CODES = ("TIMEOUT", "OVERLOADED", "NOSPACE")
 SOCKET_TIMEOUT_S = 10
 FIRST_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 1.0
+# By default the library accepts a trusted certificate of any host.
+TLS_OPTIONS: dict[str, Any] = {"ssl_check_hostname": True}
 
 
 class UnknownOutcomeError(Exception):
@@ -52,10 +54,11 @@ class CidrelClient:
 
     def __init__(self, retry_timeout_s: float = 60, expected_log_id: str | None = None) -> None:
         urls = os.environ.get("CIDREL_PROXIES", "redis://127.0.0.1:7400").split(",")
-        self.proxies = [redis.Redis.from_url(url, socket_timeout=SOCKET_TIMEOUT_S,
-                                             socket_connect_timeout=1,
-                                             redis_connect_func=self.initialize_connection)
-                        for url in urls]
+        self.proxies = [
+            redis.Redis.from_url(url, socket_timeout=SOCKET_TIMEOUT_S, socket_connect_timeout=1,
+                                 redis_connect_func=self.initialize_connection,
+                                 **(TLS_OPTIONS if url.startswith("rediss:") else {}))
+            for url in urls]
         for proxy in self.proxies:
             proxy.set_response_callback("INFO", parse_info)
         self.proxy_index = random.randrange(len(urls))

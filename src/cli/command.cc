@@ -4,6 +4,7 @@
 #include <charconv>
 #include <cmath>
 #include <cstdio>
+#include <system_error>
 
 #include "cli/cli.h"
 
@@ -109,6 +110,15 @@ void CliCommand::set_action(Action action) {
   app_->callback([selected = selected_action_, action = std::move(action)] { *selected = action; });
 }
 
+// Returns the exit status. Output that was not written is a failure.
+static int report_status(Status status) {
+  const bool is_output_written = std::fflush(stdout) == 0 && std::ferror(stdout) == 0;
+  if (status && is_output_written) return 0;
+  if (status) status = make_system_error(errno, "cannot write to standard output");
+  std::fputs(fmt::format("error: {}\n", status.get_error().message).c_str(), stderr);
+  return 1;
+}
+
 int run_cli(int argc, char** argv, const StateMachine& state_machine) {
   CLI::App app("A replicated command log");
   app.set_version_flag("--version", "cidrel " CIDREL_VERSION);
@@ -129,13 +139,13 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
     app.exit(error);
     return 2;
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : 2;
+    return app.exit(error) == 0 ? report_status({}) : 2;
   }
-  const Status status = selected_action();
-  if (status) return 0;
-  std::fflush(stdout);
-  fmt::print(stderr, "error: {}\n", status.get_error().message);
-  return 1;
+  try {
+    return report_status(selected_action());
+  } catch (const std::system_error& error) {  // As from fmt::print() on a full disk.
+    return report_status(Error{error.what()});
+  }
 }
 
 }  // namespace cidrel

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "cli/command.h"
 #include "config/config.h"
 #include "config/port_conflicts.h"
@@ -6,9 +8,18 @@
 #include "history/object_store.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
+#include "replica/memory_budget.h"
+#include "replica/replica_config.h"
 
 namespace cidrel {
 namespace {
+
+// A missing directory may be an unmounted archive, which does not prevent a start.
+Status check_archive_directory(const std::string& directory) {
+  if (directory.empty() || access((directory + "/.").c_str(), W_OK | X_OK) == 0 || errno == ENOENT)
+    return {};
+  return make_system_error(errno, "log.archive_dir {} is not a writable directory", directory);
+}
 
 // Checks the settings that only node `name` reads. Their files may exist only on its host.
 Status check_node_settings(const Config& config, const std::string& name) {
@@ -18,7 +29,8 @@ Status check_node_settings(const Config& config, const std::string& name) {
     CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
     const auto file_system = create_posix_file_system();
     CIDREL_RETURN_IF_ERROR(create_object_store(*file_system, config.history.archive, name));
-    return {};
+    CIDREL_RETURN_IF_ERROR(check_archive_credentials(config));
+    return check_archive_directory(config.history.archive.directory);
   }
   CIDREL_RETURN_IF_ERROR(load_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node.client_address));
@@ -30,6 +42,9 @@ Status check_node_settings(const Config& config, const std::string& name) {
 Status check_config(const std::string& path, const std::optional<std::string>& name) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
   CIDREL_RETURN_IF_ERROR(check_port_conflicts(config));
+  // The memory of the replica's host is unknown here.
+  ReplicaNodeOptions options = extract_replica_options(config);
+  CIDREL_RETURN_IF_ERROR(apply_memory_budget(uint64_t{1} << 40, options));
   if (name) {
     CIDREL_RETURN_IF_ERROR(check_node_settings(config, *name));
   } else {

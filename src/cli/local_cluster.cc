@@ -234,7 +234,7 @@ Status stop_local_node(const std::string& directory, const std::string& name) {
 // It reads the PID files instead of cluster.toml, which may have been broken by an edit.
 Status stop_local_cluster(const std::string& directory) {
   const std::string run_directory = get_run_directory(directory);
-  if (!is_present(run_directory) && !is_present(get_config_path(directory))) {
+  if (!is_present(get_config_path(directory))) {
     return make_error("{} does not exist", get_config_path(directory));
   }
   std::vector<std::string> proxies;

@@ -13,6 +13,9 @@ SettingValues list_reloadable_settings(const Config& config, NodeKind kind) {
     values[replica.name + ".address"] = quote_string(replica.address);
   }
   if (kind == NodeKind::kReplica) return values;
+  // The paths may differ between hosts.
+  if (!config.proxy.tls_certificate_file.empty()) values["proxy.tls_certificate_file"] = "set";
+  if (!config.proxy.tls_client_ca_file.empty()) values["proxy.tls_client_ca_file"] = "set";
   for (const UserConfig& user : config.users) {
     values["user " + quote_string(user.name)] =
         fmt::format("role {} with password hash checksum {:08x}",

@@ -134,6 +134,11 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   if (config.protocol.injected_late_percent > 0 && !config.enable_faults) {
     reader.reject_key("protocol.injected_late_percent", "needs enable_faults = true");
   }
+  // Logs and errors name the archive by its URL.
+  if (config.history.archive.s3_url.find_first_of("@?") != std::string::npos) {
+    reader.reject_key("log.archive_s3_url",
+                      "must have no credentials and no query; use log.archive_s3_credentials_file");
+  }
   CIDREL_RETURN_IF_ERROR(reader.finish());
 
   NodeRegistry registry;

@@ -51,14 +51,7 @@ Result<std::vector<Bytes>> parse_keys(const std::string& path, std::string text,
 
 Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, size_t max_count) {
   CIDREL_ASSIGN_OR_RETURN(std::string text, read_text_file(path));
-  struct stat attributes{};
-  if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot stat {}", path);
-  if ((attributes.st_mode & (S_IWGRP | S_IXGRP | S_IRWXO)) != 0) {
-    return make_error(
-        "{} has mode {:04o}, which lets other users access it; run chmod 600 on it, or chmod 440 "
-        "to let its group read it",
-        path, attributes.st_mode & ALLPERMS);
-  }
+  CIDREL_RETURN_IF_ERROR(check_secret_mode(path));
   return parse_keys(path, std::move(text), key_size, max_count);
 }
 
@@ -80,6 +73,24 @@ Result<std::vector<Bytes>> derive_proxy_keys(const Config& config) {
 }
 
 }  // namespace
+
+Status check_secret_mode(const std::string& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return make_system_error(errno, "cannot stat {}", path);
+  if ((attributes.st_mode & (S_IWGRP | S_IXGRP | S_IRWXO)) != 0) {
+    return make_error(
+        "{} has mode {:04o}, which lets other users access it; run chmod 600 on it, or chmod 440 "
+        "to let its group read it",
+        path, attributes.st_mode & ALLPERMS);
+  }
+  return {};
+}
+
+Status check_archive_credentials(const Config& config) {
+  const ArchiveOptions& archive = config.history.archive;
+  if (archive.s3_url.empty() || archive.s3_credentials_file.empty()) return {};
+  return check_secret_mode(archive.s3_credentials_file);
+}
 
 Result<std::vector<Bytes>> load_key_ring(const Config& config) {
   return load_keys(config.key_ring_file, kClusterKeyBytes, kMaxKeyRingSize);

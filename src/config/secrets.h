@@ -33,6 +33,11 @@ Status update_proxy_key_ring(const Config& config);
 // restored cluster needs its source's.
 Result<Bytes> load_request_id_key(const Config& config);
 
+// Fails if users other than the owner can change the file, or others than its group can read it.
+Status check_secret_mode(const std::string& path);
+// Applies check_secret_mode() to the credentials of an S3 archive, if there is one.
+Status check_archive_credentials(const Config& config);
+
 // Creates each secret file of `config` that does not exist, with a random key and mode 0600, and
 // updates the proxy key ring file.
 Status create_missing_secrets(const Config& config);

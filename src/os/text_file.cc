@@ -49,8 +49,12 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
   if (descriptor < 0) return make_system_error(errno, "cannot write {}", path);
   const Stream stream(fdopen(descriptor, "w"), std::fclose);
   struct stat previous{};
-  const bool keeps_owner = geteuid() == 0 && stat(path.c_str(), &previous) == 0;
-  if (!stream || (keeps_owner && fchown(descriptor, previous.st_uid, previous.st_gid) != 0) ||
+  const bool is_replacement = stat(path.c_str(), &previous) == 0;
+  if (is_replacement) mode = previous.st_mode & (mode | S_IRGRP);
+  const bool is_root = geteuid() == 0;
+  const bool keeps_group = is_replacement && (is_root || (mode & (S_IRGRP | S_IROTH)) == S_IRGRP);
+  const uid_t owner = is_root ? previous.st_uid : geteuid();
+  if (!stream || (keeps_group && fchown(descriptor, owner, previous.st_gid) != 0) ||
       fchmod(descriptor, mode) != 0 ||
       std::fwrite(text.data(), 1, text.size(), stream.get()) != text.size() ||
       std::fflush(stream.get()) != 0 || fsync(descriptor) != 0 ||

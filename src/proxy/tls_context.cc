@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "config/secrets.h"
 #include "net/tcp_stream.h"
 #include "net/tls_error.h"
 
@@ -46,6 +47,7 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
       SSL_CTX_check_private_key(context) != 1) {
     return make_file_error("proxy.tls_key_file", key_file);
   }
+  CIDREL_RETURN_IF_ERROR(check_secret_mode(key_file));
   if (!authority_file.empty()) {
     if (SSL_CTX_load_verify_file(context, authority_file.c_str()) != 1) {
       return make_file_error("proxy.tls_client_ca_file", authority_file);

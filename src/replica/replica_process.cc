@@ -155,6 +155,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   configure_malloc();
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(name));
   CIDREL_ASSIGN_OR_RETURN(Bytes request_id_key, load_request_id_key(config));
+  CIDREL_RETURN_IF_ERROR(check_archive_credentials(config));
   const std::string& directory = config.replicas[index].data_directory;
   CIDREL_ASSIGN_OR_RETURN(const auto directory_lock, lock_directory(directory));
   CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name, state_machine));

@@ -65,6 +65,7 @@ class S3Server:
     def write_credentials(self, secret_key):
         path = self.directory / "credentials.new"
         path.write_text(f"aws_access_key_id = test-key-id\naws_secret_access_key = {secret_key}\n")
+        path.chmod(0o600)
         path.rename(self.directory / "credentials")
 
     def list_options(self, scheme, is_trusted=True):

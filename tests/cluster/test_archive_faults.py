@@ -27,6 +27,7 @@ def store():
 def start_archiving_cluster(store, start_cluster, tmp_path):
     credentials_path = tmp_path / "credentials"
     credentials_path.write_text("aws_access_key_id = test\naws_secret_access_key = test\n")
+    credentials_path.chmod(0o600)
     return lambda *arguments: start_cluster(
         *(arguments or RETENTION_OPTIONS), "--set", f"log.archive_s3_url={store.url}",
         "--set", f"log.archive_s3_credentials_file={credentials_path}")

@@ -40,10 +40,21 @@ def test_proxy_keys_replace_no_other_file(tmp_path):
     assert "would overwrite" in result.stderr and path.read_text() == "private"
 
 
+def test_init_keeps_the_proxy_keys_of_another_cluster(tmp_path):
+    run_cidrel("init", "--dir", tmp_path, "--replica", "127.0.0.1,a")
+    keys = (tmp_path / "secrets/proxy.keys").read_text()
+    (tmp_path / "cluster.toml").rename(tmp_path / "production.toml")
+    assert run_cidrel("init", "--dir", tmp_path, "--replica", "127.0.0.1,a", check=False).returncode
+    assert (tmp_path / "secrets/proxy.keys").read_text() == keys
+
+
 def test_cluster_stop_deletes_no_other_file(tmp_path):
     (tmp_path / "run").mkdir()
     paths = [tmp_path / "run" / name for name in ("other.pid", "results.csv")]
     for path in paths:
         path.touch()
+    result = run_cidrel("cluster", "stop", "--dir", tmp_path, check=False)
+    assert result.returncode == 1 and "cluster.toml does not exist" in result.stderr
+    (tmp_path / "cluster.toml").touch()
     run_cidrel("cluster", "stop", "--dir", tmp_path)
     assert all(path.exists() for path in paths)

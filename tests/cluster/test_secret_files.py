@@ -1,0 +1,113 @@
+"""Commands neither expose a secret nor change its readers, and report what they could not do."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import BINARY, REPOSITORY, run_cidrel, run_command
+from test_client_security import create_certificate
+
+pytestmark = pytest.mark.release_only
+
+
+def initialize_config(directory, *settings):
+    run_cidrel("init", "--dir", directory, "--replica", "127.0.0.1,a", "--proxy", "127.0.0.1,a",
+               "--data-root", directory / "data", *(f"--set={setting}" for setting in settings))
+    return directory / "cluster.toml"
+
+
+def check_config(config_path, name):
+    return run_cidrel("config", "check", "--config", config_path, "--name", name, check=False)
+
+
+def get_mode(path):
+    return path.stat().st_mode & 0o777
+
+
+def start_tls_cluster(start_cluster, directory):
+    """The certificate names only localhost."""
+    create_certificate(directory, "ca")
+    create_certificate(directory, "server", "ca")
+    return start_cluster("--replicas", 1, "--proxies", 1,
+                         f"--set=proxy.tls_certificate_file={directory}/server.crt",
+                         f"--set=proxy.tls_key_file={directory}/server.key")
+
+
+@pytest.mark.parametrize("name, file_name", [("proxy-0", "server.key"), ("replica-0", "s3")])
+def test_world_readable_secret_is_refused(tmp_path, name, file_name):
+    create_certificate(tmp_path, "server")
+    (tmp_path / "s3").write_text("aws_access_key_id = a\naws_secret_access_key = b\n")
+    config_path = initialize_config(
+        tmp_path, "proxy.tls_certificate_file=server.crt", "proxy.tls_key_file=server.key",
+        "log.archive_s3_url=http://127.0.0.1:1/bucket", "log.archive_s3_credentials_file=s3")
+    (tmp_path / file_name).chmod(0o440)
+    assert check_config(config_path, name).returncode == 0
+    (tmp_path / file_name).chmod(0o644)
+    assert f"{file_name} has mode 0644" in check_config(config_path, name).stderr
+    if name == "replica-0":
+        result = run_cidrel("replica", "--config", config_path, "--name", name, check=False)
+        assert "s3 has mode 0644" in result.stderr
+
+
+def test_rewritten_files_keep_their_readers(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    modes = {cluster.directory / "secrets/cluster.keys": 0o440,
+             cluster.directory / "secrets/proxy.keys": 0o640, cluster.config_path: 0o600}
+    for path, mode in modes.items():
+        path.chmod(mode)
+    old_contents = [path.read_text() for path in modes]
+    cluster.run_with_config("key", "add")
+    cluster.stop()
+    cluster.start("--set", "proxy.request_timeout_ms=4000")
+    assert all(path.read_text() != old for path, old in zip(modes, old_contents))
+    assert {path: get_mode(path) for path in modes} == modes
+
+
+def test_archive_url_with_credentials_is_refused_without_quoting_it(tmp_path):
+    config_path = initialize_config(tmp_path, "log.archive_s3_url=http://127.0.0.1:1/bucket")
+    config_path.write_text(config_path.read_text().replace("http://", "http://key:hidden@"))
+    result = run_cidrel("config", "show", "--config", config_path, check=False)
+    assert "log.archive_s3_url" in result.stderr and "hidden" not in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("key, value", [("storage.memory_limit_bytes", 500000000),
+                                        ("log.archive_dir", "cluster.toml")])
+def test_config_check_refuses_unusable_settings(tmp_path, key, value):
+    result = check_config(initialize_config(tmp_path, f"{key}={value}"), "replica-0")
+    assert result.returncode == 1 and key in result.stderr
+
+
+def test_unwritable_output_is_a_failure(tmp_path):
+    config_path = initialize_config(tmp_path)
+    for arguments in (["config", "show", "--config", config_path], ["config", "reference"],
+                      ["hash-password"], ["--help"]):
+        with open("/dev/full", "w") as full_device:
+            result = subprocess.run([BINARY, *arguments], input="password\n", text=True,
+                                    stdout=full_device, stderr=subprocess.PIPE, timeout=60)
+        assert result.returncode == 1 and "cannot write" in result.stderr, arguments
+
+
+def test_reload_fails_if_a_proxy_lacks_a_tls_setting(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    cluster.run_with_config("reload")
+    operator_path = cluster.directory / "operator.toml"
+    operator_path.write_text(cluster.config_path.read_text().replace(
+        "tls_key_file =", f'tls_client_ca_file = "{tmp_path}/ca.crt"\ntls_key_file ='))
+    result = run_cidrel("reload", "--config", operator_path, check=False)
+    assert result.returncode == 1 and "proxy.tls_client_ca_file is absent" in result.stderr
+
+
+def test_python_client_checks_the_host_name(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+
+    def send_ping(host):
+        return run_command(
+            sys.executable, "-Bc",
+            "import cidrel_client; cidrel_client.CidrelClient(0).run_command('PING')", check=False,
+            cwd=REPOSITORY / "examples/python",
+            env={**os.environ, "SSL_CERT_FILE": str(tmp_path / "ca.crt"),
+                 "CIDREL_PROXIES": f"rediss://{host}:{cluster.get_client_port()}"})
+
+    assert send_ping("localhost").returncode == 0
+    assert "mismatch" in send_ping("127.0.0.1").stderr
