@@ -1,6 +1,7 @@
 #include "clock/cluster_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.h"
 
@@ -8,6 +9,8 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kGenerationLength = 100ms;
+// The year 2079. Messages accept cluster times for another 36 years.
+constexpr Duration kMaxInitialTime{int64_t{3} << 60};
 
 }  // namespace
 
@@ -16,12 +19,12 @@ void ClusterClock::add_leader_echo(ClockReading now, const ClockEcho& echo) {
     if (!other) return bounds;
     return OffsetBounds{std::max(bounds.lower, other->lower), std::min(bounds.upper, other->upper)};
   };
-  last_leader_reading_.reset();
+  update_reference(now);
   if (now.monotonic - generation_start_ > kGenerationLength) {
     previous_ = std::exchange(current_, std::nullopt);
     generation_start_ = now.monotonic;
   }
-  const Duration lower = echo.replied.time_since_epoch() - now.local.time_since_epoch();
+  const Duration lower = echo.replied.time_since_epoch() - reference_->steady_time;
   const OffsetBounds sample{lower, lower + echo.get_round_trip(now.monotonic)};
   current_ = intersect(sample, current_);
   OffsetBounds bounds = intersect(*current_, previous_);
@@ -32,14 +35,22 @@ void ClusterClock::add_leader_echo(ClockReading now, const ClockEcho& echo) {
   offset_ = bounds.lower + (bounds.upper - bounds.lower) / 2;
 }
 
-void ClusterClock::absorb_backward_jump(ClockReading now) {
-  if (last_leader_reading_) {
-    const auto [monotonic, time] = *last_leader_reading_;
-    const Duration shortfall = time + (now.monotonic - monotonic) / 2 - get_time(now);
-    if (shortfall > 1ms) CIDREL_PROBE("clock.leader_jumped_back");
-    offset_ += std::max(shortfall, 0ns);
+void ClusterClock::update_reference(ClockReading now) {
+  const Duration steady_time = get_steady_time(now);
+  if (reference_ && std::chrono::abs((now.local - reference_->reading.local) -
+                                     (steady_time - reference_->steady_time)) > 1ms) {
+    CIDREL_PROBE("clock.jump_ignored");
   }
-  last_leader_reading_ = {now.monotonic, get_time(now)};
+  reference_ = {now, steady_time};
+}
+
+Duration ClusterClock::get_steady_time(ClockReading now) const {
+  if (!reference_) return std::clamp(now.local.time_since_epoch(), 0ns, kMaxInitialTime);
+  const Duration monotonic_elapsed = now.monotonic - reference_->reading.monotonic;
+  const Duration local_elapsed = now.local - reference_->reading.local;
+  const bool is_continuous =
+      local_elapsed >= monotonic_elapsed / 2 && local_elapsed <= 2 * monotonic_elapsed;
+  return reference_->steady_time + (is_continuous ? local_elapsed : monotonic_elapsed);
 }
 
 }  // namespace cidrel

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <utility>
 
 #include "base/codec.h"
 #include "base/time.h"
@@ -31,7 +30,8 @@ struct ReceivedTimestamp {
   }
 };
 
-// Estimates cluster time as the local software clock plus an offset. Only latency depends on it.
+// Estimates cluster time as the local software clock, without its jumps, plus an offset. Only
+// latency depends on it.
 //
 // Each echo from the leader bounds the offset to an interval as wide as its round trip. The
 // estimate is the middle of the intersection of recent intervals, which is a minimum filter for
@@ -39,17 +39,19 @@ struct ReceivedTimestamp {
 class ClusterClock {
  public:
   ClusterTime get_time(ClockReading now) const {
-    return ClusterTime(now.local.time_since_epoch() + offset_);
+    return ClusterTime(get_steady_time(now) + offset_);
   }
-  Duration get_offset() const { return offset_; }
+  // Cluster time minus the local software clock.
+  Duration get_offset(ClockReading now) const {
+    return get_time(now).time_since_epoch() - now.local.time_since_epoch();
+  }
   bool is_synchronized() const { return current_.has_value(); }
 
   void add_leader_echo(ClockReading now, const ClockEcho& echo);
 
-  // For the leader, whose clock defines cluster time. Raises the offset so that cluster time
-  // advances at least half as fast as monotonic time: after a backward jump, every new batch would
-  // otherwise be late until the clock reached the log's last deadline again.
-  void absorb_backward_jump(ClockReading now);
+  // Makes `now` the reading from which later ones are measured. The leader, whose clock defines
+  // cluster time, calls it before each use, so that cluster time never decreases.
+  void update_reference(ClockReading now);
 
  private:
   struct OffsetBounds {
@@ -57,12 +59,21 @@ class ClusterClock {
     Duration upper;
   };
 
+  struct Reference {
+    ClockReading reading;
+    Duration steady_time;
+  };
+
+  // Follows the software clock while that advances between half and twice as fast as the monotonic
+  // clock, and the monotonic clock otherwise. So no sequence of jumps can stop or overflow it.
+  Duration get_steady_time(ClockReading now) const;
+
+  std::optional<Reference> reference_;
   Duration offset_{};
   // Two generations of samples, so that the estimate follows drift and small jumps.
   std::optional<OffsetBounds> current_;
   std::optional<OffsetBounds> previous_;
   MonotonicTime generation_start_;
-  std::optional<std::pair<MonotonicTime, ClusterTime>> last_leader_reading_;
 };
 
 }  // namespace cidrel

@@ -53,7 +53,7 @@ double IoScheduler::compute_share(TaskPriority priority, MonotonicTime now) cons
   static_assert(kPolicies.size() == kPriorityCount);
   const auto index = static_cast<size_t>(priority);
   const SharePolicy& policy = kPolicies[index];
-  if (now < log_lagging_until_.load() && !is_leading_) return policy.lagging_log_share;
+  if (now < log_lagging_until_.load() && !is_in_majority_) return policy.lagging_log_share;
   const bool is_contended = now < log_active_until_.load() ||
                             std::ranges::any_of(
                                 std::span(queues_).first(index),

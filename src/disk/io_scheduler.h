@@ -37,9 +37,11 @@ class IoScheduler {
 
   // Reports a completed write of the log, behind which `unflushed_bytes` wait. It takes no lock.
   void record_log_write(MonotonicTime now, uint64_t unflushed_bytes);
-  // Commits wait for a leader's execution, so its backlogs count even while its log lags. It takes
-  // no lock.
-  void set_leading(bool is_leading) { is_leading_.store(is_leading, std::memory_order_relaxed); }
+  // Commits wait for the execution of the leader, and a failover for that of a follower in its
+  // majority. So their backlogs count even while their logs lag. It takes no lock.
+  void set_in_majority(bool is_in_majority) {
+    is_in_majority_.store(is_in_majority, std::memory_order_relaxed);
+  }
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -73,7 +75,7 @@ class IoScheduler {
   std::atomic<MonotonicTime> log_lagging_until_{};
   std::mutex mutex_;
   std::array<Queue, kPriorityCount> queues_;
-  std::atomic<bool> is_leading_ = false;
+  std::atomic<bool> is_in_majority_ = false;
 };
 
 // Work of one kind that must not fall behind. The largest backlog of a priority raises its share.

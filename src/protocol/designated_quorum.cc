@@ -13,8 +13,9 @@ constexpr Duration kMinDelayGain = 500us;
 // The distance to the leader stands for the distance to the proxies.
 Duration estimate_vote_delay(const ReplicaContext& context, ReplicaIndex follower) {
   const Peer& peer = context.peers[follower];
+  // A former leader that has not joined this view has probably failed.
   if (!peer.is_alive(context.now.monotonic) || !peer.is_participating() ||
-      peer.heartbeat.is_lagging) {
+      peer.heartbeat.is_lagging || peer.heartbeat.is_leading) {
     return kUnavailableDelay;
   }
   return peer.round_trip.get_median() / 2 +

@@ -11,6 +11,7 @@ constexpr Duration kAckInterval = 500us;
 constexpr Duration kSyncRequestInterval = 50us;
 constexpr uint64_t kMaxRepeatedVotes = 256;
 constexpr int kMaxSyncedEntriesPerPoll = 1024;
+constexpr uint64_t kMaxTrailingBytes = 4 << 20;
 
 }  // namespace
 
@@ -57,8 +58,26 @@ void Follower::handle_restamp(const Restamp& restamp) {
   if (!batch || !try_accept(restamp.key, batch) || was_accepted) needs_sync_ = true;
 }
 
+bool Follower::trails_majority() const {
+  const ReplicaLog& log = context_.log;
+  const LogIndex index = std::min(voter_.get_durable_sync_point(), log.get_commit_point());
+  if (is_lagging() && log.get_sync_point() < leader_commit_point_) return true;
+  return index < log.get_base_index() || log.count_committed_bytes_after(index) > kMaxTrailingBytes;
+}
+
+// An accepted batch keeps its record, and all later ones, in the write-ahead log until the gap
+// before it is filled. Its vote could not match the leader's hash either.
+bool Follower::may_follow_gap(const OrderKey& key) const {
+  const Peer& leader = context_.peers[context_.get_leader()];
+  const LogPoint last = context_.log.get_point(context_.log.get_last_index());
+  const bool is_recent =
+      last.key.view == key.view && last.key.deadline >= key.deadline - kPeerTimeout;
+  return !is_recent && (!leader.is_alive(context_.now.monotonic) ||
+                        last.index < std::max(leader_commit_point_, leader.heartbeat.stored_index));
+}
+
 bool Follower::try_accept(const OrderKey& key, const BatchPointer& batch) {
-  if (!leader_time_) return false;
+  if (!leader_time_ || may_follow_gap(key)) return false;
   const auto [leader_time, arrival] = *leader_time_;
   ReplicaLog& log = context_.log;
   if (key.deadline > leader_time + (context_.now.monotonic - arrival) +

@@ -27,11 +27,15 @@ class Follower {
   void send_sync_ack();
 
   bool is_lagging() const { return fetcher_.is_lagging(); }
+  // Whether a majority has committed much more than this replica has stored.
+  bool trails_majority() const;
   LogFetcher& get_fetcher() { return fetcher_; }
   // The leader's log does not continue the synced prefix, so this disk cannot be trusted.
   bool has_contradiction() const { return has_contradiction_; }
 
  private:
+  // Whether the leader's log may have many entries between this replica's and `key`.
+  bool may_follow_gap(const OrderKey& key) const;
   bool try_accept(const OrderKey& key, const BatchPointer& batch);
   void apply_synced_entries();
   bool try_append_committed_entries();

@@ -10,8 +10,11 @@ constexpr int kRoundTripsPerSample = 4;
 }  // namespace
 
 void LagMonitor::update(bool is_leading, LogIndex final_index) {
-  if (is_leading) current_time_ = context_.now.monotonic;
-  if (is_leading || context_.state != ReplicaState::kNormal) return sample_.reset();
+  if (context_.state != ReplicaState::kNormal) return sample_.reset();
+  // A leader's replies wait for its execution, but not for its own flushes.
+  if (!sample_ && is_leading) {
+    sample_ = {context_.now.monotonic, context_.log.get_commit_point(), WalSequence{}};
+  }
   const Peer& leader = context_.peers[context_.get_leader()];
   if (!sample_ && leader.has_answered && leader.heartbeat.echo && leader.heartbeat.is_leading &&
       leader.heartbeat.view == context_.get_view()) {
@@ -29,8 +32,10 @@ void LagMonitor::update(bool is_leading, LogIndex final_index) {
 
 bool LagMonitor::is_current() const {
   const Duration round_trip = context_.peers[context_.get_leader()].round_trip.get_low_quantile();
-  return current_time_ &&
-         context_.now.monotonic - *current_time_ < kMaxLag + kRoundTripsPerSample * round_trip;
+  // All of a round trip may be the delay of the leader's messages.
+  return current_time_ && round_trip < kMaxLag &&
+         context_.now.monotonic - *current_time_ <
+             kMaxLag + std::min(kRoundTripsPerSample * round_trip, kMaxLag);
 }
 
 uint64_t LagMonitor::count_lag_commands() const {

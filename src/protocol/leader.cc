@@ -31,12 +31,13 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       sync_sender_(context, active_quorum_, acknowledgements_),
       grouper_(context, proxies),
       best_quorum_time_(context.now.monotonic) {
+  context_.clock.update_reference(context_.now);
   tick();
   proxies_.queue_reply_to_all();
 }
 
 void Leader::handle_submit(const Submit& submit) {
-  context_.clock.absorb_backward_jump(context_.now);
+  context_.clock.update_reference(context_.now);
   if (!submit.responder) {
     order_batch(submit);
   } else if (*submit.responder < context_.quorums.get_replica_count()) {
@@ -142,7 +143,7 @@ void Leader::request_prompt_syncs() {
 }
 
 void Leader::poll() {
-  context_.clock.absorb_backward_jump(context_.now);
+  context_.clock.update_reference(context_.now);
   active_quorum_.update();
   if (grouper_.has_open_group() && context_.is_due(sync_sender_.get_next_sync_time())) {
     close_group();
@@ -167,9 +168,10 @@ void Leader::release_batches() {
   const MonotonicTime now = context_.now.monotonic;
   const ClusterTime cluster_now = context_.get_cluster_time();
   const bool uses_deadlines = get_policy().uses_deadlines;
-  while (log.release_next(cluster_now)) {
+  while (throttle_.get_release_time() <= now && log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
+    throttle_.note_release(entry.batch->payload->size());
     bool needs_all_followers = now < prompt_sync_end_time_;
     if (grouper_.note_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
@@ -184,7 +186,7 @@ void Leader::release_batches() {
     if (needs_all_followers) sync_sender_.await_sync(context_.peers.get_all());
   }
   if (const auto deadline = log.get_next_deadline()) {
-    context_.wake_at(now + (*deadline - cluster_now));
+    context_.wake_at(std::max(now + (*deadline - cluster_now), throttle_.get_release_time()));
   }
 }
 
@@ -237,6 +239,7 @@ void Leader::check_follower_lag() {
 void Leader::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= next_lag_check_time_) check_follower_lag();
+  throttle_.update(executor_.get_final_index());
   if (!has_better_designated_quorum(context_)) best_quorum_time_ = now;
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;

@@ -2,6 +2,7 @@
 
 #include "protocol/acknowledgement_table.h"
 #include "protocol/batch_grouper.h"
+#include "protocol/execution_throttle.h"
 #include "protocol/log_executor.h"
 #include "protocol/ordering_controller.h"
 #include "protocol/sync_sender.h"
@@ -59,6 +60,7 @@ class Leader {
   ActiveQuorum active_quorum_;
   SyncSender sync_sender_;
   BatchGrouper grouper_;
+  ExecutionThrottle throttle_{context_};
   LogIndex last_group_index_;
   LogIndex reported_sync_point_;        // To the responders.
   MonotonicTime prompt_sync_end_time_;  // Until then, every follower gets every sync at once.

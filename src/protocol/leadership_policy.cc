@@ -22,6 +22,10 @@ constexpr Duration kMinRoundTripGain = 1ms;
 constexpr uint64_t kMaxMissingEntries = 4096;
 // A leader whose execution backlog ends within this time keeps its view.
 constexpr Duration kExecutionBacklogTimeout = 200ms;
+// A replica executes this much log in about 200 ms.
+constexpr uint64_t kMaxUnexecutedBytes = 16 << 20;
+// Queues and scheduling explain a round trip that exceeds the others by less than this.
+constexpr Duration kRoundTripTolerance = 50ms;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
 
@@ -36,6 +40,19 @@ bool avoids_outage(const MachineDelays& follower, Duration outage_duration) {
 bool is_much_faster(const MachineDelays& follower, const MachineDelays& leader) {
   return follower.flush_time * 3 / 2 < leader.flush_time && follower.majority_round_trip > 0ns &&
          follower.majority_round_trip * 4 / 3 + kMinRoundTripGain < leader.majority_round_trip;
+}
+
+// Whether a replica with `position` and `execution` would answer much later than the `other`.
+bool has_executed_much_less(Position position, const ExecutionProgress& execution,
+                            Position other_position, const ExecutionProgress& other) {
+  return other_position > position + kMaxUnexecutedWrites ||
+         (other.final_index > execution.final_index &&
+          execution.unexecuted_bytes > other.unexecuted_bytes + kMaxUnexecutedBytes);
+}
+
+// The longest round trip that is comparable to `round_trip`.
+Duration add_round_trip_tolerance(Duration round_trip) {
+  return 4 * round_trip + kRoundTripTolerance;
 }
 
 }  // namespace
@@ -53,6 +70,8 @@ void LeadershipPolicy::note_role_end() {
 
 std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   stall_meter_.update(activity.execution_blocked_duration);
+  execution_ = activity.execution;
+  update_handover_backoff(activity.is_leading);
   const bool is_normal = activity.is_leading || activity.is_following;
   if (!is_normal && !activity.view_change_idle_duration) return std::nullopt;
 
@@ -98,14 +117,27 @@ bool LeadershipPolicy::is_behind(ReplicaState state, bool is_lagging, LogIndex s
   return (better_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0;
 }
 
+bool LeadershipPolicy::is_distant(Duration majority_round_trip) const {
+  const auto is_much_nearer = [&](Duration other) {
+    return other > 0ns && add_round_trip_tolerance(other) < majority_round_trip;
+  };
+  const ReplicaMask nearer_peers = context_.peers.select(
+      [&](const Peer& peer) { return is_much_nearer(peer.heartbeat.delays.majority_round_trip); });
+  return (nearer_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0 ||
+         is_much_nearer(get_own_delays().majority_round_trip);
+}
+
 // After a restart of all replicas, each executes the log since its own checkpoint.
-bool LeadershipPolicy::has_execution_backlog(Position commit_position) const {
-  const Position limit = commit_position + kMaxUnexecutedWrites;
+bool LeadershipPolicy::has_execution_backlog(Position commit_position,
+                                             const ExecutionProgress& execution) const {
   const ReplicaMask better_peers = context_.peers.select([&](const Peer& peer) {
-    return !peer.heartbeat.is_leading && peer.heartbeat.commit_position > limit;
+    const Heartbeat& other = peer.heartbeat;
+    return !other.is_leading && has_executed_much_less(commit_position, execution,
+                                                       other.commit_position, other.execution);
   });
   return (better_peers & get_ready_peers()) != 0 ||
-         context_.execution.get_commit_position() > limit;
+         has_executed_much_less(commit_position, execution,
+                                context_.execution.get_commit_position(), execution_);
 }
 
 LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const {
@@ -115,7 +147,9 @@ LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const
       .is_silent = peer.last_receive_time < context_.now.monotonic - kIdleHeartbeatInterval * 3 / 2,
       .is_behind =
           is_behind(peer.heartbeat.state, peer.heartbeat.is_lagging, peer.heartbeat.sync_point),
-      .has_execution_backlog = has_execution_backlog(peer.heartbeat.commit_position),
+      .has_execution_backlog =
+          has_execution_backlog(peer.heartbeat.commit_position, peer.heartbeat.execution),
+      .is_distant = is_distant(peer.heartbeat.delays.majority_round_trip),
       .next_view = get_next_view_of(peer_index)};
 }
 
@@ -157,17 +191,21 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
   const Rank own_rank{
       .is_stalled = !can_lead(),
       .is_behind = is_behind(context_.state, is_lagging, context_.log.get_sync_point()),
-      .has_execution_backlog = has_execution_backlog(context_.execution.get_commit_position()),
+      .has_execution_backlog =
+          has_execution_backlog(context_.execution.get_commit_position(), execution_),
+      .is_distant = is_distant(get_own_delays().majority_round_trip),
       .next_view = get_next_view_of(context_.self)};
   // A stalled replica is the last resort: a full log gets no capacity until some replica leads.
   Duration delay = own_rank.is_stalled ? context_.options.disk_stall_timeout : 0ns;
   // The suspicion of a better candidate may be only microseconds behind those of a majority.
   const ReplicaMask rivals =
       suspecting_peers | (get_connected_peers() & ~get_mask(context_.get_leader()));
+  const Duration max_round_trip = add_round_trip_tolerance(get_own_delays().majority_round_trip);
   for_each_replica(rivals, [&](ReplicaIndex replica) {
     const Rank rank = get_rank(replica);
     if (rank < own_rank || (!suspects_leader_ && !rank.is_stalled)) {
-      delay += kCandidateStagger + context_.peers[replica].round_trip.get_median();
+      delay += kCandidateStagger +
+               std::min(context_.peers[replica].round_trip.get_median(), max_round_trip);
     }
   });
   if (context_.now.monotonic < *majority_since_ + delay) return std::nullopt;
@@ -287,7 +325,8 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
   const std::optional<ReplicaIndex> successor =
       choose_successor(context_.peers.select([&](const Peer& peer) {
         return peer.heartbeat.state == ReplicaState::kNormal &&
-               peer.heartbeat.commit_position > own_position + kMaxUnexecutedWrites;
+               has_executed_much_less(own_position, execution_, peer.heartbeat.commit_position,
+                                      peer.heartbeat.execution);
       }));
   if (!successor) {
     execution_backlog_since_.reset();
@@ -300,9 +339,21 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
     return std::nullopt;
   }
   log_event(LogLevel::kWarning, "leader_slow",
-            "handing over to replica {}, which has executed {} more writes", *successor,
-            context_.peers[*successor].heartbeat.commit_position - own_position);
+            "handing over to replica {}, which has executed the log through index {} instead of {}",
+            *successor, context_.peers[*successor].heartbeat.execution.final_index,
+            execution_.final_index);
   return get_next_view_of(*successor);
+}
+
+// The backoff is for a leadership that returns to a replica that is still slow.
+void LeadershipPolicy::update_handover_backoff(bool is_leading) {
+  const MonotonicTime now = context_.now.monotonic;
+  const Duration timeout = context_.options.slow_leader_timeout;
+  if (!is_leading) healthy_since_ = now;
+  if (now - healthy_since_ > timeout ||
+      now - last_handover_time_ > timeout * (2 << kMaxTimeoutDoublings)) {
+    handover_doublings_ = 0;
+  }
 }
 
 // Every commit waits for the leader, while a majority can leave a slow follower out.
@@ -313,6 +364,7 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
   ReplicaMask faster_peers = 0;
   for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
     const bool is_faster = is_much_faster(context_.peers[replica].heartbeat.delays, own);
+    if (is_faster) healthy_since_ = now;
     credits_[replica] = std::max(credits_[replica] + (is_faster ? step : -step), 0ns);
     if (is_faster &&
         credits_[replica] >= context_.options.slow_leader_timeout * (1 << handover_doublings_)) {
@@ -320,7 +372,9 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
     }
   });
   const std::optional<ReplicaIndex> successor = choose_successor(faster_peers);
-  if (!successor || get_rank(*successor).is_behind) return std::nullopt;
+  if (!successor) return std::nullopt;
+  const Rank rank = get_rank(*successor);
+  if (rank.is_behind || rank.has_execution_backlog) return std::nullopt;
 
   CIDREL_PROBE("leadership.slow_leader_replaced");
   const MachineDelays other = context_.peers[*successor].heartbeat.delays;
@@ -330,6 +384,7 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
             *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
             other.flush_time / 1us, own.flush_time / 1us);
   // In case the choice was wrong, and the leadership returns.
+  last_handover_time_ = now;
   handover_doublings_ = std::min(handover_doublings_ + 1, kMaxTimeoutDoublings);
   return get_next_view_of(*successor);
 }

@@ -29,6 +29,7 @@ class LeadershipPolicy {
     bool is_under_load = false;
     bool needs_new_quorum = false;  // The designated quorum changes only with the view.
     Duration execution_blocked_duration{};
+    ExecutionProgress execution;
   };
 
   explicit LeadershipPolicy(const ReplicaContext& context);
@@ -53,12 +54,14 @@ class LeadershipPolicy {
     bool is_silent = false;  // It may just have failed.
     bool is_behind = false;  // It would have to catch up before its view could start.
     bool has_execution_backlog = false;
+    bool is_distant = false;  // Its round trip to a majority far exceeds another candidate's.
     View next_view;
     auto operator<=>(const Rank&) const = default;
   };
 
   bool is_behind(ReplicaState state, bool is_lagging, LogIndex sync_point) const;
-  bool has_execution_backlog(Position commit_position) const;
+  bool is_distant(Duration majority_round_trip) const;
+  bool has_execution_backlog(Position commit_position, const ExecutionProgress& execution) const;
   Rank get_rank(ReplicaIndex peer_index) const;
   View get_next_view_of(ReplicaIndex replica) const;
   ReplicaMask get_connected_peers() const;
@@ -72,6 +75,7 @@ class LeadershipPolicy {
   bool has_lost_leader();
   bool is_leader_unable_to_commit();
   std::optional<View> run_election(bool is_lagging);
+  void update_handover_backoff(bool is_leading);
   std::optional<View> hand_over_if_slow();
   std::optional<View> hand_over_if_backlogged(bool is_leading);
 
@@ -80,6 +84,7 @@ class LeadershipPolicy {
   StallMeter stall_meter_;
   bool suspects_leader_ = false;
   bool has_current_log_ = false;
+  ExecutionProgress execution_;
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
@@ -87,6 +92,8 @@ class LeadershipPolicy {
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;
   int handover_doublings_ = 0;
+  MonotonicTime last_handover_time_;
+  MonotonicTime healthy_since_;  // Since then this replica has led without a much faster follower.
   // For each follower, the time for which it was much faster minus the time for which it was not.
   PerReplica<Duration> credits_{};
   MonotonicTime last_credit_time_;

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kLongSuffixDivisor = 128;
 // Bounds the memory of the entries that have been read from disk and not yet executed.
 constexpr uint64_t kMaxPendingPages = 4;
+// The size of an entry that has left memory is unknown.
+constexpr uint64_t kAssumedStoredEntryBytes = 4 << 10;
 
 // The end of the longest log that a fast quorum has, judging by the followers' lengths. A view
 // change may drop what follows it, and the new leader would then begin with a rollback.
@@ -26,6 +28,12 @@ LogIndex find_widely_held_index(const ReplicaContext& context) {
   std::ranges::sort(last_indexes, std::greater<>());
   return std::clamp(last_indexes[context.quorums.get_fast_quorum() - 1],
                     context.log.get_sync_point(), context.log.get_last_index());
+}
+
+// Nothing waits for the entries that a follower executes ahead of its commit point.
+bool is_execution_awaited(const ReplicaContext& context) {
+  return context.get_leader() == context.self ||
+         context.execution.get_executed_index() < context.log.get_commit_point();
 }
 
 }  // namespace
@@ -45,7 +53,7 @@ void LogExecutor::roll_back_to(LogIndex index) {
 void LogExecutor::collect_results(bool is_leading) {
   roll_back_dropped_entries();
   const LogIndex executed_index = pipeline_.get_executed_index();
-  if (get_executed_index() == executed_index &&
+  if (get_executed_index() == executed_index && is_execution_awaited(context_) &&
       (pipeline_.is_blocked() || (stored_reader_ && stored_reader_->is_unavailable()))) {
     const uint64_t progress = pipeline_.get_wait_progress();
     if (std::exchange(wait_progress_, progress) != progress || !blocked_since_) {
@@ -54,6 +62,7 @@ void LogExecutor::collect_results(bool is_leading) {
   } else {
     blocked_since_.reset();
   }
+  update_stall_timer();
   while (get_executed_index() < executed_index) {
     Bytes results = pipeline_.collect_results();
     if (!is_leading || get_executed_index() <= context_.log.get_base_index()) continue;
@@ -103,6 +112,32 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
                      needs_results(entry.key, is_leading));
   }
   pipeline_.set_commit_point(log.get_commit_point(), context_.get_commit_view());
+  update_stall_timer();
+}
+
+void LogExecutor::update_stall_timer() {
+  const std::tuple progress(pipeline_.get_executed_index(), pipeline_.get_final_index(),
+                            pipeline_.get_wait_progress());
+  const bool has_advanced = std::exchange(stall_progress_, progress) != progress;
+  if (pipeline_.get_submitted_index() <= pipeline_.get_executed_index() ||
+      !is_execution_awaited(context_)) {
+    stalled_since_.reset();
+  } else if (has_advanced || !stalled_since_) {
+    stalled_since_ = context_.now.monotonic;
+  }
+}
+
+void LogExecutor::note_own_stall(Duration lateness) {
+  if (stalled_since_) stalled_since_ = std::min(*stalled_since_ + lateness, context_.now.monotonic);
+}
+
+ExecutionProgress LogExecutor::get_progress() const {
+  const ReplicaLog& log = context_.log;
+  const LogIndex final_index = get_final_index();
+  const LogIndex index = std::clamp(final_index, log.get_base_index(), log.get_commit_point());
+  const uint64_t stored_count = index - std::min(final_index, index);
+  return {final_index,
+          log.count_committed_bytes_after(index) + stored_count * kAssumedStoredEntryBytes};
 }
 
 }  // namespace cidrel

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "protocol/proxy_table.h"
 #include "protocol/stored_entry_reader.h"
 
@@ -29,7 +31,17 @@ class LogExecutor {
     return blocked_since_ ? context_.now.monotonic - *blocked_since_ : 0ns;
   }
 
+  // How long the execution thread has had work and has reported no progress, blocked or not.
+  Duration get_stall_duration() const {
+    return std::max(get_blocked_duration(),
+                    stalled_since_ ? context_.now.monotonic - *stalled_since_ : 0ns);
+  }
+  // The ordering thread has run `lateness` late, so the whole process may have been paused.
+  void note_own_stall(Duration lateness);
+  ExecutionProgress get_progress() const;
+
  private:
+  void update_stall_timer();
   void roll_back_dropped_entries();
   // Returns whether the entries through the log's base have all been submitted.
   bool submit_stored_entries();
@@ -46,6 +58,9 @@ class LogExecutor {
   std::optional<StoredEntryReader> stored_reader_;
   bool are_stored_entries_deferred_ = false;
   uint64_t wait_progress_ = 0;
+  std::optional<MonotonicTime> stalled_since_;
+  // The executed index, the final index and the wait progress at `stalled_since_`.
+  std::tuple<LogIndex, LogIndex, uint64_t> stall_progress_;
 };
 
 }  // namespace cidrel

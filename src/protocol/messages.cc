@@ -19,6 +19,12 @@ template <typename Tag>
 bool is_valid(Ordinal<Tag> ordinal) {
   return ordinal.value < uint64_t{1} << 62;
 }
+// Release 0.2.0 could store any deadline in a key, and the log hash covers it. Keys are only
+// compared, except in a Restamp.
+bool is_valid(const OrderKey& key) { return is_valid(key.view); }
+bool is_valid(const Restamp& restamp) {
+  return is_valid(restamp.key) && is_valid(restamp.key.deadline);
+}
 bool is_valid(const Submit& submit);
 bool is_valid(const Sync& sync);
 

@@ -111,6 +111,13 @@ struct MachineDelays {
   CIDREL_FIELDS(majority_round_trip, flush_time, recent_stall)
 };
 
+// How much of the committed log a replica has executed.
+struct ExecutionProgress {
+  LogIndex final_index;
+  uint64_t unexecuted_bytes = 0;  // An estimate, for the committed entries after `final_index`.
+  CIDREL_FIELDS(final_index, unexecuted_bytes)
+};
+
 // Sent all to all. It drives failure detection, pre-vote, clock estimation, the detection of old
 // disks, log trimming and the comparison of state digests.
 struct Heartbeat {
@@ -136,6 +143,7 @@ struct Heartbeat {
   LogIndex checkpoint_index;
   LogIndex stored_index;  // The end of the committed entries on the sender's disk.
   Position commit_position;
+  ExecutionProgress execution;
   LogIndex sync_point;
   LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
@@ -153,9 +161,9 @@ struct Heartbeat {
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas, base_index,
-                base_hash, commit_view, checkpoint_index, stored_index, commit_position, sync_point,
-                last_index, view_start_index, policy, delays, incarnations, digest, own_mark,
-                has_copied_disk, recorded_marks, echoed_boot_nonce, echo)
+                base_hash, commit_view, checkpoint_index, stored_index, commit_position, execution,
+                sync_point, last_index, view_start_index, policy, delays, incarnations, digest,
+                own_mark, has_copied_disk, recorded_marks, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

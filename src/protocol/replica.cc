@@ -99,7 +99,10 @@ void Replica::poll_role() {
 
 void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
-  if (now > scheduled_tick_time_) leader_timer_.note_own_stall(now - scheduled_tick_time_);
+  if (now > scheduled_tick_time_) {
+    leader_timer_.note_own_stall(now - scheduled_tick_time_);
+    executor_.note_own_stall(now - scheduled_tick_time_);
+  }
   detect_own_pause();
 
   update_membership();
@@ -167,7 +170,8 @@ void Replica::update_leadership() {
        .is_lagging = is_lagging(),
        .is_under_load = context_.now.monotonic < busy_until_,
        .needs_new_quorum = leader_ && leader_->needs_new_view(),
-       .execution_blocked_duration = executor_.get_blocked_duration()});
+       .execution_blocked_duration = executor_.get_stall_duration(),
+       .execution = executor_.get_progress()});
   needs_heartbeat_round_ |= leadership_.suspects_leader() != was_suspecting;
   if (!view) return;
   if (leader_) leader_->send_sync();
@@ -186,6 +190,10 @@ void Replica::detect_own_pause() {
 bool Replica::is_lagging() const {
   return (follower_ && follower_->is_lagging()) || catch_up_.is_active() ||
          executor_.get_executed_index() < context_.log.get_base_index();
+}
+
+bool Replica::is_in_committing_majority() const {
+  return leader_ || (follower_ && !catch_up_.is_active() && !follower_->trails_majority());
 }
 
 void Replica::end_role(ReplicaState next_state) {

@@ -39,6 +39,8 @@ class Replica {
 
   bool is_leading() const { return leader_.has_value(); }
   bool is_recovering() const { return recovery_.has_value(); }
+  // Whether its log is among those that reach the commit point, so that it may have to lead next.
+  bool is_in_committing_majority() const;
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }

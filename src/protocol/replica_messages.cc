@@ -182,6 +182,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .checkpoint_index = compactor_.get_checkpoint_index(),
                       .stored_index = context_.log.get_stored_index(),
                       .commit_position = context_.execution.get_commit_position(),
+                      .execution = executor_.get_progress(),
                       .sync_point = context_.log.get_sync_point(),
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},

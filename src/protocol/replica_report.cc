@@ -5,7 +5,8 @@
 namespace cidrel {
 
 bool Replica::is_backlogged_leader() const {
-  return leader_ && (is_lagging() || lag_monitor_.count_lag_commands() > kMaxUnexecutedWrites);
+  return leader_ && (is_lagging() || !lag_monitor_.is_current() ||
+                     lag_monitor_.count_lag_commands() > kMaxUnexecutedWrites);
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -67,8 +68,14 @@ void Replica::report_metrics(MetricSink& sink) const {
     sink.add_gauge(name, static_cast<double>(index.value));
   };
   sink.add_gauge({"replica_is_leader", "1 on the leader."}, leader_ ? 1 : 0);
-  sink.add_gauge({"replica_is_normal", "1 while the replica votes."},
-                 context_.state == ReplicaState::kNormal ? 1 : 0);
+  // A replica that is cut off, in either direction, keeps its state.
+  const bool is_connected =
+      !leadership_.suspects_leader() &&
+      (leader_ ||
+       contains_replica(context_.peers[context_.get_leader()].heartbeat.reachable_replicas,
+                        context_.self));
+  sink.add_gauge({"replica_is_normal", "1 while the replica votes under a leader that it reaches."},
+                 context_.state == ReplicaState::kNormal && is_connected ? 1 : 0);
   sink.add_gauge({"configured_replicas", "The number of replicas in the cluster."},
                  context_.quorums.get_replica_count());
   sink.add_gauge({"replica_is_diverged", "1 if the state hash differs from a majority's."},
@@ -95,7 +102,7 @@ void Replica::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"replica_proxies", "Proxies heard from recently."},
                  static_cast<double>(proxies_.get_proxy_count()));
   sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},
-                 convert_to_seconds(context_.clock.get_offset()));
+                 convert_to_seconds(context_.clock.get_offset(context_.now)));
   sink.add_gauge({"replica_leader_timeout_seconds", "The failure detector's current timeout."},
                  convert_to_seconds(leader_timer_.get_timeout()));
   sink.add_counter({"replica_batches_total", "Batches received from proxies, resends included."},

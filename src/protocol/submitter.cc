@@ -165,6 +165,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
     leader_receive_time_ = now.monotonic;
+    if (relay_ && source.value != reply->replica) note_relayed_reply(source.value, *reply);
     note_answered(reply->newest_sent, reply->first_buffered_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
@@ -348,6 +349,7 @@ void Submitter::send_probes() {
   const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
   last_probe_time_ = now;
   monitor_.note_probe(now, destinations);
+  relay_probe_time_ = relay_probe_time_.value_or(now);
   send_probe(destinations, false);
 }
 
@@ -360,6 +362,13 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync) {
   outbox_.multicast(destinations, Probe{{incarnation_, now_.monotonic, relay_}, needs_sync});
 }
 
+// The search may have moved on since the message that this reply answers.
+void Submitter::note_relayed_reply(ReplicaIndex relay, const Reply& reply) {
+  relay_ = relay;
+  relay_probe_time_.reset();
+  relay_timeout_ = std::clamp(2 * (now_.monotonic - reply.newest_sent), 0ns, 2 * kLeaderTimeout);
+}
+
 void Submitter::update_relay() {
   const MonotonicTime now = now_.monotonic;
   if (monitor_.is_reachable(now, get_leader())) {
@@ -367,7 +376,12 @@ void Submitter::update_relay() {
     return;
   }
   // The follower in use may be cut off from the leader too.
-  if (relay_ && leader_receive_time_ >= last_probe_time_ - monitor_.get_round_trip(*relay_)) return;
+  if (relay_ && (leader_receive_time_ >= last_probe_time_ - monitor_.get_round_trip(*relay_) ||
+                 now - relay_probe_time_.value_or(now) < relay_timeout_)) {
+    return;
+  }
+  relay_probe_time_.reset();
+  relay_timeout_ = 0ns;
   const ReplicaIndex previous = relay_.value_or(get_leader());
   relay_.reset();
   for (uint32_t step = 1; step <= quorums_.get_replica_count() && !relay_; ++step) {
@@ -407,7 +421,7 @@ void Submitter::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"proxy_in_flight_batches", "Batches submitted and not yet committed."},
                  static_cast<double>(pending_.size()));
   sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},
-                 convert_to_seconds(monitor_.get_clock().get_offset()));
+                 convert_to_seconds(monitor_.get_clock().get_offset(now_)));
   sink.add_counter({"proxy_batches_total", "Batches submitted."}, last_sequence_);
   sink.add_counter({"proxy_resent_batches_total", "Batches sent again after a timeout."},
                    resend_count_);

@@ -58,6 +58,8 @@ class Submitter {
   // How long the newest reply took from its replica, by the estimate of cluster time. It is 0 for a
   // reply without a timestamp.
   Duration get_reply_delay() const { return reply_delay_; }
+  // The highest that a replica has reported in the current view.
+  LogIndex get_commit_point() const { return commit_point_; }
   // A recent committed position.
   Position get_known_position() const { return known_position_; }
   // While set, an idle proxy refreshes the known position as often as a busy one.
@@ -109,6 +111,7 @@ class Submitter {
   void resend_overdue_batches();
   void send_probes();
   void send_probe(ReplicaMask destinations, bool needs_sync);
+  void note_relayed_reply(ReplicaIndex relay, const Reply& reply);
   void update_relay();
 
   const Quorums quorums_;
@@ -129,6 +132,9 @@ class Submitter {
   bool is_position_watched_ = false;
   bool has_space_ = true;
   std::optional<ReplicaIndex> relay_;
+  // The first periodic probe through `relay_` that no reply of the leader has followed.
+  std::optional<MonotonicTime> relay_probe_time_;
+  Duration relay_timeout_{};  // Derived from the round trip through `relay_`, if that is known.
   ReplicaIndex responder_ = 0;
   MonotonicTime last_overdue_time_;
 

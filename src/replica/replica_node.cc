@@ -29,6 +29,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity));
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
+  node->io_scheduler_ = &storage.file_system.get_io_scheduler();
   node->cluster_id_ = storage.cluster_id;
   CIDREL_ASSIGN_OR_RETURN(
       node->stored_log_,
@@ -116,6 +117,7 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
   const MonotonicTime protocol_time = replica_->poll(now);
+  io_scheduler_->set_in_majority(replica_->is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.
   origin_.set_high_water_mark(wal_->get_durable_sequence());
   publish_log_id();

@@ -87,6 +87,7 @@ class ReplicaNode {
   void publish_log_id();
 
   uint64_t max_retained_wal_bytes_ = 0;
+  IoScheduler* io_scheduler_ = nullptr;
   Status fatal_status_;
   std::string cluster_id_;
   std::atomic<LogId> stored_log_id_;

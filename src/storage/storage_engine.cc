@@ -233,7 +233,6 @@ bool StorageEngine::can_execute() const {
 void StorageEngine::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
 
 bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
-  store_->get_file_system().get_io_scheduler().set_leading(results != nullptr);
   is_execution_blocked_ = !can_execute();
   if (is_execution_blocked_) {
     CIDREL_PROBE("storage.execution_blocked");

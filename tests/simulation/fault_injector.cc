@@ -250,6 +250,15 @@ void FaultInjector::delay_storage_queues(ReplicaHost& target) {
 }
 
 void FaultInjector::change_clocks(ReplicaHost& target) {
+  if (random_.draw_chance(0.25)) {
+    // Jumps of 30 years in alternating directions, whose sum exceeds the range of cluster time.
+    for (int count = 8; count >= 0; --count) {
+      const Duration offset = (count == 0 ? 0 : count % 2 == 0 ? -30 : 30) * 365 * 24h;
+      world_.get_scheduler().schedule_after(
+          (8 - count) * 3ms, [&target, offset] { target.set_clock_error(offset, 0); });
+    }
+    return;
+  }
   const HostMask hosts = random_.draw_choice({target.get_host_mask(), draw_hosts(hosts_, 0.3)});
   for (Host* host : cluster_.get_hosts()) {
     if ((host->get_host_mask() & hosts) == 0) continue;

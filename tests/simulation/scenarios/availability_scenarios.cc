@@ -38,7 +38,7 @@ TEST_P(Scenario, S06_FastPathReturnsAfterClockJumpsOfAnHour) {
     EXPECT_GT(cluster_->count_fast_commits() - fast_count,
               (workload_->get_acknowledged_count() - total_count) * 8 / 10);
   }
-  EXPECT_GT(count_probe_hits("clock.leader_jumped_back"), 0u);
+  EXPECT_GT(count_probe_hits("clock.jump_ignored"), 0u);
   EXPECT_EQ(cluster_->get_view_count(), 1u);
 }
 

@@ -1,9 +1,82 @@
-// A leader that has executed much less of the log than its followers.
+// Replicas that have executed much less of the log than others.
 
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
 namespace {
+
+// Large commands, of which a long backlog has few.
+class ExecutionBacklogScenario : public Scenario {
+ protected:
+  void SetUp() override {
+    options_.replica_count = 3;
+    options_.replica = {.wal = {.segment_bytes = 4 << 20}};
+    // A stalled execution thread then stands for a slow one, which no timeout reveals.
+    options_.replica.protocol.disk_stall_timeout = 1h;
+    verifies_history_ = false;
+    start_cluster();
+  }
+  void stall_execution(ReplicaIndex index, Duration duration) {
+    get_replica(index).delay_storage_queue(ReplicaHost::kRequests, duration);
+  }
+  // Appends at most 30 MB/s, one entry at a time, and returns the number of bytes.
+  uint64_t append_entries_for(Duration duration) {
+    const Bytes data(60'000, 'x');
+    uint64_t byte_count = 0;
+    for (const MonotonicTime end_time = world_.get_time() + duration; world_.get_time() < end_time;
+         byte_count += data.size()) {
+      const Attempt& attempt =
+          send_command(0, {"LOG.APPEND", std::to_string(++entry_count_), data});
+      world_.run_for(2ms);
+      EXPECT_EQ(parse_reply(wait_for_reply(attempt)).status, "ok");
+    }
+    return byte_count;
+  }
+
+  uint64_t entry_count_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(, ExecutionBacklogScenario, testing::Values(1),
+                         testing::PrintToStringParamName());
+
+TEST_P(ExecutionBacklogScenario, LeaderSlowsDownOnlyWhileNoFollowerExecutes) {
+  for (const ReplicaIndex index : {1, 2}) stall_execution(index, 10s);
+  append_entries_for(300ms);
+  EXPECT_THAT(append_entries_for(500ms),
+              testing::AllOf(testing::Gt(500'000u), testing::Lt(1'500'000u)));
+  EXPECT_EQ(get_replica(0).collect_metrics().at("replica_refused_batches_total"), 0);
+  get_replica(2).repair_hardware();
+  append_entries_for(100ms);
+  EXPECT_GT(append_entries_for(200ms), 3'000'000u);
+}
+
+TEST_P(ExecutionBacklogScenario, LeaderThatCannotBeReplacedDoesNotSlowDown) {
+  get_replica(1).crash();
+  stall_execution(2, 10s);
+  append_entries_for(350ms);
+  EXPECT_GT(append_entries_for(200ms), 3'000'000u);
+}
+
+TEST_P(ExecutionBacklogScenario, ElectionCountsTheUnexecutedBytesInMemory) {
+  stall_execution(1, 10s);
+  append_entries_for(800ms);
+  get_replica(0).crash();
+  EXPECT_EQ(wait_for_leader_after(View{}).get_index(), 2);
+}
+
+TEST_P(ExecutionBacklogScenario, SlowLeaderDoesNotHandOverToABackloggedFollower) {
+  get_replica(2).crash();
+  stall_execution(1, 20s);
+  append_entries_for(800ms);
+  get_replica(0).get_disk().set_latency(2ms, 5us);
+  get_network().add_rule(
+      {.sources = get_replica_mask(0), .action = LinkRule::Action::kDelay, .delay = 3ms});
+  get_replica(2).start();
+  stall_execution(2, 20s);
+  for (const MonotonicTime end_time = world_.get_time() + 3s; world_.get_time() < end_time;) {
+    commit_credits(0, "alice", 1);
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
 
 TEST_P(Scenario, LeaderWithExecutionBacklogIsNotReadyAndHandsOver) {
   start_three_replicas_with_long_log();

@@ -85,12 +85,12 @@ TEST_F(IoSchedulerTest, TheLargestBacklogRaisesOnlyItsOwnPriority) {
   EXPECT_LT(measure_share(kMerge), 0.05);
 }
 
-TEST_F(IoSchedulerTest, ALaggingLogOverridesABacklogExceptOnTheLeader) {
+TEST_F(IoSchedulerTest, ALaggingLogOverridesABacklogExceptInTheCommittingMajority) {
   IoBacklog backlog(scheduler_, kCheckpoint);
   backlog.set_amount(1, 1);
   unflushed_bytes_ = kLaggingBytes;
   EXPECT_LT(measure_share(kCheckpoint), 0.05);
-  scheduler_.set_leading(true);
+  scheduler_.set_in_majority(true);
   EXPECT_EQ(measure_share(kCheckpoint), 1);
 }
 

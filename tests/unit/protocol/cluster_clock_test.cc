@@ -2,8 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/messages.h"
+
 namespace cidrel {
 namespace {
+
+template <typename T>
+bool is_decodable(const T& message) {
+  Bytes buffer;
+  return decode_message(encode_message(message, {}, buffer)).has_value();
+}
 
 class ClusterClockTest : public ::testing::Test {
  protected:
@@ -38,13 +46,39 @@ TEST_F(ClusterClockTest, FollowsALargeJumpAtOnceAndASmallOneWithinTwoGenerations
   EXPECT_EQ(get_error(), 0us);
 }
 
-TEST_F(ClusterClockTest, LeaderTimeNeverGoesBack) {
-  clock_.absorb_backward_jump(read_clock());
-  const ClusterTime before = clock_.get_time(read_clock());
-  local_error_ -= 1h;
-  now_ += 1ms;
-  clock_.absorb_backward_jump(read_clock());
-  EXPECT_GT(clock_.get_time(read_clock()), before);
+TEST_F(ClusterClockTest, LeaderTimeIgnoresJumpsInBothDirections) {
+  clock_.update_reference(read_clock());
+  for (int count = 0; count < 20; ++count) {
+    const ClusterTime before = clock_.get_time(read_clock());
+    local_error_ = (count % 2 == 0 ? -30 : 30) * 365 * 24h;
+    now_ += 1ms;
+    clock_.update_reference(read_clock());
+    EXPECT_EQ(clock_.get_time(read_clock()) - before, 1ms);
+  }
+}
+
+TEST_F(ClusterClockTest, LeaderTimeFollowsDriftButNeverStops) {
+  clock_.update_reference(read_clock());
+  const ClusterTime start = clock_.get_time(read_clock());
+  now_ += 1s;
+  local_error_ += 200ms;
+  clock_.update_reference(read_clock());
+  EXPECT_EQ(clock_.get_time(read_clock()) - start, 1200ms);
+  now_ += 1s;
+  local_error_ -= 1s;
+  EXPECT_EQ(clock_.get_time(read_clock()) - start, 2200ms);
+}
+
+TEST_F(ClusterClockTest, WallClockInTheYear2200YieldsAValidTime) {
+  local_error_ = 230 * 365 * 24h;
+  EXPECT_TRUE(is_decodable(Sync{.first_index{1}, .sent = clock_.get_time(read_clock())}));
+}
+
+TEST_F(ClusterClockTest, StoredKeyWithAnOverflowedDeadlineIsDecodedExceptInARestamp) {
+  const OrderKey key{View{1}, ClusterTime::max() - 1s, {}};
+  EXPECT_TRUE(is_decodable(Sync{.first_index{1}, .keys = {key}, .last_index{1}}));
+  EXPECT_TRUE(is_decodable(PayloadRequest{{key}}));
+  EXPECT_FALSE(is_decodable(Restamp{key}));
 }
 
 }  // namespace

@@ -1,0 +1,151 @@
+// A connected majority commits beside a node that is slow, stalled or partly cut off.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class PartialFailureScenario : public Scenario {
+ protected:
+  RuleId delay_links(HostMask sources, HostMask destinations, Duration delay,
+                     bool is_bidirectional = true) {
+    return get_network().add_rule({.sources = sources,
+                                   .destinations = destinations,
+                                   .action = LinkRule::Action::kDelay,
+                                   .delay = delay,
+                                   .is_bidirectional = is_bidirectional});
+  }
+  void stall_execution(ReplicaIndex index, Duration duration) {
+    get_replica(index).delay_storage_queue(ReplicaHost::kRequests, duration);
+  }
+  double get_metric(ReplicaIndex index, const std::string& name) {
+    return get_replica(index).collect_metrics().at(name);
+  }
+  bool is_ready(ReplicaIndex index) {
+    return get_replica(index).is_normal() && get_replica(index).get_status().reason.empty();
+  }
+  Duration measure_commit_latency() {
+    const MonotonicTime start_time = world_.get_time();
+    commit_credits(0, "alice", 1);
+    return world_.get_time() - start_time;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, PartialFailureScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(PartialFailureScenario, RepeatedClockJumpsOfTheLeaderChangeNoView) {
+  start_cluster();
+  for (int count = 0; count < 8; ++count) {
+    get_replica(0).set_clock_error((count % 2 == 0 ? -30 : 30) * 365 * 24h, 0);
+    EXPECT_LT(measure_commit_latency(), 20ms);
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(PartialFailureScenario, LeaderWithAStalledExecutionThreadIsNotReadyAndIsReplaced) {
+  start_cluster();
+  stall_execution(0, 10s);
+  EXPECT_LT(measure_commit_latency(), 700ms);
+  world_.run_for(1s);
+  EXPECT_FALSE(is_ready(0));
+}
+
+TEST_P(PartialFailureScenario, FollowerWithAStalledExecutionThreadIsNotElected) {
+  start_cluster();
+  stall_execution(1, 10s);
+  commit_credits(0, "alice", 1);
+  world_.run_for(700ms);
+  get_replica(0).crash();
+  EXPECT_LT(measure_commit_latency(), 400ms);
+}
+
+TEST_P(PartialFailureScenario, OnlyReplicaWithAStalledExecutionThreadIsNotReady) {
+  options_.replica_count = 1;
+  start_cluster();
+  stall_execution(0, 2s);
+  send_command(0, {"LEDGER.CREDIT", "x", "alice", "1"});
+  world_.run_for(1500ms);
+  EXPECT_FALSE(is_ready(0));
+  wait_until("the leader to be ready", [&] { return is_ready(0); });
+}
+
+TEST_P(PartialFailureScenario, ProxyKeepsARelayThatIsFarFromTheLeader) {
+  start_cluster();
+  get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
+  for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
+    const RuleId rule = delay_links(get_replica_mask(0, 3), get_replica_mask(2), delay);
+    commit_credits(0, "alice", 2);
+    for (int count = 0; count < 20; ++count) ASSERT_LT(measure_commit_latency(), 8 * delay);
+    get_network().remove_rule(rule);
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(PartialFailureScenario, ElectionDoesNotWaitForASlowFollower) {
+  start_cluster();
+  delay_links(get_replica_mask(1), kAllHosts, 3s);
+  world_.run_for(12s);
+  commit_credits(0, "alice", 5);
+  get_replica(0).crash();
+  EXPECT_LT(measure_commit_latency(), 400ms);
+}
+
+TEST_P(PartialFailureScenario, HandoverAvoidsASlowFollower) {
+  start_cluster();
+  delay_links(get_replica_mask(1), kAllHosts, 300ms);
+  world_.run_for(4s);
+  ASSERT_TRUE(get_replica(0).transfer_leadership(std::nullopt));
+  EXPECT_LT(measure_commit_latency(), 100ms);
+}
+
+TEST_P(PartialFailureScenario, FollowerThatReceivesMessagesLateIsNotReady) {
+  start_cluster();
+  delay_links(kAllHosts, get_replica_mask(4), 1500ms, false);
+  world_.run_for(6s);
+  for (int count = 0; count < 40; ++count) {
+    world_.run_for(100ms);
+    ASSERT_FALSE(is_ready(4));
+  }
+}
+
+TEST_P(PartialFailureScenario, FollowersThatAreCutOffDoNotCountAsRedundancy) {
+  start_cluster();
+  get_network().isolate_hosts(get_replica_mask(3));
+  get_network().add_rule({.sources = get_replica_mask(4)});
+  world_.run_for(1s);
+  for (const ReplicaIndex index : {0, 1, 2}) EXPECT_EQ(get_metric(index, "replica_is_normal"), 1);
+  for (const ReplicaIndex index : {3, 4}) EXPECT_EQ(get_metric(index, "replica_is_normal"), 0);
+}
+
+TEST_P(PartialFailureScenario, HandoverDelayIsTheSameInSeparateIncidents) {
+  options_.replica_count = 3;
+  options_.replica.protocol.slow_leader_timeout = 200ms;
+  start_cluster();
+  get_replica(0).get_disk().set_latency(600us, 5us);
+  start_load_without_log_reads(2);
+  for (int count = 0; count < 4; ++count) {
+    const View view = get_replica(0).get_status().view;
+    const RuleId rule = delay_links(get_replica_mask(0), kAllHosts, 3ms, false);
+    wait_until("a handover", [&] { return get_replica(0).get_status().view > view; }, 700ms);
+    get_network().remove_rule(rule);
+    world_.run_for(200ms);
+    move_leadership_to(0);
+    world_.run_for(400ms);
+  }
+}
+
+TEST_P(PartialFailureScenario, DesignatedQuorumOfANewViewExcludesTheDeadLeader) {
+  options_.replica.protocol.ordering = Ordering::kDeadline;
+  options_.replica.protocol.fast_quorum = FastQuorum::kDesignated;
+  start_cluster();
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).get_disk().set_latency(300us, 5us);
+  start_load_without_log_reads(2);
+  world_.run_for(500ms);
+  const size_t view_count = cluster_->get_view_count();
+  get_replica(0).crash();
+  world_.run_for(1s);
+  EXPECT_EQ(cluster_->get_view_count(), view_count + 1);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
