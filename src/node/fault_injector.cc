@@ -10,9 +10,8 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kFileReadInterval = 200ms;
-// A real call across a cut link fails only at its timeout, so callers need not pace their retries.
-constexpr Duration kCutLinkDelay = 200ms;
-constexpr Duration kMaxCallDelay = 2s;
+// As in a real network, a call across a cut link is retransmitted until it times out.
+constexpr Duration kRetransmissionInterval = 200ms;
 
 }  // namespace
 
@@ -74,18 +73,20 @@ void FaultInjector::apply_plan() {
 }
 
 Status FaultInjector::emulate_link(const std::string& sender, const std::string& receiver) const {
-  LinkConditions conditions;
-  {
-    const std::lock_guard lock(mutex_);
-    conditions = plan_.get_link_conditions(sender, receiver);
+  for (Duration elapsed{}; elapsed < kPeerCallTimeout; elapsed += kRetransmissionInterval) {
+    LinkConditions conditions;
+    {
+      const std::lock_guard lock(mutex_);
+      conditions = plan_.get_link_conditions(sender, receiver);
+    }
+    const Duration delay = conditions.delay + conditions.jitter;
+    if (conditions.loss_probability < 1 && delay <= kPeerCallTimeout / 2) {
+      std::this_thread::sleep_for(delay);
+      return {};
+    }
+    std::this_thread::sleep_for(kRetransmissionInterval);
   }
-  const Duration delay = conditions.delay + conditions.jitter;
-  if (conditions.loss_probability >= 1 || delay > kMaxCallDelay) {
-    std::this_thread::sleep_for(kCutLinkDelay);
-    return make_system_error(ETIMEDOUT, "an injected fault cuts {} from {}", sender, receiver);
-  }
-  std::this_thread::sleep_for(delay);
-  return {};
+  return make_system_error(ETIMEDOUT, "an injected fault cuts {} from {}", sender, receiver);
 }
 
 NodeId find_node_id(const Config& config, const std::string& name) {

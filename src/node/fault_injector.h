@@ -11,6 +11,10 @@
 
 namespace cidrel {
 
+// The timeout of a call to a replica. It bounds the round trip with which a connection can be
+// established.
+inline constexpr Duration kPeerCallTimeout = 4s;
+
 // Applies a FaultPlan to one node's clock, datagrams and calls to peers. With faults enabled in the
 // configuration it follows the fault file; without, it does nothing.
 class FaultInjector {
@@ -22,7 +26,7 @@ class FaultInjector {
   Status merge_plan(const FaultPlan& plan);
 
   // Thread-safe. Each blocks for the delay of one direction of a call to `peer`, and fails if that
-  // direction is cut. TCP hides partial loss, reordering and duplication.
+  // direction stays cut for kPeerCallTimeout. TCP hides partial loss, reordering and duplication.
   Status emulate_request(const std::string& peer) const { return emulate_link(node_name_, peer); }
   Status emulate_response(const std::string& peer) const { return emulate_link(peer, node_name_); }
 

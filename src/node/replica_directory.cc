@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kResolutionInterval = 5s;
 // It bounds the delay of a start, a reload and a shutdown.
 constexpr Duration kResolutionTimeout = 500ms;
-// It bounds the round trip with which a connection can be established.
-constexpr Duration kCallTimeout = 4s;
 
 }  // namespace
 
@@ -88,7 +86,7 @@ Result<Bytes> ReplicaDirectory::call(ReplicaIndex replica, std::string_view meth
   const NodeConfig peer = get_replica(replica);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_request(peer.name));
   Result<Bytes> response =
-      rpc_client_.call(find_numeric_address(peer.address), method, request, kCallTimeout);
+      rpc_client_.call(find_numeric_address(peer.address), method, request, kPeerCallTimeout);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_response(peer.name));
   return response;
 }

@@ -10,14 +10,22 @@ namespace {
 
 constexpr size_t kMaxActiveSlots = 12;
 constexpr uint64_t kMinPageBytes = 4 << 10;
+// Each page costs a call, a search and a flush, so a small `log_memory_bytes` must not reduce it to
+// a single entry.
+constexpr uint64_t kMinEntriesPerPage = 32;
+constexpr uint64_t kMaxRaisedPageBytes = 512 << 10;
 constexpr Duration kRetryInterval = 20ms;
+// A read is overdue after this time plus four times the duration of recent reads.
+constexpr Duration kMinOverdueDelay = 200ms;
 // A holder that has just started may refuse calls for this many rounds.
 constexpr uint32_t kMaxTransientRounds = 10;
 
 }  // namespace
 
-uint64_t LogStream::get_page_bytes() const {
-  return std::clamp(context_.options.log_memory_bytes / kMaxActiveSlots, kMinPageBytes,
+uint64_t LogStream::choose_page_bytes(uint64_t entry_bytes) const {
+  const uint64_t min_bytes =
+      std::clamp(kMinEntriesPerPage * entry_bytes, kMinPageBytes, kMaxRaisedPageBytes);
+  return std::clamp(context_.options.log_memory_bytes / kMaxActiveSlots, min_bytes,
                     kMaxLogPageBytes);
 }
 
@@ -56,10 +64,7 @@ void LogStream::collect_read(size_t slot_index) {
   if (!slot.outcome) return;
   const bool is_local = slot.source == context_.self;
   if (!*slot.outcome) {
-    // The call to a replica that has lost power fails only after seconds.
-    if (!is_local && !context_.peers[slot.source].is_alive(context_.now.monotonic)) {
-      slot.outcome.reset();
-    }
+    if (!is_local) abandon_overdue_read(slot);
     return;
   }
   Result<LogPage> page = std::move(**std::exchange(slot.outcome, nullptr));
@@ -69,17 +74,37 @@ void LogStream::collect_read(size_t slot_index) {
       log_event(LogLevel::kError, "log_read_failed", "{}", page.get_error().message);
     }
     slot.failed_sources |= get_mask(slot.source);
-    slot.has_transient_failure |= !page && page.get_error().error_number != ENOENT &&
-                                  page.get_error().error_number != EBADMSG;
+    const int error_number = page ? ENOENT : page.get_error().error_number;
+    if (error_number == ETIMEDOUT) {
+      slot.has_timeout = true;
+      *unresponsive_sources_ |= get_mask(slot.source);
+    } else if (error_number != ENOENT && error_number != EBADMSG) {
+      slot.has_transient_failure = true;
+    }
     return;
   }
   const LogRange range = page->range;
+  read_duration_ = std::max(context_.now.monotonic - slot.read_time, read_duration_ * 7 / 8);
+  page_bytes_ = choose_page_bytes(page->entries.size() / (range.last.index - range.previous.index));
   // A page should end at its last index, and not at its size, which takes another read.
   entries_per_page_ = std::max<uint64_t>(
-      (range.last.index - range.previous.index) * get_page_bytes() * 7 / 8 / page->entries.size(),
-      1);
+      (range.last.index - range.previous.index) * page_bytes_ * 7 / 8 / page->entries.size(), 1);
   slot.page = *std::move(page);
   split_slot(slot_index, range.last.index);
+}
+
+// A call that the network drops fails only after seconds, even if the peer's heartbeats arrive.
+void LogStream::abandon_overdue_read(Slot& slot) {
+  const Peer& peer = context_.peers[slot.source];
+  if (!peer.is_alive(context_.now.monotonic)) return slot.outcome.reset();
+  if (!context_.is_due(slot.read_time + kMinOverdueDelay +
+                       4 * std::max(read_duration_, peer.round_trip.get_median()))) {
+    return;
+  }
+  *unresponsive_sources_ |= get_mask(slot.source);
+  if ((find_holders(slot.first_index) & ~slot.failed_sources & ~*unresponsive_sources_) != 0) {
+    slot.outcome.reset();
+  }
 }
 
 // Otherwise the slowest source would set the rate of all. Its read still counts as pending, so it
@@ -92,6 +117,7 @@ void LogStream::abandon_overtaken_read() {
       slots_, [&](const Slot& later) { return later.page && later.source != slot.source; });
   if (std::cmp_less(overtaking_count, kMaxActiveSlots - kMaxPageReadsPerReplica)) return;
   slot.slow_sources = get_mask(slot.source);
+  *unresponsive_sources_ |= get_mask(slot.source);
   slot.outcome.reset();
 }
 
@@ -105,8 +131,10 @@ void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
 void LogStream::start_read(Slot& slot) {
   ReplicaMask sources = find_holders(slot.first_index) & ~slot.failed_sources;
   if (sources == 0) {
-    slot.failed_round_count += slot.has_transient_failure ? 1 : kMaxTransientRounds;
-    slot.has_transient_failure = false;
+    slot.failed_round_count += slot.has_transient_failure ? 1
+                               : slot.has_timeout         ? kMaxTransientRounds / 2
+                                                          : kMaxTransientRounds;
+    slot.has_transient_failure = slot.has_timeout = false;
     slot.failed_sources = 0;
     slot.retry_time = context_.now.monotonic + kRetryInterval;
     return context_.wake_at(slot.retry_time);
@@ -115,6 +143,7 @@ void LogStream::start_read(Slot& slot) {
     if ((sources & preferred) != 0) sources &= preferred;
   };
   prefer_sources(get_mask(context_.self));
+  prefer_sources(~*unresponsive_sources_);
   prefer_sources(~slot.slow_sources);
   // A replica that lags has a busy or a slow disk.
   prefer_sources(
@@ -132,9 +161,14 @@ void LogStream::start_read(Slot& slot) {
   });
   if (least_pending_count == kMaxPageReadsPerReplica) return;
   slot.outcome = std::make_shared<std::optional<Result<LogPage>>>();
+  slot.read_time = context_.now.monotonic;
   context_.page_source.read_page(
-      slot.source, {slot.first_index, slot.last_index, get_page_bytes()},
-      [outcome = slot.outcome](Result<LogPage> page) { *outcome = std::move(page); });
+      slot.source, {slot.first_index, slot.last_index, page_bytes_},
+      [outcome = slot.outcome, unresponsive_sources = unresponsive_sources_,
+       source = slot.source](Result<LogPage> page) {
+        if (page) *unresponsive_sources &= ~get_mask(source);
+        *outcome = std::move(page);
+      });
 }
 
 std::optional<LogPage> LogStream::pop_page() {

@@ -12,7 +12,7 @@ namespace cidrel {
 class LogStream {
  public:
   LogStream(ReplicaContext& context, LogIndex first_index)
-      : context_(context), end_index_(first_index) {}
+      : context_(context), end_index_(first_index), page_bytes_(choose_page_bytes(0)) {}
 
   // Collects the completed reads, and starts further ones through `last_index`.
   void poll(LogIndex last_index);
@@ -23,7 +23,7 @@ class LogStream {
   // An estimate, from the pages so far.
   uint64_t get_entries_per_page() const { return entries_per_page_; }
   uint64_t estimate_entry_count(uint64_t byte_count) const {
-    return entries_per_page_ * byte_count / get_page_bytes();
+    return entries_per_page_ * byte_count / page_bytes_;
   }
 
  private:
@@ -34,16 +34,19 @@ class LogStream {
     // Of the read in progress. Its completion may outlive the stream.
     std::shared_ptr<std::optional<Result<LogPage>>> outcome;
     ReplicaIndex source = 0;
+    MonotonicTime read_time;         // When that read started.
     ReplicaMask failed_sources = 0;  // In this round.
     ReplicaMask slow_sources = 0;
-    bool has_transient_failure = false;
+    bool has_transient_failure = false;  // Other than a timeout, which has taken seconds.
+    bool has_timeout = false;
     uint32_t failed_round_count = 0;
     MonotonicTime retry_time;
   };
 
-  uint64_t get_page_bytes() const;
+  uint64_t choose_page_bytes(uint64_t entry_bytes) const;
   ReplicaMask find_holders(LogIndex index) const;
   void collect_read(size_t slot_index);
+  void abandon_overdue_read(Slot& slot);
   void abandon_overtaken_read();
   // Moves the entries after `last_index`, if any, to a new slot.
   void split_slot(size_t slot_index, LogIndex last_index);
@@ -52,7 +55,12 @@ class LogStream {
   ReplicaContext& context_;
   std::deque<Slot> slots_;
   LogIndex end_index_;  // After the last slot.
+  uint64_t page_bytes_;
   uint64_t entries_per_page_ = 256;
+  // A peer is among them from an overdue or timed-out read until one that succeeds, and is asked
+  // last. The completion of a read may outlive the stream.
+  std::shared_ptr<ReplicaMask> unresponsive_sources_ = std::make_shared<ReplicaMask>();
+  Duration read_duration_{};  // A decaying maximum over the successful reads.
 };
 
 }  // namespace cidrel

@@ -1,5 +1,7 @@
 #include "simulation/host.h"
 
+#include "node/fault_injector.h"
+
 namespace cidrel::simulation {
 namespace {
 
@@ -13,6 +15,12 @@ Host::Host(HostEnvironment& environment, HostIndex index)
       rpc_client_(world_.get_scheduler(), environment.rpc_servers,
                   [this](ReplicaIndex replica) {
                     const Host* peer = environment_.hosts.at(replica);
+                    if (environment_.network.is_cut(index_, replica)) {
+                      // A task runs at one instant, so its later calls would not see the cut end.
+                      Scheduler& scheduler = world_.get_scheduler();
+                      scheduler.add_blocking_time(
+                          std::max<Duration>(scheduler.take_blocking_time(), kPeerCallTimeout));
+                    }
                     return peer && !is_crashing_ && !peer->is_paused() &&
                            environment_.network.can_connect(index_, replica);
                   }),

@@ -31,6 +31,11 @@ bool Network::ActiveRule::covers_link(HostIndex source, HostIndex destination) c
   return covers(source, destination) || (is_bidirectional && covers(destination, source));
 }
 
+bool Network::ActiveRule::interrupts_calls(HostIndex source, HostIndex destination) const {
+  return (drops_calls || (types == kAllMessageTypes && !predicate && action != Action::kDelay)) &&
+         (covers_link(source, destination) || covers_link(destination, source));
+}
+
 RuleId Network::add_rule(LinkRule rule) {
   if (world_.is_tracing(TraceLevel::kEvents)) {
     constexpr std::array kActionNames{"drops", "delays", "holds"};
@@ -84,14 +89,18 @@ bool Network::can_connect(HostIndex source, HostIndex destination) {
     if (rule.delays_calls && rule.covers_link(source, destination)) {
       world_.get_scheduler().add_blocking_time(2 * rule.delay);
     }
-    if (rule.types == kAllMessageTypes && !rule.predicate &&
-        rule.action != LinkRule::Action::kDelay &&
-        (rule.covers_link(source, destination) || rule.covers_link(destination, source)) &&
+    if (rule.interrupts_calls(source, destination) &&
         world_.get_random().draw_chance(rule.probability)) {
       return false;
     }
   }
   return !world_.get_random().draw_chance(conditions_.loss_probability);
+}
+
+bool Network::is_cut(HostIndex source, HostIndex destination) const {
+  return std::ranges::any_of(rules_, [&](const auto& rule) {
+    return rule.second.probability >= 1 && rule.second.interrupts_calls(source, destination);
+  });
 }
 
 std::optional<Message> Network::observe_message(PeerId source, HostMask destinations,

@@ -48,6 +48,7 @@ struct LinkRule {
   double probability = 1;
   Duration delay{};
   bool delays_calls = false;  // `delay` applies to each direction of a TCP exchange too.
+  bool drops_calls = false;   // TCP exchanges time out, whatever `types` is.
   bool is_bidirectional = false;
   std::function<bool(const Message&)> predicate;
 };
@@ -79,6 +80,8 @@ class Network {
   void multicast(PeerId source, ReplicaMask destinations, ByteView bytes);
   // Draws whether a TCP exchange between two hosts succeeds, and blocks the caller for its delay.
   bool can_connect(HostIndex source, HostIndex destination);
+  // Whether every packet of a TCP exchange is dropped, so that it fails only at its timeout.
+  bool is_cut(HostIndex source, HostIndex destination) const;
 
  private:
   struct Packet {
@@ -90,6 +93,7 @@ class Network {
     std::vector<Packet> held_packets;
     uint64_t match_count = 0;
     bool covers_link(HostIndex source, HostIndex destination) const;
+    bool interrupts_calls(HostIndex source, HostIndex destination) const;
   };
 
   std::optional<Message> observe_message(PeerId source, HostMask destinations, ByteView bytes);

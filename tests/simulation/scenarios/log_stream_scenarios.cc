@@ -184,6 +184,52 @@ TEST_P(LogStreamScenario, SlowSourceDoesNotLimitTheStream) {
   get_replica(1).get_disk().set_read_time_per_byte({});
 }
 
+TEST_P(LogStreamScenario, SourceThatDropsCallsDoesNotDelayTheStream) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  get_replica(2).crash();
+  append_entries_for(2s);
+  get_network().add_rule({.destinations = get_replica_mask(1), .drops_calls = true});
+  get_replica(2).start();
+  const MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "alice", 1);
+  EXPECT_LT(world_.get_time() - start_time, 1s);
+}
+
+TEST_P(LogStreamScenario, SourceThatDropsOnlyCallsDoesNotDelayAShortStream) {
+  start_cluster_for_appends(256 << 10);
+  get_replica(4).crash();
+  append_entries_for(300ms);
+  get_network().add_rule({.sources = get_replica_mask(1), .types = 0, .drops_calls = true});
+  get_replica(4).start();
+  wait_until("replica 4 to be ready", [&] { return is_ready(4); }, 1s);
+  EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
+}
+
+TEST_P(LogStreamScenario, BatchAfterAPartitionDoesNotPinTheWriteAheadLog) {
+  options_.replica.protocol.ordering = Ordering::kDeadline;
+  start_cluster_for_appends();
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  append_entries_for(2s);
+  get_network().remove_rule(isolation);
+  const LogIndex missed_index = get_log(0).get_commit_point();
+  while (get_log(4).get_sync_point() + 400 < missed_index) {
+    ASSERT_EQ(get_log(4).get_last_index().value, get_log(4).get_sync_point().value);
+    append_entries_for(1ms);
+  }
+}
+
+TEST_P(LogStreamScenario, SmallestLogMemoryStillYieldsPagesOfManyEntries) {
+  options_.replica_count = 3;
+  start_cluster_for_appends(1024);
+  get_replica(2).crash();
+  append_entries_for(1s);
+  get_replica(2).start();
+  append_entries_for(1s);
+  EXPECT_TRUE(is_ready(2));
+  EXPECT_LT(count_probe_hits("protocol.log_page_streamed"), 200);
+}
+
 TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
   start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
