@@ -1,7 +1,5 @@
 #include "protocol/execution_throttle.h"
 
-#include "base/coverage.h"
-
 namespace cidrel {
 namespace {
 
@@ -34,7 +32,6 @@ void ExecutionThrottle::update(LogIndex final_index) {
 
 void ExecutionThrottle::note_release(uint64_t payload_bytes) {
   if (!is_active_) return;
-  CIDREL_PROBE("protocol.leader_throttled");
   release_time_ =
       context_.now.monotonic + static_cast<int64_t>(payload_bytes) * kThrottledTimePerByte;
 }
