@@ -29,6 +29,9 @@ void render_reply(const DecodedReply& reply, RespWriter& writer) {
       const size_t message_offset = std::min(code.size() + 1, reply.error.size());
       return writer.write_error(code, reply.error.substr(message_offset));
     }
+    case ReplyShape::kLost:
+      return writer.write_error(
+          "TIMEOUT", "the reply to this pipelined read was lost in a failover; send it again");
     case ReplyShape::kArray:
       writer.write_array_header(1 + reply.element_count);
       writer.write_integer(static_cast<int64_t>(reply.position.value));

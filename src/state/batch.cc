@@ -18,7 +18,7 @@ size_t get_max_result_bytes(const CommandSpec& spec) {
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
   return payload_.size() + 1 + kStreamSegmentBytes + kMaxLengthPrefixBytes + command_bytes +
-                 sizeof(kDeferrableMarker) <=
+                 sizeof(kDeferrableMarker) + 1 + kBatchTrailerBytes <=
              max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }
@@ -40,6 +40,10 @@ void BatchBuilder::end_segment() {
   std::memcpy(&payload_[segment_end_offset_ - sizeof(count)], &count, sizeof(count));
 }
 
+void BatchBuilder::add_trailer(const BatchTrailer& trailer) {
+  if (segment_end_offset_ != 0) ByteWriter(payload_).write(kBatchTrailerBytes, trailer);
+}
+
 ByteView BatchBuilder::finish(const BatchHeader& header) {
   // Encoding at the end of the payload avoids an allocation.
   const size_t size = payload_.size();
@@ -52,6 +56,7 @@ ByteView BatchBuilder::finish(const BatchHeader& header) {
 void BatchBuilder::clear() {
   payload_.assign(kBatchHeaderBytes, '\0');
   command_count_ = 0;
+  segment_end_offset_ = 0;
   result_bytes_ = sizeof(BatchOutcome);
 }
 

@@ -19,12 +19,15 @@
 // earlier one (DedupIndex::find_collision), it has no effect, and its reply may be a Deferral.
 //
 // Commands may be preceded by a StreamSegment, which has a varint length like a command.
+// So has the BatchTrailer that may follow the last command.
 
 namespace cidrel {
 
 inline constexpr uint8_t kBatchFormatVersion = 4;
 // Versions 2 and 3 begin no LogBranch, and version 2 also lacks StreamSegment.
 inline constexpr uint8_t kOldestBranchingBatchVersion = 4;
+// Control batches through this version also have FirstExpiry::kImmediate.
+inline constexpr uint8_t kLastBatchVersionWithoutTrailer = 3;
 inline constexpr uint8_t kOldestBatchFormatVersion = 2;
 
 // Never the first byte of a command's length.
@@ -54,6 +57,15 @@ struct StreamSegment {
   CIDREL_FIELDS(marker, stream_id, generation, first_sequence, is_dependent, command_count)
 };
 inline constexpr uint8_t kStreamSegmentBytes = 26;
+
+// It affects only the replies of reads in segments, and never the state.
+struct BatchTrailer {
+  char marker = kSegmentMarker;
+  // This index had committed before any command of the batch was first submitted.
+  LogIndex known_index;
+  CIDREL_FIELDS(marker, known_index)
+};
+inline constexpr uint8_t kBatchTrailerBytes = 9;
 
 enum class BatchKind : uint8_t {
   kNormal,
@@ -87,6 +99,8 @@ class BatchBuilder {
   void end_segment();
   // For the last command, which has a request ID.
   void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
+  // Follows the last command. It does nothing in a batch without a segment.
+  void add_trailer(const BatchTrailer& trailer);
   size_t get_command_count() const { return command_count_; }
   size_t get_payload_size() const { return payload_.size(); }
 
@@ -121,7 +135,8 @@ inline std::optional<Deferral> decode_deferral(ByteView reply) {
                                                                           : std::nullopt;
 }
 
-// The bytes that a command of `spec` may add to the results of its batch.
+// The bytes that a command of `spec` may add to the results of its batch. It is part of the batch
+// format, since a batch whose sum exceeds kMaxResultBytes is malformed.
 size_t get_max_result_bytes(const CommandSpec& spec);
 
 }  // namespace cidrel

@@ -21,6 +21,14 @@ struct DedupRetention {
   bool operator==(const DedupRetention&) const = default;
 };
 
+// When the first window begins to expire request IDs.
+enum class FirstExpiry : uint8_t {
+  kImmediate,
+  // After as many writes as the window has. An ID that was unpinned before the first window has
+  // only the record of its first position, so it would otherwise expire too early.
+  kPostponed,
+};
+
 // Decides which request IDs a batch can see. It is part of the replicated state.
 //
 // A batch with known position P sees the records after get_threshold(P). The threshold of a given P
@@ -36,13 +44,19 @@ class DedupWindow {
   Position get_first_change_position() const {
     return changes_.front().threshold == Position() ? changes_.front().position : Position();
   }
+  // If may_expire_ids(): the rule under which set_retention() would repeat the first change.
+  FirstExpiry get_first_expiry() const {
+    return changes_.front().window_commands == 0 ? FirstExpiry::kPostponed
+                                                 : FirstExpiry::kImmediate;
+  }
   Position get_threshold(Position known_position) const;
   // The records through this position are invisible to every batch that is not void at `tail` or
   // later, so the index may drop them.
   Position get_floor(Position tail) const;
   bool is_void(Position known_position, Position tail) const;
 
-  void set_retention(const DedupRetention& retention, Position tail);
+  void set_retention(const DedupRetention& retention, Position tail,
+                     FirstExpiry first_expiry = FirstExpiry::kPostponed);
 
  private:
   struct Change {
@@ -52,9 +66,12 @@ class DedupWindow {
     CIDREL_FIELDS(position, threshold, window_commands)
   };
 
+  void add_change(uint64_t window_commands, Position tail, FirstExpiry first_expiry);
+  void prune_changes();
+
   DedupRetention retention_;
   Position floor_at_last_change_;
-  std::vector<Change> changes_;
+  std::vector<Change> changes_;  // By position. A postponed one is after the tail.
 
  public:
   CIDREL_FIELDS(retention_, floor_at_last_change_, changes_)

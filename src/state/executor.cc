@@ -20,6 +20,18 @@ constexpr uint64_t kEntryChargeBytes = 128;
 constexpr size_t kPrefetchBytes = 2048;
 constexpr size_t kTypicalCommandBytes = 256;
 
+// The results of an entry are copied from the execution thread's heap to the ordering thread's.
+constexpr uint64_t kResultCopyCount = 2;
+
+constexpr std::string_view kNoSpaceError =
+    "NOSPACE the replicas are nearly out of disk or memory; an earlier attempt may still "
+    "take effect, so retry with the same request ID after a delay";
+constexpr std::string_view kReusedIdError =
+    "TIMEOUT the request ID left dedup.retention_commands and was reused while this command "
+    "was in flight; the outcome is unknown";
+static_assert(sizeof(ReplyShape) + std::max(kNoSpaceError.size(), kReusedIdError.size()) <=
+              kMaxWriteReplyBytes);
+
 }  // namespace
 
 Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index)
@@ -33,8 +45,9 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
   table_.swap(table);
   executed_ = committed_ = summary;
   speculative_entries_.clear();
-  read_replies_ =
-      ReadReplyCache(summary.point.index == LogIndex{} ? Position{} : summary.position + 1);
+  speculative_bytes_ = 0;
+  read_replies_ = ReadReplyCache(
+      summary.point.index == LogIndex{} ? Position{} : summary.position + 1, summary.point.index);
   load_window();
   return table;
 }
@@ -89,15 +102,15 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   }
   transaction_.begin_entry(collision_threshold);
   write_locations_.clear();
-  results_.clear();
+  write_replies_.clear();
   const bool is_group = is_batch_group(*payload);
   for (const PreparedMember& member : batch.members) {
-    const size_t offset = results_.get_size();
+    results_.clear();
     member_ = &member;
     execute_member(batch, deduplication);
     if (results == nullptr) continue;
-    if (is_group) ByteWriter(*results).write_varint(results_.get_size() - offset);
-    results->append(results_.get_view().substr(offset));
+    if (is_group) ByteWriter(*results).write_varint(results_.get_size());
+    results->append(results_.get_view());
   }
 
   executed_.point = point;
@@ -108,11 +121,15 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   const ByteView undo_log = transaction_.get_undo_log();
   const ByteView redo_log = transaction_.get_redo_log();
   const ByteView locations = write_locations_.get_view();
+  const ByteView replies = write_replies_.get_view();
   SpeculativeEntry& entry = speculative_entries_.emplace_back(SpeculativeEntry{
       executed_, std::move(queued.batch.payload), static_cast<uint32_t>(undo_log.size()),
       static_cast<uint32_t>(redo_log.size())});
-  entry.effects.reserve(undo_log.size() + redo_log.size() + locations.size() + results_.get_size());
-  entry.effects.append(undo_log).append(redo_log).append(locations).append(results_.get_view());
+  entry.effects.reserve(undo_log.size() + redo_log.size() + locations.size() + replies.size());
+  entry.effects.append(undo_log).append(redo_log).append(locations).append(replies);
+  entry.charged_bytes =
+      entry.effects.size() + (results != nullptr ? kResultCopyCount * results->size() : 0);
+  speculative_bytes_ += entry.charged_bytes;
   queue_.pop_entry();
   return true;
 }
@@ -125,7 +142,10 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
   results_.append_value(outcome);
   if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
     CIDREL_PROBE("state.retention_changed");
-    window_.set_retention(member_->retention, executed_.position);
+    window_.set_retention(member_->retention, executed_.position,
+                          member_->header.version > kLastBatchVersionWithoutTrailer
+                              ? FirstExpiry::kPostponed
+                              : FirstExpiry::kImmediate);
     transaction_.apply_mutation(kDedupWindowKey, encode_values(window_));
   } else if (outcome == BatchOutcome::kExecuted) {
     execute_commands(batch, deduplication);
@@ -172,10 +192,10 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
     const size_t index = prepared.first_command + offset;
     const ReadReplyCache::Key read_key{segment.stream_id, segment.first_sequence + offset};
     const bool is_settled = execute_command(batch, index, deduplication) && may_settle;
-    if (!batch.commands[index].parsed.spec->is_write()) {
+    if (const CommandSpec& spec = *batch.commands[index].parsed.spec; !spec.is_write()) {
       const bool may_be_repeated =
           read_key.sequence < record.next_sequence || !record.is_complete_for(known_position);
-      const bool is_restored = may_be_repeated && restore_first_reply(read_key);
+      const bool is_restored = may_be_repeated && restore_first_reply(read_key, spec);
       if (is_settled && !is_restored) {
         read_replies_.insert_reply(read_key, executed_.point.index + 1, executed_.position,
                                    get_reply());
@@ -189,22 +209,22 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
   streams_.put_record(executed_.point.index + 1, record);
 }
 
-bool Executor::restore_first_reply(const ReadReplyCache::Key& key) {
+bool Executor::restore_first_reply(const ReadReplyCache::Key& key, const CommandSpec& spec) {
   const Position known_position = member_->header.known_position;
   const std::optional<ByteView> reply = read_replies_.find_reply(key, known_position);
   // Without a write since the known position, every execution has had the same reply.
-  if (!reply && (read_replies_.is_complete_for(key, known_position) ||
+  if (!reply && (read_replies_.is_complete_for(key, known_position, member_->trailer.known_index) ||
                  executed_.position == known_position)) {
     return false;
   }
   results_.truncate(reply_offset_);
-  if (reply) {
+  // A longer reply is that of another command, whose stream has the same ID.
+  if (reply && reply->size() <= spec.max_reply_bytes) {
     CIDREL_PROBE("state.read_reply_restored");
     results_.append(*reply);
   } else {
     CIDREL_PROBE("state.read_reply_lost");
-    ReplyWriter(results_).write_error(
-        "TIMEOUT the reply to this pipelined read was lost in a failover; send it again");
+    ReplyWriter(results_).write_lost();
   }
   return true;
 }
@@ -271,9 +291,7 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   } else if (!command.parsed.spec->is_write()) {
     ReplyWriter(results_).write_null();
   } else if (member_->header.kind == BatchKind::kLookupOnly) {
-    ReplyWriter(results_).write_error(
-        "NOSPACE the replicas are nearly out of disk or memory; an earlier attempt may still "
-        "take effect, so retry with the same request ID after a delay");
+    ReplyWriter(results_).write_error(kNoSpaceError);
   } else if (collision == Collision::kResolved) {
     CIDREL_PROBE("state.deferred_new_id");
     results_.append_value(Deferral::kNewId);
@@ -303,9 +321,7 @@ void Executor::answer_from_record(const ParsedCommand& command, uint64_t fingerp
   // written or answered from. IDCONFLICT, which promises no effect, could be false too.
   if (command.spec->is_write() && transaction_.hides_visible_record(record)) {
     CIDREL_PROBE("state.ambiguous_record");
-    reply.write_error(
-        "TIMEOUT the request ID left dedup.retention_commands and was reused while this command "
-        "was in flight; the outcome is unknown");
+    reply.write_error(kReusedIdError);
     return;
   }
   if (fingerprint != record.fingerprint && fingerprint != 0 && record.fingerprint != 0) {
@@ -340,7 +356,8 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
       WriteLocation{member_->header.wall_time_us,
                     static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
                     static_cast<uint32_t>(command.canonical.size()),
-                    static_cast<uint32_t>(reply_offset_ - 1), executed_.request_hash});
+                    static_cast<uint32_t>(write_replies_.get_size()), executed_.request_hash});
+  write_replies_.append_with_length(get_reply());
 }
 
 void Executor::commit(LogIndex index, CommitObserver& observer) {
@@ -351,7 +368,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
     const ByteView effects = entry.effects;
     const ByteView locations = effects.substr(entry.undo_size + entry.redo_size);
     const size_t write_count = entry.summary.position - committed_.position;
-    const ByteView results = locations.substr(write_count * sizeof(WriteLocation));
+    const ByteView replies = locations.substr(write_count * sizeof(WriteLocation));
     const ByteView payload = *entry.payload;
     prefetch_bytes(payload.substr(0, kPrefetchBytes));
     prefetch_bytes(locations.substr(0, kPrefetchBytes));
@@ -361,13 +378,14 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
       std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));
       const size_t ahead = std::min(location.command_offset + kPrefetchBytes, payload.size());
       prefetch_bytes(payload.substr(ahead, kTypicalCommandBytes));
-      ByteReader reply(results.substr(location.reply_offset));
+      ByteReader reply(replies.substr(location.reply_offset));
       observer.handle_write(++committed_.position, location.wall_time_us,
                             payload.substr(location.command_offset, location.command_size),
                             location.command_offset, reply.read_raw(reply.read_varint()));
       observer.handle_request_hash(location.request_hash);
     }
     committed_ = entry.summary;
+    speculative_bytes_ -= entry.charged_bytes;
     streams_.commit(committed_.point.index);
     observer.handle_entry(committed_, effects.substr(entry.undo_size, entry.redo_size));
   }
@@ -385,6 +403,7 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   for (size_t entry_count = speculative_entries_.size(); entry_count > kept_count;) {
     for (mutations.clear(); entry_count > kept_count && mutations.size() < kGroupMutations;) {
       const SpeculativeEntry& entry = speculative_entries_[--entry_count];
+      speculative_bytes_ -= entry.charged_bytes;
       if (constexpr size_t kDistance = 8; entry_count >= kDistance) {
         prefetch_line(speculative_entries_[entry_count - kDistance].effects.data());
       }

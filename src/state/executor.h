@@ -56,13 +56,16 @@ class Executor {
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
+  // The memory that the uncommitted entries hold: their effects, and the results that execute()
+  // returned for them.
+  uint64_t get_speculative_bytes() const { return speculative_bytes_; }
   StreamTable& get_streams() { return streams_; }
   StateTable& get_table() { return *table_; }
   const StateTable& get_table() const { return *table_; }
   void report_metrics(MetricSink& sink) const;
 
  private:
-  // Where a write's command is in the payload, and its reply in the results.
+  // Where a write's command is in the payload, and its reply among the entry's write replies.
   struct WriteLocation {
     int64_t wall_time_us;
     uint32_t command_offset;
@@ -75,7 +78,8 @@ class Executor {
     SharedBytes payload;
     uint32_t undo_size = 0;
     uint32_t redo_size = 0;
-    Bytes effects;  // The undo log, the redo log, each WriteLocation, and the results.
+    uint64_t charged_bytes = 0;  // Its part of `speculative_bytes_`.
+    Bytes effects;  // The undo log, the redo log, each WriteLocation, and each write's reply.
   };
 
   BatchOutcome classify_batch(const PreparedMember& batch);
@@ -85,7 +89,7 @@ class Executor {
   void execute_segment(const PreparedBatch& batch, const PreparedSegment& prepared,
                        Deduplication deduplication);
   // Replaces the reply of a read that may have been executed before. Returns whether it did.
-  bool restore_first_reply(const ReadReplyCache::Key& key);
+  bool restore_first_reply(const ReadReplyCache::Key& key, const CommandSpec& spec);
   // These append the encoded reply of a command to `results_`. The first two return whether the
   // command is settled: no replica defers it. That depends on the log alone.
   bool execute_command(const PreparedBatch& batch, size_t index, Deduplication deduplication);
@@ -114,12 +118,14 @@ class Executor {
   StateSummary executed_;
   StateSummary committed_;
   std::deque<SpeculativeEntry> speculative_entries_;
+  uint64_t speculative_bytes_ = 0;
 
   // Of the current entry.
   const PreparedMember* member_ = nullptr;
   AppendBuffer results_;
   size_t reply_offset_ = 0;
   AppendBuffer write_locations_;
+  AppendBuffer write_replies_;
 
   uint64_t read_count_ = 0;
   uint64_t retry_count_ = 0;

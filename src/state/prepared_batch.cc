@@ -138,6 +138,11 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     PreparedCommand& command = batch.command_storage[index];
     ByteView canonical = reader.read_raw(reader.read_varint());
     if (canonical.starts_with(kSegmentMarker)) {
+      if (member.header.version > kLastBatchVersionWithoutTrailer &&
+          canonical.size() == kBatchTrailerBytes && reader.get_remainder().empty()) {
+        ByteReader(canonical).read(member.trailer);
+        break;
+      }
       const std::optional<StreamSegment> segment = decode_value<StreamSegment>(canonical);
       if (!segment || segment->command_count == 0 || index < segment_end) return false;
       segment_end = index + segment->command_count;

@@ -34,6 +34,7 @@ struct PreparedMember {
   bool is_well_formed = false;  // Otherwise it has no commands.
   BatchHeader header;
   DedupRetention retention;  // Of a control batch.
+  BatchTrailer trailer;
   size_t first_command = 0;
   size_t command_count = 0;
   size_t first_segment = 0;

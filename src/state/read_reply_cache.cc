@@ -49,19 +49,24 @@ void ReadReplyCache::note_eviction(const Entry& entry) {
   if (std::exchange(evictions.stream_id, entry.key.stream_id) != entry.key.stream_id) {
     evictions.end_sequence = 0;
     evictions.earlier_end_position = evictions.end_position;
+    evictions.earlier_last_index = evictions.last_index;
   }
   evictions.end_sequence = std::max(evictions.end_sequence, entry.key.sequence + 1);
   evictions.end_position = std::max(evictions.end_position, entry.tail + 1);
+  evictions.last_index = std::max(evictions.last_index, entry.index);
 }
 
-bool ReadReplyCache::is_complete_for(const Key& key, Position known_position) const {
-  if (known_position < complete_position_) return false;
+bool ReadReplyCache::is_complete_for(const Key& key, Position known_position,
+                                     LogIndex known_index) const {
+  if (known_position < complete_position_ && known_index < start_index_) return false;
   if (evictions_.empty()) return true;
   const Evictions& evictions = evictions_[get_bucket({key.stream_id})];
   const bool may_be_evicted =
       evictions.stream_id == key.stream_id && key.sequence < evictions.end_sequence;
-  return known_position >=
-         (may_be_evicted ? evictions.end_position : evictions.earlier_end_position);
+  return may_be_evicted
+             ? known_position >= evictions.end_position || known_index >= evictions.last_index
+             : known_position >= evictions.earlier_end_position ||
+                   known_index >= evictions.earlier_last_index;
 }
 
 void ReadReplyCache::roll_back(LogIndex index) {

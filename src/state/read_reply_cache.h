@@ -23,17 +23,19 @@ class ReadReplyCache {
     bool operator==(const Key&) const = default;
   };
 
-  // The cache is given every reply that was computed at a tail of `complete_position` or later.
-  explicit ReadReplyCache(Position complete_position = {})
-      : complete_position_(complete_position) {}
+  // The cache is given every reply that was computed at a tail of `complete_position` or later, and
+  // those of every log entry after `start_index`.
+  explicit ReadReplyCache(Position complete_position = {}, LogIndex start_index = {})
+      : complete_position_(complete_position), start_index_(start_index) {}
 
   void prefetch_bucket(const Key& key) const;
   // Neither `index` nor `tail` is below that of an entry.
   void insert_reply(const Key& key, LogIndex index, Position tail, ByteView reply);
   // Searches the replies that were computed at a tail of `known_position` or later.
   std::optional<ByteView> find_reply(const Key& key, Position known_position) const;
-  // Whether a miss of find_reply() proves that the read has not been executed.
-  bool is_complete_for(const Key& key, Position known_position) const;
+  // Whether a miss of find_reply() proves that the read has not been executed. No execution
+  // precedes the tail `known_position`, or is in a log entry through `known_index`.
+  bool is_complete_for(const Key& key, Position known_position, LogIndex known_index) const;
   // Drops the replies of the log entries after `index`.
   void roll_back(LogIndex index);
 
@@ -57,6 +59,8 @@ class ReadReplyCache {
     uint64_t end_sequence = 0;      // Follows those of that stream.
     Position end_position;          // Follows the tails of all.
     Position earlier_end_position;  // Follows the tails of those that `end_sequence` omits.
+    LogIndex last_index;            // The highest of all.
+    LogIndex earlier_last_index;    // The highest of those that `end_sequence` omits.
   };
 
   void note_eviction(const Entry& entry);
@@ -68,6 +72,7 @@ class ReadReplyCache {
   uint64_t first_number_ = 1;
   size_t byte_count_ = 0;
   Position complete_position_;
+  LogIndex start_index_;
 };
 
 }  // namespace cidrel

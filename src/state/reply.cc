@@ -33,12 +33,14 @@ bool decode_reply(ByteView encoded, std::span<const std::string_view> status_nam
   reply.position = {};
   reply.error = {};
   reply.element_count = 0;
-  if (!reader.read(reply.shape) || reply.shape > ReplyShape::kArray) return false;
+  if (!reader.read(reply.shape) || reply.shape > ReplyShape::kLost) return false;
   if (reply.shape == ReplyShape::kError) {
     reply.error = reader.get_remainder();
     return true;
   }
-  if (reply.shape != ReplyShape::kNull) reply.position = {reader.read_varint()};
+  if (reply.shape == ReplyShape::kPosition || reply.shape == ReplyShape::kArray) {
+    reply.position = {reader.read_varint()};
+  }
   while (!reader.get_remainder().empty()) {
     if (reply.shape != ReplyShape::kArray || reply.element_count == kMaxReplyElements) return false;
     if (!decode_element(reader, status_names, reply.elements[reply.element_count++])) return false;

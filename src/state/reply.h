@@ -14,6 +14,7 @@
 //   kPosition  a varint
 //   kError     the text, which starts with the error code
 //   kArray     the position as a varint, then elements up to the end
+//   kLost      nothing: the first reply of a repeated read is gone. It fits every reply bound.
 // An element is a tag byte and its value. A status is the tag alone, so a ledger write's reply
 // takes about 16 bytes.
 
@@ -31,7 +32,7 @@ inline constexpr size_t kMaxReplyElements = 8;
 // Bounds the encoding of the shape and position, of an integer, and of a string's prefix.
 inline constexpr size_t kMaxEncodedIntegerBytes = 11;
 
-enum class ReplyShape : uint8_t { kNull, kPosition, kError, kArray };
+enum class ReplyShape : uint8_t { kNull, kPosition, kError, kArray, kLost };
 
 // A status is kFirstStatus plus its code.
 enum class ElementTag : uint8_t {
@@ -49,6 +50,7 @@ class ReplyWriter {
 
   // For the executor: exactly one of these starts a reply.
   void write_null() { output_.append_value(ReplyShape::kNull); }
+  void write_lost() { output_.append_value(ReplyShape::kLost); }
   void write_position(Position position) {
     output_.append_value(ReplyShape::kPosition);
     output_.append_varint(position.value);

@@ -23,15 +23,17 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   const DedupWindow window =
       decode_value<DedupWindow>(manifest.dedup_window).value_or(DedupWindow());
   if (window.may_expire_ids()) {
-    CIDREL_RETURN_IF_ERROR(storage.replay_through(history, window.get_first_change_position()));
+    const Position first_position = window.get_first_change_position();
+    CIDREL_RETURN_IF_ERROR(storage.replay_through(history, first_position));
     // The replay must keep every ID after the manifest's floor.
-    const uint64_t kept_count = expected.position - expected.dedup_floor;
     DedupRetention retention = window.get_retention();
+    DedupWindow replayed_window;
+    replayed_window.set_retention(retention, first_position, window.get_first_expiry());
     if (retention.window_commands == 0 ||
-        retention.window_commands + retention.max_batch_age_commands < kept_count) {
-      retention.window_commands = kept_count + 1;
+        replayed_window.get_floor(expected.position) > expected.dedup_floor) {
+      retention.window_commands = expected.position - expected.dedup_floor + 1;
     }
-    CIDREL_RETURN_IF_ERROR(storage.set_dedup_retention(retention));
+    CIDREL_RETURN_IF_ERROR(storage.set_dedup_retention(retention, window.get_first_expiry()));
   }
   CIDREL_RETURN_IF_ERROR(storage.replay_through(history, expected.position));
   if (storage.get_storage().get_committed_summary().request_hash != expected.request_hash) {
@@ -95,8 +97,11 @@ Status OfflineStorage::open(Parameters parameters) {
   return commit_payload(storage_->propose_control_payload().value_or(encode_values(BatchHeader())));
 }
 
-Status OfflineStorage::set_dedup_retention(const DedupRetention& retention) {
-  return commit_payload(encode_values(BatchHeader{.kind = BatchKind::kControl}, retention));
+Status OfflineStorage::set_dedup_retention(const DedupRetention& retention,
+                                           FirstExpiry first_expiry) {
+  BatchHeader header{.kind = BatchKind::kControl};
+  if (first_expiry == FirstExpiry::kImmediate) header.version = kLastBatchVersionWithoutTrailer;
+  return commit_payload(encode_values(header, retention));
 }
 
 Status OfflineStorage::replay_through(const HistorySource& history, Position last_position) {

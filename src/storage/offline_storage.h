@@ -25,7 +25,7 @@ class OfflineStorage {
   Status open(Parameters parameters);
   const StorageEngine& get_storage() const { return *storage_; }
 
-  Status set_dedup_retention(const DedupRetention& retention);
+  Status set_dedup_retention(const DedupRetention& retention, FirstExpiry first_expiry);
   // Executes the writes through `last_position`, and fails unless each gets its recorded reply.
   Status replay_through(const HistorySource& history, Position last_position);
   Status publish_checkpoint();

@@ -53,6 +53,7 @@ inline std::string format_reply(const CommandTable& commands, ByteView encoded) 
   DecodedReply reply;
   if (!decode_reply(encoded, commands.get_status_names(), reply)) return "undecodable";
   if (reply.shape == ReplyShape::kNull) return "null";
+  if (reply.shape == ReplyShape::kLost) return "TIMEOUT";
   if (reply.shape == ReplyShape::kError) {
     return std::string(reply.error.substr(0, reply.error.find(' ')));
   }

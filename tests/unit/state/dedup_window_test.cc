@@ -116,6 +116,40 @@ TEST_F(DedupWindowTest, HoldPinsItsIdUntilAWindowAfterItCloses) {
   EXPECT_EQ(execute_line("REQUEST.GET h"), "null");
 }
 
+TEST_F(DedupWindowTest, HoldThatClosedBeforeTheFirstWindowLastsThatWindow) {
+  execute_line("LEDGER.CREDIT c a 100");
+  execute_line("LEDGER.HOLD h a 30");
+  append_entries(50);
+  EXPECT_EQ(execute_line("LEDGER.RELEASE r h"), "53 ok 100 0");
+  set_retention(5, 20);
+  append_entries(2);
+  set_retention(10, 20);
+  for (int count = 2; count <= 10; ++count) {
+    EXPECT_EQ(execute_line("LEDGER.HOLD h a 30"), "2 ok 100 30") << count;
+    append_entries(1);
+  }
+  EXPECT_EQ(execute_line("REQUEST.GET h"), "null");
+}
+
+TEST_F(DedupWindowTest, ControlBatchOfVersion3ExpiresIdsAtOnce) {
+  execute_line("LOG.APPEND first x");
+  append_entries(50);
+  execute_payload(std::make_shared<const Bytes>(encode_values(
+      BatchHeader{.version = 3, .kind = BatchKind::kControl}, DedupRetention{10, 20})));
+  append_entries(1);
+  EXPECT_EQ(execute_line("REQUEST.GET first"), "null");
+}
+
+TEST(DedupWindowPruningTest, FirstChangePositionSurvivesPruning) {
+  DedupWindow window;
+  window.set_retention({100, 5}, Position{40});
+  for (Position tail{50}; tail.value < 1000; tail = tail + 50) {
+    window.set_retention({100 + tail.value % 100, 5}, tail);
+    ASSERT_EQ(window.get_first_change_position(), Position{40}) << tail.value;
+  }
+  EXPECT_LT(encode_values(window).size(), 24u * 8);
+}
+
 TEST(DedupWindowSizeTest, AnyCountOfChangesFitsOneRecordAndKeepsEveryValidThreshold) {
   DedupWindow window;
   std::vector<Position> thresholds;  // By known position.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/options.h"
 #include "unit/state/ledger_executor.h"
 
 namespace cidrel::testing_support {
@@ -23,6 +24,7 @@ class StreamTest : public testing::Test, protected LedgerExecutor {
     }
     if (is_last_deferrable) builder.mark_deferrable();
     builder.end_segment();
+    builder.add_trailer({.known_index = known_index_});
     return std::make_shared<const Bytes>(
         builder.finish({.kind = kind, .known_position = get_tail()}));
   }
@@ -36,6 +38,8 @@ class StreamTest : public testing::Test, protected LedgerExecutor {
     executor.reset(std::make_unique<StateTable>(), executor.get_committed());
     executor.get_streams() = StreamTable(executor.get_streams().list_committed_records());
   }
+
+  LogIndex known_index_;  // Of the batches that are built next.
 };
 
 TEST_F(StreamTest, DependentNeedsItsPredecessorEarlierInTheLog) {
@@ -127,9 +131,49 @@ TEST_F(StreamTest, EvictionsOfAnotherStreamWithoutAWriteCauseNoTimeout) {
               ElementsAre("1 ok", "1"));
 }
 
+TEST_F(StreamTest, LostRepliesStayWithinTheResultBoundOfTheirBatch) {
+  const size_t read_count =
+      kMaxResultBytes / get_max_result_bytes(*commands.find_command("LOG.TAIL")) - 1;
+  const SharedBytes batch = build_segment({}, Lines(read_count, "LOG.TAIL"));
+  execute_payload(batch);
+  execute_line("LOG.APPEND a x");
+  restart_from_checkpoint();
+  Bytes results;
+  ASSERT_TRUE(executor.execute({get_executed_index() + 1}, batch, &results));
+  EXPECT_LE(results.size(), kMaxResultBytes);
+  EXPECT_TRUE(format_results(commands, results) == Lines(read_count, "TIMEOUT"));
+}
+
+TEST_F(StreamTest, CachedReplyBeyondTheBoundOfTheCommandIsNotRestored) {
+  const std::string account(Ledger::kMaxAccountNameBytes, 'a');
+  execute_line("LEDGER.CREDIT c " + account + " 5");
+  execute_line("LEDGER.HOLD h " + account + " 5");
+  execute_payload(build_segment({}, {"LEDGER.GETHOLD h"}));
+  EXPECT_THAT(execute_payload(build_segment({}, {"LOG.TAIL"})), ElementsAre("TIMEOUT"));
+}
+
+TEST_F(StreamTest, KnownIndexProvesThatAReadIsNewAfterManyStreamsWithoutAWrite) {
+  const Lines pipeline{"LOG.TAIL", "LOG.APPEND a x", "LOG.TAIL"};
+  const SharedBytes old_batch = build_segment({}, {"LOG.TAIL"});
+  execute_payload(old_batch);
+  for (uint64_t number = 1; number <= StreamTable::kSlotCount; ++number) {
+    execute_payload(build_segment({.stream_id = kStreamId + number}, Lines(4, "LOG.TAIL")));
+  }
+  known_index_ = get_executed_index();
+  std::vector<SharedBytes> batches;
+  for (uint64_t number = 1; number <= 100; ++number) {
+    batches.push_back(build_segment({.stream_id = kDisplacingStreamId + number}, pipeline));
+  }
+  execute_line("LOG.APPEND a x");
+  for (const SharedBytes& batch : batches) {
+    ASSERT_THAT(execute_payload(batch), ElementsAre("1", "1 ok", "1"));
+  }
+  EXPECT_THAT(execute_payload(old_batch), ElementsAre("TIMEOUT"));
+}
+
 TEST_F(StreamTest, SegmentThatExceedsItsBatchIsMalformed) {
   Bytes payload = *build_segment({}, {"LOG.APPEND a x", "LOG.TAIL"});
-  payload.resize(payload.size() - 2);
+  payload.resize(payload.size() - (1 + kBatchTrailerBytes) - 2);
   EXPECT_THAT(execute_payload(std::make_shared<const Bytes>(payload)), ElementsAre("malformed"));
 }
 
