@@ -140,6 +140,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
+  trailer_ = {};
   RequestQueue requests;
   const size_t end_size = builder_.get_payload_size() + flow_.get_target_batch_bytes();
   const size_t byte_quota =
@@ -151,13 +152,14 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   }
   if (requests.empty()) return false;
 
+  builder_.add_trailer(trailer_);
   const size_t payload_bytes = builder_.get_payload_size();
   if (header_.kind == BatchKind::kLookupOnly) CIDREL_PROBE("proxy.lookup_only_batch");
   const uint64_t sequence = submitter.submit(now, builder_.finish(header_));
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
-  batches_.push_back({sequence, now_, header_.known_position, builder_.get_command_count(),
-                      payload_bytes, std::move(requests)});
+  batches_.push_back({sequence, now_, header_.kind, header_.known_position, trailer_.known_index,
+                      builder_.get_command_count(), payload_bytes, std::move(requests)});
   return true;
 }
 
@@ -202,6 +204,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     if (request.was_requeued) {
       // Against a later window, the command's own earlier execution could have expired.
       header_.known_position = std::min(header_.known_position, request.first_known_position);
+      trailer_.known_index = std::min(trailer_.known_index, request.first_known_index);
     } else {
       queue_latency_.record(now_ - request.arrival_time);
     }
@@ -275,7 +278,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     if (const auto deferral =
             is_executed ? decode_deferral(encoded_replies_[request.batch_index]) : std::nullopt) {
       --commit_counts_[static_cast<size_t>(path)];
-      requeue_request(request, *deferral, batch->known_position);
+      requeue_request(request, *deferral, *batch);
       continue;
     }
     unlink_request(request);
@@ -301,16 +304,20 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   drop_finished_batches();
 }
 
-void Batcher::requeue_request(Request& request, Deferral deferral, Position known_position) {
+void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& batch) {
   if (request.connection == nullptr) return connections_.finish_request(request);
   Connection& connection = *request.connection;
-  if (!std::exchange(request.was_requeued, true)) request.first_known_position = known_position;
+  if (!std::exchange(request.was_requeued, true)) {
+    request.first_known_position = batch.known_position;
+    request.first_known_index = batch.known_index;
+  }
   if (deferral == Deferral::kSkipped) {
     ++connection.stream.generation;
   } else {
     ++deferral_count_;
     request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kSaturatedDeferralCount);
     request.is_new_id = deferral == Deferral::kNewId;
+    request.may_execute_later |= batch.kind == BatchKind::kNormal;
   }
   if (deferral == Deferral::kReading) separation_end_time_ = now_ + kSeparationPeriod;
   request.state = Request::State::kQueued;
@@ -339,6 +346,14 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply) {
     return connections_.fail_request(
         request, "TIMEOUT",
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
+  }
+  // In a batch group, the delayed copy is judged against a later window, where its request ID may
+  // no longer collide. NOSPACE would promise that the attempt has no effect.
+  if (request.may_execute_later && reply_.error.starts_with("NOSPACE")) {
+    return connections_.fail_request(
+        request, "TIMEOUT",
+        fmt::format("the replicas ran out of disk or memory while the command was deferred; {}",
+                    kUnknownOutcome));
   }
   Connection* connection = request.connection;
   if (connection != nullptr && !connection->has_input_ended) flow_.note_reply();

@@ -61,7 +61,9 @@ class Batcher : private CommitListener {
   struct Batch {
     uint64_t sequence = 0;
     MonotonicTime submit_time;
+    BatchKind kind = BatchKind::kNormal;
     Position known_position;
+    LogIndex known_index;
     size_t command_count = 0;
     size_t payload_bytes = 0;
     RequestQueue requests;  // Those that have not timed out.
@@ -78,7 +80,7 @@ class Batcher : private CommitListener {
     flow_.note_loss(now_, send_time, pending_bytes);
   }
   void answer_request(Request& request, ByteView encoded_reply);
-  void requeue_request(Request& request, Deferral deferral, Position known_position);
+  void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
   // Returns false if the batch is full.
@@ -125,6 +127,7 @@ class Batcher : private CommitListener {
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
   BatchHeader header_;  // Of the batch being built.
+  BatchTrailer trailer_;
   BatchBuilder builder_;
   std::vector<ByteView> encoded_replies_;
   DecodedReply reply_;

@@ -46,12 +46,15 @@ struct Request {
   bool is_in_stream = false;  // It has been submitted in a segment.
   uint8_t deferral_count = 0;
   bool is_new_id = false;  // The last deferral said so, and it is no longer deferrable.
+  // It was deferred in a batch that admits writes. A delayed copy of that batch may execute it.
+  bool may_execute_later = false;
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
   uint64_t stream_sequence = 0;
   MonotonicTime arrival_time;
   Position first_known_position;  // Once requeued: that of its first batch.
+  LogIndex first_known_index;     // Likewise.
   Bytes bytes;
 
   ListHook connection_hook;

@@ -129,6 +129,7 @@ void ConnectionTable::release_request(Request& request) {
   request.is_in_stream = false;
   request.deferral_count = 0;
   request.is_new_id = false;
+  request.may_execute_later = false;
   free_requests_.push_back(&request);
 }
 

@@ -257,6 +257,26 @@ TEST_F(BatchingTest, DeferredCommandThatExpiresHasAnUnknownOutcome) {
   EXPECT_EQ(receive_bytes(id, 5ms), ":1\r\n");
 }
 
+TEST_F(BatchingTest, DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  const auto resubmit_without_space = [&] {
+    get_application().deferral = Deferral::kReading;
+    send_command(id, {"LOG.APPEND", "old", ""});
+    scheduler_.run_for(10ms);
+    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+      get_application(index).is_space_available = false;
+    }
+    scheduler_.run_for(500ms);
+    get_application().deferral.reset();
+    Bytes reply = receive_bytes(id);
+    EXPECT_THAT(list_batches().back(), ElementsAre("refused"));
+    return reply;
+  };
+  EXPECT_THAT(resubmit_without_space(), StartsWith("-TIMEOUT "));
+  EXPECT_THAT(resubmit_without_space(), StartsWith("-NOSPACE "));
+}
+
 TEST_F(BatchingTest, EachCommandTimesOutByItsOwnArrivalAndIsThenAbandoned) {
   start_proxy();
   const ConnectionId id = connect_client();

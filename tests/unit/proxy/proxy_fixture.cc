@@ -32,6 +32,7 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   StreamSegment segment;  // What remains of the current one.
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
     if (canonical.starts_with(kSegmentMarker)) {
+      if (canonical.size() == kBatchTrailerBytes) break;
       segment = decode_value<StreamSegment>(canonical).value();
       batch.segments.push_back(segment);
       continue;
@@ -48,6 +49,10 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
     } else if (is_deferrable && deferral && command.request_id == "old") {
       batch.commands.emplace_back("deferred");
       reply.append_value(*deferral);
+    } else if (command.spec->is_write() && batch.header.kind == BatchKind::kLookupOnly &&
+               command.request_id == "old") {
+      batch.commands.emplace_back("refused");
+      ReplyWriter(reply).write_error("NOSPACE the disk is full");
     } else if (command.spec->is_write()) {
       batch.commands.emplace_back(command.request_id);
       ReplyWriter(reply).write_position(++position);
