@@ -99,8 +99,9 @@ Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connec
 Status CommandDispatcher::dispatch_local_command(MonotonicTime now, Connection& connection,
                                                  LocalCommand command, RespWriter& writer) {
   const CommandDescription& description = catalog_.get_description(command);
+  // A user that was revoked after MULTI must be able to end it, since AUTH is refused until then.
   const bool is_public = command == LocalCommand::kAuth || command == LocalCommand::kHello ||
-                         command == LocalCommand::kQuit;
+                         command == LocalCommand::kQuit || connection.is_in_transaction;
   if (!is_public &&
       !connection_commands_.authorize(connection, UserRole::kRead, description.name, writer)) {
     return {};

@@ -47,8 +47,8 @@ ConnectionCommands::ConnectionCommands(const ProxyIdentity& identity, const Comm
 
 bool ConnectionCommands::authorize(const Connection& connection, UserRole role,
                                    std::string_view command_name, RespWriter& writer) const {
-  if (!authenticator_.has_users()) return true;
   const User* user = connection.user.get();
+  if (user == nullptr && !authenticator_.has_users()) return true;
   if (user == nullptr || user->is_revoked) {
     writer.write_error("NOAUTH", "Authentication required.");
     return false;

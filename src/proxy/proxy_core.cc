@@ -31,7 +31,9 @@ class ProxyCore::Implementation {
         flow(protocol_options.max_in_flight_bytes),
         batcher(options, identity.incarnation, commands, connections, flow,
                 [this](Connection& connection, Position tail) {
-                  log_reader.handle_tail(current_time, connection, tail);
+                  if (reauthorize_log_read(connection)) {
+                    log_reader.handle_tail(current_time, connection, tail);
+                  }
                 }),
         submitter(identity.replica_count, identity.incarnation, protocol_options, sender,
                   batcher.get_commit_listener(), now),
@@ -55,6 +57,16 @@ class ProxyCore::Implementation {
     if (!authenticator.has_users()) return;
     connection.authentication_deadline = current_time + kAuthenticationTimeout;
     new_connections_.push_back(connection);
+  }
+
+  // A LOG.READ may outlast its user. Returns false if it has been answered with NOAUTH.
+  bool reauthorize_log_read(Connection& connection) {
+    Request& request = *connection.log_read;
+    RespWriter writer = ConnectionTable::start_reply(request);
+    if (connection_commands.authorize(connection, UserRole::kRead, "LOG.READ", writer)) return true;
+    log_reader.detach_connection(connection);
+    connections.finish_request(request);
+    return false;
   }
 
   void set_time(MonotonicTime now) {
@@ -244,6 +256,12 @@ void ProxyCore::start_draining(ClockReading now) {
 
 void ProxyCore::replace_users(const std::vector<UserConfig>& users) {
   implementation_->authenticator.replace_users(users);
+  implementation_->connections.visit_connections([&](Connection& connection) {
+    if (connection.log_read != nullptr &&
+        connection.log_read->state == Request::State::kReadingLog) {
+      implementation_->reauthorize_log_read(connection);
+    }
+  });
 }
 
 CommandTracer& ProxyCore::get_tracer() { return implementation_->batcher.get_tracer(); }

@@ -99,9 +99,15 @@ class ProxyService : public NodeService {
 
   Status reload_config(const Config& config) override {
     CIDREL_RETURN_IF_ERROR(check_client_security(config, address_));
+    if (has_users_ && config.users.empty()) {
+      return make_error(
+          "refusing to remove the last user, which would give every new connection the role admin: "
+          "add another user, or restart the proxy to serve without users");
+    }
     CIDREL_ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(config.proxy));
     server_.set_tls_context(std::move(tls_context));
     core_.replace_users(config.users);
+    has_users_ = !config.users.empty();
     return {};
   }
 
@@ -120,6 +126,7 @@ class ProxyService : public NodeService {
   ProxyCore core_;
   ClientServer server_;
   MonotonicTime drain_end_time_ = kNever;
+  bool has_users_ = false;
 };
 
 // Otherwise each page of LOG.READ is mapped, faulted in, and unmapped on the event loop.

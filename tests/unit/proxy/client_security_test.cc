@@ -93,6 +93,50 @@ TEST_F(AuthenticationTimeoutTest, ClosesOnlyConnectionsThatHaveNotAuthenticated)
   EXPECT_EQ(receive_bytes(authenticated), "+OK\r\n+PONG\r\n");
 }
 
+class RevocationTest : public ProxyFixture {
+ protected:
+  void SetUp() override {
+    start_proxy();
+    proxy_->replace_users({{"alice", get_password_hash()}, {"bob", get_password_hash()}});
+    alice_ = connect_client();
+    send_command(alice_, {"AUTH", "alice", "right"});
+    ASSERT_EQ(receive_bytes(alice_), "+OK\r\n");
+  }
+  void remove_alice() { proxy_->replace_users({{"bob", get_password_hash()}}); }
+
+  ConnectionId alice_;
+};
+
+TEST_F(RevocationTest, RemovalOfAllUsersGrantsNothingToTheirConnections) {
+  proxy_->replace_users({});
+  send_command(alice_, {"LEDGER.CREDIT", "id", "account", "1"});
+  EXPECT_THAT(receive_bytes(alice_), HasSubstr("-NOAUTH"));
+}
+
+TEST_F(RevocationTest, BlockedReadEndsOnlyWhenItsUserIsRemoved) {
+  send_command(alice_, {"LOG.READ", "1", "1", "BLOCK", "0"});
+  EXPECT_EQ(receive_bytes(alice_), "");
+  proxy_->replace_users({{"alice", get_password_hash()}});
+  EXPECT_EQ(receive_bytes(alice_), "");
+  remove_alice();
+  EXPECT_THAT(receive_bytes(alice_), HasSubstr("-NOAUTH"));
+}
+
+TEST_F(RevocationTest, ReadWhoseTailIsInFlightDoesNotBlock) {
+  send_command(alice_, {"LOG.READ", "1", "1", "BLOCK", "0"});
+  remove_alice();
+  EXPECT_THAT(receive_bytes(alice_), HasSubstr("-NOAUTH"));
+}
+
+TEST_F(RevocationTest, UserThatIsRemovedAfterMultiCanDiscardAndAuthenticate) {
+  send_command(alice_, {"MULTI"});
+  EXPECT_EQ(receive_bytes(alice_), "+OK\r\n");
+  remove_alice();
+  send_command(alice_, {"DISCARD"});
+  send_command(alice_, {"AUTH", "bob", "right"});
+  EXPECT_EQ(receive_bytes(alice_), "+OK\r\n+OK\r\n");
+}
+
 // No socket is opened here.
 TEST(ClientSecurityTest, AddressBeyondLoopbackNeedsEachProtectionOrItsWaiver) {
   const SocketAddress address = *SocketAddress::resolve("0.0.0.0:7400");
