@@ -140,6 +140,16 @@ def test_reload_changes_roles_and_revokes_passwords_of_open_connections(protecte
         assert client.call_command("AUTH", "writer", "new") == "OK"
 
 
+@pytest.mark.release_only
+def test_reload_refuses_to_remove_the_last_user(protected_cluster):
+    cluster = protected_cluster
+    cluster.config_path.write_text(cluster.config_path.read_text().split("\n[[users]]")[0])
+    result = reload_proxy(cluster, check=False)
+    assert result.returncode == 1 and "last user" in result.stderr
+    with RespClient(cluster.get_client_port()) as client:
+        assert_error(client.call_command("LEDGER.CREDIT", "id", "a", 1), "NOAUTH")
+
+
 def test_hash_password_salts_and_refuses_an_empty_password():
     assert hash_password("x") != hash_password("x")
     for line in ("\n", "\r\n"):
