@@ -88,6 +88,9 @@ class SharedMemory {
 struct DiskSpace {
   uint64_t available_bytes = 0;
   uint64_t total_bytes = 0;
+  // Both are UINT64_MAX if the number of files is unlimited.
+  uint64_t available_inodes = UINT64_MAX;
+  uint64_t total_inodes = UINT64_MAX;
 };
 
 // What a copy of a file does not preserve. Times count from the Unix epoch, and are 0 if unknown.
@@ -122,6 +125,8 @@ class FileSystem {
                                   const std::string& /*model_directory*/) {}
   virtual Result<DiskSpace> get_space(const std::string& path) = 0;
   virtual Result<FileOrigin> get_file_origin(const std::string& path) = 0;
+  // Returns the absolute form of an existing `path`, without symbolic links, `.` or `..`.
+  virtual Result<std::string> get_canonical_path(const std::string& path) { return path; }
 
   // `wake_owner` is called, on any thread, after each completion has become available.
   virtual std::unique_ptr<DurableWriteQueue> create_write_queue(

@@ -230,6 +230,10 @@ class PosixFileSystem final : public FileSystem {
       return make_system_error(errno, "cannot get the free space of {}", path);
     }
     DiskSpace space{status.f_bavail * status.f_frsize, status.f_blocks * status.f_frsize};
+    if (status.f_files != 0) {
+      space.available_inodes = status.f_favail;
+      space.total_inodes = status.f_files;
+    }
     // statvfs() reflects only project quotas. This call fails without quotas, and before
     // Linux 5.14.
     const Descriptor directory(::open(path.c_str(), O_PATH | O_CLOEXEC));
@@ -245,6 +249,13 @@ class PosixFileSystem final : public FileSystem {
 
   Result<FileOrigin> get_file_origin(const std::string& path) override {
     return read_posix_file_origin(path);
+  }
+
+  Result<std::string> get_canonical_path(const std::string& path) override {
+    std::error_code error;
+    std::string canonical_path = std::filesystem::canonical(path, error);
+    if (error) return make_system_error(error.value(), "cannot resolve the path {}", path);
+    return canonical_path;
   }
 
   std::unique_ptr<DurableWriteQueue> create_write_queue(size_t depth,
@@ -313,8 +324,15 @@ DiskSpace limit_space_to_quota(DiskSpace space, const dqblk& quota) {
   for (const uint64_t block_count : {quota.dqb_bhardlimit, quota.dqb_bsoftlimit}) {
     if (block_count == 0) continue;
     const uint64_t limit = block_count * kQuotaBlockBytes;
-    space = {std::min(space.available_bytes, limit - std::min<uint64_t>(limit, quota.dqb_curspace)),
-             std::min(space.total_bytes, limit)};
+    space.available_bytes =
+        std::min(space.available_bytes, limit - std::min<uint64_t>(limit, quota.dqb_curspace));
+    space.total_bytes = std::min(space.total_bytes, limit);
+  }
+  for (const uint64_t limit : {quota.dqb_ihardlimit, quota.dqb_isoftlimit}) {
+    if (limit == 0) continue;
+    space.available_inodes =
+        std::min(space.available_inodes, limit - std::min<uint64_t>(limit, quota.dqb_curinodes));
+    space.total_inodes = std::min(space.total_inodes, limit);
   }
   return space;
 }

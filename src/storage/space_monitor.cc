@@ -11,6 +11,9 @@ namespace {
 
 constexpr uint64_t kGibibyte = uint64_t{1} << 30;
 constexpr Duration kWarningLeadTime = 4h;
+// For the files that checkpoints, merges and the write-ahead log create after writes have stopped.
+constexpr uint64_t kMinReservedInodes = 48;
+constexpr uint64_t kMaxReservedInodes = 1024;
 
 uint64_t subtract_saturating(uint64_t value, uint64_t amount) {
   return value - std::min(value, amount);
@@ -101,6 +104,8 @@ void SpaceMonitor::apply_measurement(const Measurement& measurement) {
     disk_.update(disk->available_bytes, options_.disk_reserve_bytes != 0
                                             ? options_.disk_reserve_bytes
                                             : std::min(disk->total_bytes / 10, 4 * kGibibyte));
+    inodes_.update(disk->available_inodes,
+                   std::clamp(disk->total_inodes / 10, kMinReservedInodes, kMaxReservedInodes));
   }
   memory_.update(measurement.memory.available_bytes,
                  std::min(measurement.memory.total_bytes / 16, 2 * kGibibyte));

@@ -64,8 +64,8 @@ class SpaceMonitor {
   void update_forecast(MonotonicTime now);
   std::string describe_forecast() const;
   void apply_measurement(const Measurement& measurement);
-  std::array<const Resource*, 5> list_resources() const {
-    return {&disk_, &memory_, &state_limit_, &table_capacity_, &index_capacity_};
+  std::array<const Resource*, 6> list_resources() const {
+    return {&disk_, &inodes_, &memory_, &state_limit_, &table_capacity_, &index_capacity_};
   }
 
   const StorageOptions& options_;
@@ -76,6 +76,7 @@ class SpaceMonitor {
   Duration time_until_exhaustion_ = SpaceForecast::kMaxPrediction;
   bool is_exhaustion_predicted_ = false;
   Resource disk_{"disk"};
+  Resource inodes_{"the file system", "inodes"};
   Resource memory_{"memory"};
   Resource state_limit_{"the state's share of the memory limit"};
   Resource table_capacity_{"the state table's capacity"};

@@ -93,3 +93,25 @@ def test_writes_fill_the_disk_and_resume_when_space_returns(small_disk_cluster):
 
     padding_file.unlink()
     assert wait_until(lambda: try_credit(client, "later"))[1:] == [b"ok", 10, 0]
+
+
+@pytest.mark.release_only
+def test_shortage_of_inodes_refuses_only_new_writes(small_disk_cluster):
+    cluster = small_disk_cluster
+    data_root = cluster.directory / "data"
+    run_command("mount", "-o", "remount,nr_inodes=200", data_root)
+    cluster.start("--replicas", 1, "--proxies", 1)
+    client = cluster.connect_client()
+    original_reply = try_credit(client, "committed")
+    padding_files = [data_root / f"padding-{number}"
+                     for number in range(os.statvfs(data_root).f_favail - 30)]
+    for path in padding_files:
+        path.touch()
+    request_ids = itertools.count()
+    wait_until(lambda: not try_credit(client, next(request_ids), "b"), timeout=20)
+    assert "inodes available" in cluster.read_log("replica-0")
+    assert try_credit(client, "committed") == original_reply
+
+    for path in padding_files:
+        path.unlink()
+    wait_until(lambda: try_credit(client, "later"))
