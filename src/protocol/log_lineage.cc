@@ -38,6 +38,16 @@ bool LogLineage::is_past_renewal(View view, LogIndex commit_point) const {
          (view >= renewal_point->view || commit_point > renewal_point->index);
 }
 
+std::optional<LogLineage> decode_lineage(ByteView bytes) {
+  LogLineage lineage;
+  ByteReader reader(bytes);
+  if (reader.read(lineage.id, lineage.origin_hash, lineage.replaced_ids, lineage.is_established) &&
+      reader.get_remainder().empty()) {
+    return lineage;
+  }
+  return decode_value<LogLineage>(bytes);
+}
+
 LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {
   if (!lineage.is_renewal_pending()) {
     lineage.replaced_ids.insert(lineage.replaced_ids.begin(), lineage.id);

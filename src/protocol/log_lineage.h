@@ -58,6 +58,9 @@ struct LogLineage {
   void add_replaced_log(LogId other);
 };
 
+// Decodes a stored lineage, also one of release 0.2.0.
+std::optional<LogLineage> decode_lineage(ByteView bytes);
+
 // Returns a pending renewal of `lineage`, or of its predecessor if `lineage` is itself pending.
 LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits);
 

@@ -33,6 +33,11 @@ std::optional<LogPage> LogPage::decompress_frame(const LogRange& range, ByteView
   return page;
 }
 
+LogPage LogPage::decode_record_body(const LogRange& range, ByteView body) {
+  std::optional<LogPage> page = decompress_frame(range, body);
+  return page ? *std::move(page) : LogPage{range, Bytes(body)};
+}
+
 void LogPage::compress_entries() {
   if (frame.empty()) compress_commands(entries, frame);
 }

@@ -42,6 +42,8 @@ struct LogPage {
 
   // Returns nothing if `frame` is malformed. decode_entries() verifies the content.
   static std::optional<LogPage> decompress_frame(const LogRange& range, ByteView frame);
+  // For the body of a PageRecord, which release 0.2.0 did not compress.
+  static LogPage decode_record_body(const LogRange& range, ByteView body);
   // Sets `frame`, unless it is set. It takes about 2 ms for 1 MiB.
   void compress_entries();
 

@@ -47,7 +47,7 @@ void WalReplay::set_metadata(const Metadata& metadata) {
 
 void WalReplay::apply(const Metadata& metadata) {
   set_metadata(metadata);
-  if (!metadata.is_newly_formatted) lineage_ = decode_value<LogLineage>(payload_);
+  if (!metadata.is_newly_formatted) lineage_ = decode_lineage(payload_);
 }
 
 void WalReplay::apply(const PayloadRecord& record) {

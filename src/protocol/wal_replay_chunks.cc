@@ -35,9 +35,7 @@ void WalReplay::apply(const IndexRecord& record) {
 
 void WalReplay::apply(const PageRecord& record) {
   if (record.range.last.index <= stored_.point.index) return;
-  const auto decompress_page = [&] {
-    return LogPage::decompress_frame(record.range, payload_).value_or(LogPage{record.range});
-  };
+  const auto decompress_page = [&] { return LogPage::decode_record_body(record.range, payload_); };
   LogRange range = record.range;
   if (range.previous.index < stored_.point.index) {
     LogPage page = decompress_page();

@@ -65,8 +65,8 @@ void PageBuilder::handle_record(WalSequence sequence, ByteView record) {
 }
 
 void PageBuilder::add_page(const LogRange& range, ByteView frame) {
-  const std::optional<LogPage> page = LogPage::decompress_frame(range, frame);
-  const auto entries = page ? page->decode_entries() : std::nullopt;
+  const LogPage page = LogPage::decode_record_body(range, frame);
+  const auto entries = page.decode_entries();
   is_finished_ = !entries;
   if (entries) add_entries(range, *entries);
 }
