@@ -85,6 +85,13 @@ std::optional<SealedSegment> SealedSegments::get_oldest() const {
   return segments_.empty() ? std::nullopt : std::optional(segments_.front());
 }
 
+std::vector<uint64_t> SealedSegments::list_numbers() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> numbers(segments_.size());
+  std::ranges::transform(segments_, numbers.begin(), &SealedSegment::number);
+  return numbers;
+}
+
 uint64_t SealedSegments::count_needed_from(LogIndex index) const {
   const std::lock_guard lock(mutex_);
   return segments_.end() -

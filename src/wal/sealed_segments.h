@@ -4,6 +4,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
 #include "disk/file_system.h"
@@ -36,6 +37,7 @@ class SealedSegments {
   SealedSegment take_oldest();
 
   std::optional<SealedSegment> get_oldest() const;
+  std::vector<uint64_t> list_numbers() const;
   // The number of segments that the entries from `index` on may need. They are the newest.
   uint64_t count_needed_from(LogIndex index) const;
   // Whether `segment` is sealed, is not known to be damaged, and has a file of `expected_bytes`.

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/coverage.h"
+#include "base/hash.h"
 
 namespace cidrel {
 namespace {
@@ -44,10 +45,14 @@ Result<SegmentStore> SegmentStore::load(FileSystem& file_system, const std::stri
 }
 
 Status SegmentStore::rebuild_manifest(uint64_t default_segment_bytes) {
-  CIDREL_ASSIGN_OR_RETURN(const auto segments, list_segments());
+  CIDREL_ASSIGN_OR_RETURN(auto segments, list_segments());
+  SealedSegments sealed(file_system_, directory_);
+  CIDREL_RETURN_IF_ERROR(sealed.load(UINT64_MAX));
+  const bool has_only_sealed_segments = segments.empty();
+  if (has_only_sealed_segments) segments = sealed.list_numbers();
   uint64_t segment_bytes = 0;
   for (const uint64_t segment : segments) {
-    CIDREL_ASSIGN_OR_RETURN(const auto file, open_segment(segment, OpenMode::kRead));
+    CIDREL_ASSIGN_OR_RETURN(const auto file, sealed.open_segment(segment));
     CIDREL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
     segment_bytes = std::max(segment_bytes, size);
   }
@@ -56,8 +61,8 @@ Status SegmentStore::rebuild_manifest(uint64_t default_segment_bytes) {
   // A new log's manifest is stored before its first segment.
   if (segments.empty()) return {};
   CIDREL_PROBE("wal.manifest_rebuilt");
-  manifest_.first_segment = segments.front();
   manifest_.end_segment = segments.back() + 1;
+  manifest_.first_segment = has_only_sealed_segments ? manifest_.end_segment : segments.front();
   manifest_.tail_token = kLostManifestToken;
   return {};
 }
@@ -88,7 +93,32 @@ Status SegmentStore::write_blocks(BlockNumber first_block, ByteView blocks) cons
   return file->sync();
 }
 
+uint64_t SegmentStore::compute_inode_checksum(const WalManifest& manifest) {
+  inode_checksums_.erase(inode_checksums_.begin(),
+                         inode_checksums_.lower_bound(manifest.first_segment));
+  inode_checksums_.erase(inode_checksums_.lower_bound(manifest.end_segment),
+                         inode_checksums_.end());
+  uint64_t sum = 1;
+  for (uint64_t segment = manifest.first_segment; segment < manifest.end_segment; ++segment) {
+    if (!inode_checksums_.contains(segment)) {
+      const Result<FileOrigin> file = file_system_.get_file_origin(get_segment_path(segment));
+      if (!file) return 0;
+      inode_checksums_[segment] =
+          compute_checksum(encode_values(segment, file->inode_number, file->birth_time));
+    }
+    sum += inode_checksums_[segment];
+  }
+  return sum;
+}
+
+std::optional<bool> SegmentStore::has_replaced_segment() {
+  const uint64_t checksum = compute_inode_checksum(manifest_);
+  if (checksum == 0 || manifest_.inode_checksum == 0) return std::nullopt;
+  return checksum != manifest_.inode_checksum;
+}
+
 Status SegmentStore::store_manifest(WalManifest manifest) {
+  manifest.inode_checksum = compute_inode_checksum(manifest);
   manifest.version = kWalFormatVersion;
   ++manifest.generation;
   CIDREL_RETURN_IF_ERROR(write_wal_manifest(file_system_, get_manifest_path(), manifest));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -31,6 +32,10 @@ class SegmentStore {
   // Durably writes `blocks`, which lie in one segment.
   Status write_blocks(BlockNumber first_block, ByteView blocks) const;
 
+  // Whether another program has replaced the file of a listed segment. Returns nothing if a file is
+  // missing, or if the manifest has no `inode_checksum`.
+  std::optional<bool> has_replaced_segment();
+
   // Unlists the segments from `end_segment` on, stores the manifest, and removes their files.
   Status commit_recovery(uint64_t end_segment);
   Status set_tail_token(uint64_t token);
@@ -53,6 +58,7 @@ class SegmentStore {
   Result<std::vector<uint64_t>> list_segments() const;
   Status rebuild_manifest(uint64_t default_segment_bytes);
   Status store_manifest(WalManifest manifest);
+  uint64_t compute_inode_checksum(const WalManifest& manifest);
   bool is_reusable(const SealedSegment& segment) const;
   std::string get_segment_path(uint64_t segment) const {
     return cidrel::get_segment_path(directory_, segment);
@@ -62,6 +68,7 @@ class SegmentStore {
   FileSystem& file_system_;
   std::string directory_;
   WalManifest manifest_;
+  std::map<uint64_t, uint64_t> inode_checksums_;  // A cache, by segment.
 };
 
 }  // namespace cidrel

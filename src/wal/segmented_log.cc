@@ -62,7 +62,13 @@ void SegmentedLog::attach_writer(uint64_t blocks_per_segment, BlockNumber end_bl
 void SegmentedLog::record_flush(BlockNumber end_block, Bookmark bookmark) {
   flushed_bytes_ += (end_block - end_block_) * kWalBlockBytes;
   immutable_end_block_ = end_block_ = end_block;
+  const std::lock_guard lock(bookmark_mutex_);
   flushed_bookmark_ = bookmark;
+}
+
+Result<std::optional<WalBlockHeader>> SegmentedLog::find_last_header() const {
+  CIDREL_ASSIGN_OR_RETURN(const auto last, find_last_block([](const auto&) { return true; }, 0));
+  return last ? std::optional(last->header) : std::nullopt;
 }
 
 uint64_t SegmentedLog::count_sealed_bytes_from(LogIndex index) const {
@@ -153,7 +159,7 @@ Result<std::optional<ChunkRecord>> SegmentedLog::find_chunk_at(Bookmark bookmark
   CIDREL_ASSIGN_OR_RETURN(auto start, find_last_block(is_before, tolerance));
   // The chunk ends after this block. If the block is inside one record, that may be the chunk.
   uint64_t blocks_per_read = tolerance + 2;
-  if (start && start->header.continuation_bytes + kWalBlockHeaderBytes > kBlockPayloadBytes) {
+  if (start && start->header.continuation_bytes + start->header.get_size() > kBlockPayloadBytes) {
     blocks_per_read = choose_blocks_per_read(tolerance);
     CIDREL_ASSIGN_OR_RETURN(start, find_record(start->header.first_sequence - 1, tolerance));
   }
@@ -176,9 +182,13 @@ Result<Bookmark> SegmentedLog::find_bookmark_before(Bookmark end) const {
 }
 
 Result<ChunkRecord> SegmentedLog::find_chunk(LogIndex index, uint64_t tolerance) const {
-  Bookmark last = flushed_bookmark_;
-  if (last.value == 0) {
-    CIDREL_ASSIGN_OR_RETURN(last, find_bookmark_before({UINT64_MAX}));
+  Bookmark last;
+  {
+    const std::lock_guard lock(bookmark_mutex_);
+    last = flushed_bookmark_;
+  }
+  if (last == Bookmark{}) {
+    CIDREL_ASSIGN_OR_RETURN(last, find_bookmark_before({.restart_count = UINT32_MAX}));
   }
   Error error = make_system_error(ENOENT, "{} does not hold entry {}", directory_, index);
   for (const Bookmark log_start = last.get_log_start(); last > log_start;) {

@@ -34,6 +34,8 @@ class SegmentedLog final : public StoredLog {
   // The blocks before `end_block` will not change any more.
   void attach_writer(uint64_t blocks_per_segment, BlockNumber end_block);
   void record_flush(BlockNumber end_block, Bookmark bookmark);
+  // Returns the header of the newest intact block, sealed or not.
+  Result<std::optional<WalBlockHeader>> find_last_header() const;
   void set_first_unsealed_segment(uint64_t segment) { first_unsealed_segment_ = segment; }
 
  private:
@@ -72,7 +74,8 @@ class SegmentedLog final : public StoredLog {
   std::atomic<uint64_t> first_unsealed_segment_ = 1;
   std::atomic<BlockNumber> end_block_ = 0;
   std::atomic<BlockNumber> immutable_end_block_ = 0;
-  std::atomic<Bookmark> flushed_bookmark_;  // 0 until the first flush.
+  mutable std::mutex bookmark_mutex_;
+  Bookmark flushed_bookmark_;  // 0 until the first flush.
   std::atomic<uint64_t> flushed_bytes_ = 0;
   mutable std::mutex cache_mutex_;
   mutable std::unordered_map<BlockNumber, LocatedHeader> probe_cache_;

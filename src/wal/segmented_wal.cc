@@ -16,7 +16,16 @@ namespace {
 // Beyond `buffer_bytes`. Only records that ignore has_capacity() can reach it.
 constexpr uint64_t kMaxOverflowBytes = uint64_t{256} << 20;
 
-std::string get_tail_name(const WalEnvironment& environment) {
+// With the directory in the name, no other log of the machine shares the tail.
+Result<std::string> get_tail_name(const WalEnvironment& environment) {
+  CIDREL_ASSIGN_OR_RETURN(const std::string directory,
+                          environment.file_system.get_canonical_path(environment.directory));
+  return fmt::format("cidrel-wal-{:016x}",
+                     compute_checksum(encode_values(environment.instance_name, directory)));
+}
+
+// The name that releases 0.1.0 and 0.2.0 used. It may belong to another directory.
+std::string get_legacy_tail_name(const WalEnvironment& environment) {
   return fmt::format("cidrel-wal-{:016x}", compute_checksum(environment.instance_name));
 }
 
@@ -35,48 +44,54 @@ Status drain_encoder(SegmentStore& store, WalEncoder& encoder) {
 }
 
 // Marks the log as complete on disk, and removes the memory tail.
-Status retire_memory_tail(const WalEnvironment& environment, SegmentStore& store) {
+Status retire_memory_tail(FileSystem& file_system, const std::string& tail_name,
+                          SegmentStore& store) {
   CIDREL_RETURN_IF_ERROR(store.set_tail_token(0));
   // Any user of the machine can create a file of that name, which must not stop the replica.
-  const Status removed = environment.file_system.remove_shared_memory(get_tail_name(environment));
+  const Status removed = file_system.remove_shared_memory(tail_name);
   if (!removed)
     log_event(LogLevel::kWarning, "file_removal_failed", "{}", removed.get_error().message);
   return {};
 }
 
 // Moves the previous run's unflushed records to the disk, or records their loss there.
-Status recover_memory_tail(const WalEnvironment& environment, SegmentStore& store,
-                           WalDecoder& decoder, WalEncoder& encoder) {
-  if (const uint64_t token = store.get_manifest().tail_token; token != 0) {
+Status recover_memory_tail(const WalEnvironment& environment, const std::string& tail_name,
+                           SegmentStore& store, WalDecoder& decoder, WalEncoder& encoder) {
+  FileSystem& file_system = environment.file_system;
+  const uint64_t token = store.get_manifest().tail_token;
+  if (token == 0) return retire_memory_tail(file_system, tail_name, store);
+  for (const std::string& name : {tail_name, get_legacy_tail_name(environment)}) {
     std::vector<Bytes> records;
-    CIDREL_ASSIGN_OR_RETURN(const bool is_complete,
-                            MemoryTail::restore(environment.file_system, get_tail_name(environment),
-                                                token, decoder.get_last_sequence(), records));
-    if (is_complete) {
-      for (const Bytes& record : records) {
-        encoder.append_record(record, {});
-        decoder.deliver_record(record);
-      }
-    } else {
-      CIDREL_PROBE("wal.memory_tail_lost");
-      log_event(LogLevel::kWarning, "wal_tail_lost",
-                "{} was not shut down cleanly, and its memory tail or manifest is missing or does "
-                "not match",
-                environment.directory);
-      encoder.append_gap();
-      decoder.report_gap();
+    CIDREL_ASSIGN_OR_RETURN(
+        const bool is_complete,
+        MemoryTail::restore(file_system, name, token, decoder.get_last_sequence(), records));
+    if (!is_complete) continue;
+    for (const Bytes& record : records) {
+      encoder.append_record(record, {});
+      decoder.deliver_record(record);
     }
     CIDREL_RETURN_IF_ERROR(drain_encoder(store, encoder));
+    return retire_memory_tail(file_system, name, store);
   }
-  return retire_memory_tail(environment, store);
+  CIDREL_PROBE("wal.memory_tail_lost");
+  log_event(LogLevel::kWarning, "wal_tail_lost",
+            "{} was not shut down cleanly, and its memory tail or manifest is missing or does not "
+            "match",
+            environment.directory);
+  encoder.append_gap();
+  decoder.report_gap();
+  CIDREL_RETURN_IF_ERROR(drain_encoder(store, encoder));
+  return retire_memory_tail(file_system, tail_name, store);
 }
 
 class OpenWal final : public SegmentedWal {
  public:
-  OpenWal(const WalEnvironment& environment, const WalOptions& options, uint64_t blocks_per_segment,
-          WalEncoder encoder, std::optional<MemoryTail> tail, std::unique_ptr<SegmentSupply> supply)
+  OpenWal(const WalEnvironment& environment, const WalOptions& options, std::string tail_name,
+          uint64_t blocks_per_segment, WalEncoder encoder, std::optional<MemoryTail> tail,
+          std::unique_ptr<SegmentSupply> supply)
       : environment_(environment),
         options_(options),
+        tail_name_(std::move(tail_name)),
         blocks_per_segment_(blocks_per_segment),
         encoder_(std::move(encoder)),
         tail_(std::move(tail)),
@@ -167,7 +182,7 @@ class OpenWal final : public SegmentedWal {
     CIDREL_RETURN_IF_ERROR(drain_encoder(store, encoder_));
     flushed_sequence_ = encoder_.get_last_sequence();
     tail_.reset();
-    return retire_memory_tail(environment_, store);
+    return retire_memory_tail(environment_.file_system, tail_name_, store);
   }
 
   uint64_t get_retained_bytes() const override {
@@ -285,6 +300,7 @@ class OpenWal final : public SegmentedWal {
 
   const WalEnvironment environment_;
   const WalOptions options_;
+  const std::string tail_name_;
   const uint64_t blocks_per_segment_;
   WalEncoder encoder_;
   std::optional<MemoryTail> tail_;
@@ -329,18 +345,23 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
   }
   CIDREL_RETURN_IF_ERROR(repair_wal(store, scan));
   const uint64_t blocks_per_segment = store.get_blocks_per_segment();
+  // Reads search by sequence and by bookmark, so both must continue those of the sealed segments.
+  if (scan.segment_starts.empty()) {
+    CIDREL_ASSIGN_OR_RETURN(const auto header, environment.stored_log->find_last_header());
+    if (header) decoder.skip_block(*header);
+  }
   WalEncoder encoder(scan.end_block, decoder.get_last_sequence(), decoder.get_bookmark(),
                      blocks_per_segment, options.flush_bytes);
-  CIDREL_RETURN_IF_ERROR(recover_memory_tail(environment, store, decoder, encoder));
+  CIDREL_ASSIGN_OR_RETURN(const std::string tail_name, get_tail_name(environment));
+  CIDREL_RETURN_IF_ERROR(recover_memory_tail(environment, tail_name, store, decoder, encoder));
   environment.stored_log->attach_writer(blocks_per_segment, encoder.get_append_block());
 
   std::optional<MemoryTail> tail;
   if (environment.durability == Durability::kMemory) {
     const uint64_t token =
         compute_checksum(encode_values(store.get_manifest()), environment.boot_nonce) | 1;
-    CIDREL_ASSIGN_OR_RETURN(
-        tail, MemoryTail::create(file_system, get_tail_name(environment), options.buffer_bytes,
-                                 token, encoder.get_last_sequence()));
+    CIDREL_ASSIGN_OR_RETURN(tail, MemoryTail::create(file_system, tail_name, options.buffer_bytes,
+                                                     token, encoder.get_last_sequence()));
     CIDREL_RETURN_IF_ERROR(store.set_tail_token(token));
   }
   CIDREL_ASSIGN_OR_RETURN(
@@ -350,8 +371,8 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
                           *environment.stored_log,
                           environment.runner_factory.create_runner(
                               "wal-segments", TaskPriority::kLatencySensitive)));
-  return std::make_unique<OpenWal>(environment, options, blocks_per_segment, std::move(encoder),
-                                   std::move(tail), std::move(supply));
+  return std::make_unique<OpenWal>(environment, options, tail_name, blocks_per_segment,
+                                   std::move(encoder), std::move(tail), std::move(supply));
 }
 
 Status inspect_wal(FileSystem& file_system, const std::string& directory,

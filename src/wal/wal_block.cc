@@ -22,10 +22,16 @@ std::optional<WalBlockHeader> decode_block_header(ByteView payload) {
   WalBlockHeader header;
   ByteReader reader(payload);
   reader.read(header.first_sequence, header.continuation_bytes, header.used_bytes,
-              header.has_gap_before, header.has_bookmark);
-  if (header.has_bookmark) reader.read(header.bookmark.value);
-  if (header.used_bytes < header.get_size() || header.used_bytes > payload.size() ||
-      header.first_sequence.value > INT64_MAX) {
+              header.has_gap_before, header.layout);
+  if (header.layout == BlockLayout::kVersion3) reader.read(header.bookmark);
+  if (header.layout == BlockLayout::kVersion2) {
+    uint64_t packed = 0;
+    reader.read(packed);
+    header.bookmark = {static_cast<uint8_t>(packed >> 56), static_cast<uint8_t>(packed >> 48),
+                       LogIndex{packed << 16 >> 16}};
+  }
+  if (header.layout > BlockLayout::kVersion3 || header.used_bytes < header.get_size() ||
+      header.used_bytes > payload.size() || header.first_sequence.value > INT64_MAX) {
     return std::nullopt;
   }
   return header;

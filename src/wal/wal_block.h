@@ -33,27 +33,33 @@ inline constexpr uint64_t kMaxBlocksInFlight =
 using WalBlock = std::span<char, kWalBlockBytes>;
 using ConstWalBlock = std::span<const char, kWalBlockBytes>;
 
-// Identifies the newest chunk (see wal_records.h), and never decreases. From the highest bit:
-//
-//   8 bits   how often the log has started over from index 0, which invalidates all earlier chunks
-//   8 bits   the generation: how often a chunk has repeated an index since then, after damage
-//   48 bits  the chunk's last log index
+// Identifies the newest chunk (see wal_records.h), and never decreases.
 struct Bookmark {
-  static constexpr uint64_t kIndexMask = (uint64_t{1} << 48) - 1;
-  static constexpr uint64_t kGenerationMask = (uint64_t{1} << 56) - 1;
-
-  uint64_t value = 0;
+  // How often the log has started over from index 0, which invalidates all earlier chunks.
+  uint32_t restart_count = 0;
+  uint32_t generation = 0;  // How often a chunk has repeated an index since then, after damage.
+  LogIndex index;           // The chunk's last.
+  CIDREL_FIELDS(restart_count, generation, index)
   auto operator<=>(const Bookmark&) const = default;
 
-  LogIndex get_index() const { return {value & kIndexMask}; }
-  Bookmark replace_index(LogIndex index) const { return {(value & ~kIndexMask) | index.value}; }
-  Bookmark get_log_start() const { return {value & ~kGenerationMask}; }
-  void add_chunk(LogIndex previous_index, LogIndex last_index) {
-    if (previous_index < get_index()) {
-      value = (value | (previous_index.value == 0 ? kGenerationMask : kIndexMask)) + 1;
-    }
-    *this = replace_index(last_index);
+  LogIndex get_index() const { return index; }
+  Bookmark replace_index(LogIndex new_index) const {
+    return {restart_count, generation, new_index};
   }
+  Bookmark get_log_start() const { return {restart_count, 0, {}}; }
+  void add_chunk(LogIndex previous_index, LogIndex last_index) {
+    if (previous_index < index) {
+      generation = previous_index.value == 0 ? 0 : generation + 1;
+      restart_count += previous_index.value == 0 ? 1 : 0;
+    }
+    index = last_index;
+  }
+};
+
+enum class BlockLayout : uint8_t {
+  kVersion1,  // The header has no bookmark, and a record's size is a u32.
+  kVersion2,  // The bookmark's fields are packed into 8, 8 and 48 bits.
+  kVersion3,
 };
 
 struct WalBlockHeader {
@@ -61,13 +67,12 @@ struct WalBlockHeader {
   uint32_t continuation_bytes = 0;  // What remains of a record that started in an earlier block.
   uint16_t used_bytes = 0;          // Of the payload, including this header.
   bool has_gap_before = false;
-  // False in format version 1, where the header ends here and a record's size is a u32.
-  bool has_bookmark = true;
+  BlockLayout layout = BlockLayout::kVersion3;
   Bookmark bookmark;  // As of the last record that ends in this block or earlier.
 
-  size_t get_size() const { return sizeof(*this) - (has_bookmark ? 0 : sizeof(bookmark)); }
+  size_t get_size() const { return 16 + 8 * static_cast<size_t>(layout); }
 };
-inline constexpr size_t kWalBlockHeaderBytes = 24;
+inline constexpr size_t kWalBlockHeaderBytes = 32;
 static_assert(sizeof(WalBlockHeader) == kWalBlockHeaderBytes);
 
 // Returns nothing if the header is malformed.

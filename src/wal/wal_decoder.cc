@@ -42,8 +42,9 @@ std::optional<WalSequence> WalDecoder::decode_block(ByteView payload) {
   is_sequence_known_ = true;
   while (!reader.get_remainder().empty()) {
     uint32_t fixed_size = 0;
-    if (!header.has_bookmark) reader.read(fixed_size);
-    const uint64_t size = header.has_bookmark ? reader.read_varint() : fixed_size;
+    const bool has_fixed_size = header.layout == BlockLayout::kVersion1;
+    if (has_fixed_size) reader.read(fixed_size);
+    const uint64_t size = has_fixed_size ? fixed_size : reader.read_varint();
     if (!reader.is_ok() || size > kMaxWalRecordBytes) {
       report_gap();
       break;
@@ -62,6 +63,12 @@ std::optional<WalSequence> WalDecoder::decode_block(ByteView payload) {
 void WalDecoder::deliver_record(ByteView record) {
   is_in_gap_ = false;
   handler_.handle_record(++last_sequence_, record);
+}
+
+void WalDecoder::skip_block(const WalBlockHeader& header) {
+  // Every record takes at least one byte.
+  last_sequence_ = std::max(last_sequence_, header.first_sequence + header.used_bytes);
+  bookmark_ = std::max(bookmark_, header.bookmark);
 }
 
 void WalDecoder::report_gap() {

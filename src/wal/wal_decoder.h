@@ -17,6 +17,8 @@ class WalDecoder {
   std::optional<WalSequence> decode_block(ByteView payload);
   // Delivers the record after get_last_sequence() from another source than a block.
   void deliver_record(ByteView record);
+  // Continues after the sequences and the bookmark of a block, without delivering its records.
+  void skip_block(const WalBlockHeader& header);
   void report_gap();
 
   WalSequence get_last_sequence() const { return last_sequence_; }

@@ -12,8 +12,8 @@
 
 namespace cidrel {
 
-// Covers the manifest and the blocks. A log of version 1 is continued with blocks of this one.
-inline constexpr uint32_t kWalFormatVersion = 2;
+// Covers the manifest and the blocks. An older log is continued with blocks of this version.
+inline constexpr uint32_t kWalFormatVersion = 3;
 // Matches no memory tail, because their tokens are odd.
 inline constexpr uint64_t kLostManifestToken = 2;
 
@@ -26,7 +26,11 @@ struct WalManifest {
   // Non-zero while records may exist only in the memory tail with this token. Zero is the
   // clean-shutdown mark of Durability::kMemory.
   uint64_t tail_token = 0;
-  CIDREL_FIELDS(version, generation, blocks_per_segment, first_segment, end_segment, tail_token)
+  // Of the inode numbers and birth times of the listed segments, which a copy does not preserve.
+  // It is 0 if one was missing, and before version 3.
+  uint64_t inode_checksum = 0;
+  CIDREL_FIELDS(version, generation, blocks_per_segment, first_segment, end_segment, tail_token,
+                inode_checksum)
 };
 
 // Returns nothing if the file is missing or has no valid copy.

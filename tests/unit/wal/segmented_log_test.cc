@@ -261,6 +261,59 @@ TEST_F(SegmentedLogTest, DiscardedEntriesAreNeverRead) {
   EXPECT_EQ(read_entries(121, 121), ENOENT);
 }
 
+TEST_F(SegmentedLogTest, SealedEntriesSurviveLossOfAllUnsealedSegments) {
+  for (const bool loses_manifest : {false, true}) {
+    commit_entries(600);
+    publish_checkpoint();
+    disk.crash_process();
+    log_.reset();
+    wal.reset();
+    simulation::DiskImage image = disk.copy_image();
+    std::erase_if(image.files, [&](const auto& file) {
+      return file.first.ends_with("manifest") ? loses_manifest
+                                              : file.first.find("through") == std::string::npos;
+    });
+    disk.restore_image(image);
+    restart_replica();
+    commit_entries(600);
+    publish_checkpoint();
+    EXPECT_EQ(read_entries(1, 300), 0);
+    EXPECT_EQ(read_entries(checkpoint_.point.index.value - 599, checkpoint_.point.index.value), 0);
+  }
+}
+
+TEST_F(SegmentedLogTest, EntriesAreReadableAfterManyDiscards) {
+  for (int round = 0; round < 260; ++round) {
+    log_->clear();
+    ++view_;
+    commit_entries(4);
+    ASSERT_EQ(read_entries(1, 4), 0) << round;
+  }
+}
+
+TEST_F(SegmentedLogTest, ReadsLineageAndUncompressedPageOfEarlierRelease) {
+  LogPage page;
+  for (uint64_t number = 1; number <= 5; ++number) {
+    page.append_entry(make_key(number), make_payload(number));
+  }
+  WalRecordWriter writer(*wal);
+  writer.append(Metadata{.is_complete = true},
+                encode_values(LogId{7}, uint64_t{0}, std::vector<LogId>(), false, uint8_t{0}));
+  writer.append(PageRecord{page.range}, page.entries);
+  ASSERT_TRUE(run_for(10ms));
+  restart_replica();
+  EXPECT_EQ(read_entries(1, 5), 0);
+  WalReplay handler({});
+  ASSERT_TRUE(inspect_wal(disk, "/wal", handler));
+  EXPECT_EQ(handler.finish()->lineage, LogLineage{.id = {7}});
+}
+
+TEST(BookmarkTest, RepeatedChunksDoNotInvalidateEarlierOnes) {
+  Bookmark bookmark{.index = {2}};
+  for (int round = 0; round < 1000; ++round) bookmark.add_chunk({1}, {2});
+  EXPECT_EQ(bookmark.get_log_start(), Bookmark{});
+}
+
 // The fixture is the log of a replica of release 0.1.0 that led for four writes, followed for two
 // and was killed. The rest of its three segments was empty blocks.
 TEST_F(SegmentedLogTest, ContinuesALogOfFormatVersion1) {

@@ -32,7 +32,7 @@ class WalHarness {
     disk.restart();
     replay = {};
     CIDREL_ASSIGN_OR_RETURN(
-        wal, SegmentedWal::open({disk, runners, "/wal", durability, "replica",
+        wal, SegmentedWal::open({disk, runners, directory, durability, "replica",
                                  scheduler.get_random().draw_bits(), [] {}, min_free_bytes},
                                 options, replay));
     return {};
@@ -110,6 +110,7 @@ class WalHarness {
                      .segment_bytes = 32 << 10,
                      .flush_bytes = 12 << 10,
                      .lazy_flush_delay = 300us};
+  std::string directory = "/wal";
   uint64_t min_free_bytes = 0;
   std::unique_ptr<SegmentedWal> wal;
   RecordedReplay replay;

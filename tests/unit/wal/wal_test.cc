@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "base/hash.h"
 #include "base/task_context.h"
 #include "unit/wal/wal_harness.h"
+#include "wal/memory_tail.h"
 #include "wal/wal_manifest.h"
 
 namespace cidrel {
@@ -137,8 +139,8 @@ TEST_F(WalTest, BulkModeLosesNothingWhenTheDiskFillsSuddenly) {
 
 TEST_F(WalTest, RefusesUnknownVersion) {
   write_log(1);
-  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 3}));
-  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 3"));
+  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 4}));
+  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 4"));
 }
 
 TEST_F(WalTest, FailedFlushIsFatalAndNeverAcknowledged) {
@@ -207,6 +209,31 @@ TEST_F(WalTest, MemoryModeSurvivesKillWithoutFlush) {
   disk.lose_power(0);
   EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
   EXPECT_EQ(replay.records, appended);
+}
+
+TEST_F(WalTest, LogInAnotherDirectoryLeavesMemoryTail) {
+  write_log(1, Durability::kMemory);
+  append_record(100);
+  directory = "/other";
+  EXPECT_THAT(reopen_and_list_gaps(Durability::kMemory), IsEmpty());
+  directory = "/wal";
+  EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
+  EXPECT_EQ(replay.records, appended);
+}
+
+TEST_F(WalTest, RestoresMemoryTailOfEarlierRelease) {
+  write_log(1, Durability::kMemory);
+  disk.erase_shared_memory("cidrel-wal-");
+  const std::string name = fmt::format("cidrel-wal-{:016x}", compute_checksum("replica"));
+  const uint64_t token = (*read_wal_manifest(disk, "/wal/manifest"))->tail_token;
+  MemoryTail::create(disk, name, 4096, token, {1})->append({2}, "unflushed", {});
+  appended[2] = "unflushed";
+  directory = "/other";
+  EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
+  directory = "/wal";
+  EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
+  EXPECT_EQ(replay.records, appended);
+  EXPECT_FALSE(disk.map_shared_memory(name, std::nullopt));
 }
 
 TEST_F(WalTest, MemoryModeWithholdsRecordsThatOverflowTail) {
