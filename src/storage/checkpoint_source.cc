@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "storage/peer_run_records.h"
 
 namespace cidrel {
 namespace {
@@ -49,6 +50,7 @@ void CheckpointSource::register_method(RpcRegistry& registry) {
 void CheckpointSource::register_methods(RpcRegistry& registry) {
   register_method<PinCheckpointRequest>(registry);
   register_method<ReadCheckpointFileRequest>(registry);
+  register_method<ReadRunRecordsRequest>(registry);
   register_method<ReportDamageRequest>(registry);
   register_method<ReleaseCheckpointRequest>(registry);
 }
@@ -97,6 +99,10 @@ Result<Bytes> CheckpointSource::handle_request(const ReadCheckpointFileRequest& 
   }
   return make_system_error(ENOENT, "no checkpoint file has checksum {:016x}",
                            request.digest.checksum);
+}
+
+Result<Bytes> CheckpointSource::handle_request(const ReadRunRecordsRequest& request) const {
+  return read_run_records(store_, request);
 }
 
 Result<Bytes> CheckpointSource::handle_request(const ReleaseCheckpointRequest& request) {

@@ -1,12 +1,12 @@
 #include "storage/run_salvage.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "dedup/run.h"
 #include "history/history_tools.h"
 #include "state/logged_write.h"
 #include "state/request_record.h"
+#include "storage/peer_run_records.h"
 #include "storage/state_file.h"
 
 namespace cidrel {
@@ -22,51 +22,76 @@ struct PrefixRange {
   uint64_t last = 0;
 };
 
-// Merges the records of the history into those of a run's intact blocks, in key order.
+// Whether the entries of `positions` yield all of their records.
+bool is_history_sufficient(const HistorySource& history, const Manifest& manifest,
+                           PositionRange positions) {
+  // With a window, unpinning an ID adds a record that only execution can yield.
+  if (manifest.summary.dedup_window_commands != 0 || !manifest.dedup_window.empty()) return false;
+  // Entries of an earlier release name no log. A replay from position 1 compares their hash.
+  return manifest.branches.find_branch(positions.first).log_tag != 0 ||
+         !read_next_entries(history, {{1}, {1}});
+}
+
+// Merges the records of the history and of the peers into those of a run's intact blocks, in key
+// order.
 class RunSalvager {
  public:
   RunSalvager(const RunSalvageEnvironment& environment, const HistorySource& history,
-              PositionRange positions, RunWriter& writer)
+              const Manifest& manifest, PositionRange positions, RunWriter& writer)
       : preparer_(environment.commands, environment.hasher),
+        client_(environment.client),
+        peers_(environment.peers),
         history_(history),
+        checkpoint_position_(manifest.summary.position),
         positions_(positions),
+        is_history_sufficient_(is_history_sufficient(history, manifest, positions)),
         writer_(writer) {}
 
-  bool has_read_all_positions() const { return has_read_all_positions_; }
+  bool has_all_records() const { return has_all_records_; }
 
-  // `ranges` are ascending.
-  Status load_history_records(std::span<const PrefixRange> ranges) {
-    PositionRange positions = positions_;
-    Result<HistoryPage> page = history_({positions.first, 1});
-    if (!page && page.get_error().error_number == kUnavailableObjectError)
-      page = history_({.from = positions.first, .max_count = 1, .is_archive_allowed = false});
-    if (page && page->is_trimmed) positions.first = page->oldest_position;
-    Status status =
-        visit_history(history_, positions, [&](Position position, const HistoryEntry& entry) {
-          return add_history_record(ranges, position, entry);
-        });
-    if (!status && status.get_error().error_number == ECANCELED) return status;
-    has_read_all_positions_ &= status.is_ok() && positions == positions_;
-    std::ranges::sort(records_, precedes_in_run, &OwnedRecord::get_view);
+  // `ranges` are ascending. The records of the previous call have been written.
+  Status load_records(std::span<const PrefixRange> ranges) {
+    records_.clear();
+    written_count_ = 0;
+    CIDREL_ASSIGN_OR_RETURN(const bool has_read_all_positions, load_history_records(ranges));
+    if (!has_read_all_positions || !is_history_sufficient_) {
+      for (const auto& [first, last] : ranges) {
+        has_all_records_ &=
+            fetch_run_records(client_, peers_,
+                              {checkpoint_position_, positions_, static_cast<uint32_t>(first),
+                               static_cast<uint32_t>(std::min(last, kPrefixCount - 1))},
+                              records_);
+      }
+    }
+    std::ranges::sort(records_, precedes_in_run, &RunRecord::get_view);
     return {};
   }
 
   // Writes the loaded records that precede `next`, or all of them, and then `next`.
   Status write_records(const std::optional<KeyedRecord>& next) {
-    for (; !records_.empty() && (!next || precedes_in_run(records_.front().get_view(), *next));
-         records_.pop_front()) {
-      CIDREL_RETURN_IF_ERROR(writer_.append(records_.front().get_view()));
+    for (; written_count_ < records_.size(); ++written_count_) {
+      const KeyedRecord record = records_[written_count_].get_view();
+      if (next && !precedes_in_run(record, *next)) break;
+      CIDREL_RETURN_IF_ERROR(writer_.append(record));
     }
     return next ? writer_.append(*next) : Status();
   }
 
  private:
-  struct OwnedRecord {
-    DedupKey key;
-    OwnedDedupRecord record;
-
-    KeyedRecord get_view() const { return {key, record.get_view()}; }
-  };
+  // Returns whether it has read every position.
+  Result<bool> load_history_records(std::span<const PrefixRange> ranges) {
+    PositionRange positions = positions_;
+    Result<HistoryPage> page = history_({positions.first, 1});
+    if (!page && page.get_error().error_number == kUnavailableObjectError)
+      page = history_({.from = positions.first, .max_count = 1, .is_archive_allowed = false});
+    if (page && page->is_trimmed) positions.first = page->oldest_position;
+    const Status status =
+        visit_history(history_, positions, [&](Position position, const HistoryEntry& entry) {
+          return add_history_record(ranges, position, entry);
+        });
+    if (!status && status.get_error().error_number == ECANCELED) return status.get_error();
+    return status.is_ok() && positions == positions_;
+  }
 
   Status add_history_record(std::span<const PrefixRange> ranges, Position position,
                             const HistoryEntry& entry) {
@@ -80,19 +105,23 @@ class RunSalvager {
     reply.read_varint();
     const DedupRecord record = encode_index_record(
         {position, batch_.fingerprints[0], reply.get_remainder()}, position, buffer_);
-    records_.push_back(
-        {batch_.request_keys[0], {position, record.fingerprint, Bytes(record.reply)}});
+    records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply)});
     return {};
   }
 
   BatchPreparer preparer_;
+  PeerRpcClient& client_;
+  std::vector<ReplicaIndex> peers_;
   const HistorySource& history_;
+  const Position checkpoint_position_;
   const PositionRange positions_;
+  const bool is_history_sufficient_;
   RunWriter& writer_;
   PreparedBatch batch_;
   AppendBuffer buffer_;
-  std::deque<OwnedRecord> records_;
-  bool has_read_all_positions_ = true;
+  std::vector<RunRecord> records_;
+  size_t written_count_ = 0;  // Of `records_`.
+  bool has_all_records_ = true;
 };
 
 struct RunPlacement {
@@ -141,7 +170,7 @@ Status salvage_blocks(const Run& run, RunSalvager& salvager) {
                                                            ? blocks[index + 1].first_prefix
                                                            : UINT32_MAX});
   }
-  if (!lost_ranges.empty()) CIDREL_RETURN_IF_ERROR(salvager.load_history_records(lost_ranges));
+  if (!lost_ranges.empty()) CIDREL_RETURN_IF_ERROR(salvager.load_records(lost_ranges));
 
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (is_lost[index]) continue;
@@ -158,7 +187,7 @@ Status rebuild_all_blocks(uint64_t file_bytes, RunSalvager& salvager) {
   const uint64_t step = kPrefixCount / (file_bytes / kMaxBytesPerPass + 1) + 1;
   for (uint64_t first = 0; first < kPrefixCount; first += step) {
     const PrefixRange range{first, first + step - 1};
-    CIDREL_RETURN_IF_ERROR(salvager.load_history_records({&range, 1}));
+    CIDREL_RETURN_IF_ERROR(salvager.load_records({&range, 1}));
     CIDREL_RETURN_IF_ERROR(salvager.write_records(std::nullopt));
   }
   return {};
@@ -181,18 +210,12 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
                           RunWriter::create(store.get_file_system(), store.get_directory(),
                                             store.generate_file_name("dedup-salvaged"),
                                             environment.dedup_options.get_block_bytes(tier)));
-  RunSalvager salvager(environment, history, positions, writer);
+  RunSalvager salvager(environment, history, manifest, positions, writer);
   CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager)
                              : rebuild_all_blocks(damaged.digest.size, salvager));
   CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
-  // Entries of release 0.1.0 name no log. A replay from position 1 compares their hash.
-  const bool needs_replay = manifest.branches.find_branch(positions.first).log_tag == 0 &&
-                            read_next_entries(history, {{1}, {1}});
-  // With a window, unpinning an ID adds a record that only execution can yield.
   return SalvagedRun{output->get_file(), positions,
-                     output->get_file().digest == damaged.digest ||
-                         (!needs_replay && manifest.summary.dedup_window_commands == 0 &&
-                          manifest.dedup_window.empty() && salvager.has_read_all_positions())};
+                     output->get_file().digest == damaged.digest || salvager.has_all_records()};
 }
 
 }  // namespace cidrel

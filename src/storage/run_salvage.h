@@ -11,6 +11,8 @@ struct RunSalvageEnvironment {
   const CommandTable& commands;
   const KeyHasher& hasher;
   DedupOptions dedup_options;
+  PeerRpcClient& client;
+  std::vector<ReplicaIndex> peers;
 };
 
 struct SalvagedRun {
@@ -20,7 +22,8 @@ struct SalvagedRun {
 };
 
 // Writes a new file in the store for the run `damaged` of `manifest`: the records of the intact
-// blocks, and in place of the others those that `history` yields without execution. Blocks.
+// blocks, and in place of the others those that `history` yields without execution, or that the
+// peers' runs hold. Blocks.
 Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
                                 const HistorySource& history, const Manifest& manifest,
                                 const CheckpointFile& damaged);

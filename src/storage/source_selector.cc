@@ -42,7 +42,9 @@ Result<SourceSelector::Choice> SourceSelector::pin_checkpoint(const TransferRequ
   Error error{"there is no source"};
   std::vector<ReplicaIndex> lagging_sources;
   for (const ReplicaIndex source : sources) {
-    auto manifest = pin_remote_checkpoint(environment_, source, request.minimum_index, false);
+    // Otherwise a failing source with a recent checkpoint would be chosen again and again.
+    auto manifest = pin_remote_checkpoint(environment_, source, request.minimum_index,
+                                          request.requests_checkpoint && !failed_sources_.empty());
     if (manifest) return record_choice(source, *std::move(manifest));
     if (lacks_checkpoint(manifest)) {
       lagging_sources.insert(

@@ -6,7 +6,9 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "base/peer_order.h"
+#include "protocol/batch_group.h"
 #include "protocol/quorum.h"
+#include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/offline_storage.h"
 
@@ -77,6 +79,28 @@ std::string get_rebuild_directory(const StorageEnvironment& environment) {
   return join_path(join_path(environment.directory, kStagingDirectoryName), "rebuild");
 }
 
+// `payload` has a write.
+uint8_t get_first_batch_version(ByteView payload) {
+  if (!is_batch_group(payload)) return payload.front();
+  ByteView member;
+  ByteReader(payload.substr(sizeof(kBatchGroupMarker))).read(member);
+  return member.empty() ? 0 : member.front();
+}
+
+// Entries of an earlier release have no branch for compare_history_prefix(), and the peers may have
+// trimmed them.
+Status check_untagged_prefix(const CheckpointPin& local, const std::optional<LogIdentity>& log) {
+  if (!local || !log || local->log_id == 0 || local->summary.position == Position() ||
+      !local->branches.elements.empty() || local->log_id == log->id ||
+      std::ranges::count(log->replaced_ids, local->log_id) > 0) {
+    return {};
+  }
+  return make_error(
+      "this replica's history belongs to log_id {:016x}, which the cluster's log does not "
+      "continue; move its data directory away and start it again",
+      local->log_id);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironment& environment,
@@ -118,9 +142,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
                                           kHistoryDirectoryName),
            .get_log_identity = environment.get_log_identity,
            .stored_log = environment.stored_log,
-           .untagged_segments = std::move(untagged_segments)},
-          history_options, manifest.summary.position, manifest.branches,
-          manifest.inherited_ranges));
+           .untagged_segments = std::move(untagged_segments),
+           .hasher = create_entry_hasher(environment.state_machine, environment.request_id_key)},
+          history_options, manifest.summary.position, manifest.branches, manifest.inherited_ranges,
+          manifest.summary.request_hash));
   if (stored && environment.keeps_manifest_copy) {
     CIDREL_RETURN_IF_ERROR(
         record_history_origin(environment.file_system, environment.directory, manifest));
@@ -161,7 +186,9 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                 list_peers(environment.replica_index, environment.replica_count), *history_,
                 environment.runner_factory),
       rebuilder_(
-          {*store_, commands_, hasher_, dedup_options}, *history_,
+          {*store_, commands_, hasher_, dedup_options, environment.peers,
+           list_peers(environment.replica_index, environment.replica_count)},
+          *history_,
           [&store = *store_, parameters =
                                  OfflineStorage::Parameters{
                                      environment.file_system, environment.state_machine,
@@ -261,9 +288,9 @@ void StorageEngine::roll_back(LogIndex index) {
 void StorageEngine::begin_writes(const LogPoint& point, ByteView payload) {
   const View view = point.key.view;
   is_entry_inherited_ = get_epoch(view) < get_epoch(commit_view_);
-  // Replicas replay different parts of the log of 0.1.0, so its batches begin no branch. An offline
-  // replay has no keys, and keeps the branches of its source.
-  if (branch_view_ == view || payload.front() == kOldestBatchFormatVersion ||
+  // Replicas replay different parts of an earlier release's log, so its batches begin no branch. An
+  // offline replay has no keys, and keeps the branches of its source.
+  if (branch_view_ == view || get_first_batch_version(payload) < kOldestBranchingBatchVersion ||
       point.key == OrderKey())
     return;
   const Position previous = history_->get_last_position();
@@ -335,7 +362,8 @@ bool StorageEngine::is_obsolete(const FetchedCheckpoint& fetched) const {
 }
 
 void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetched) {
-  const Status status = identity_.check_manifest(*fetched.manifest);
+  Status status = identity_.check_manifest(*fetched.manifest);
+  if (status) status = check_untagged_prefix(store_->pin_published(), get_log_identity_());
   if (!status) fatal_status_ = make_error("state transfer: {}", status.get_error().message);
   if (!status || get_local_state().is_installing || is_obsolete(fetched)) {
     store_->retire_files(fetched.new_files);
@@ -391,6 +419,7 @@ CheckpointPoint StorageEngine::adopt_transferred_checkpoint() {
     history_->add_inherited_range(range);
   }
   history_->skip_to(manifest->summary.position);
+  history_->set_checkpoint_hash(manifest->summary.request_hash);
   start_table_load(manifest, std::move(old_table), shared_file_count);
   return manifest->get_checkpoint();
 }
@@ -399,11 +428,13 @@ void StorageEngine::start_table_load(const CheckpointPin& manifest,
                                      std::unique_ptr<StateTable> old_table,
                                      size_t shared_file_count) {
   lifecycle_ = StorageLifecycle::kLoading;
+  // A transfer reuses local files without reading them.
+  const auto damaged_files = std::make_shared<std::vector<CheckpointFile>>();
   submit_with_result(
       *long_task_runner_,
       [&store = *store_, &runner_factory = runner_factory_, manifest,
        old_table = std::make_shared<std::unique_ptr<StateTable>>(std::move(old_table)),
-       shared_file_count] {
+       shared_file_count, damaged_files] {
         if (shared_file_count > 0) {
           CIDREL_PROBE("storage.table_updated_incrementally");
           auto table =
@@ -412,15 +443,29 @@ void StorageEngine::start_table_load(const CheckpointPin& manifest,
           if (table) return table;
         }
         old_table->reset();
-        return load_state_table(store.get_file_system(), store.get_directory(), *manifest,
-                                &runner_factory);
+        auto table = load_state_table(store.get_file_system(), store.get_directory(), *manifest,
+                                      &runner_factory);
+        if (table || !indicates_damage(table.get_error())) return table;
+        for (const auto& [file, error] :
+             find_damaged_files(store.get_file_system(), store.get_directory(),
+                                manifest->state_files, UINT64_MAX)) {
+          if (indicates_damage(error)) damaged_files->push_back(file);
+        }
+        return table;
       },
-      [this, summary = manifest->summary,
+      [this, summary = manifest->summary, damaged_files,
        generation = generation_](Result<std::unique_ptr<StateTable>> table) {
         if (generation != generation_) return;
         if (!table) {
-          // The next start finds the damage too, and repairs it.
-          fatal_status_ = table.get_error();
+          if (damaged_files->empty()) {
+            fatal_status_ = table.get_error();
+            return;
+          }
+          log_event(LogLevel::kError, "checkpoint_damaged", "execution waits for a repair: {}",
+                    table.get_error().message);
+          lifecycle_ = StorageLifecycle::kRepairing;
+          for (const CheckpointFile& file : *damaged_files)
+            exchange_.get_scrubber().report_suspected_damage(file);
           return;
         }
         replace_table(*std::move(table), summary);

@@ -98,6 +98,7 @@ class StorageEngine final : public Application, private CommitObserver {
                 std::unique_ptr<CheckpointStore> store, std::unique_ptr<History> history);
 
   void begin_writes(const LogPoint& point, ByteView payload) override;
+  void handle_request_hash(Hash128 hash) override { history_->set_request_hash(hash); }
   void handle_write(Position position, int64_t wall_time_us, ByteView command,
                     uint32_t command_offset, ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;

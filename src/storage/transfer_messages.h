@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/peer_rpc.h"
 #include "disk/block_file.h"
+#include "history/log_branches.h"
 
 // The calls with which a replica or a backup reads a replica's checkpoint. A request is
 // kTransferVersion followed by one of these structs. Every call may be repeated.
@@ -40,6 +41,17 @@ struct ReportDamageRequest {
   static constexpr std::string_view kMethod = "checkpoint.report";
   BlockFileDigest digest;
   CIDREL_FIELDS(digest)
+};
+
+// Returns the deduplication records of `positions` whose keys begin with one of the first few of
+// the given 32-bit prefixes. Fails unless the published checkpoint has each of them intact.
+struct ReadRunRecordsRequest {
+  static constexpr std::string_view kMethod = "checkpoint.records";
+  Position checkpoint_position;  // Of the caller's checkpoint.
+  PositionRange positions;
+  uint32_t first_prefix = 0;
+  uint32_t last_prefix = 0;
+  CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix)
 };
 
 struct ReleaseCheckpointRequest {

@@ -125,7 +125,7 @@ TEST_F(StorageEngineTest, MissingRunInsideTheRangeOfAnotherIsRebuilt) {
 
   const KeyHasher hasher(kRequestIdKey);
   const SalvagedRun salvaged =
-      *salvage_run({store, commands, hasher, options.dedup},
+      *salvage_run({store, commands, hasher, options.dedup, peers},
                    std::bind_front(&History::read, &storage->get_history()), manifest,
                    manifest.dedup_files.back());
   const auto run = *cidrel::Run::open(file_system, store.get_directory(), salvaged.file);

@@ -1,0 +1,83 @@
+#include <gmock/gmock.h>
+
+#include "dedup/run.h"
+#include "unit/storage/exchange_cluster.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+class PeerRepairTest : public testing::Test, public ExchangeCluster {
+ protected:
+  static CheckpointPin get_manifest(StorageHarness& harness) {
+    return harness.storage->get_checkpoint_store().pin_published();
+  }
+
+  // Damages the record block at `percent` of the key range, in the largest run.
+  static void damage_run(StorageHarness& harness, size_t percent) {
+    const CheckpointFile file = std::ranges::max(get_manifest(harness)->dedup_files, {},
+                                                 [](const auto& run) { return run.digest.size; });
+    const RunResult run = Run::open(harness.file_system, "/data/checkpoint", file);
+    ASSERT_TRUE(run);
+    const BlockIndex& blocks = (*run)->get_summary().record_blocks;
+    ASSERT_GE(blocks.size(), 10);
+    const RunBlock& block = blocks[blocks.size() * percent / 100];
+    harness.file_system.flip_bit("/data/checkpoint/" + file.name,
+                                 8 * (block.offset + block.size / 2));
+  }
+
+  bool is_checkpoint_intact() {
+    return load_checkpoint(local.file_system, "/data/checkpoint", std::nullopt, UINT64_MAX).is_ok();
+  }
+};
+
+TEST_F(PeerRepairTest, DamagedRunsOfPeersSupplyTheLostRecords) {
+  local.options.storage.checkpoint_interval_bytes += 1000;
+  local.options.history.retention_bytes = 1;
+  ASSERT_TRUE(local.open_storage());
+  extend_log(600);
+  ASSERT_TRUE(local.replay_log());
+  local.write_checkpoint();
+  checkpoint_peers();
+  run_for(200ms);
+  damage_run(local, 10);
+  damage_run(get_peer(1), 50);
+  damage_run(get_peer(2), 90);
+  ASSERT_FALSE(is_checkpoint_intact());
+  ASSERT_TRUE(local.open_storage());
+  // The peers do not run, so they cannot repair their own files first.
+  local.run_for(5s);
+  EXPECT_EQ(local.storage->describe_damage(), "");
+  EXPECT_TRUE(is_checkpoint_intact());
+}
+
+TEST_F(PeerRepairTest, DamageFoundByTheLoadAfterATransferIsRepaired) {
+  extend_log(600);
+  checkpoint_peers();
+  for (int poll_count = 0; !local.storage->get_transferred_checkpoint(); ++poll_count) {
+    ASSERT_LT(poll_count, 20'000);
+    local.storage->request_state_transfer(get_last_index(), {1});
+    run_for(1ms);
+  }
+  local.file_system.flip_bit("/data/checkpoint/" + get_manifest(local)->state_files.front().name,
+                             300);
+  ASSERT_TRUE(adopt_checkpoint());
+  run_for(1s);
+  ASSERT_TRUE(local.fatal_status);
+  expect_correct_state();
+}
+
+TEST_F(PeerRepairTest, FailingSourceMakesALaggingOneTakeACheckpoint) {
+  extend_log(600);
+  checkpoint_peers();
+  extend_log(1);
+  get_peer(1).write_checkpoint();
+  ASSERT_LT(get_manifest(get_peer(2))->get_index(), get_last_index());
+  local.servers.get_server(1).register_method(
+      ReadCheckpointFileRequest::kMethod,
+      [](ByteView) -> Result<Bytes> { return make_system_error(EBADMSG, "the file is damaged"); });
+  ASSERT_TRUE(transfer_state(5s));
+  expect_correct_state();
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support

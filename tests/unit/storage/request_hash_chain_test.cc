@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "history/segment_name.h"
+#include "protocol/quorum.h"
+#include "unit/storage/exchange_cluster.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+using testing::HasSubstr;
+
+// The local replica and replica 1 hold one log, and replica 2 another. Each write has a segment of
+// its own, and only position 2 differs. All keys are equal, so the branches are equal too.
+class RequestHashChainTest : public testing::Test, public ExchangeCluster {
+ protected:
+  void write_logs(View commit_view) {
+    for (StorageHarness* harness : {&local, &get_peer(1), &get_peer(2)}) {
+      harness->order_key.batch_id.sequence = 1;
+      harness->commit_view = commit_view;
+      for (const char* id :
+           {"first", harness == &get_peer(2) ? "foreign" : "own", "third", "last"}) {
+        harness->commit_line(fmt::format("LOG.APPEND {} x", id));
+        harness->write_checkpoint();
+      }
+    }
+    disconnect_peer(1);
+    disconnect_peer(2);
+  }
+
+  static std::string get_path(Position position) {
+    return "/data/history/" + format_segment_name({position, position});
+  }
+
+  void copy_foreign_segment(Position position) {
+    const Result<Bytes> copy = read_whole_file(get_peer(2).file_system, get_path(position));
+    ASSERT_TRUE(copy && replace_file_atomically(local.file_system, get_path(position), *copy));
+  }
+
+  // Returns the encoded entry at `position`, or the error message.
+  std::string read_entry(Position position) {
+    const Result<HistoryPage> page = local.storage->get_history().read({position, 1});
+    return page ? page->entries : page.get_error().message;
+  }
+
+  void expect_refusal_and_repair() {
+    EXPECT_THAT(read_entry({2}), HasSubstr("another log"));
+    connect_peer(1);
+    run_for(2s);
+    EXPECT_THAT(read_entry({2}), HasSubstr("own"));
+    EXPECT_EQ(local.storage->get_history().get_missing_count(), 0);
+  }
+};
+
+TEST_F(RequestHashChainTest, ForeignSegmentIsRefusedAtStart) {
+  write_logs({});
+  copy_foreign_segment({2});
+  ASSERT_TRUE(local.open_storage());
+  EXPECT_THAT(read_entry({1}), HasSubstr("first"));
+  expect_refusal_and_repair();
+}
+
+TEST_F(RequestHashChainTest, ForeignSegmentIsRefusedWhileRunning) {
+  write_logs({});
+  copy_foreign_segment({2});
+  expect_refusal_and_repair();
+}
+
+TEST_F(RequestHashChainTest, ConsistentForeignSegmentsContradictTheCheckpoint) {
+  write_logs(View{uint64_t{1} << kEpochShift});
+  for (const uint64_t position : {2, 3, 4}) copy_foreign_segment({position});
+  ASSERT_TRUE(local.open_storage());
+  expect_refusal_and_repair();
+}
+
+TEST_F(RequestHashChainTest, SegmentOfAnotherSuccessorBeforeAGapIsRefused) {
+  write_logs(View{uint64_t{1} << kEpochShift});
+  copy_foreign_segment({2});
+  ASSERT_TRUE(local.file_system.remove_file(get_path({3})));
+  ASSERT_TRUE(local.open_storage());
+  expect_refusal_and_repair();
+}
+
+TEST_F(RequestHashChainTest, OwnSegmentBeforeAGapIsServedOnceTheGapIsFilled) {
+  write_logs(View{uint64_t{1} << kEpochShift});
+  ASSERT_TRUE(local.file_system.remove_file(get_path({3})));
+  const uint64_t damage_count = get_hit_count("history.damage_found");
+  ASSERT_TRUE(local.open_storage());
+  expect_refusal_and_repair();
+  EXPECT_THAT(read_entry({1}), HasSubstr("first"));
+  EXPECT_EQ(get_hit_count("history.damage_found"), damage_count);
+}
+
+TEST_F(RequestHashChainTest, EveryPositionHasTheExecutorsHash) {
+  std::vector<Hash128> expected_hashes;
+  for (int number = 1; number <= 20; ++number) {
+    local.commit_line(fmt::format("LOG.APPEND id-{} x", number));
+    expected_hashes.push_back(local.storage->get_committed_summary().request_hash);
+    if (number == 12) local.write_checkpoint();
+  }
+  const HistorySource source = std::bind_front(&History::read, &local.storage->get_history());
+  for (uint64_t position = 1; position <= expected_hashes.size(); ++position) {
+    const auto hash = read_request_hash(source, {position}, {});
+    ASSERT_TRUE(hash);
+    EXPECT_TRUE(*hash == expected_hashes[position - 1]) << position;
+  }
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
