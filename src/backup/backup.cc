@@ -34,32 +34,51 @@ Result<CheckpointPin> copy_checkpoint(FileSystem& file_system, PeerRpcClient& pe
   return manifest;
 }
 
-// Returns the union of the ranges on the sources' disks.
+// Returns the union of the ranges on the sources' disks, from after the last gap. A lagging source
+// may end before the others begin.
 Result<PositionRange> find_stored_range(PeerRpcClient& peers,
                                         const std::vector<ReplicaIndex>& sources) {
-  Result<PositionRange> stored = make_error("no replica was given");
+  Error error = make_error("no replica was given");
+  std::vector<PositionRange> ranges;
   for (const ReplicaIndex source : sources) {
-    Result<PositionRange> range = get_history_range([&](HistoryReadRequest request) {
+    const Result<PositionRange> range = get_history_range([&](HistoryReadRequest request) {
       request.is_archive_allowed = false;
       return read_history_from_replica(peers, source, request);
     });
-    if (!stored) {
-      stored = std::move(range);
-    } else if (range) {
-      *stored = {std::min(stored->first, range->first), std::max(stored->last, range->last)};
-    }
+    if (range) ranges.push_back(*range);
+    if (!range) error = range.get_error();
+  }
+  if (ranges.empty()) return error;
+  std::ranges::sort(ranges, std::greater(), &PositionRange::last);
+  PositionRange stored = ranges.front();
+  for (const PositionRange& range : ranges) {
+    if (range.last + 1 >= stored.first) stored.first = std::min(stored.first, range.first);
   }
   return stored;
+}
+
+// Copies the first checkpoint that the stored entries continue, and sets `stored` to their range.
+Result<CheckpointPin> copy_continued_checkpoint(FileSystem& file_system, PeerRpcClient& peers,
+                                                const BackupRequest& request,
+                                                PositionRange& stored) {
+  for (BackupRequest attempt = request;; attempt.sources.erase(attempt.sources.begin())) {
+    CIDREL_ASSIGN_OR_RETURN(CheckpointPin manifest, copy_checkpoint(file_system, peers, attempt));
+    CIDREL_ASSIGN_OR_RETURN(stored, find_stored_range(peers, request.sources));
+    const Position position = manifest ? manifest->summary.position : Position();
+    if (stored.first <= position + 1 || attempt.sources.size() == 1) return manifest;
+    CIDREL_RETURN_IF_ERROR(
+        remove_recursively(file_system, join_path(request.directory, kCheckpointDirectoryName)));
+  }
 }
 
 }  // namespace
 
 Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& peers,
                                         const BackupRequest& request) {
+  PositionRange stored;
   CIDREL_ASSIGN_OR_RETURN(const CheckpointPin manifest,
-                          copy_checkpoint(file_system, peers, request));
+                          copy_continued_checkpoint(file_system, peers, request, stored));
   const Position checkpoint_position = manifest ? manifest->summary.position : Position();
-  CIDREL_ASSIGN_OR_RETURN(const PositionRange stored, find_stored_range(peers, request.sources));
   BackupDescription description{
       .cluster_id = request.cluster_id,
       .history = {std::min(request.history_from.value_or(stored.first), checkpoint_position + 1),
@@ -77,12 +96,22 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
     if (!page->request_hashes.empty()) description.request_hash = page->request_hashes.back();
     return page;
   };
+  const std::string history_directory = join_path(request.directory, kHistoryDirectoryName);
+  const auto copy_through = [&](Position last) {
+    return copy_history(source, {description.history.first, last}, file_system, history_directory,
+                        request.cluster_id, description.branches);
+  };
   // A segment ends at the checkpoint, so comparing their request hashes needs no key.
-  for (const Position last : {checkpoint_position, description.history.last}) {
-    CIDREL_RETURN_IF_ERROR(copy_history(source, {description.history.first, last}, file_system,
-                                        join_path(request.directory, kHistoryDirectoryName),
-                                        request.cluster_id, description.branches));
+  for (Status status; !(status = copy_through(checkpoint_position));) {
+    // Retention may have deleted the oldest entries since they were listed.
+    CIDREL_ASSIGN_OR_RETURN(stored, find_stored_range(peers, request.sources));
+    if (request.history_from || stored.first <= description.history.first)
+      return status.get_error();
+    description.history.first = stored.first;
+    if (stored.first > checkpoint_position + 1) return status.get_error();
+    CIDREL_RETURN_IF_ERROR(remove_recursively(file_system, history_directory));
   }
+  CIDREL_RETURN_IF_ERROR(copy_through(description.history.last));
   if (manifest) {
     CIDREL_RETURN_IF_ERROR(record_history_origin(file_system, request.directory, *manifest));
   }

@@ -1,19 +1,83 @@
 #include "backup/history_replay.h"
 
+#include "base/logging.h"
+#include "history/history_tools.h"
 #include "storage/offline_storage.h"
+#include "wal/segmented_log.h"
 
 namespace cidrel {
+namespace {
 
-Status replay_history(FileSystem& file_system, const HistorySource& history, Position last_position,
-                      const RestoreTarget& target) {
+constexpr size_t kLogPageBytes = size_t{1} << 20;
+
+OfflineStorage::Parameters make_parameters(FileSystem& file_system, const RestoreTarget& target,
+                                           uint64_t retention_bytes) {
   // The new cluster applies its own retention once it runs.
   HistoryOptions history_options = target.options.history;
-  history_options.retention_bytes = 0;
+  history_options.retention_bytes = retention_bytes;
+  return {file_system,
+          target.state_machine,
+          target.directory,
+          target.identity.cluster_id,
+          target.request_id_key,
+          target.unique_seed,
+          target.options.storage,
+          target.options.dedup,
+          history_options};
+}
+
+// The unsynced suffix is left out, because the leader may have ordered it differently.
+Status execute_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                              LogPoint point, OfflineStorage& storage) {
+  const auto is_continued_by = [&point](const LogPoint& previous) {
+    if (previous.index == point.index && previous.hash == point.hash) return true;
+    log_event(LogLevel::kWarning, "log_incomplete",
+              "the write-ahead log does not continue at index {}", point.index + 1);
+    return false;
+  };
+  while (point.index < restored.log.base.index) {
+    const Result<LogPage> page =
+        stored_log.read_page(point.index + 1, restored.log.base.index, kLogPageBytes);
+    if (!page && !indicates_absent_entry(page.get_error())) return page.get_error();
+    const auto entries = page ? page->decode_entries() : std::nullopt;
+    if (!is_continued_by(entries ? page->range.previous : restored.log.base)) return {};
+    for (const LogPageEntry& entry : *entries) {
+      CIDREL_RETURN_IF_ERROR(storage.commit_entry(
+          point = entry.point, std::make_shared<const Bytes>(entry.payload), page->range.view));
+    }
+  }
+  if (!is_continued_by(restored.log.base)) return {};
+  for (const KeyedBatch& entry : restored.log.synced) {
+    point = extend_point(point, entry.key);
+    CIDREL_RETURN_IF_ERROR(storage.commit_entry(point, entry.batch->payload, restored.commit_view));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
+                                             const Manifest& manifest,
+                                             const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, source.replay_wal(file_system, manifest));
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto stored_log,
+      SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
+  {
+    OfflineStorage storage;
+    CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
+    CIDREL_RETURN_IF_ERROR(
+        execute_synced_entries(restored, *stored_log, manifest.summary.point, storage));
+    CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
+  }
+  return open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
+                                target.identity.cluster_id);
+}
+
+Status replay_history(FileSystem& file_system, const HistorySource& history, Position last_position,
+                      const RestoreTarget& target, uint64_t retention_bytes) {
   OfflineStorage storage;
-  CIDREL_RETURN_IF_ERROR(
-      storage.open({file_system, target.state_machine, target.directory, target.identity.cluster_id,
-                    target.request_id_key, target.unique_seed, target.options.storage,
-                    target.options.dedup, history_options}));
+  CIDREL_RETURN_IF_ERROR(storage.open(make_parameters(file_system, target, retention_bytes)));
   // A repetition resumes from the checkpoint, which must not hold a write with a wrong reply.
   bool has_source_failed = false;
   Status status = storage.replay_through(

@@ -11,6 +11,7 @@ namespace cidrel {
 struct ReplicaProgress {
   ReplicaStatus status;    // The default stands for an unreachable replica.
   LogIndex applied_index;  // `status.commit_position` is the position after this entry.
+  bool is_ready = false;
 };
 
 // Finds a committed position that includes every write acknowledged before its construction.

@@ -1,6 +1,8 @@
 #include "backup/restore.h"
 
 #include "backup/history_replay.h"
+#include "backup/restore_directory.h"
+#include "backup/source_agreement.h"
 #include "backup/untagged_history.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
@@ -9,8 +11,14 @@
 namespace cidrel {
 namespace {
 
-// Without an identity file, this unexpected name makes claim_data_directory() refuse the directory.
-constexpr std::string_view kIncompleteMarkerName = "incomplete-restore";
+// Of the entries that only the source's archive has, a target with an archive keeps these on disk.
+constexpr uint64_t kLocalEntryCount = 256;
+
+// A checkpoint from which a replay starts.
+struct ReplayBase {
+  std::string directory;
+  Manifest manifest;
+};
 
 // Reads from `primary`, and from `secondary` whatever that cannot supply. Either may be empty.
 HistorySource chain_sources(HistorySource primary, HistorySource secondary) {
@@ -20,6 +28,22 @@ HistorySource chain_sources(HistorySource primary, HistorySource secondary) {
     Result<HistoryPage> page = primary(request);
     return page && page->entry_count > 0 ? page : secondary(request);
   };
+}
+
+HistorySource limit_source(HistorySource source, Position last_position) {
+  return [source = std::move(source), last_position](HistoryReadRequest request) {
+    const uint64_t entry_count = PositionRange{request.from, last_position}.get_count();
+    request.max_count = std::min<uint64_t>(request.max_count, entry_count);
+    return entry_count == 0 ? HistoryPage() : source(request);
+  };
+}
+
+// Returns the positions from `from` on. An unreadable entry is an error only once it is needed.
+Result<PositionRange> find_range(const HistorySource& source, Position from) {
+  CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, source({kMaxPosition, 1}));
+  const Result<HistoryPage> start = source({from, 1});
+  return PositionRange{start && start->is_trimmed ? start->oldest_position : from,
+                       end.last_position};
 }
 
 Error make_old_entries_error(const Error& cause) {
@@ -42,10 +66,10 @@ Result<Position> choose_position(const RestoreSource& source, Position last_posi
 }
 
 // Returns nothing if the restore has to start from the empty state.
-Result<std::optional<Manifest>> choose_checkpoint(FileSystem& file_system,
-                                                  const RestoreSource& source,
-                                                  const StateIdentity& identity,
-                                                  Position position) {
+Result<std::optional<ReplayBase>> choose_checkpoint(FileSystem& file_system,
+                                                    const RestoreSource& source,
+                                                    const RestoreTarget& target,
+                                                    Position position) {
   if (!source.stored) return std::nullopt;
   Result<LoadedCheckpoint> loaded = load_checkpoint(
       file_system, source.stored->get_checkpoint_directory(), std::nullopt, UINT64_MAX);
@@ -56,8 +80,10 @@ Result<std::optional<Manifest>> choose_checkpoint(FileSystem& file_system,
   }
   CIDREL_RETURN_IF_ERROR(loaded);
   if (!loaded->manifest || loaded->manifest->summary.position > position) return std::nullopt;
+  const auto identity =
+      StateIdentity::create(target.state_machine, KeyHasher(target.request_id_key));
   CIDREL_RETURN_IF_ERROR(identity.check_manifest(*loaded->manifest));
-  return loaded->manifest;
+  return ReplayBase{source.stored->get_checkpoint_directory(), *loaded->manifest};
 }
 
 Status copy_checkpoint(FileSystem& file_system, const std::string& from, const std::string& to,
@@ -125,30 +151,105 @@ Status check_old_entries(FileSystem& file_system, const StoredState& stored,
                                 KeyHasher(target.request_id_key));
 }
 
-// A backup from before an accepted loss may hold writes that the archive's log has given up.
-Status check_sources_agree(const HistorySource& stored, const HistorySource& archive,
-                           Position position) {
-  if (position == Position()) return {};
-  const Result<HistoryPage> stored_page = stored({position, 1});
-  if (!stored_page || stored_page->entry_count == 0) return {};
-  CIDREL_ASSIGN_OR_RETURN(const HistoryPage archived_page, archive({position, 1}));
-  if (archived_page.entry_count == 0 || archived_page.entries == stored_page->entries) return {};
-  return make_error(
-      "the archive and --from hold different writes at position {}: they belong to different logs",
+// A backup from before an accepted loss may hold writes that the archive's log has given up. So the
+// two logs must be equal through `position`, the last one that the restore can take from either.
+// Returns the last position that it may take from `stored`.
+Result<Position> check_sources_agree(FileSystem& file_system, const RestoreSource& source,
+                                     const HistorySource& stored, Position position,
+                                     bool needs_later_stored_entries, const RestoreTarget& target) {
+  const EntryHasher hasher = create_entry_hasher(target.state_machine, target.request_id_key);
+  const std::string directory = source.stored->get_checkpoint_directory();
+  const Result<Manifest> manifest = read_manifest(file_system, directory);
+  const Position checkpoint_position = manifest ? manifest->summary.position : Position();
+  if (manifest) {
+    CIDREL_RETURN_IF_ERROR(
+        StateIdentity::create(target.state_machine, KeyHasher(target.request_id_key))
+            .check_manifest(*manifest));
+  }
+  if (position != checkpoint_position) {
+    CIDREL_ASSIGN_OR_RETURN(const bool is_proven,
+                            compare_sources(stored, {}, source.archive, position, hasher));
+    if (is_proven) return kMaxPosition;
+  }
+  const Error unproven = make_error(
+      "the archive and --from may belong to different logs, because their writes at position {} "
+      "cannot be compared; make that position readable in both, or restore from one of them",
       position);
+  if (position != checkpoint_position && needs_later_stored_entries) return unproven;
+  // Only the checkpoint and the entries before it remain, and only if they precede `position`.
+  if (checkpoint_position > position) {
+    if (source.position < checkpoint_position) return Position();
+    return unproven;
+  }
+  const Position last = position == checkpoint_position ? kMaxPosition : checkpoint_position;
+  if (checkpoint_position == Position()) return last;
+  CIDREL_ASSIGN_OR_RETURN(const bool is_proven,
+                          compare_sources(stored, manifest->summary.request_hash, source.archive,
+                                          checkpoint_position, hasher));
+  if (is_proven) return last;
+  // Earlier releases archived no hashes, but the checkpoint has a record of its last write.
+  if (manifest->branches.find_branch(checkpoint_position).log_tag != 0 ||
+      !read_next_entries(source.archive, {checkpoint_position, checkpoint_position})) {
+    return unproven;
+  }
+  CIDREL_RETURN_IF_ERROR(check_untagged_history(file_system, directory, *manifest, source.archive,
+                                                checkpoint_position, target.state_machine,
+                                                KeyHasher(target.request_id_key)));
+  return last;
 }
 
-// Creates the directory, or accepts one in which a restore with the same `description` has begun.
-Status prepare_target(FileSystem& file_system, const std::string& directory, ByteView description) {
-  const std::string marker_path = join_path(directory, kIncompleteMarkerName);
-  if (const Result<Bytes> marker = read_whole_file(file_system, marker_path)) {
-    if (*marker == description) return {};
-    return make_error("{} holds a part of another restore; repeat that one, or empty the directory",
-                      directory);
+// Returns `target` with the temporary storage `name`, which starts from `base` without entries.
+Result<RestoreTarget> create_temporary_storage(FileSystem& file_system, RestoreTarget target,
+                                               std::string_view name,
+                                               const std::optional<ReplayBase>& base) {
+  target.directory = join_path(target.directory, name);
+  target.unique_seed = ~target.unique_seed;  // The target's storage adds files to this one's.
+  const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
+  if (!base || read_manifest(file_system, checkpoint_directory)) return target;
+  const Position position = base->manifest.summary.position;
+  CIDREL_RETURN_IF_ERROR(copy_history({}, {position + 1, position}, file_system,
+                                      join_path(target.directory, kHistoryDirectoryName),
+                                      target.identity.cluster_id, base->manifest.branches));
+  CIDREL_RETURN_IF_ERROR(
+      copy_checkpoint(file_system, base->directory, checkpoint_directory, base->manifest));
+  return target;
+}
+
+// Returns the writes after the checkpoint of a data directory. Its history may lack the newest.
+Result<HistorySource> recover_logged_writes(FileSystem& file_system, const RestoreSource& source,
+                                            const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(const auto base,
+                          choose_checkpoint(file_system, source, target, kMaxPosition));
+  CIDREL_RETURN_IF_ERROR(
+      remove_recursively(file_system, join_path(target.directory, kWalReplayDirectoryName)));
+  CIDREL_ASSIGN_OR_RETURN(
+      const RestoreTarget temporary,
+      create_temporary_storage(file_system, target, kWalReplayDirectoryName, base));
+  return replay_write_ahead_log(file_system, *source.stored, base ? base->manifest : Manifest(),
+                                temporary);
+}
+
+// Returns the checkpoint at `position`, without storing the entries that lead to it.
+Result<ReplayBase> advance_base(FileSystem& file_system, const HistorySource& history,
+                                const std::optional<ReplayBase>& base, Position position,
+                                const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(
+      const RestoreTarget temporary,
+      create_temporary_storage(file_system, target, kBaseReplayDirectoryName, base));
+  CIDREL_RETURN_IF_ERROR(
+      replay_history(file_system, history, position, temporary, /*retention_bytes=*/1));
+  const std::string directory = join_path(temporary.directory, kCheckpointDirectoryName);
+  CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
+  // The entries through `position` are copied with the source's hashes.
+  const std::optional<Hash128> source_hash = find_request_hash(
+      history, position, create_entry_hasher(target.state_machine, target.request_id_key));
+  if (source_hash && *source_hash != manifest.summary.request_hash) {
+    return make_error(
+        "the writes through position {} do not have the source's hash: copy the source's "
+        "request-id.key, empty {}, and repeat the restore",
+        position, target.directory);
   }
-  CIDREL_RETURN_IF_ERROR(file_system.remove_file(marker_path + std::string(kTemporarySuffix)));
-  CIDREL_RETURN_IF_ERROR(create_empty_directory(file_system, directory));
-  return replace_file_atomically(file_system, marker_path, description);
+  return ReplayBase{directory, std::move(manifest)};
 }
 
 // The restored state becomes entry 1 of the new log. At index 0, a replica with an empty disk would
@@ -166,6 +267,125 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
   return manifest.summary;
 }
 
+// The entries of all sources.
+struct JoinedHistory {
+  HistorySource source;
+  PositionRange stored_range;  // Of --from.
+  PositionRange range;         // It starts before `stored_range` only as far as --log-from asks.
+};
+
+Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
+                                   const RestoreTarget& target) {
+  JoinedHistory joined;
+  LogPrefix prefix;
+  if (source.stored) {
+    CIDREL_ASSIGN_OR_RETURN(prefix, source.stored->read_log_prefix(file_system));
+    CIDREL_ASSIGN_OR_RETURN(joined.source, source.stored->open_history(file_system));
+    CIDREL_ASSIGN_OR_RETURN(joined.stored_range, find_range(joined.source, Position{1}));
+    if (source.stored->backup) joined.stored_range = source.stored->backup->history;
+  }
+  PositionRange archived;
+  if (source.archive) {
+    CIDREL_ASSIGN_OR_RETURN(archived, find_range(source.archive, source.history_from));
+  }
+  const Position position = source.position.value_or(kMaxPosition);
+  Position& stored_last = joined.stored_range.last;
+  if (source.stored && !source.stored->backup && position > std::max(stored_last, archived.last)) {
+    CIDREL_ASSIGN_OR_RETURN(const HistorySource logged,
+                            recover_logged_writes(file_system, source, target));
+    CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range, find_range(logged, kMaxPosition));
+    stored_last = std::max(stored_last, logged_range.last);
+    joined.source = chain_sources(joined.source, logged);
+  }
+  joined.range = {joined.stored_range.first, std::max(stored_last, archived.last)};
+  if (archived.get_count() > 0) joined.range.first = std::min(joined.range.first, archived.first);
+  if (source.stored && source.archive && source.position) {
+    // A data directory's checkpoint may be newer than what remains of its history.
+    const Position common_position =
+        std::min({std::max(stored_last, prefix.last_position), archived.last, position});
+    CIDREL_ASSIGN_OR_RETURN(const Position last_position,
+                            check_sources_agree(file_system, source, joined.source, common_position,
+                                                position > archived.last, target));
+    joined.source = limit_source(joined.source, last_position);
+  }
+  joined.source = chain_sources(joined.source, source.archive);
+  joined.source = restrict_to_one_log(joined.source, prefix, "the archive or --from");
+  return joined;
+}
+
+// Returns the position from which the restore stores entries on the target's disk, if it has an
+// archive for the earlier ones.
+Position choose_first_local_position(const JoinedHistory& history, Position position,
+                                     const HistoryOptions& options) {
+  const bool exceeds_stored_range = position > history.stored_range.last + kLocalEntryCount;
+  return options.retention_bytes > 0 && exceeds_stored_range ? position - (kLocalEntryCount - 1)
+                                                             : history.stored_range.first;
+}
+
+Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& source,
+                                 const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(const JoinedHistory joined, join_sources(file_system, source, target));
+  const HistorySource& history = joined.source;
+  CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, joined.range.last));
+  CIDREL_ASSIGN_OR_RETURN(std::optional<ReplayBase> base,
+                          choose_checkpoint(file_system, source, target, position));
+  if (base) base->manifest.inherited_ranges.clear();  // The new cluster starts in epoch 0.
+  Position base_position = base ? base->manifest.summary.position : Position();
+  if (joined.range.first > base_position + 1 && !source.archive) {
+    return make_error(
+        "the source has no intact checkpoint at or before position {}, and its history starts at "
+        "position {}: use an earlier backup, or add the archive",
+        position, joined.range.first);
+  }
+
+  Bytes last_entry;  // It tells two logs of one cluster apart.
+  if (position > base_position) {
+    CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read_next_entries(history, {position, position}));
+    last_entry = std::move(page.entries);
+  }
+  const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
+  // The manifest is written last, and the replay resumes from the newest one.
+  const bool needs_base = !read_manifest(file_system, checkpoint_directory);
+  const Position first = std::min(std::max(joined.range.first, source.history_from),
+                                  base ? base_position + 1 : std::max(position, Position{1}));
+  if (needs_base && base) {
+    CIDREL_RETURN_IF_ERROR(
+        check_old_entries(file_system, *source.stored, base->manifest, history, first, target));
+  }
+  CIDREL_ASSIGN_OR_RETURN(
+      const bool is_finished,
+      prepare_target(
+          file_system, target,
+          encode_values(target.identity, source.cluster_id, position, source.history_from,
+                        base ? base->manifest.summary : StateSummary(), last_entry)));
+  if (is_finished) {
+    CIDREL_ASSIGN_OR_RETURN(const Manifest manifest,
+                            read_manifest(file_system, checkpoint_directory));
+    return manifest.summary;
+  }
+  const HistoryOptions& options = target.options.history;
+  const Position first_local_position =
+      options.archive.is_enabled()
+          ? std::max(first,
+                     std::min(position, choose_first_local_position(joined, position, options)))
+          : first;
+  if (needs_base && first_local_position > base_position + 1) {
+    base_position = first_local_position - 1;
+    CIDREL_ASSIGN_OR_RETURN(base, advance_base(file_system, history, base, base_position, target));
+  }
+  if (needs_base && base) {
+    CIDREL_RETURN_IF_ERROR(copy_old_entries(file_system, history, {first, base_position},
+                                            first_local_position, base->manifest.branches, target));
+    CIDREL_RETURN_IF_ERROR(
+        copy_checkpoint(file_system, base->directory, checkpoint_directory, base->manifest));
+  }
+  CIDREL_RETURN_IF_ERROR(replay_history(file_system, history, position, target));
+  CIDREL_ASSIGN_OR_RETURN(const StateSummary summary,
+                          rebase_checkpoint(file_system, checkpoint_directory));
+  CIDREL_RETURN_IF_ERROR(finish_target(file_system, target));
+  return summary;
+}
+
 }  // namespace
 
 Result<StateSummary> restore_data_directory(FileSystem& file_system, const RestoreSource& source,
@@ -175,76 +395,10 @@ Result<StateSummary> restore_data_directory(FileSystem& file_system, const Resto
         "a restore needs a new cluster, but the configuration has the source's cluster_id {:?}",
         source.cluster_id);
   }
-  HistorySource stored_history;
-  PositionRange range;
-  LogPrefix prefix;
-  if (source.stored) {
-    CIDREL_ASSIGN_OR_RETURN(prefix, source.stored->read_log_prefix(file_system));
-    CIDREL_ASSIGN_OR_RETURN(stored_history, source.stored->open_history(file_system));
-    CIDREL_ASSIGN_OR_RETURN(range, get_history_range(stored_history));
-    if (source.stored->backup) range = source.stored->backup->history;
-  }
-  Position oldest_position = range.first;
-  if (source.archive) {
-    CIDREL_ASSIGN_OR_RETURN(const PositionRange archived, get_history_range(source.archive));
-    if (source.stored) {
-      CIDREL_RETURN_IF_ERROR(check_sources_agree(
-          stored_history, source.archive,
-          std::min({range.last, archived.last, source.position.value_or(Position())})));
-    }
-    range.last = std::max(range.last, archived.last);
-    if (archived.get_count() > 0) oldest_position = std::min(oldest_position, archived.first);
-  }
-  const HistorySource history = restrict_to_one_log(chain_sources(stored_history, source.archive),
-                                                    prefix, "the archive or --from");
-  CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, range.last));
-  CIDREL_ASSIGN_OR_RETURN(
-      std::optional<Manifest> base,
-      choose_checkpoint(
-          file_system, source,
-          StateIdentity::create(target.state_machine, KeyHasher(target.request_id_key)), position));
-  if (base) base->inherited_ranges.clear();  // The new cluster starts in epoch 0.
-  const Position base_position = base ? base->summary.position : Position();
-  if (range.first > base_position + 1 && !source.archive) {
-    return make_error(
-        "the source has no intact checkpoint at or before position {}, and its history starts at "
-        "position {}: use an earlier backup, or add the archive",
-        position, range.first);
-  }
-
-  Bytes last_entry;  // It tells two logs of one cluster apart.
-  if (position > base_position) {
-    CIDREL_ASSIGN_OR_RETURN(HistoryPage page, read_next_entries(history, {position, position}));
-    last_entry = std::move(page.entries);
-  }
-  const std::string marker_path = join_path(target.directory, kIncompleteMarkerName);
-  const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
-  // The manifest is written last, and the replay resumes from the newest one.
-  const bool needs_base = base && !read_manifest(file_system, checkpoint_directory);
-  const Position first =
-      std::min(std::max(oldest_position, source.history_from), base_position + 1);
-  if (needs_base) {
-    CIDREL_RETURN_IF_ERROR(
-        check_old_entries(file_system, *source.stored, *base, history, first, target));
-  }
-  CIDREL_RETURN_IF_ERROR(prepare_target(
-      file_system, target.directory,
-      encode_values(target.identity, source.cluster_id, position, source.history_from,
-                    base ? base->summary : StateSummary(), last_entry)));
-  if (needs_base) {
-    CIDREL_RETURN_IF_ERROR(copy_old_entries(file_system, history, {first, base_position},
-                                            range.first, base->branches, target));
-    CIDREL_RETURN_IF_ERROR(copy_checkpoint(file_system, source.stored->get_checkpoint_directory(),
-                                           checkpoint_directory, *base));
-  }
-  CIDREL_RETURN_IF_ERROR(replay_history(file_system, history, position, target));
-  CIDREL_ASSIGN_OR_RETURN(const StateSummary summary,
-                          rebase_checkpoint(file_system, checkpoint_directory));
-
-  CIDREL_RETURN_IF_ERROR(file_system.remove_file(marker_path));
-  CIDREL_RETURN_IF_ERROR(claim_data_directory(file_system, target.directory, target.identity));
-  CIDREL_RETURN_IF_ERROR(write_founding_log(file_system, target.directory, target.identity,
-                                            target.options.wal, target.unique_seed));
+  Result<StateSummary> summary = run_restore(file_system, source, target);
+  // The target may have been refused, and a repetition builds this storage again.
+  std::ignore =
+      remove_recursively(file_system, join_path(target.directory, kWalReplayDirectoryName));
   return summary;
 }
 

@@ -16,7 +16,7 @@ struct RestoreSource {
   // The last write to restore. It may be omitted for a backup without an archive, whose end cannot
   // differ between the replicas that restore it.
   std::optional<Position> position;
-  // Entries before this position and the checkpoint are left out.
+  // Entries before this position are left out, except those after the source's checkpoint.
   Position history_from{1};
 };
 
@@ -33,7 +33,7 @@ struct RestoreTarget {
 // IDs and history. It starts from the source's checkpoint if that is not after the position, and
 // otherwise from the empty state. It executes the remaining writes again, and fails unless each
 // gets its recorded reply. Blocks. A replica refuses a directory whose restore did not finish.
-// The same call resumes it.
+// The same call resumes it, or succeeds without a change if no replica has served from it yet.
 Result<StateSummary> restore_data_directory(FileSystem& file_system, const RestoreSource& source,
                                             const RestoreTarget& target);
 

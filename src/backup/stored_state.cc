@@ -3,29 +3,40 @@
 #include "backup/untagged_history.h"
 #include "history/history_tools.h"
 #include "history/segment_name.h"
-#include "protocol/wal_replay.h"
 #include "replica/data_directory.h"
+#include "replica/founding_record.h"
 #include "replica/log_origin.h"
 #include "storage/history_origin.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
+#include "wal/wal_manifest.h"
 
 namespace cidrel {
 namespace {
 
 Status verify_wal(FileSystem& file_system, const StoredState& state, const Manifest& manifest) {
   const std::string directory = join_path(state.directory, kWalDirectoryName);
-  WalReplay replay(manifest.get_checkpoint());
-  CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, directory, replay));
-  CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
-  CIDREL_ASSIGN_OR_RETURN(const LogOrigin origin, LogOrigin::open(file_system, state.directory));
-  CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, state.cluster_id));
+  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, state.replay_wal(file_system, manifest));
   if (restored.metadata.is_complete) return {};
   return make_error(
       "{} is damaged, does not continue the checkpoint, or belongs to a replica that has not "
       "caught up; the replica will recover from its peers",
       directory);
+}
+
+// A replica starts despite damage in these files, but has then lost a spare copy or a check.
+Status verify_metadata_files(FileSystem& file_system, const std::string& directory) {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
+                             name.starts_with(kFoundingRecordFileName);
+    // The anchor is empty.
+    if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
+    CIDREL_RETURN_IF_ERROR(verify_block_file(file_system, join_path(directory, name)));
+  }
+  return verify_wal_manifest(file_system,
+                             join_path(join_path(directory, kWalDirectoryName), "manifest"));
 }
 
 // An older backup that is copied over a newer one replaces its description, but not its segments.
@@ -80,6 +91,16 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system) const {
   return restrict_to_one_log(std::move(source), prefix, "a segment in " + path);
 }
 
+Result<RestoredReplica> StoredState::replay_wal(FileSystem& file_system,
+                                                const Manifest& manifest) const {
+  WalReplay replay(manifest.get_checkpoint());
+  CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, join_path(directory, kWalDirectoryName), replay));
+  CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
+  CIDREL_ASSIGN_OR_RETURN(const LogOrigin origin, LogOrigin::open(file_system, directory));
+  CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, cluster_id));
+  return restored;
+}
+
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory) {
   const Result<BackupDescription> backup = read_backup_description(file_system, directory);
   if (backup) return StoredState{directory, backup->cluster_id, *backup};
@@ -107,6 +128,7 @@ Result<VerificationReport> verify_stored_state(FileSystem& file_system, const St
   }
   if (!state.backup) {
     CIDREL_RETURN_IF_ERROR(verify_wal(file_system, state, manifest));
+    CIDREL_RETURN_IF_ERROR(verify_metadata_files(file_system, state.directory));
     // A formatted directory has no history until its first start.
     const auto names =
         file_system.list_directory(join_path(state.directory, kHistoryDirectoryName));

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "backup/backup.h"
+#include "protocol/wal_replay.h"
 #include "storage/checkpoint_loader.h"
 
 // Reads a backup, or the data directory of a stopped replica. The functions block, and change no
@@ -20,6 +21,9 @@ struct StoredState {
   // Returns what the description or the checkpoint says about the log. Fails if they disagree.
   Result<LogPrefix> read_log_prefix(FileSystem& file_system) const;
   Result<HistorySource> open_history(FileSystem& file_system) const;
+  // Reads the write-ahead log of a data directory on top of `manifest`. Fails if it is another
+  // log's.
+  Result<RestoredReplica> replay_wal(FileSystem& file_system, const Manifest& manifest) const;
 };
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory);

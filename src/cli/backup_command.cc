@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <filesystem>
 #include <thread>
 
@@ -43,11 +44,13 @@ Result<std::vector<ReplicaProgress>> fetch_progress(const Config& config, AdminC
     if (!status.contains("applied_index")) continue;
     CIDREL_ASSIGN_OR_RETURN(replica.status, parse_replica_status(status));
     replica.applied_index.value = status.value("applied_index", uint64_t{0});
+    replica.is_ready = is_node_ready(status);
   }
   return replicas;
 }
 
-// Returns the replicas in the normal state, with the leader last, since it has the least to spare.
+// Returns the replicas in the normal state. The leader follows the other ready ones, since it has
+// the least to spare.
 std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& replicas) {
   std::vector<ReplicaIndex> sources;
   for (const bool is_leader : {false, true}) {
@@ -57,6 +60,8 @@ std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& rep
         sources.push_back(index);
     }
   }
+  std::ranges::stable_partition(sources,
+                                [&](ReplicaIndex index) { return replicas[index].is_ready; });
   return sources;
 }
 

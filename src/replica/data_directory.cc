@@ -45,10 +45,12 @@ Result<DirectoryIdentity> read_directory_identity(FileSystem& file_system,
   return *std::move(identity);
 }
 
-Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
+Status create_empty_directory(FileSystem& file_system, const std::string& directory,
+                              std::string_view ignored_name) {
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
   CIDREL_ASSIGN_OR_RETURN(auto names, file_system.list_directory(directory));
   std::erase(names, kLostAndFoundName);
+  std::erase(names, ignored_name);
   if (names.empty()) return {};
   return Error{fmt::format("{} is not empty: it contains {:?}", directory, names.front()),
                ENOTEMPTY};

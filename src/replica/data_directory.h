@@ -27,8 +27,10 @@ struct DirectoryIdentity {
 Result<DirectoryIdentity> read_directory_identity(FileSystem& file_system,
                                                   const std::string& directory);
 
-// Creates `directory` if it is missing. Fails with ENOTEMPTY if it has any content.
-Status create_empty_directory(FileSystem& file_system, const std::string& directory);
+// Creates `directory` if it is missing. Fails with ENOTEMPTY if it has any content other than
+// `ignored_name`.
+Status create_empty_directory(FileSystem& file_system, const std::string& directory,
+                              std::string_view ignored_name = {});
 
 // Refuses a directory of another cluster, replica or format version, and one with foreign content.
 // An empty or missing one gets the identity, and nothing that would let it found a cluster.

@@ -73,7 +73,7 @@ Status move_checkpoint_files(const std::string& directory, CheckpointStore& stor
 
 }  // namespace
 
-Status OfflineStorage::open(Parameters parameters) {
+Status OfflineStorage::open_for_log(Parameters parameters) {
   parameters.history_options.archive = {};
   parameters.history_options.scrub_interval = kNoScrub;
   parameters.storage_options.transfer.scrub_interval = kNoScrub;
@@ -90,9 +90,14 @@ Status OfflineStorage::open(Parameters parameters) {
                                                .keeps_manifest_copy = false},
                                               parameters.storage_options, parameters.dedup_options,
                                               parameters.history_options));
+  index_ = storage_->get_checkpoint().point.index;
+  return {};
+}
+
+Status OfflineStorage::open(Parameters parameters) {
+  CIDREL_RETURN_IF_ERROR(open_for_log(std::move(parameters)));
   // The history lacks the changes of the deduplication window, and may reuse a forgotten ID.
   storage_->disable_deduplication();
-  index_ = storage_->get_checkpoint().point.index;
   // The checkpoint's window may be smaller than the one that the source had later.
   return commit_payload(storage_->propose_control_payload().value_or(encode_values(BatchHeader())));
 }
@@ -130,11 +135,13 @@ Status OfflineStorage::publish_checkpoint() {
 }
 
 Status OfflineStorage::commit_payload(Bytes payload) {
-  const auto shared_payload = std::make_shared<const Bytes>(std::move(payload));
+  return commit_entry({index_ + 1}, std::make_shared<const Bytes>(std::move(payload)), {});
+}
+
+Status OfflineStorage::commit_entry(const LogPoint& point, const SharedBytes& payload, View view) {
   results_.clear();
-  CIDREL_RETURN_IF_ERROR(
-      run_until([&] { return storage_->execute({index_ + 1}, shared_payload, &results_); }));
-  storage_->commit(++index_, {});
+  CIDREL_RETURN_IF_ERROR(run_until([&] { return storage_->execute(point, payload, &results_); }));
+  storage_->commit(++index_, view);
   return index_.value % kEntriesPerPoll == 0 ? run_background_work() : Status();
 }
 

@@ -23,11 +23,15 @@ class OfflineStorage {
   };
 
   Status open(Parameters parameters);
+  // For commit_entry() instead of a history: the storage deduplicates, as a replica's does.
+  Status open_for_log(Parameters parameters);
   const StorageEngine& get_storage() const { return *storage_; }
 
   Status set_dedup_retention(const DedupRetention& retention, FirstExpiry first_expiry);
   // Executes the writes through `last_position`, and fails unless each gets its recorded reply.
   Status replay_through(const HistorySource& history, Position last_position);
+  // Executes the log entry at `point`, which follows the previous one.
+  Status commit_entry(const LogPoint& point, const SharedBytes& payload, View view);
   Status publish_checkpoint();
 
  private:

@@ -4,6 +4,19 @@
 #include "disk/file_util.h"
 
 namespace cidrel {
+namespace {
+
+// Returns the encoded copy in the sector at `offset`, or nothing if it is damaged.
+std::optional<ByteView> read_copy(ByteView content, size_t offset) {
+  if (offset + kSectorBytes > content.size()) return std::nullopt;
+  ByteReader reader(content.substr(offset, kSectorBytes));
+  uint64_t checksum = 0;
+  reader.read(checksum);
+  if (checksum != compute_checksum(reader.get_remainder())) return std::nullopt;
+  return reader.get_remainder();
+}
+
+}  // namespace
 
 Result<std::optional<WalManifest>> read_wal_manifest(FileSystem& file_system,
                                                      const std::string& path) {
@@ -13,12 +26,10 @@ Result<std::optional<WalManifest>> read_wal_manifest(FileSystem& file_system,
   CIDREL_RETURN_IF_ERROR(file);
   CIDREL_ASSIGN_OR_RETURN(const Bytes content, read_file_range(**file, 0, kIoAlignment));
   for (size_t offset = 0; offset + kSectorBytes <= content.size(); offset += kSectorBytes) {
-    ByteReader reader(ByteView(content).substr(offset, kSectorBytes));
-    uint64_t checksum = 0;
-    reader.read(checksum);
-    if (checksum != compute_checksum(reader.get_remainder())) continue;
+    const std::optional<ByteView> encoded = read_copy(content, offset);
+    if (!encoded) continue;
     WalManifest copy;
-    reader.read(copy);
+    ByteReader(*encoded).read(copy);
     if (copy.version == 0 || copy.version > kWalFormatVersion) {
       return make_error("{} has format version {}, but this build reads versions 1 to {}", path,
                         copy.version, kWalFormatVersion);
@@ -26,6 +37,15 @@ Result<std::optional<WalManifest>> read_wal_manifest(FileSystem& file_system,
     if (!newest || copy.generation > newest->generation) newest = copy;
   }
   return newest;
+}
+
+Status verify_wal_manifest(FileSystem& file_system, const std::string& path) {
+  CIDREL_ASSIGN_OR_RETURN(const Bytes content, read_whole_file(file_system, path));
+  for (size_t offset = 0; offset < kIoAlignment; offset += kSectorBytes) {
+    if (!read_copy(content, offset))
+      return Error{fmt::format("{} is damaged: invalid copy at offset {}", path, offset), EBADMSG};
+  }
+  return {};
 }
 
 Status write_wal_manifest(FileSystem& file_system, const std::string& path,

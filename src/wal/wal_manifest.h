@@ -36,6 +36,8 @@ struct WalManifest {
 // Returns nothing if the file is missing or has no valid copy.
 Result<std::optional<WalManifest>> read_wal_manifest(FileSystem& file_system,
                                                      const std::string& path);
+// Fails with EBADMSG if any copy is damaged.
+Status verify_wal_manifest(FileSystem& file_system, const std::string& path);
 // Durably overwrites or creates the file.
 Status write_wal_manifest(FileSystem& file_system, const std::string& path,
                           const WalManifest& manifest);

@@ -14,6 +14,7 @@ from zoneinfo import ZoneInfo
 
 import psycopg
 import pytest
+import redis
 from harness import REPOSITORY, run_command, wait_until
 from test_client_examples import create_environment, start_example
 from test_log_identity import REPLICAS, accept_loss, replace_disks, wait_for_position
@@ -308,3 +309,28 @@ def test_binary_account_in_a_sql_ascii_database(postgres, start_cluster, monkeyp
     project_writes(cluster, ("LEDGER.CREDIT", "deposit", b"b\xe4cker", 100))
     result = run_example(cluster, "statement", "b\udce4cker", "2000-01-01", "infinity")
     assert json.loads(result.stdout)["closing_balance"] == 100
+
+
+def test_rewind_on_a_trimmed_log_in_a_repeated_hour(postgres, start_cluster, create_cluster,
+                                                    tmp_path):
+    execute_sql("ALTER DATABASE postgres SET timezone = 'Europe/Berlin'")
+    source = start_cluster("--replicas", 1, "--enable-faults")
+    offset = datetime(2025, 10, 26, 0, 10, tzinfo=timezone.utc) - datetime.now(timezone.utc)
+    source.inject_fault("clock", "proxy-2", f"--offset-us={offset // timedelta(microseconds=1)}")
+    run_example(source, "init")
+    send_writes(source, "kept", 300)
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    send_writes(source, "lost", 50)
+    project_writes(source)
+    target = create_cluster()
+    target.start("--replicas", 1)
+    target.stop()
+    shutil.rmtree(target.directory / "data")
+    shutil.copy(tmp_path / "backup/request-id.key", target.directory / "secrets")
+    target.run_with_config("restore", "--from", tmp_path / "backup", "--name", "replica-0",
+                           "--log-from", 290)
+    target.start()
+    with pytest.raises(redis.ResponseError, match="TRIMMED"):
+        target.connect_client().execute_command("LOG.READ", 289, 1)
+    result = run_example(target, "rewind", target.get_node_status("proxy-0")["log_id"])
+    assert "moved 50 entries after position 300" in result.stdout

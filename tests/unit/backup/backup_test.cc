@@ -2,6 +2,7 @@
 
 #include "backup/restore.h"
 #include "history/history_tools.h"
+#include "storage/entry_hasher.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {
@@ -110,6 +111,10 @@ TEST_F(BackupTest, RefusesTheSourcesClusterIdAnotherKeyAndAUsedDirectory) {
   EXPECT_THAT(restore_source(source, "new", "another key").get_error().message,
               HasSubstr("another request ID key"));
   ASSERT_TRUE(restore_source(source));
+  source.position = reference.get_tail() - 1;
+  EXPECT_THAT(restore_source(source).get_error().message, HasSubstr("is not empty"));
+  source.position.reset();
+  ASSERT_TRUE(replace_file_atomically(file_system, "/restored/settings", "A replica has served."));
   EXPECT_THAT(restore_source(source).get_error().message, HasSubstr("is not empty"));
   source.position = reference.get_tail() + 1;
   EXPECT_THAT(restore_source(source).get_error().message, HasSubstr("after the source's last"));
@@ -162,6 +167,107 @@ TEST_F(BackupTest, InterruptedRestoreNeverFoundsAReplicaWithPartOfTheState) {
       ASSERT_FALSE(verify_directory("/restored"));
     }
   }
+}
+
+TEST_F(BackupTest, RepetitionFinishesARestoreThatStoppedAtAnyStep) {
+  extend_log(20);
+  ASSERT_TRUE(replay_log());
+  RestoreSource source = back_up_storage();
+  source.history_from = reference.get_tail() - 5;
+  close_storage();
+  const simulation::DiskImage image = file_system.copy_image();
+  bool is_finished = false;
+  for (uint64_t operation_count = 0; !is_finished; ++operation_count) {
+    file_system.restore_image(image);
+    file_system.crash_after(operation_count);
+    is_finished = restore_source(source).is_ok();
+    file_system.lose_power();
+    file_system.restart();
+    const Result<StateSummary> summary = restore_source(source);
+    ASSERT_TRUE(summary) << operation_count << ": " << summary.get_error().message;
+    ASSERT_EQ(summary->compute_state_hash(), get_reference_hash());
+    const Result<VerificationReport> report = verify_directory("/restored");
+    ASSERT_TRUE(report) << operation_count << ": " << report.get_error().message;
+    ASSERT_EQ(report->history, (PositionRange{source.history_from, reference.get_tail()}));
+  }
+}
+
+TEST_F(BackupTest, BackupStartsLaterIfItsOldestEntriesAreTrimmedMeanwhile) {
+  struct TrimmingPeers final : PeerRpcClient {
+    PeerRpcClient* peers = nullptr;
+    bool is_trimmed = false;
+
+    Result<Bytes> call(ReplicaIndex replica, std::string_view method, ByteView request) override {
+      if (method != kHistoryReadMethod) return peers->call(replica, method, request);
+      return create_history_read_handler([&](const HistoryReadRequest& read_request) {
+        is_trimmed |= read_request.max_count > 1;  // The copy has begun.
+        Result<HistoryPage> page = read_history_from_replica(*peers, replica, read_request);
+        if (page && is_trimmed && read_request.from < Position{10})
+          page = HistoryPage{page->last_position, true, false, Position{10}};
+        return page;
+      })(request);
+    }
+  } trimming_peers;
+  trimming_peers.peers = &peers;
+  commit_writes();
+  ASSERT_TRUE(file_system.create_directories("/backup"));
+  const auto backup = create_backup(file_system, trimming_peers, {"/backup", "test", {0}});
+  ASSERT_TRUE(backup) << backup.get_error().message;
+  EXPECT_EQ(verify_directory("/backup")->history, (PositionRange{{10}, reference.get_tail()}));
+}
+
+TEST_F(BackupTest, RestoreReadsNoEntryThatItLeavesOut) {
+  commit_writes();
+  RestoreSource source = back_up_storage();
+  const auto names = file_system.list_directory("/backup/history");
+  file_system.flip_bit(join_path("/backup/history", names->front()), 200);
+  ASSERT_FALSE(verify_directory("/backup"));
+  commit_writes();
+  source.history_from = source.stored->backup->history.last - 2;
+  source.position = reference.get_tail();
+  source.archive = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    if (request.from == Position{1}) return Error{"frozen", kUnavailableObjectError};
+    return storage->get_history().read(request);
+  };
+  const Result<StateSummary> summary = restore_source(source);
+  ASSERT_TRUE(summary) << summary.get_error().message;
+  EXPECT_EQ(summary->compute_state_hash(), get_reference_hash());
+}
+
+TEST_F(BackupTest, BackupWithoutEntriesIsJoinedOnlyWithItsOwnLog) {
+  ASSERT_EQ(commit_line("LEDGER.CREDIT own a 1"), reference.execute_line("LEDGER.CREDIT own a 1"));
+  write_checkpoint();
+  RestoreSource source = back_up_storage(Position{2});
+  StorageHarness other(2);
+  ASSERT_TRUE(other.open_storage());
+  other.commit_line("LEDGER.CREDIT foreign b 1");
+  other.commit_line("LEDGER.CREDIT later c 1");
+  commit_line("LEDGER.CREDIT later c 1");
+  source.position = source.history_from = Position{2};
+  // The archive's oldest object has expired, so only a request hash can tell the logs apart.
+  const auto create_archive = [](StorageHarness& harness, bool has_hashes) {
+    return [&harness, has_hashes](HistoryReadRequest request) -> Result<HistoryPage> {
+      if (request.from == Position{1})
+        return HistoryPage{.last_position = {2}, .is_trimmed = true, .oldest_position = {2}};
+      request.needs_hashes &= has_hashes;
+      CIDREL_ASSIGN_OR_RETURN(
+          HistoryPage page,
+          read_with_hashes(std::bind_front(&History::read, &harness.storage->get_history()),
+                           request, create_entry_hasher(harness.ledger, kRequestIdKey)));
+      if (!has_hashes) page.hash_point.reset();
+      return page;
+    };
+  };
+  for (const bool has_hashes : {false, true}) {
+    source.archive = create_archive(other, has_hashes);
+    const Result<StateSummary> summary = restore_source(source);
+    ASSERT_FALSE(summary);
+    EXPECT_THAT(summary.get_error().message,
+                HasSubstr(has_hashes ? "hold different writes" : "cannot be compared"));
+  }
+  source.archive = create_archive(*this, true);
+  const Result<StateSummary> summary = restore_source(source);
+  EXPECT_TRUE(summary) << summary.get_error().message;
 }
 
 TEST_F(BackupTest, DataDirectoryBelongsToOneReplicaOfOneCluster) {
