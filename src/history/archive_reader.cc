@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "history/segment_catalog.h"
+#include "history/archive_inheritance.h"
 
 namespace cidrel {
 namespace {
@@ -123,6 +123,7 @@ std::optional<ArchiveReader::Download> ArchiveReader::read_cached_blocks(
     const auto block = find_containing(blocks_, request.from + page.entry_count);
     if (block == blocks_.end()) break;
     blocks_.splice(blocks_.begin(), blocks_, block);
+    if (page.entry_count == 0) page.hash_point = block->hash_point;
     const bool has_capacity = extend_page(request, block->range.first, block->entries, page);
     page.branches.append_branches(
         block->branches.select_range({request.from, request.from + page.entry_count - 1}));
@@ -185,17 +186,18 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
 
   const std::optional<LogIdentity> log = get_log_identity_();
   if (!log) return make_error("the history is not known to belong to a log");
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(*log, runner));
-  CIDREL_ASSIGN_OR_RETURN(auto objects, archive_.list_objects(forks, position, runner));
+  CIDREL_ASSIGN_OR_RETURN(
+      const ArchiveForks forks,
+      catalog_ != nullptr ? find_proven_forks(archive_, catalog_->get_summary(), log->id, runner)
+                          : archive_.find_forks(log->id, runner));
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();
   if (status) return *status ? Result<HistoryPage>() : status->get_error();
 
-  CIDREL_ASSIGN_OR_RETURN(objects, archive_.list_objects(forks, Position{1}, runner));
-  Position oldest_position = download.last_position + 1;
-  for (const ArchiveObject& object : objects) {
-    oldest_position = std::min(oldest_position, object.range.first);
-  }
+  CIDREL_ASSIGN_OR_RETURN(const auto first_position, archive_.find_first_position(forks, runner));
+  const Position oldest_position =
+      std::min(download.last_position + 1, first_position.value_or(kMaxPosition));
   if (position < oldest_position)
     return HistoryPage{.is_trimmed = true, .oldest_position = oldest_position};
   return Error{
@@ -216,7 +218,6 @@ void ArchiveReader::add_objects(const std::vector<ArchiveObject>& objects,
   const std::scoped_lock lock(mutex_);
   if (download.generation != generation_) return;
   for (ArchiveObject object : objects) {
-    // A fork may yet replace the entries that this replica has not compared.
     object.range.last = std::min(object.range.last, download.last_position);
     objects_.remove_if([&](const ListedObject& listed) { return listed.key == object.key; });
     objects_.push_front({std::move(object), nullptr});
@@ -259,10 +260,12 @@ Status ArchiveReader::download_blocks(const ListedObject& object, const Download
     }
     if (!page && loaded_blocks.empty()) return page.get_error();
     if (!page) break;
+    if (page->hash_point && page->hash_point->position != first - 1) page->hash_point.reset();
     loaded_blocks.push_back({{std::exchange(first, last + 1), last},
                              last == object.range.last,
                              std::move(page->entries),
-                             std::move(page->branches)});
+                             std::move(page->branches),
+                             page->hash_point});
   }
 
   const std::scoped_lock lock(mutex_);

@@ -37,6 +37,7 @@ class ArchiveReader {
     bool ends_object = false;
     Bytes entries;
     LogBranches branches;
+    std::optional<HashPoint> hash_point;  // Directly before `range`.
   };
   struct Download {
     HistoryReadRequest request;  // What the cache lacks.

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/background_task.h"
-#include "base/coverage.h"
 #include "base/logging.h"
 
 namespace cidrel {
@@ -14,21 +13,41 @@ constexpr uint64_t kTakeoverRoundsPerReplica = 10;
 constexpr uint64_t kMaxObjectsPerRound = 64;
 // At this lag the archive's disk reads no longer pause.
 constexpr Duration kMaxLag = 5s;
-// Half of the IDs that a lineage lists.
-constexpr size_t kMinReplacedLogsForIdleFork = 8;
+// Added to the wait for an uploader that advances.
+constexpr uint64_t kSlowUploaderRounds = 20;
+
+// Returns the listed objects that continue at `first` without a gap, through `last_position`.
+std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveObject>& objects,
+                                                      Position first, Position last_position) {
+  std::vector<ArchiveObject> selected;
+  Position next = first;
+  for (const ArchiveObject& object : objects) {
+    if (next > last_position || selected.size() == kMaxObjectsPerRound) break;
+    // Comparing only a part now would cost a second download.
+    if (object.range.last > last_position && next > first) break;
+    if (!object.range.contains(next)) continue;
+    selected.emplace_back(object).range = {next, std::min(object.range.last, last_position)};
+    next = object.range.last + 1;
+  }
+  return selected;
+}
 
 }  // namespace
 
 Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
+                   const ArchiveChecker& checker, const HistoryRepair& repair,
                    LogIdentitySource get_log_identity, const HistoryOptions& options,
                    ReplicaIndex replica_index, TaskRunnerFactory& runner_factory)
     : archive_(archive),
       catalog_(catalog),
       local_source_(std::move(local_source)),
+      checker_(checker),
+      repair_(repair),
       get_log_identity_(std::move(get_log_identity)),
       options_(options),
       object_bytes_(std::min(options.segment_bytes, options.archive_object_bytes)),
       takeover_round_count_(replica_index * kTakeoverRoundsPerReplica),
+      inheritance_(archive, catalog, local_source_, options.archive.has_expiry),
       scrub_job_(runner_factory, "archive-scrub", "history_archive_failed", options.scrub_interval,
                  options.archive_delay, TaskPriority::kScrub) {
   planner_.runner = runner_factory.create_runner("archive-plan", TaskPriority::kArchive);
@@ -44,17 +63,17 @@ bool Archiver::is_idle() const {
 bool Archiver::cancel_round() {
   if (!is_idle()) return false;
   round_ = {};
-  verified_position_ = sampled_position_ = {};
+  verified_position_ = sampled_position_ = takeover_position_ = {};
   rejection_.reset();
   return true;
 }
 
 MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Position last_position) {
   update_backlog(now, durable_position);
-  if (scrub_job_.get_due_time(now) <= now && get_log_identity_()) {
+  if (scrub_job_.get_due_time(now) <= now && get_log_identity_() &&
+      catalog_.get_summary().archived_log_id) {
     scrub_job_.start_step([this](TaskRunner& runner) -> Result<bool> {
-      const Position position = catalog_.get_summary().archived_position;
-      if (position != Position()) CIDREL_RETURN_IF_ERROR(check_archived(position, runner));
+      CIDREL_RETURN_IF_ERROR(scrub_archive(runner));
       return false;
     });
   }
@@ -76,33 +95,21 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   return kNever;
 }
 
-Status Archiver::check_archived(Position last_position, TaskRunner& runner) {
-  if (options_.archive.has_expiry) return {};
-  const std::optional<LogIdentity> log = get_log_identity_();
-  if (!log) return make_error("the history is not known to belong to a log");
+// Stored entries that the archive has lost are uploaded again.
+Status Archiver::scrub_archive(TaskRunner& runner) {
   const CatalogSummary summary = catalog_.get_summary();
-  // An archive without the newest trimmed entry may be an empty mount point or an outdated copy, so
-  // an upload to it justifies no further trimming.
-  const Position first = std::max(summary.first_position - 1, summary.dropped_position + 1);
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(*log, &runner));
+  if (options_.archive.has_expiry || !summary.archived_log_id ||
+      summary.archived_position == Position())
+    return {};
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
+                          archive_.find_forks(*summary.archived_log_id, &runner));
+  CIDREL_RETURN_IF_ERROR(checker_.check_newest_trimmed_entry(forks, summary, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                          archive_.find_missing_position(forks, {first, last_position}, &runner));
-  if (!missing) return {};
-  if (*missing > summary.archived_position)
-    return make_error("position {} is not archived yet", *missing);
-  if (*missing >= summary.first_position) has_lost_objects_ = true;
+                          archive_.find_missing_position(
+                              forks, {summary.first_position, summary.archived_position}, &runner));
+  if (!missing || repair_.find_lost_range(*missing)) return {};
+  has_lost_objects_ = true;
   return archive_.make_loss_error(*missing);
-}
-
-Result<bool> Archiver::recover_first_position(Position durable_position) {
-  const Position first = catalog_.get_summary().first_position;
-  const auto missing = catalog_.find_missing(first, durable_position);
-  const std::optional<LogIdentity> log = get_log_identity_();
-  if (!log || !missing || missing->is_damaged || missing->range.first != first) return false;
-  CIDREL_ASSIGN_OR_RETURN(const Position last, archive_.find_last_position(*log));
-  if (last < first) return false;
-  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(std::min(last, missing->range.last) + 1));
-  return true;
 }
 
 Position Archiver::get_archived_position() const {
@@ -139,86 +146,115 @@ void Archiver::start_round(Position due_position, Position last_position) {
       [this](Result<Round> round) {
         planner_.is_busy = false;
         needs_pause_ = !round || round->objects.empty();
-        if (!round || !needs_pause_) rejection_.reset();
+        rejection_.reset();
         if (!round) return record_failure(round.get_error());
         round_ = *std::move(round);
-        if (needs_pause_ && !rejection_) is_failing_ = false;
+        if (needs_pause_) is_failing_ = false;
       });
 }
 
 Result<Archiver::Round> Archiver::plan_round(Position due_position, Position last_position,
-                                             std::optional<Rejection> rejection) {
-  const Position first = catalog_.get_summary().archived_position + 1;
+                                             const std::optional<Rejection>& rejection) {
   const std::optional<LogIdentity> log = get_log_identity_();
-  if (log && first > due_position) CIDREL_RETURN_IF_ERROR(add_fork_of_idle_log(*log, first));
-  // An unreadable entry awaits backfill or repair.
-  if (first > due_position || !log || !local_source_({first, 1})) return Round{};
-  if (rejection && !rejection->range.contains(first)) rejection.reset();
+  if (!log) return Round{};
+  CIDREL_RETURN_IF_ERROR(inheritance_.identify_archived_log(*log, planner_.runner.get()));
+  if (catalog_.get_summary().archived_log_id != log->id) {
+    Result<Round> round = plan_inheritance(*log, last_position, rejection);
+    if (catalog_.get_summary().archived_log_id != log->id) return round;
+  }
+  CIDREL_RETURN_IF_ERROR(inheritance_.recover_lost_fork(*log, planner_.runner.get()));
+  return plan_upload(*log, due_position, last_position, rejection);
+}
 
-  Round round;
+Result<Archiver::Round> Archiver::plan_inheritance(const LogIdentity& log, Position last_position,
+                                                   const std::optional<Rejection>& rejection) {
+  const CatalogSummary summary = catalog_.get_summary();
+  const Position first = summary.archived_position + 1;
+  const ArchiveFork fork = create_proven_fork(summary, log.id);
   TaskRunner* runner = planner_.runner.get();
-  CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(*log, runner));
+  Round round;
+  CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(fork.parent_id, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(round.forks, first, runner));
-  Position next = first;
-  for (const ArchiveObject& object : objects) {
-    if (rejection || next > last_position || round.objects.size() == kMaxObjectsPerRound) break;
-    // Comparing only a part now would cost a second download.
-    if (object.range.last > last_position && next > first) break;
-    if (!object.range.contains(next)) continue;
-    round.objects.push_back(
-        {object.key, object.stored_range, {next, std::min(object.range.last, last_position)}});
-    next = object.range.last + 1;
-  }
-  if (!round.objects.empty()) {
-    waited_round_count_ = 0;
+  if (!(rejection && rejection->range.contains(first)) && local_source_({first, 1}))
+    round.objects = select_consecutive_objects(objects, first, last_position);
+  if (!round.objects.empty()) return round;
+
+  CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, /*needs_fork=*/true));
+  CIDREL_RETURN_IF_ERROR(inheritance_.write_fork(fork, runner));
+  // After a start, the entries behind the checkpoint are appended again, and may be the parent's.
+  if (first <= last_position || objects.empty())
+    CIDREL_RETURN_IF_ERROR(catalog_.set_archived_log_id(log.id));
+  return round;
+}
+
+Result<Archiver::Round> Archiver::plan_upload(const LogIdentity& log, Position due_position,
+                                              Position last_position,
+                                              std::optional<Rejection> rejection) {
+  const CatalogSummary summary = catalog_.get_summary();
+  const Position first = summary.archived_position + 1;
+  Round round;
+  if (first > due_position) return round;
+  if (!local_source_({first, 1})) {
+    CIDREL_RETURN_IF_ERROR(skip_lost_entries(first));
     return round;
   }
-  if (!rejection && waited_round_count_ < takeover_round_count_) {
-    ++waited_round_count_;
-    return round;
+  if (rejection && (rejection->searched_log_id != log.id || !rejection->range.contains(first)))
+    rejection.reset();
+  if (rejection && rejection->is_conflict) return checker_.make_conflict_error(first);
+
+  TaskRunner* runner = planner_.runner.get();
+  CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(log.id, runner));
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(round.forks, first, runner));
+  if (!rejection) {
+    round.objects = select_consecutive_objects(objects, first, last_position);
+    if (!round.objects.empty()) waited_round_count_ = 0;
+    if (!round.objects.empty() || !is_takeover_due(first, due_position)) return round;
   }
 
-  const uint64_t archived_id = round.forks.empty() ? 0 : round.forks.back().log_id;
-  CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, archived_id != log->id));
+  const bool needs_fork = !round.forks.empty() && round.forks.back().is_placeholder;
+  CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, needs_fork));
+  if (needs_fork) CIDREL_RETURN_IF_ERROR(archive_.add_fork({log.id, first, 0, first}, runner));
   PositionRange gap{first, rejection ? rejection->range.last : due_position};
   for (const ArchiveObject& object : objects) {
     if (object.range.first > first) gap.last = std::min(gap.last, object.range.first - 1);
-  }
-  if (archived_id != log->id) {
-    if (archived_id != 0) CIDREL_PROBE("history.archive_forked");
-    round.forks.push_back({log->id, first, archived_id});
-    CIDREL_RETURN_IF_ERROR(archive_.add_fork(round.forks.back(), runner));
-  } else if (rejection && rejection->has_other_entries) {
-    return make_error(
-        "the archive {} holds different entries than this replica from position {} on; does a copy "
-        "of this cluster use it too?",
-        archive_.get_location(), first);
   }
   CIDREL_ASSIGN_OR_RETURN(round.objects, split_into_objects(gap));
   return round;
 }
 
-// A series of logs without an upload would push the archived log out of `log.replaced_ids`.
-Status Archiver::add_fork_of_idle_log(const LogIdentity& log, Position first) {
-  if (log.replaced_ids.size() < kMinReplacedLogsForIdleFork || log.id == idle_checked_log_id_)
-    return {};
-  TaskRunner* runner = planner_.runner.get();
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(log, runner));
-  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, first, runner));
-  if (!forks.empty() && forks.back().log_id != log.id && objects.empty()) {
-    CIDREL_RETURN_IF_ERROR(check_previous_entry(forks, first, /*needs_fork=*/true));
-    CIDREL_RETURN_IF_ERROR(archive_.add_fork({log.id, first, forks.back().log_id}, runner));
+bool Archiver::is_takeover_due(Position first, Position due_position) {
+  if (first > takeover_position_) {
+    takeover_position_ = due_position;
+    lagging_round_count_ = 0;
   }
-  idle_checked_log_id_ = log.id;
-  return {};
+  if (lagging_round_count_ >= takeover_round_count_ + kSlowUploaderRounds)
+    waited_round_count_ = takeover_round_count_;
+  if (waited_round_count_ >= takeover_round_count_) return true;
+  ++waited_round_count_;
+  ++lagging_round_count_;
+  return false;
+}
+
+// Any other unreadable entry awaits backfill or repair. If a lost entry returns, the check before
+// its trim uploads it.
+Status Archiver::skip_lost_entries(Position first) {
+  const std::optional<PositionRange> lost = repair_.find_lost_range(first);
+  if (!lost) return {};
+  const Position end = find_range_end(
+      {first, lost->last}, [this](Position position) { return !local_source_({position, 1}); });
+  log_event(LogLevel::kError, "history_lost",
+            "positions {} to {} cannot be archived, because no replica has an intact copy", first,
+            end - 1);
+  return catalog_.set_archived_position(end - 1);
 }
 
 Status Archiver::check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork) {
   const CatalogSummary summary = catalog_.get_summary();
   const bool is_stored = first > summary.first_position;
-  // A second fork in an emptied archive would hide the lost objects when they return.
+  // An archive without the fork and without the trimmed entries is probably an empty mount point.
   if (options_.archive.has_expiry ||
-      !(is_stored || (needs_fork && first - 1 > summary.dropped_position)))
+      !(is_stored ? local_source_({first - 1, 1}).is_ok()
+                  : needs_fork && first - 1 > summary.dropped_position))
     return {};
   CIDREL_ASSIGN_OR_RETURN(
       const auto missing,
@@ -275,10 +311,11 @@ void Archiver::finish_task(size_t index, Result<Position> result) {
       is_failing_ = false;
       continue;
     }
+    const uint64_t log_id = get_log_id(round_.forks);
     if (outcome) {
-      rejection_ = {object.range, true};
+      rejection_ = {object.range, log_id, /*is_conflict=*/object.log_id == log_id};
     } else if (outcome.get_error().error_number == kUnavailableObjectError && !object.key.empty()) {
-      rejection_ = {object.range, false};
+      rejection_ = {object.range, log_id};
     } else {
       record_failure(outcome.get_error());
     }

@@ -3,9 +3,10 @@
 #include <array>
 
 #include "disk/io_scheduler.h"
+#include "history/archive_checker.h"
+#include "history/archive_inheritance.h"
 #include "history/background_job.h"
-#include "history/history_archive.h"
-#include "history/segment_catalog.h"
+#include "history/history_repair.h"
 
 namespace cidrel {
 
@@ -14,11 +15,16 @@ namespace cidrel {
 // objects or uploads the next gap, on several connections.
 //
 // Replica 0 uploads at once. Replica `i` uploads only what has stayed out of the archive for a time
-// proportional to `i`, and goes on until it sees another's upload.
+// proportional to `i`, and goes on until it sees another's upload. It also takes over from an
+// uploader that advances, but too slowly.
+//
+// After a change of the log, it first compares the objects of the previous log, as far as they are
+// equal, and records that in a fork. It uploads only afterwards.
 class Archiver {
  public:
   // `local_source` is thread-safe, and never reads the archive.
   Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
+           const ArchiveChecker& checker, const HistoryRepair& repair,
            LogIdentitySource get_log_identity, const HistoryOptions& options,
            ReplicaIndex replica_index, TaskRunnerFactory& runner_factory);
 
@@ -26,11 +32,6 @@ class Archiver {
   MonotonicTime poll(MonotonicTime now, Position durable_position, Position last_position);
   // Drops the round's results. Returns false while background work is still running.
   bool cancel_round();
-  // A TrimCheck. Thread-safe. Stored entries that the archive has lost are then uploaded again.
-  Status check_archived(Position last_position, TaskRunner& runner);
-  // Thread-safe, and blocks. Makes the archived positions before the oldest segment count as
-  // trimmed, and returns whether there were any.
-  Result<bool> recover_first_position(Position durable_position);
   bool is_failing() const { return is_failing_ || scrub_job_.is_failing(); }
 
  private:
@@ -41,7 +42,8 @@ class Archiver {
   // An archived object that is of no use.
   struct Rejection {
     PositionRange range;
-    bool has_other_entries = false;
+    uint64_t searched_log_id = 0;
+    bool is_conflict = false;  // The searched log's own directory has other entries.
   };
   struct Worker {
     bool is_busy = false;
@@ -51,12 +53,19 @@ class Archiver {
   Position get_archived_position() const;
   void update_backlog(MonotonicTime now, Position durable_position);
   void start_round(Position due_position, Position last_position);
-  // These four block, on the planner's thread.
+  // These block, on the planner's thread.
   Result<Round> plan_round(Position due_position, Position last_position,
-                           std::optional<Rejection> rejection);
-  Status add_fork_of_idle_log(const LogIdentity& log, Position first);
+                           const std::optional<Rejection>& rejection);
+  // Returns no objects once the catalog names `log`, or while the next entry is yet to be appended.
+  Result<Round> plan_inheritance(const LogIdentity& log, Position last_position,
+                                 const std::optional<Rejection>& rejection);
+  Result<Round> plan_upload(const LogIdentity& log, Position due_position, Position last_position,
+                            std::optional<Rejection> rejection);
+  bool is_takeover_due(Position first, Position due_position);
+  Status skip_lost_entries(Position first);
   Status check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork);
   Result<std::vector<ArchiveObject>> split_into_objects(PositionRange range) const;
+  Status scrub_archive(TaskRunner& runner);  // Blocks.
   void start_task(Worker& worker);
   void finish_task(size_t index, Result<Position> result);
   void record_failure(const Error& error);
@@ -65,12 +74,17 @@ class Archiver {
   HistoryArchive& archive_;
   SegmentCatalog& catalog_;
   const HistorySource local_source_;
+  const ArchiveChecker& checker_;
+  const HistoryRepair& repair_;
   const LogIdentitySource get_log_identity_;
   const HistoryOptions options_;
   const uint64_t object_bytes_;
   const uint64_t takeover_round_count_;
-  uint64_t waited_round_count_ = 0;   // Used by the planner's thread.
-  uint64_t idle_checked_log_id_ = 0;  // Used by the planner's thread.
+  // These four are used by the planner's thread.
+  ArchiveInheritance inheritance_;
+  uint64_t waited_round_count_ = 0;   // Since the last new object.
+  uint64_t lagging_round_count_ = 0;  // Waited for `takeover_position_`.
+  Position takeover_position_;
   std::atomic<bool> has_lost_objects_ = false;
 
   IoBacklog backlog_{catalog_.get_file_system().get_io_scheduler(), TaskPriority::kArchive};

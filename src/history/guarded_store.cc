@@ -15,14 +15,14 @@ GuardedStore::GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_
 
 Status GuardedStore::put_object(const std::string& key, ByteView content, TaskRunner* runner) {
   CIDREL_RETURN_IF_ERROR(check_prefix(key.substr(0, key.find('/'))));
-  return store_->put_object(key, content, runner);
+  CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
+  write_marker();
+  return {};
 }
 
 Result<ObjectPart> GuardedStore::get_object(const std::string& key, ByteRange range,
                                             TaskRunner* runner) {
-  Result<ObjectPart> content = store_->get_object(key, range, runner);
-  if (content && !has_marker()) write_marker();
-  return content;
+  return store_->get_object(key, range, runner);
 }
 
 Result<std::vector<std::string>> GuardedStore::list_keys(const std::string& prefix,
@@ -31,6 +31,7 @@ Result<std::vector<std::string>> GuardedStore::list_keys(const std::string& pref
   auto keys = store_->list_keys(prefix, start_after, max_count, runner);
   if (keys && keys->empty())
     CIDREL_RETURN_IF_ERROR(check_prefix(prefix.substr(0, prefix.find('/'))));
+  if (keys && !keys->empty()) write_marker();
   return keys;
 }
 
@@ -71,8 +72,9 @@ bool GuardedStore::has_marker() {
 }
 
 void GuardedStore::write_marker() {
+  if (has_marker()) return;
   const std::scoped_lock lock(marker_mutex_);
-  // A full disk must not stop trimming. The next read tries again.
+  // A full disk must not stop trimming. The next request tries again.
   has_marker_ = replace_file_atomically(file_system_, marker_path_, get_location()).is_ok();
 }
 

@@ -12,7 +12,7 @@ inline constexpr std::string_view kArchiveMarkerMethod = "history.archive_marker
 
 // A replica's view of the archive's store. An unmounted directory looks like a new one, so a
 // missing prefix is an Error unless a majority confirms that the archive is new. Each replica
-// records in `marker_path`, on its own disk, that it has read from the store or that a peer has.
+// records in `marker_path`, on its own disk, that it or a peer has seen an object there.
 class GuardedStore final : public ObjectStore {
  public:
   GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_system, std::string marker_path,

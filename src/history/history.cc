@@ -45,9 +45,8 @@ Status check_archive_change(const HistoryEnvironment& environment, const Archive
   Status status = make_error("the configuration has no archive");
   if (environment.archive_store) {
     const HistoryArchive archive(environment.archive_store, environment.cluster_id);
-    const Position position = catalog.get_summary().archived_position;
-    if (archive.get_location() == location || position == Position()) return {};
-    status = archive.check_position(position);
+    if (archive.get_location() == location) return {};
+    status = check_archive_copy(archive, catalog.get_summary(), options.has_expiry);
   }
   if (status) return {};
   return make_error(
@@ -80,9 +79,11 @@ class OpenHistory final : public History {
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
+        checker_(create_checker(environment)),
         repair_(catalog_, get_source(), environment.peers,
                 list_peers(environment.replica_index, environment.replica_count), options_,
-                get_trim_check()),
+                std::bind_front(&OpenHistory::read_for_repair, this), checker_.get()),
+        retention_(catalog_, options_, checker_.get(), repair_),
         staging_(catalog_, repair_, environment.staging_directory, options_,
                  environment.get_log_identity),
         writer_(recent_, catalog_, environment.stored_log, environment.runner_factory, options_,
@@ -108,7 +109,7 @@ class OpenHistory final : public History {
     const LogIdentitySource& get_log_identity = environment.get_log_identity;
     archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_);
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
-                      get_log_identity, options_, environment.replica_index,
+                      *checker_, repair_, get_log_identity, options_, environment.replica_index,
                       environment.runner_factory);
   }
 
@@ -159,6 +160,11 @@ class OpenHistory final : public History {
     const RecentEntries::Chunks& chunks = recent_.get_chunks();
     return chunks.empty() ? get_last_position() : chunks.front()->get_first_position() - 1;
   }
+
+  void set_checkpoint_position(Position position) override {
+    retention_.set_checkpoint_position(position);
+  }
+  bool needs_checkpoint() const override { return retention_.needs_checkpoint(); }
 
   Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) override {
     if (!download_.has_attempt(position, epoch)) {
@@ -228,9 +234,7 @@ class OpenHistory final : public History {
       archive_reader_->expire_outcomes(now);
     }
     if (is_due(retention_job_)) {
-      retention_job_.start_step([this](TaskRunner& runner) {
-        return run_retention_step(catalog_, options_, get_trim_check(), runner);
-      });
+      retention_job_.start_step([this](TaskRunner& runner) { return retention_.run_step(runner); });
     }
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
     if (is_due(scrub_job_)) {
@@ -251,6 +255,7 @@ class OpenHistory final : public History {
                                catalog_.get_hasher());
     if (!page) return page;
     page->last_position = last_position;
+    page->retention_bytes = options_.retention_bytes;
     page->branches = get_branches({request.from, request.from + page->entry_count - 1});
     return page;
   }
@@ -303,7 +308,15 @@ class OpenHistory final : public History {
  private:
   std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) const {
     if (!archive_store_) return nullptr;
-    return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id);
+    return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id,
+                                            environment.hasher);
+  }
+
+  std::unique_ptr<ArchiveChecker> create_checker(const HistoryEnvironment& environment) {
+    if (!archive_) return nullptr;
+    return std::make_unique<ArchiveChecker>(*archive_, catalog_,
+                                            std::bind_front(&OpenHistory::read_for_archive, this),
+                                            environment.get_log_identity, options_);
   }
 
   void start_peer_archive_check() {
@@ -332,11 +345,11 @@ class OpenHistory final : public History {
     return page;
   }
 
-  TrimCheck get_trim_check() {
-    if (!archive_) return {};
-    return [this](Position position, TaskRunner& runner) {
-      return archiver_->check_archived(position, runner);
-    };
+  // Unlike a client's read, it also finds the entries that this replica has not compared.
+  Result<HistoryPage> read_for_repair(const HistoryReadRequest& request) {
+    return read_with_hashes(
+        [this](const auto& part) { return archive_reader_->read(part, get_last_position()); },
+        request, catalog_.get_hasher());
   }
 
   HistorySource get_source() {
@@ -373,9 +386,11 @@ class OpenHistory final : public History {
     const bool is_trimmed = request.from < summary.first_position;
     if (page) return page;
     if (is_staged && !is_trimmed) return make_error("position {} is being installed", request.from);
-    if (archive_ && request.is_archive_allowed && request.from <= summary.archived_position) {
+    const Position archive_end =
+        std::max(summary.archived_position, repair_.find_unavailable_range(request.from).last);
+    if (archive_ && request.is_archive_allowed && request.from <= archive_end) {
       CIDREL_PROBE("history.archive_read");
-      Result<HistoryPage> archived = archive_reader_->read(request, summary.archived_position);
+      Result<HistoryPage> archived = archive_reader_->read(request, archive_end);
       if (!archived) {
         // Without an error number, callers do not take an outage for the absence of the entry.
         const auto& [message, number] = archived.get_error();
@@ -403,11 +418,6 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
-    // No peer has the oldest entries or knows them as trimmed, so every bounds file was lost.
-    if (!has_repaired && archiver_ && (repair_.get_lost_count() > 0 || !repair_.has_peers())) {
-      const Result<bool> is_recovered = archiver_->recover_first_position(durable_position);
-      if (is_recovered && *is_recovered) return true;
-    }
     if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
@@ -456,6 +466,7 @@ class OpenHistory final : public History {
   RecentEntries recent_;
   const std::shared_ptr<GuardedStore> archive_store_;
   const std::unique_ptr<HistoryArchive> archive_;
+  const std::unique_ptr<ArchiveChecker> checker_;
   std::optional<ArchiveReader> archive_reader_;
   std::atomic<bool> is_discarding_ = false;
 
@@ -467,6 +478,7 @@ class OpenHistory final : public History {
   // Used by the background steps.
   std::optional<Position> orphan_removal_position_ = Position();
   HistoryRepair repair_;
+  HistoryRetention retention_;
   HistoryStaging staging_;
   Position scrub_position_{1};
 

@@ -74,6 +74,11 @@ class History {
   virtual void request_sync() = 0;
   virtual Position get_durable_position() const = 0;
 
+  // A backup needs the entries from the published checkpoint's position on, so none is trimmed.
+  // The first call precedes poll(), unless the history has no checkpoints.
+  virtual void set_checkpoint_position(Position position) = 0;
+  virtual bool needs_checkpoint() const = 0;  // In order to trim.
+
   // For a state transfer: starts fetching the entries through `position`, of a log of `epoch`, from
   // `source` or else from other peers. Call it until it returns true, which means that each entry
   // is durable here or trimmed by the peers. Only then may the checkpoint be published, since that

@@ -1,6 +1,9 @@
 #include "history/history_archive.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
 #include <sstream>
 
 #include "disk/memory_file.h"
@@ -31,12 +34,14 @@ Result<PositionRange> encode_segment(const HistorySource& source, PositionRange 
   content.reserve(max_raw_bytes * 9 / 8);
   SegmentWriter writer = SegmentWriter::create_in_memory(content, range.first, directory);
   while (range.get_count() > 0 && writer.get_raw_bytes() < max_raw_bytes) {
-    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page,
-                            read_next_entries(source, range, choose_page_bytes(max_raw_bytes)));
-    for (const CopiedBlock& block : split_into_blocks(page, block_bytes)) {
+    const auto page = read_next_entries(source, range, choose_page_bytes(max_raw_bytes));
+    // The entries before a damaged block are archived nevertheless.
+    if (!page && writer.get_raw_bytes() > 0) break;
+    CIDREL_RETURN_IF_ERROR(page);
+    for (const CopiedBlock& block : split_into_blocks(*page, block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
     }
-    range.first = range.first + page.entry_count;
+    range.first = range.first + page->entry_count;
   }
   CIDREL_RETURN_IF_ERROR(writer.finish());
   return writer.get_range();
@@ -52,68 +57,101 @@ uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second
   return count;
 }
 
+// The positions for which a lookup may use the directory of `log_id`.
+struct Branch {
+  uint64_t log_id = 0;
+  PositionRange range;
+};
+
+// Each log precedes its parents.
+std::vector<Branch> list_branches(const ArchiveForks& forks) {
+  std::vector<Branch> branches;
+  for (std::vector<Branch> stack{{get_log_id(forks), {{1}, kMaxPosition}}}; !stack.empty();) {
+    const Branch branch = stack.back();
+    stack.pop_back();
+    const auto contains_branch = [&](const Branch& other) {
+      return other.log_id == branch.log_id && other.range.contains(branch.range.first) &&
+             other.range.contains(branch.range.last);
+    };
+    if (branch.range.get_count() == 0 || std::ranges::any_of(branches, contains_branch)) continue;
+    branches.push_back(branch);
+    for (const ArchiveFork& fork : forks) {
+      if (fork.log_id != branch.log_id) continue;
+      const auto [first, last] = fork.get_inherited_range();
+      stack.push_back({fork.parent_id,
+                       {std::max(first, branch.range.first), std::min(last, branch.range.last)}});
+    }
+  }
+  return branches;
+}
+
 }  // namespace
 
 std::string HistoryArchive::get_log_directory(uint64_t log_id) const {
-  return fmt::format("{}/log-{:016x}", cluster_id_, log_id);
+  return log_id == 0 ? cluster_id_ : fmt::format("{}/log-{:016x}", cluster_id_, log_id);
 }
 
 std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
-  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}.fork", cluster_id_, fork.log_id,
-                     fork.first_position.value, fork.parent_id);
+  const std::optional<Position>& first = fork.first_inherited_position;
+  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}{}.fork", cluster_id_, fork.log_id,
+                     fork.first_position.value, fork.parent_id,
+                     first ? fmt::format("-{:020}", first->value) : "");
 }
 
-Result<std::map<uint64_t, ArchiveFork>> HistoryArchive::list_forks(TaskRunner* runner) const {
+Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
   const std::string directory = join_path(cluster_id_, "forks");
   CIDREL_ASSIGN_OR_RETURN(const auto keys,
                           store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
-  std::map<uint64_t, ArchiveFork> forks;
+  ArchiveForks forks;
   for (const std::string& key : keys) {
     ArchiveFork fork;
     char separator = 0;
-    std::istringstream(key.substr(key.rfind('/') + 1)) >> std::hex >> fork.log_id >> separator >>
-        std::dec >> fork.first_position.value >> separator >> std::hex >> fork.parent_id;
-    // Replicas may add a fork at once. Each has compared all before its position, so the last
-    // holds.
-    if (get_fork_key(fork) == key) forks[fork.log_id] = fork;
+    std::istringstream name(key.substr(key.rfind('/') + 1));
+    name >> std::hex >> fork.log_id >> separator >> std::dec >> fork.first_position.value >>
+        separator >> std::hex >> fork.parent_id >> separator;
+    if (separator == '-') name >> std::dec >> fork.first_inherited_position.emplace().value;
+    if (get_fork_key(fork) == key && fork.log_id != 0 &&
+        PositionRange{{1}, kMaxPosition}.contains(fork.first_position)) {
+      forks.push_back(fork);
+    }
   }
   return forks;
 }
 
-Result<ArchiveForks> HistoryArchive::find_forks(const LogIdentity& log, TaskRunner* runner) const {
-  CIDREL_ASSIGN_OR_RETURN(auto stored_forks, list_forks(runner));
+Result<ArchiveForks> HistoryArchive::find_forks(uint64_t log_id, TaskRunner* runner,
+                                                std::optional<ArchiveFork> unwritten_fork) const {
+  CIDREL_ASSIGN_OR_RETURN(ArchiveForks stored_forks, list_forks(runner));
+  if (unwritten_fork) stored_forks.push_back(*unwritten_fork);
   ArchiveForks forks;
-  auto replaced_id = log.replaced_ids.begin();
-  for (uint64_t id = log.id; id != 0;) {
-    if (const auto stored = stored_forks.extract(id)) {
-      id = forks.emplace_back(stored.mapped()).parent_id;
-      continue;
+  std::vector<uint64_t> ids{log_id};
+  for (size_t index = 0; index < ids.size(); ++index) {
+    for (const ArchiveFork& fork : stored_forks | std::views::reverse) {
+      if (fork.log_id != ids[index]) continue;
+      forks.push_back(fork);
+      if (std::ranges::count(ids, fork.parent_id) == 0) ids.push_back(fork.parent_id);
     }
-    // A lifecycle rule expires the fork's object before the log's segments.
-    CIDREL_ASSIGN_OR_RETURN(const auto objects,
-                            list_objects({{id, Position{1}}}, Position{1}, runner));
-    if (!objects.empty())
-      forks.push_back({id, objects.front().range.first, /*parent_id=*/0, /*is_inferred=*/true});
-    id = forks.empty() && replaced_id != log.replaced_ids.end() ? *replaced_id++ : 0;
   }
+  if (forks.empty() && log_id != 0)
+    forks.push_back({.log_id = log_id, .first_position = {1}, .is_placeholder = true});
   std::ranges::reverse(forks);
   return forks;
 }
 
 Result<std::vector<uint64_t>> HistoryArchive::list_log_ids() const {
-  for (std::vector<uint64_t> ids{0};;) {
+  const std::string prefix = cluster_id_ + "/log-";
+  std::set<uint64_t> ids;
+  for (uint64_t id = 0; ids.insert(id).second;) {
     // A directory's subdirectories have decimal names.
     CIDREL_ASSIGN_OR_RETURN(
         const auto keys,
-        store_->list_keys(cluster_id_, get_log_directory(ids.back()) + "/z", 1, nullptr));
-    const std::string prefix = cluster_id_ + "/log-";
-    uint64_t id = 0;
+        store_->list_keys(cluster_id_, fmt::format("{}{:016x}/z", prefix, id), 1, nullptr));
     if (!keys.empty() && keys.front().starts_with(prefix)) {
       std::istringstream(keys.front().substr(prefix.size())) >> std::hex >> id;
     }
-    if (id <= ids.back()) return ids;
-    ids.push_back(id);
   }
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
+  for (const ArchiveFork& fork : forks) ids.insert(fork.log_id);
+  return std::vector(ids.begin(), ids.end());
 }
 
 Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) const {
@@ -121,20 +159,18 @@ Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) c
   if (log_id && std::ranges::count(ids, *log_id) > 0) return LogIdentity{.id = *log_id};
   std::map<uint64_t, Position> last_positions;
   for (const uint64_t id : ids) {
-    CIDREL_ASSIGN_OR_RETURN(last_positions[id], find_last_position({.id = id}));
+    CIDREL_ASSIGN_OR_RETURN(const Position position, find_last_position({.id = id}));
+    if (position != Position()) last_positions[id] = position;
   }
   // A log whose entries are all part of a later one is no alternative to that.
-  for (const uint64_t id : ids) {
-    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks({.id = id}, nullptr));
-    for (const ArchiveFork& fork : forks) {
-      const auto parent = last_positions.find(fork.parent_id);
-      if (parent != last_positions.end() && parent->second < fork.first_position) {
-        last_positions.erase(parent);
-      }
-    }
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
+  for (const ArchiveFork& fork : forks) {
+    const auto parent = last_positions.find(fork.parent_id);
+    if (parent != last_positions.end() && fork.get_inherited_range().contains(parent->second))
+      last_positions.erase(parent);
   }
-  if (!log_id && last_positions.size() == 1)
-    return LogIdentity{.id = last_positions.begin()->first};
+  if (!log_id && last_positions.size() <= 1)
+    return LogIdentity{.id = last_positions.empty() ? 0 : last_positions.begin()->first};
   std::string choices;
   for (const auto& [id, position] : last_positions) {
     choices +=
@@ -148,43 +184,33 @@ Status HistoryArchive::add_fork(const ArchiveFork& fork, TaskRunner* runner) {
   return store_->put_object(get_fork_key(fork), "\n", runner);
 }
 
-HistoryArchive::Branch HistoryArchive::find_branch(const ArchiveForks& forks,
-                                                   Position position) const {
-  Branch branch{cluster_id_, {{1}, kMaxPosition}};
-  for (const ArchiveFork& fork : forks) {
-    if (fork.first_position <= position) {
-      branch = {get_log_directory(fork.log_id), {fork.first_position, kMaxPosition}};
-    } else {
-      branch.range.last = std::min(branch.range.last, fork.first_position - 1);
-    }
-  }
-  return branch;
-}
-
 Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveForks& forks,
                                                                 Position position,
                                                                 TaskRunner* runner) const {
-  std::vector<ArchiveObject> objects;
-  while (objects.empty() && position <= kMaxPosition) {
-    const Branch branch = find_branch(forks, position);
-    CIDREL_ASSIGN_OR_RETURN(
-        const auto keys,
-        store_->list_keys(branch.directory, format_key(branch.directory, {{0}, position}),
-                          kListCount, runner));
+  std::vector<ArchiveObject> earliest_objects;
+  Position end = kMaxPosition + 1;  // The first position of `earliest_objects`.
+  for (const Branch& branch : list_branches(forks)) {
+    const PositionRange range{std::max(position, branch.range.first),
+                              std::min(branch.range.last, end - 1)};
+    if (range.get_count() == 0) continue;
+    const std::string directory = get_log_directory(branch.log_id);
+    CIDREL_ASSIGN_OR_RETURN(const auto keys,
+                            store_->list_keys(directory, format_key(directory, {{0}, range.first}),
+                                              kListCount, runner));
+    std::vector<ArchiveObject> objects;
     for (const std::string& key : keys) {
-      const auto range = parse_segment_name(key.substr(key.rfind('/') + 1));
-      if (!range || format_key(branch.directory, *range) != key || range->last < position ||
-          range->first > branch.range.last) {
+      const auto stored = parse_segment_name(key.substr(key.rfind('/') + 1));
+      if (!stored || format_key(directory, *stored) != key || stored->last < range.first ||
+          stored->first > range.last) {
         continue;
       }
-      objects.push_back(
-          {key,
-           *range,
-           {std::max(range->first, branch.range.first), std::min(range->last, branch.range.last)}});
+      const Position first = std::max(stored->first, branch.range.first);
+      objects.push_back({key, *stored, {first, std::min(stored->last, range.last)}, branch.log_id});
+      end = std::min(end, first);
     }
-    position = branch.range.last + 1;
+    if (!objects.empty()) earliest_objects = std::move(objects);
   }
-  return objects;
+  return earliest_objects;
 }
 
 Result<std::optional<Position>> HistoryArchive::find_missing_position(const ArchiveForks& forks,
@@ -208,18 +234,32 @@ Error HistoryArchive::make_loss_error(Position position) const {
           kUnavailableObjectError};
 }
 
-Status HistoryArchive::check_position(Position position) const {
-  CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
-  for (const uint64_t id : ids) {
-    CIDREL_ASSIGN_OR_RETURN(const Position last_position, find_last_position({.id = id}));
-    if (last_position >= position) return {};
+Result<std::optional<Position>> HistoryArchive::find_first_position(const ArchiveForks& forks,
+                                                                    TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const auto objects, list_objects(forks, Position{1}, runner));
+  std::optional<Position> first;
+  for (const ArchiveObject& object : objects) {
+    first = std::min(first.value_or(kMaxPosition), object.range.first);
   }
-  return make_error("{} does not reach position {}", get_location(), position);
+  return first;
+}
+
+// A fork from log 0 names the position at which its writer's archiving began. Replicas that have
+// trimmed without an archive begin at different positions, and only the latest is certain.
+std::optional<Position> HistoryArchive::find_recorded_position(const ArchiveForks& forks,
+                                                               Position last_position) {
+  std::optional<Position> recorded;
+  for (const ArchiveFork& fork : forks) {
+    const Position position = fork.first_inherited_position.value_or(fork.first_position);
+    if (fork.parent_id == 0 && position <= last_position)
+      recorded = std::max(recorded.value_or(position), position);
+  }
+  return recorded;
 }
 
 // An exponential search, since a day at peak adds more than half a million objects.
 Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) const {
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(log, nullptr));
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(log.id, nullptr));
   Position last_position;
   for (Position absent_position = kMaxPosition + 1; last_position + 1 < absent_position;) {
     const Position probe =
@@ -238,14 +278,13 @@ Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) cons
 Status HistoryArchive::upload_range(const ArchiveForks& forks, const HistorySource& source,
                                     PositionRange range, uint64_t block_bytes,
                                     uint64_t max_raw_bytes, TaskRunner* runner) {
+  const std::string directory = get_log_directory(get_log_id(forks));
   while (range.get_count() > 0) {
-    const Branch branch = find_branch(forks, range.first);
     Bytes content;
     CIDREL_ASSIGN_OR_RETURN(
         const PositionRange object_range,
-        encode_segment(source, {range.first, std::min(range.last, branch.range.last)}, block_bytes,
-                       max_raw_bytes, branch.directory, content));
-    const std::string key = format_key(branch.directory, object_range);
+        encode_segment(source, range, block_bytes, max_raw_bytes, directory, content));
+    const std::string key = format_key(directory, object_range);
     CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
     uploaded_bytes_ += content.size();
     const Hash128 hash = compute_hash128(content);
@@ -267,8 +306,9 @@ Result<SegmentReader> HistoryArchive::open_object(std::shared_ptr<const File> fi
   const std::string name = join_path(store_->get_location(), object.key);
   CIDREL_ASSIGN_OR_RETURN(SegmentReader reader,
                           SegmentReader::open(std::move(file), name, object.stored_range));
-  const std::string& directory = reader.get_owner().empty() ? cluster_id_ : reader.get_owner();
-  if (format_key(directory, object.stored_range) == object.key) return reader;
+  const std::string& directory = reader.get_owner();
+  // Releases 0.1.0 and 0.2.0 named no directory.
+  if (directory.empty() || format_key(directory, object.stored_range) == object.key) return reader;
   return Error{fmt::format("{} belongs to another log: it was written for {:?}", name, directory),
                EBADMSG};
 }
@@ -290,6 +330,14 @@ Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage local, read_next_entries(source, range, page_bytes));
     CIDREL_ASSIGN_OR_RETURN(const HistoryPage remote,
                             reader->read({range.first, local.entry_count, kMaxHistoryPageBytes}));
+    if (range.first == object.range.first && !local.request_hashes.empty()) {
+      CIDREL_ASSIGN_OR_RETURN(
+          const HistoryPage hashed,
+          read_with_hashes(std::bind_front(&SegmentReader::read, &*reader),
+                           {.from = range.first, .max_count = 1, .needs_hashes = true}, hasher_));
+      if (!hashed.request_hashes.empty() && hashed.request_hashes[0] != local.request_hashes[0])
+        break;
+    }
     const uint32_t equal_count = count_equal_entries(local, remote);
     const PositionRange equal_range{range.first, range.first + equal_count - 1};
     // A batch that a proxy resends to the next log yields the same entries.

@@ -65,8 +65,9 @@ struct HistoryPage {
   std::optional<HashPoint> hash_point;  // Before the block that holds the first entry.
   // Empty, or the request hash before the first entry and after each one. See read_with_hashes().
   std::vector<Hash128> request_hashes;
+  uint64_t retention_bytes = 0;  // If trimmed: the source's `log.retention_bytes`.
   CIDREL_FIELDS(last_position, is_trimmed, is_loading, oldest_position, entry_count, entries,
-                branches, dropped_position, hash_point, request_hashes)
+                branches, dropped_position, hash_point, request_hashes, retention_bytes)
 };
 
 // An Error means that this source is unreachable, lacks the range or has a damaged copy of it.

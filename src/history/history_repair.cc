@@ -19,70 +19,143 @@ struct BlockRequest {
   CIDREL_FIELDS(version, first, last)
 };
 
+bool has_entries(const Result<HistoryPage>& page) { return page && page->entry_count > 0; }
+
+bool is_lost(const Result<HistoryPage>& page) {
+  return !page && page.get_error().error_number == ENODATA;
+}
+
+Error make_lost_error(Position position) {
+  return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
+}
+
 }  // namespace
+
+Position find_range_end(PositionRange range, const std::function<bool(Position)>& predicate) {
+  // An exponential search, and then a binary one.
+  Position last = range.first;
+  uint64_t step = 1;
+  for (; last + step <= range.last && predicate(last + step); step *= 2) last = last + step;
+  for (step /= 2; step > 0; step /= 2) {
+    if (last + step <= range.last && predicate(last + step)) last = last + step;
+  }
+  return last + 1;
+}
 
 HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
                              PeerRpcClient& client, std::vector<ReplicaIndex> peers,
-                             const HistoryOptions& options, TrimCheck check_archived)
+                             const HistoryOptions& options, HistorySource archive_source,
+                             ArchiveChecker* checker)
     : catalog_(catalog),
       own_source_(std::move(own_source)),
       client_(client),
       peers_(std::move(peers)),
       options_(options),
-      check_archived_(std::move(check_archived)) {}
+      archive_source_(std::move(archive_source)),
+      checker_(checker) {}
 
 Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
   Position from = catalog_.get_summary().first_position;
   uint64_t lost_count = 0;
+  std::vector<Gap> gaps;
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
-    const Status repaired = repair_range(*missing, runner);
-    if (repaired) return true;
+    PositionRange unavailable;
+    const Status repaired = repair_range(*missing, unavailable, runner);
+    if (repaired) {
+      const std::scoped_lock lock(gaps_mutex_);
+      std::erase_if(gaps_,
+                    [&](const Gap& gap) { return gap.range.contains(missing->range.first); });
+      return true;
+    }
     result = repaired.get_error();
     if (!runner.pause_for({})) break;
-    from = missing->range.last + 1;
-    if (repaired.get_error().error_number != ENODATA) continue;
-    if (!missing->is_damaged) from = skip_lost_positions(missing->range);
-    lost_count += from - missing->range.first;
+    from = (unavailable.get_count() > 0 ? unavailable : missing->range).last + 1;
+    lost_count += unavailable.get_count();
+    gaps.push_back({unavailable, /*is_lost=*/repaired.get_error().error_number == ENODATA});
   }
   lost_count_ = lost_count;
+  const std::scoped_lock lock(gaps_mutex_);
+  gaps_ = std::move(gaps);
   return result;
 }
 
-Position HistoryRepair::skip_lost_positions(PositionRange range) {
-  const auto is_lost = [this](Position position) {
-    const auto page =
-        read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false});
-    return !page && page.get_error().error_number == ENODATA;
-  };
-  // An exponential search, and then a binary one.
-  Position lost = range.first;
-  uint64_t step = 1;
-  for (; lost + step <= range.last && is_lost(lost + step); step *= 2) lost = lost + step;
-  for (step /= 2; step > 0; step /= 2) {
-    if (lost + step <= range.last && is_lost(lost + step)) lost = lost + step;
-  }
-  return lost + 1;
+HistoryRepair::Gap HistoryRepair::find_gap(Position position) const {
+  if (!catalog_.find_missing(position, position)) return {};
+  const std::scoped_lock lock(gaps_mutex_);
+  const auto found =
+      std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.range.contains(position); });
+  return found == gaps_.end() ? Gap() : *found;
 }
 
-Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runner) {
-  std::optional<Position> oldest_position;
-  std::optional<Position> dropped_position;
-  const HistorySource source = [&](HistoryReadRequest request) -> Result<HistoryPage> {
+PositionRange HistoryRepair::find_unavailable_range(Position position) const {
+  return find_gap(position).range;
+}
+
+std::optional<PositionRange> HistoryRepair::find_lost_range(Position position) const {
+  const Gap gap = find_gap(position);
+  return gap.is_lost ? std::optional(gap.range) : std::nullopt;
+}
+
+Position HistoryRepair::skip_lost_positions(PositionRange range) {
+  return find_range_end(range, [this](Position position) {
+    return is_lost(
+        read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false}));
+  });
+}
+
+Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& unavailable,
+                                   TaskRunner& runner) {
+  const auto read_from_disks = [&](HistoryReadRequest request) {
+    request.is_archive_allowed = false;
     if (missing.is_damaged) {
       auto page = own_source_(request);
-      if (page && page->entry_count > 0) return page;
+      if (has_entries(page)) return page;
     }
-    // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
-    request.is_archive_allowed = missing.is_damaged;
-    auto page = read_from_peers(request);
+    return read_from_peers(request);
+  };
+  if (missing.is_damaged) {
+    const auto source = [&](const HistoryReadRequest& request) {
+      Result<HistoryPage> page = read_from_disks(request);
+      if (has_entries(page)) return page;
+      const bool is_absent = page || is_lost(page);
+      if (checker_ != nullptr) page = read_from_archives(request);
+      if (has_entries(page)) return page;
+      if (is_absent) unavailable = missing.range;
+      return page ? make_lost_error(request.from) : page;
+    };
+    return copy_range(missing, source, runner);
+  }
+
+  Result<HistoryPage> report = read_from_disks({missing.range.first, 1});
+  if (has_entries(report)) return copy_range(missing, read_from_disks, runner);
+  if (!report && !is_lost(report)) return report.get_error();
+  const Position end = report ? report->oldest_position : skip_lost_positions(missing.range);
+  unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
+  // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
+  CIDREL_ASSIGN_OR_RETURN(bool is_given_up,
+                          give_up_range(unavailable, report ? *report : HistoryPage(), runner));
+  if (is_given_up) return {};
+  if (checker_ == nullptr) return make_lost_error(missing.range.first);
+  report = read_from_archives({missing.range.first, 1});
+  CIDREL_RETURN_IF_ERROR(report);
+  if (has_entries(report)) {
+    return copy_range({{unavailable}}, std::bind_front(&HistoryRepair::read_from_archives, this),
+                      runner);
+  }
+  // These entries have expired, or precede the archive.
+  report->dropped_position = report->oldest_position - 1;
+  CIDREL_ASSIGN_OR_RETURN(is_given_up, give_up_range(unavailable, *report, runner));
+  return is_given_up ? Status() : make_lost_error(missing.range.first);
+}
+
+Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySource& source,
+                                 TaskRunner& runner) {
+  const HistorySource paced_source = [&](const HistoryReadRequest& request) {
+    Result<HistoryPage> page = source(request);
     if (page) page->branches.commit_epoch = catalog_.get_branches(missing.range).commit_epoch;
-    if (page && page->is_trimmed && request.from == missing.range.first) {
-      oldest_position = page->oldest_position;
-      if (check_archived_) dropped_position = page->dropped_position;
-    }
     if (page && !runner.pause_for(Duration(page->entries.size() * 1'000'000'000 /
                                            options_.backfill_bytes_per_second))) {
       page = make_system_error(ECANCELED, "the repair was interrupted by shutdown");
@@ -92,33 +165,52 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, TaskRunner& runn
   const SegmentCopyOptions copy_options{
       options_.block_bytes,
       missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes)};
-  const auto segment = copy_to_segment(source, missing.range, catalog_.get_file_system(),
-                                       catalog_.get_directory(), copy_options);
-  if (segment) {
-    if (missing.is_damaged) {
-      CIDREL_PROBE("history.segment_repaired");
-      log_event(LogLevel::kInfo, "history_repaired", "repaired {}",
-                catalog_.get_path(missing.range));
-    } else {
-      CIDREL_PROBE("history.segment_backfilled");
-    }
-    return catalog_.add_segment(*segment);
+  CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
+                          copy_to_segment(paced_source, missing.range, catalog_.get_file_system(),
+                                          catalog_.get_directory(), copy_options));
+  if (missing.is_damaged) {
+    CIDREL_PROBE("history.segment_repaired");
+    log_event(LogLevel::kInfo, "history_repaired", "repaired {}", catalog_.get_path(missing.range));
+  } else {
+    CIDREL_PROBE("history.segment_backfilled");
   }
-  // Without a retention limit, the segments before the missing range must stay.
-  const bool may_trim =
-      options_.retention_bytes > 0 || missing.range.first == catalog_.get_summary().first_position;
-  if (!oldest_position || *oldest_position <= missing.range.first || !may_trim ||
-      missing.is_damaged) {
-    return segment.get_error();
+  return catalog_.add_segment(segment);
+}
+
+Result<HistoryPage> HistoryRepair::read_from_archives(HistoryReadRequest request) {
+  request.is_archive_allowed = true;
+  Result<HistoryPage> own_page = archive_source_(request);
+  if (has_entries(own_page)) return own_page;
+  Result<HistoryPage> page = read_from_peers(request);
+  // During an outage of this replica's archive, no entry is known to be absent.
+  const bool is_final =
+      own_page || is_lost(own_page) || indicates_absent_entry(own_page.get_error());
+  return has_entries(page) || is_final ? page : own_page;
+}
+
+Result<bool> HistoryRepair::give_up_range(PositionRange range, const HistoryPage& report,
+                                          TaskRunner& runner) {
+  // The segments before `range` are deleted with it, and may be the last copy. So this replica's
+  // own limit must be at most that of the peers, which have trimmed later entries than those.
+  const uint64_t limit = options_.retention_bytes;
+  const bool is_within_peer_limit =
+      report.is_trimmed && limit > 0 && limit <= report.retention_bytes;
+  if (range.first != catalog_.get_summary().first_position && !is_within_peer_limit) return false;
+  Position end = report.is_trimmed ? range.last + 1 : range.first;
+  std::optional<Position> dropped_position;
+  if (checker_ != nullptr) {
+    dropped_position = report.dropped_position;
+    CIDREL_ASSIGN_OR_RETURN(end, checker_->find_archived_end(range, *dropped_position, runner));
   }
-  // The peers have trimmed the segments before the missing range too, so they may be the last copy.
-  if (const auto oldest = catalog_.find_at_or_after(Position{1});
-      check_archived_ && oldest && oldest->range.last < missing.range.first) {
-    CIDREL_RETURN_IF_ERROR(check_archived_(missing.range.first - 1, runner));
+  if (end == range.first) return false;
+  for (auto segment = catalog_.find_at_or_after(Position{1});
+       checker_ != nullptr && segment && segment->range.last < range.first;
+       segment = catalog_.find_at_or_after(segment->range.last + 1)) {
+    CIDREL_RETURN_IF_ERROR(checker_->prepare_trim(segment->range, runner));
   }
   CIDREL_PROBE("history.backfill_trimmed");
-  return catalog_.trim_before(std::min(*oldest_position, missing.range.last + 1),
-                              /*max_spare_bytes=*/0, dropped_position);
+  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(end, /*max_spare_bytes=*/0, dropped_position));
+  return true;
 }
 
 Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
@@ -173,6 +265,7 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
   Position dropped_position;
+  uint64_t retention_bytes = UINT64_MAX;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
   const size_t first_index = preferred_index_;
@@ -184,28 +277,28 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       return page;
     }
     if (!page) {
-      damaged_count += indicates_absent_entry(page.get_error());
+      damaged_count += indicates_absent_entry(page.get_error()) || is_lost(page);
       // The peer has yet to join this log.
       lagging_count += page.get_error().error_number == ESTALE;
       failure = std::move(page);
     } else if (page->is_trimmed) {
       oldest_positions.push_back(page->oldest_position);
       dropped_position = std::max(dropped_position, page->dropped_position);
+      retention_bytes = std::min(retention_bytes, page->retention_bytes);
     } else {
       ++lagging_count;
     }
   }
-  if (damaged_count > 0 && damaged_count + lagging_count == peers_.size()) {
-    return Error{fmt::format("no replica has an intact copy of position {}", request.from),
-                 ENODATA};
-  }
+  if (peers_.empty() || (damaged_count > 0 && damaged_count + lagging_count == peers_.size()))
+    return make_lost_error(request.from);
   if (oldest_positions.empty() ||
       (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers_.size())) {
     return failure;
   }
   return HistoryPage{.is_trimmed = true,
                      .oldest_position = std::ranges::min(oldest_positions),
-                     .dropped_position = dropped_position};
+                     .dropped_position = dropped_position,
+                     .retention_bytes = retention_bytes};
 }
 
 }  // namespace cidrel

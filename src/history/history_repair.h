@@ -3,20 +3,25 @@
 #include <atomic>
 #include <vector>
 
-#include "history/history_retention.h"
+#include "history/archive_checker.h"
 
 namespace cidrel {
 
 inline constexpr std::string_view kHistoryBlocksMethod = "history.blocks";
 
+// The first position of `range` satisfies `predicate`. Returns a later one that does not, though
+// its predecessor does, or the position after `range`.
+Position find_range_end(PositionRange range, const std::function<bool(Position)>& predicate);
+
 // Fetches missing ranges and replaces damaged segments, one segment in each blocking step. It has
 // no durable state: what is missing follows from the catalog.
 class HistoryRepair {
  public:
-  // `own_source` reads this replica's intact blocks, and the archive.
+  // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null and
+  // `archive_source` is not used.
   HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
                 std::vector<ReplicaIndex> peers, const HistoryOptions& options,
-                TrimCheck check_archived);
+                HistorySource archive_source, ArchiveChecker* checker);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
   // made progress.
@@ -29,9 +34,13 @@ class HistoryRepair {
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request);
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
-  // How many of the missing positions no replica has, as of the last step without progress.
+  // How many of the missing positions no peer can supply, as of the last step without progress.
   uint64_t get_lost_count() const { return lost_count_; }
-  bool has_peers() const { return !peers_.empty(); }
+  // Returns the gap or damaged segment around `position` if no peer's disk can fill it, or else an
+  // empty range.
+  PositionRange find_unavailable_range(Position position) const;
+  // The same, if the archive cannot fill it either.
+  std::optional<PositionRange> find_lost_range(Position position) const;
   // Returns blocks from the start of `range`, or none if the preferred peer sends no valid ones. It
   // is several times faster than reading entries, since nothing has to be compressed again.
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
@@ -39,7 +48,21 @@ class HistoryRepair {
   Result<Bytes> handle_block_request(ByteView request) const;
 
  private:
-  Status repair_range(const CatalogEntry& missing, TaskRunner& runner);
+  struct Gap {
+    PositionRange range;
+    bool is_lost = false;
+  };
+
+  Gap find_gap(Position position) const;
+  // Sets `unavailable` to the start of `missing` that the peers' disks are known to lack. Fails
+  // with ENODATA if no archive has its first position either.
+  Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);
+  Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);
+  // Reads from this replica's archive, and else from the peers, whose archive may be another one.
+  Result<HistoryPage> read_from_archives(HistoryReadRequest request);
+  // Makes the start of `range`, which the peers' disks lack, count as trimmed, unless this replica
+  // must fetch it. `report` is their answer. Returns whether it did.
+  Result<bool> give_up_range(PositionRange range, const HistoryPage& report, TaskRunner& runner);
 
   SegmentCatalog& catalog_;
   const HistorySource own_source_;
@@ -48,7 +71,10 @@ class HistoryRepair {
   std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
   std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;
-  const TrimCheck check_archived_;  // Empty without an archive.
+  const HistorySource archive_source_;
+  ArchiveChecker* const checker_;
+  mutable std::mutex gaps_mutex_;
+  std::vector<Gap> gaps_;  // As of the last step without progress.
 };
 
 }  // namespace cidrel

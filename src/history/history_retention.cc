@@ -1,26 +1,22 @@
 #include "history/history_retention.h"
 
 #include "base/coverage.h"
+#include "base/logging.h"
 #include "disk/io_scheduler.h"
+#include "history/archive_checker.h"
+#include "history/history_repair.h"
 
 namespace cidrel {
 namespace {
 
 // With this many segments to trim or convert, the steps no longer pause.
 constexpr uint64_t kMaxBacklogSegments = 16;
+constexpr std::string_view kDamagedSuffix = ".damaged";
 
 // Padding beyond the allowed amplification must not displace entries.
 uint64_t count_charged_bytes(const CatalogSummary& summary, const HistoryOptions& options) {
   return summary.file_bytes +
          std::min(summary.log_bytes, options.max_log_amplification * summary.referenced_bytes);
-}
-
-Status trim_segment(SegmentCatalog& catalog, const SegmentInfo& oldest,
-                    const HistoryOptions& options) {
-  CIDREL_PROBE("history.segment_trimmed");
-  // Trimming and writing do not strictly alternate, so one spare segment would not suffice.
-  const uint64_t max_spare_bytes = 2 * options.segment_bytes;
-  return catalog.trim_before(oldest.range.last + 1, max_spare_bytes);
 }
 
 Status convert_segment(SegmentCatalog& catalog, PositionRange range,
@@ -41,39 +37,73 @@ Status convert_segment(SegmentCatalog& catalog, PositionRange range,
 
 }  // namespace
 
-Result<bool> run_retention_step(SegmentCatalog& catalog, const HistoryOptions& options,
-                                const TrimCheck& check_archived, TaskRunner& runner) {
-  const auto oldest = catalog.find_at_or_after(Position{1});
-  if (!oldest) return false;
-  const auto references = catalog.find_oldest_reference_segment();
-  const CatalogSummary summary = catalog.get_summary();
-  const uint64_t limit = options.retention_bytes;
+// A segment with lost entries can never be archived whole, so it is trimmed with the next one.
+std::optional<CatalogEntry> HistoryRetention::find_oldest_segment() const {
+  auto oldest = catalog_.find_at_or_after(Position{1});
+  while (checker_ != nullptr && oldest && oldest->is_damaged &&
+         repair_.find_lost_range(oldest->range.first)) {
+    oldest = catalog_.find_at_or_after(oldest->range.last + 1);
+  }
+  return oldest;
+}
+
+Status HistoryRetention::trim_segment(const SegmentInfo& oldest) {
+  for (auto skipped = catalog_.find_at_or_after(Position{1});
+       skipped && skipped->range.last < oldest.range.first;
+       skipped = catalog_.find_at_or_after(Position{1})) {
+    if (!skipped->is_damaged) return {};  // It has been repaired meanwhile.
+    const std::string path = catalog_.get_path(*skipped);
+    const Status renamed =
+        catalog_.get_file_system().rename_file(path, path + std::string(kDamagedSuffix));
+    if (!renamed && renamed.get_error().error_number != ENOENT) return renamed;
+    log_event(LogLevel::kWarning, "history_lost", "keeping the unarchived file {}{}", path,
+              kDamagedSuffix);
+    CIDREL_RETURN_IF_ERROR(catalog_.remove_segment(skipped->range));
+  }
+  CIDREL_PROBE("history.segment_trimmed");
+  // Trimming and writing do not strictly alternate, so one spare segment would not suffice.
+  const uint64_t max_spare_bytes = 2 * options_.segment_bytes;
+  return catalog_.trim_before(oldest.range.last + 1, max_spare_bytes);
+}
+
+Result<bool> HistoryRetention::run_step(TaskRunner& runner) {
+  const auto oldest = find_oldest_segment();
+  if (!oldest) {
+    blocked_position_ = Position();
+    return false;
+  }
+  const auto references = catalog_.find_oldest_reference_segment();
+  const CatalogSummary summary = catalog_.get_summary();
+  const uint64_t limit = options_.retention_bytes;
   const bool is_surplus =
-      limit > 0 && count_charged_bytes(catalog.get_summary_without(*oldest), options) >= limit;
+      limit > 0 && count_charged_bytes(catalog_.get_summary_without(*oldest), options_) >= limit;
   const bool is_far_above_limit = limit > 0 && summary.file_bytes + summary.log_bytes >
-                                                   limit + limit / 16 + 2 * options.segment_bytes;
+                                                   limit + limit / 16 + 2 * options_.segment_bytes;
   const bool is_mostly_padding =
-      count_charged_bytes(summary, options) < summary.file_bytes + summary.log_bytes;
+      count_charged_bytes(summary, options_) < summary.file_bytes + summary.log_bytes;
   // Damaged references that no peer can repair would retain the log forever.
   const bool is_conversion_blocked = references && references->is_damaged;
   const uint64_t kept_bytes =
-      std::min(count_charged_bytes(summary, options), limit > 0 ? limit : UINT64_MAX);
-  IoBacklog backlog(catalog.get_file_system().get_io_scheduler(), TaskPriority::kMerge);
+      std::min(count_charged_bytes(summary, options_), limit > 0 ? limit : UINT64_MAX);
+  IoBacklog backlog(catalog_.get_file_system().get_io_scheduler(), TaskPriority::kMerge);
   backlog.set_amount(summary.file_bytes + summary.log_bytes - kept_bytes,
-                     kMaxBacklogSegments * options.segment_bytes);
+                     kMaxBacklogSegments * options_.segment_bytes);
 
+  const Position last = oldest->range.last;
+  const bool is_due = (is_surplus || (is_conversion_blocked && is_far_above_limit)) &&
+                      (checker_ == nullptr || summary.archived_position >= last);
+  blocked_position_ = is_due ? last + 1 : Position();
   Status archive_status;
-  if ((is_surplus || (is_conversion_blocked && is_far_above_limit)) &&
-      (!check_archived || summary.archived_position >= oldest->range.last)) {
-    if (check_archived) archive_status = check_archived(oldest->range.last, runner);
+  if (is_due && last < checkpoint_position_.load()) {
+    if (checker_ != nullptr) archive_status = checker_->prepare_trim(oldest->range, runner);
     if (archive_status) {
-      CIDREL_RETURN_IF_ERROR(trim_segment(catalog, *oldest, options));
+      CIDREL_RETURN_IF_ERROR(trim_segment(*oldest));
       return true;
     }
   }
   if (references && !is_conversion_blocked &&
-      (!options.allows_references() || is_mostly_padding || (is_far_above_limit && !is_surplus))) {
-    CIDREL_RETURN_IF_ERROR(convert_segment(catalog, references->range, options));
+      (!options_.allows_references() || is_mostly_padding || (is_far_above_limit && !is_surplus))) {
+    CIDREL_RETURN_IF_ERROR(convert_segment(catalog_, references->range, options_));
     return true;
   }
   CIDREL_RETURN_IF_ERROR(archive_status);

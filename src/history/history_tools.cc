@@ -26,10 +26,12 @@ HistorySource bound_source(HistorySource source, Position last_position) {
 }
 
 // The oldest fork records a position that was archived.
-Status check_oldest_objects(const HistoryArchive& archive, const LogIdentity& log) {
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(log, nullptr));
-  if (forks.empty()) return {};
-  const Position first = forks.front().is_inferred ? Position{1} : forks.front().first_position;
+Status check_oldest_objects(const HistoryArchive& archive, const LogIdentity& log,
+                            Position last_position) {
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(log.id, nullptr));
+  const auto recorded = HistoryArchive::find_recorded_position(forks, last_position);
+  if (!recorded) return {};
+  const Position first = *recorded;
   for (int retry_count = 0;; ++retry_count) {
     CIDREL_ASSIGN_OR_RETURN(const auto missing,
                             archive.find_missing_position(forks, {first, first}, nullptr));
@@ -80,7 +82,7 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
   if (last_position == Position())
     return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
-    CIDREL_RETURN_IF_ERROR(check_oldest_objects(*archive, log));
+    CIDREL_RETURN_IF_ERROR(check_oldest_objects(*archive, log, last_position));
   HistorySource source = bound_source(
       [archive,
        reader = std::make_shared<ArchiveReader>(*archive, [log] { return std::optional(log); }),

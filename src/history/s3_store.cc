@@ -17,6 +17,7 @@ namespace {
 
 using XmlTree = boost::property_tree::ptree;
 
+constexpr const char* kListingElement = "ListBucketResult";
 constexpr size_t kMaxKeysPerRequest = 1000;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 5s;
@@ -136,8 +137,7 @@ class S3Store final : public ObjectStore {
           std::to_string(std::min(max_count - keys.size(), kMaxKeysPerRequest));
       CIDREL_ASSIGN_OR_RETURN(const HttpResponse response, send_request(request, runner));
       const XmlTree tree = parse_xml(response.body);
-      const auto listing = tree.get_child_optional("ListBucketResult");
-      if (!listing) return make_error("{} sent a malformed listing", options_.s3_url);
+      const auto listing = tree.get_child_optional(kListingElement);
       for (const auto& [name, element] : *listing) {
         const std::string key = element.get("Key", "");
         if (name == "Contents" && key.starts_with(address_.key_prefix)) {
@@ -179,7 +179,14 @@ class S3Store final : public ObjectStore {
     Result<HttpResponse> response =
         client_->send_request({request.method, request.get_target(), request.headers, request.body},
                               [runner] { return runner == nullptr || runner->pause_for({}); });
-    if (response && (response->status == 200 || response->status == 206)) return response;
+    if (response && (response->status == 200 || response->status == 206)) {
+      // S3 sends the status before it has produced the body of a listing.
+      if (!request.query.contains("list-type") ||
+          parse_xml(response->body).count(kListingElement) == 1) {
+        return response;
+      }
+      return Error{fmt::format("{} sent a malformed listing", options_.s3_url), EAGAIN};
+    }
     // Only the code is reported: the rest of an error document may quote the credentials.
     const std::string code = response ? parse_xml(response->body).get("Error.Code", "") : "";
     const Error cause = response

@@ -24,9 +24,12 @@ Result<HistoryBounds> read_bounds(FileSystem& file_system, const std::string& pa
   CIDREL_RETURN_IF_ERROR(metadata);
   auto bounds = decode_value<HistoryBounds>(*metadata);
   if (!bounds) {
-    bounds = decode_value<HistoryBounds>(*metadata + encode_values(Position(), LogBranches()));
-    if (bounds && bounds->archive_location.empty())
+    bounds = decode_value<HistoryBounds>(
+        *metadata + encode_values(Position(), LogBranches(), std::optional<uint64_t>()));
+    if (bounds && bounds->archive_location.empty()) {
       bounds->dropped_position = bounds->first_position - 1;
+      bounds->archived_log_id = 0;
+    }
   }
   if (!bounds || bounds->first_position.value == 0) return Error{path + " is malformed", EBADMSG};
   return *bounds;
@@ -281,6 +284,8 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   if (std::exchange(bounds_.archive_location, archive_location) != archive_location) {
     bounds_.archived_position = {};
   }
+  // Trimming without an archive raises `archived_position` over entries of any log.
+  if (archive_location.empty()) bounds_.archived_log_id = 0;
   bounds_.archived_position =
       std::clamp(bounds_.archived_position, bounds_.first_position - 1, last_position);
 
@@ -420,7 +425,8 @@ CatalogSummary SegmentCatalog::get_summary() const {
           referenced_bytes_,
           count_log_bytes_after({}),
           intact_entry_count_,
-          bounds_.dropped_position};
+          bounds_.dropped_position,
+          bounds_.archived_log_id};
 }
 
 std::optional<CatalogEntry> SegmentCatalog::find_at_or_after(Position position) const {
@@ -629,6 +635,16 @@ Status SegmentCatalog::set_archived_position(Position position) {
   {
     const std::scoped_lock lock(mutex_);
     bounds_.archived_position = std::max(bounds_.archived_position, position);
+  }
+  return store_bounds();
+}
+
+Status SegmentCatalog::set_archived_log_id(uint64_t log_id, Position dropped_position) {
+  {
+    const std::scoped_lock lock(mutex_);
+    bounds_.archived_log_id = log_id;
+    bounds_.dropped_position =
+        std::max(bounds_.dropped_position, std::min(dropped_position, bounds_.first_position - 1));
   }
   return store_bounds();
 }

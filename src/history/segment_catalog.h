@@ -24,7 +24,10 @@ struct HistoryBounds {
   // Version 1 lacks the rest. Each trimmed entry after `dropped_position` was archived first.
   Position dropped_position;
   LogBranches branches;  // Through `archived_position`. Set only in the file.
-  CIDREL_FIELDS(first_position, archived_position, archive_location, dropped_position, branches)
+  // The entries through `archived_position` are also this archived log's. Unknown for version 1.
+  std::optional<uint64_t> archived_log_id = 0;
+  CIDREL_FIELDS(first_position, archived_position, archive_location, dropped_position, branches,
+                archived_log_id)
 };
 
 struct CatalogSummary {
@@ -37,6 +40,7 @@ struct CatalogSummary {
   uint64_t log_bytes = 0;           // Of the sealed log segments that those retain.
   uint64_t intact_entry_count = 0;  // In segments that are checked and not damaged.
   Position dropped_position;
+  std::optional<uint64_t> archived_log_id;
 
   uint64_t count_missing(Position through) const {
     const uint64_t expected_count = PositionRange{first_position, through}.get_count();
@@ -146,6 +150,8 @@ class SegmentCatalog {
     return spare_files_.take_path(expected_bytes);
   }
   Status set_archived_position(Position position);
+  // Also raises `dropped_position`, at most to the newest trimmed position.
+  Status set_archived_log_id(uint64_t log_id, Position dropped_position = {});
   // Makes every stored entry count as unarchived.
   Status reset_archived_position();
 

@@ -140,13 +140,12 @@ void ReplicaNode::publish_log_id() {
   if (id != stored_log_id_.load()) stored_log_id_ = id;
   // No checkpoint or archive object may name an ID that can still change.
   const LogLineage& lineage = replica_->get_lineage();
-  const LogId final_id = lineage.is_renewal_pending() ? LogId{} : id;
+  const LogId final_id = lineage.is_derived || lineage.is_renewal_pending() ? LogId{} : id;
   if (std::exchange(final_log_id_, final_id) == final_id) return;
   const std::scoped_lock lock(log_identity_mutex_);
   log_identity_.reset();
   if (final_id == LogId{}) return;
-  // The files of release 0.1.0 belong to log 0.
-  log_identity_ = LogIdentity{.id = lineage.is_derived ? 0 : id.value};
+  log_identity_ = LogIdentity{.id = id.value};
   for (const LogId replaced : lineage.replaced_ids) {
     log_identity_->replaced_ids.push_back(replaced.value);
   }

@@ -524,7 +524,10 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
   if (exchange_.get_scrubber().list_damaged_names().empty()) state_files_.resume_merges();
   exchange_.run_maintenance(now, get_local_state());
   advance_repair(now);
-  if (exchange_.get_source().take_checkpoint_request()) request_checkpoint();
+  const CheckpointPin published = store_->pin_published();
+  history_->set_checkpoint_position(published ? published->summary.position : Position());
+  if (exchange_.get_source().take_checkpoint_request() || history_->needs_checkpoint())
+    request_checkpoint();
   const LogIndex committed_index = executor_.get_committed().point.index;
   if (std::exchange(is_checkpoint_requested_, false) && checkpointer_.get_pending_count() == 0 &&
       committed_index > last_started_index_) {

@@ -33,9 +33,9 @@ def extract_release(directory, file_name="release-0.1.0.tar.xz"):
 @pytest.fixture
 def old_cluster(start_cluster, tmp_path):
     extract_release(tmp_path)
+    prefix, = (tmp_path / "archive").iterdir()
     cluster = create_empty_cluster(start_cluster, tmp_path,
                                    "--set", f"log.archive_dir={tmp_path / 'archive'}")
-    prefix, = (tmp_path / "archive").iterdir()
     cluster.config_path.write_text(
         cluster.config_path.read_text().replace(cluster.read_config()["cluster_id"], prefix.name))
     shutil.move(tmp_path / "data", cluster.directory)

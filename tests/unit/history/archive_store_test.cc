@@ -88,6 +88,7 @@ TEST_F(ArchiveStoreTest, EachLogReadsOnlyItsOwnEntries) {
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000) && wait_for_archive(0));
   ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 333) && commit_checkpoint(1, 2000, 1));
   ASSERT_TRUE(open_replica(2) && commit_checkpoint(2, 2500, 2) && commit_checkpoint(0, 4000));
+  ASSERT_TRUE(wait_for_archive(1));
   EXPECT_THAT(open_history_archive(archive_disk, {"/archive"}, "cluster").get_error().message,
               testing::HasSubstr("holds several logs"));
 

@@ -84,6 +84,7 @@ class HistoryHarness {
                        static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
                        [&replica] { return replica.log; }, replica.stored_log},
                       options, replica.checkpoint_position, replica.branches));
+    replica.history->set_checkpoint_position(replica.checkpoint_position);
     replica.history->register_methods(servers.get_server(index));
     return {};
   }
@@ -122,8 +123,10 @@ class HistoryHarness {
     replica.history->request_sync();
     const auto is_durable = [&] { return replica.history->get_durable_position().value == last; };
     wait_until([&] { return is_durable() || !replica.status; });
-    if (is_durable()) replica.checkpoint_position = {last};
-    return is_durable();
+    if (!is_durable()) return false;
+    replica.checkpoint_position = {last};
+    replica.history->set_checkpoint_position({last});
+    return true;
   }
 
   // Gives each replica different segment boundaries.

@@ -1,0 +1,330 @@
+// A replica deletes only what a reader finds in the archive, and inherits only what it has proven.
+
+#include <gmock/gmock.h>
+
+#include "disk/block_file.h"
+#include "support/metric_table.h"
+#include "unit/history/history_harness.h"
+
+namespace cidrel {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kRetentionBytes = 40 << 10;
+
+class ArchiveProofTest : public testing::Test, protected HistoryHarness {
+ protected:
+  explicit ArchiveProofTest(uint32_t replica_count = 3) : HistoryHarness(replica_count) {
+    options.retention_bytes = kRetentionBytes;
+    for (Replica& replica : replicas) replica.log.id = 7;
+    enable_archive();
+  }
+
+  double get_metric(ReplicaIndex index, const std::string& name) {
+    return collect_metric_table(*replicas[index].history).at(name);
+  }
+  bool wait_for_trim(ReplicaIndex index, uint64_t position) {
+    return wait_until([&] { return get_first_local_position(index) > position; });
+  }
+  bool wait_for_archive(ReplicaIndex index) {
+    return wait_until([&] { return get_metric(index, "history_unarchived_entries") == 0; });
+  }
+  bool commit_and_archive(ReplicaIndex index, uint64_t last, uint64_t log_id = 0) {
+    return commit_checkpoint(index, last, log_id) && wait_for_archive(index);
+  }
+  // Readiness waits for this.
+  bool wait_for_repair(ReplicaIndex index) {
+    const History& history = *replicas[index].history;
+    return wait_until([&] { return history.get_missing_count() == history.get_lost_count(); });
+  }
+  void transfer_state(ReplicaIndex index, uint64_t position) {
+    replicas[index].history->skip_to({position});
+    replicas[index].history->set_checkpoint_position({position});
+    replicas[index].checkpoint_position = {position};
+  }
+  std::shared_ptr<ObjectStore> copy_archive(const std::string& directory) {
+    auto copy = create_directory_store(archive_disk, directory, "any");
+    const auto keys = archive_store->list_keys("cluster", "cluster/", SIZE_MAX, nullptr);
+    for (const std::string& key : *keys) {
+      EXPECT_TRUE(
+          copy->put_object(key, archive_store->get_object(key, {}, nullptr)->content, nullptr));
+    }
+    return copy;
+  }
+  void remove_objects(std::string_view key_part) {
+    for (const std::string& path : archive_disk.list_files()) {
+      if (path.find(key_part) == std::string::npos) continue;
+      EXPECT_TRUE(archive_disk.remove_file(path));
+    }
+  }
+  void write_fork_of_earlier_release(uint64_t log_id, uint64_t position, uint64_t parent_id) {
+    const std::string key =
+        fmt::format("cluster/forks/{:016x}-{:020}-{:016x}.fork", log_id, position, parent_id);
+    ASSERT_TRUE(archive_store->put_object(key, "\n", nullptr));
+  }
+  // Stops the replica.
+  void write_bounds_of_earlier_release(ReplicaIndex index, uint64_t archived_position) {
+    const Position first{get_first_local_position(index)};
+    stop_replica(index);
+    replicas[index].disk.restart();
+    ASSERT_TRUE(write_metadata_file(
+        replicas[index].disk, "/history/bounds", {"bounds", 1},
+        encode_values(first, Position{archived_position}, std::string("/archive/cluster"))));
+  }
+  // Replica 0 continues from position 500 as log 8, while log 7 has archived through 4000.
+  void abandon_archived_entries() {
+    ASSERT_TRUE(open_replica(0) && open_replica(1) && commit_and_archive(0, 500));
+    stop_replica(0);
+    ASSERT_TRUE(commit_checkpoint(1, 500) && commit_and_archive(1, 4000, /*log_id=*/1));
+    stop_replica(1);
+    replicas[0].log = {.id = 8, .replaced_ids = {7}};
+  }
+};
+
+class SingleReplicaProofTest : public ArchiveProofTest {
+ protected:
+  SingleReplicaProofTest() : ArchiveProofTest(1) {}
+};
+
+TEST_F(ArchiveProofTest, ObjectThatIsDamagedAfterItsComparisonIsReplacedBeforeTrim) {
+  options.retention_bytes = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000));
+  archive_disk.flip_bit(list_segments(archive_disk)[2], 999);
+  archive_disk.truncate_file(list_segments(archive_disk)[4], 100);
+  options.retention_bytes = kRetentionBytes;
+  ASSERT_TRUE(open_replica(0) && wait_for_trim(0, 1000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+}
+
+TEST_F(ArchiveProofTest, OutdatedCopyAtTheSamePathIsCompletedBeforeTrim) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 1000));
+  const simulation::DiskImage copy = archive_disk.copy_image();
+  ASSERT_TRUE(commit_and_archive(0, 1100));
+  archive_disk.restore_image(copy);
+  archive_disk.restart();
+  ASSERT_TRUE(commit_checkpoint(0, 3000) && wait_for_trim(0, 2000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {3000}}));
+}
+
+TEST_F(ArchiveProofTest, MovedReplicaCopiesWhatItsPeersTrimmedToTheOldArchive) {
+  start_cluster(500);
+  ASSERT_TRUE(wait_for_archive(2));
+  stop_replica(2);
+  const auto new_store = copy_archive("/new");
+  for (const ReplicaIndex index : {0, 1})
+    ASSERT_TRUE(commit_and_archive(index, 3000) && wait_for_trim(index, 2000));
+  archive_store = new_store;
+  ASSERT_TRUE(open_replica(2));
+  transfer_state(2, 3000);
+  ASSERT_TRUE(wait_for_archive(2) && open_replica(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {3000}}));
+}
+
+TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[3]));
+  archive_store = copy_archive("/new");
+  const Status status = open_replica(0);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("lacks position"));
+}
+
+TEST_F(ArchiveProofTest, MoveToACopyWithOnlyTheReplacedLogIsRefused) {
+  abandon_archived_entries();
+  const auto outdated_copy = copy_archive("/copy");
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000) && wait_for_trim(0, 2000));
+  archive_store = outdated_copy;
+  EXPECT_FALSE(open_replica(0));
+}
+
+TEST_F(ArchiveProofTest, EntriesThatWereTrimmedWithoutTheArchiveAreNotInherited) {
+  abandon_archived_entries();
+  const auto store = std::exchange(archive_store, nullptr);
+  options.archive.abandoned_location = "/archive/cluster";
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000) && wait_for_trim(0, 2000));
+  archive_store = store;
+  options.archive.abandoned_location = "";
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 5000) && wait_for_trim(0, 4000));
+  const Result<HistoryPage> page = get_source(0)({Position{1000}});
+  ASSERT_TRUE(page && page->is_trimmed);
+  EXPECT_TRUE(check_entries(get_source(0), {page->oldest_position, {5000}}));
+}
+
+TEST_F(ArchiveProofTest, ParentIsTheComparedLogAndNotTheNewestReplacedOne) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2500) && wait_for_trim(0, 2000));
+  replicas[1].log = {.id = 8, .replaced_ids = {7}};
+  ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 500) && commit_and_archive(1, 3000, 1));
+  replicas[0].log = {.id = 9, .replaced_ids = {8, 7}};
+  ASSERT_TRUE(commit_and_archive(0, 4000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+}
+
+TEST_F(ArchiveProofTest, ParentThatTheLineageNoLongerListsIsFound) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  replicas[0].log = {.id = 99, .replaced_ids = {98, 97}};
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
+  ASSERT_TRUE(commit_and_archive(0, 2100));
+  EXPECT_TRUE(
+      check_entries(*open_history_archive(archive_disk, {"/archive"}, "cluster"), {{1}, {2100}}));
+}
+
+TEST_F(ArchiveProofTest, RestoreInheritsNothingFromAnEarlierRestore) {
+  replicas[1].log.id = 0;
+  ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 1500, /*log_id=*/1));
+  stop_replica(1);
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  const Result<HistoryPage> page = get_source(0)({Position{1}});
+  ASSERT_TRUE(page && page->is_trimmed);
+  EXPECT_EQ(page->oldest_position, Position{2001});
+}
+
+TEST_F(ArchiveProofTest, LaterForkHidesNoObjectOfTheLog) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000) && wait_for_trim(0, 2000));
+  write_fork_of_earlier_release(7, 2304, 0);
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {3000}}));
+}
+
+TEST_F(ArchiveProofTest, ForkOfALaggingReplicaHidesNoObjectOfTheParent) {
+  start_cluster(100);
+  ASSERT_TRUE(wait_for_archive(2));
+  stop_replica(2);
+  ASSERT_TRUE(commit_and_archive(0, 3000) && wait_for_trim(0, 2000));
+  stop_replica(0);
+  archive_disk.flip_bit(list_segments(archive_disk)[3], 999);
+  for (Replica& replica : replicas) replica.log = {.id = 8, .replaced_ids = {7}};
+  ASSERT_TRUE(open_replica(2) && commit_and_archive(2, 300) && open_replica(0));
+  transfer_state(2, 3000);
+  ASSERT_TRUE(commit_and_archive(0, 3500) && commit_and_archive(2, 3500));
+  for (const ReplicaIndex index : {0, 2})
+    EXPECT_TRUE(check_entries(get_source(index), {{1}, {3500}}));
+}
+
+TEST_F(ArchiveProofTest, UpgradeExposesTheObjectsThatAnEarlyForkHid) {
+  ASSERT_TRUE(copy_history({}, {{2801}, {2800}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2800};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4000) && wait_for_trim(0, 3200));
+  write_bounds_of_earlier_release(0, 4000);
+  replicas[1].log.id = 0;
+  ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 3000));
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 117, 0);
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4100));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4100}}));
+}
+
+TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2500) && wait_for_trim(0, 2000));
+  replicas[1].log = {.id = 8, .replaced_ids = {7}};
+  ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 500) && commit_and_archive(1, 3000, 1));
+  stop_replica(1);
+  write_bounds_of_earlier_release(0, 2500);
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 1, 0);
+  write_fork_of_earlier_release(8, 501, 7);
+  replicas[0].log = {.id = 9, .replaced_ids = {8, 7}};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+}
+
+TEST_F(SingleReplicaProofTest, LostForkIsWrittenAgainAfterAComparison) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  ASSERT_TRUE(replicas[0].disk.remove_file("/history/bounds"));
+  replicas[0].log = {.id = 8, .replaced_ids = {7}};
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 4000) && wait_for_trim(0, 3000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+}
+
+TEST_F(SingleReplicaProofTest, DirectoryThatIsUnmountedBeforeTheFirstUploadIsAnOutage) {
+  ASSERT_TRUE(open_replica(0));
+  run_for(50ms);
+  stop_replica(0);
+  archive_disk.wipe();
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 2000));
+  run_for(200ms);
+  EXPECT_THAT(archive_disk.list_files(), testing::IsEmpty());
+  EXPECT_EQ(get_first_local_position(0), 1);
+}
+
+TEST_F(SingleReplicaProofTest, DeletedSegmentIsRebuiltFromTheArchive) {
+  options.retention_bytes = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 1000));
+  ASSERT_TRUE(replicas[0].disk.remove_file(list_segments(replicas[0].disk)[3]) && open_replica(0));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(0, false), {{1}, {1000}}));
+}
+
+TEST_F(SingleReplicaProofTest, LostEntryStopsNeitherArchivingNorTrimming) {
+  archive_disk.crash_process();
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 1000));
+  const std::string damaged_path = list_segments(replicas[0].disk)[2];
+  const PositionRange damaged = *parse_segment_name(damaged_path.substr(sizeof("/history")));
+  replicas[0].disk.flip_bit(damaged_path, 30000);
+  archive_disk.restart();
+  ASSERT_TRUE(commit_and_archive(0, 3000) && wait_for_trim(0, 2000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, damaged.first}));
+  EXPECT_TRUE(check_entries(get_source(0), {damaged.last, {3000}}));
+  EXPECT_THAT(check_entries(get_source(0), damaged).get_error().message,
+              HasSubstr("missing from the archive"));
+  EXPECT_THAT(replicas[0].disk.list_files(), testing::Contains(damaged_path + ".damaged"));
+}
+
+TEST_F(SingleReplicaProofTest, CheckpointPositionIsNeverTrimmed) {
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 300));
+  History& history = *replicas[0].history;
+  append_through(0, 3000);
+  ASSERT_TRUE(wait_until([&] { return history.needs_checkpoint(); }));
+  run_for(200ms);
+  EXPECT_LE(get_first_local_position(0), 300);
+  ASSERT_TRUE(commit_checkpoint(0, 3000) && wait_for_trim(0, 2000));
+  EXPECT_FALSE(history.needs_checkpoint());
+}
+
+// Replica 2 misses the entries from 501 to 3000, of which its peers keep only the last few.
+class TrimmedRangeTest : public ArchiveProofTest {
+ protected:
+  void return_replica(uint64_t retention_bytes) {
+    options.retention_bytes = retention_bytes;
+    ASSERT_TRUE(open_replica(2) && commit_checkpoint(2, 500));
+    options.retention_bytes = kRetentionBytes;
+    for (const ReplicaIndex index : {0, 1})
+      ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 3000));
+    ASSERT_TRUE(wait_for_trim(0, 2000) && wait_for_trim(1, 2000));
+    transfer_state(2, 3000);
+  }
+};
+
+TEST_F(TrimmedRangeTest, ReplicaWithoutALimitFetchesItFromTheArchive) {
+  return_replica(0);
+  ASSERT_TRUE(wait_until([&] { return replicas[2].history->get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(2, false), {{1}, {3000}}));
+}
+
+TEST_F(TrimmedRangeTest, ReplicaWithALargerLimitKeepsItsSegmentsAndBecomesReady) {
+  archive_store = nullptr;
+  return_replica(100 * kRetentionBytes);
+  ASSERT_TRUE(wait_for_repair(2));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {500}}));
+  EXPECT_TRUE(check_entries(get_source(2), {{2900}, {3000}}));
+}
+
+TEST_F(TrimmedRangeTest, ReplicaWithTheSameLimitTrimsItToo) {
+  archive_store = nullptr;
+  return_replica(kRetentionBytes);
+  ASSERT_TRUE(wait_until([&] { return replicas[2].history->get_missing_count() == 0; }));
+  EXPECT_GT(get_first_local_position(2), 2000);
+}
+
+TEST_F(TrimmedRangeTest, DamageThatThePeersHaveTrimmedDoesNotBlockReadiness) {
+  archive_store = nullptr;
+  return_replica(0);
+  replicas[2].disk.flip_bit(list_segments(replicas[2].disk)[1], 999);
+  ASSERT_FALSE(check_entries(get_source(2), {{1}, {500}}));
+  EXPECT_TRUE(wait_for_repair(2));
+}
+
+}  // namespace
+}  // namespace cidrel
