@@ -33,6 +33,8 @@ constexpr size_t kAttemptsPerLoadingSource = 50;
 constexpr size_t kMaxActiveFetchCount = 6;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
+// Any fetch is overdue after the request timeout divided by this, plus twice the recent duration.
+constexpr int kOverdueTimeoutDivisor = 5;
 
 Bytes encode_error(std::string_view code, std::string_view message) {
   Bytes reply;
@@ -46,8 +48,9 @@ constexpr std::string_view kEmptyArray = "*0\r\n";
 
 LogReader::LogReader(const ProxyOptions& options, const CommandTable& commands,
                      ConnectionTable& connections, PeerRpcClient& rpc_client,
-                     TaskRunnerFactory& runner_factory)
+                     TaskRunnerFactory& runner_factory, uint32_t replica_count)
     : options_(options),
+      majority_(replica_count / 2 + 1),
       commands_(commands),
       connections_(connections),
       rpc_client_(rpc_client),
@@ -93,6 +96,7 @@ void LogReader::handle_tail(MonotonicTime now, Connection& connection, Position 
     read.block_end_time = std::min(read.block_end_time, now + read.block_duration);
   }
   read.is_blocked = true;
+  last_quorum_time_ = now;
   blocked_positions_.emplace(read.range.from, client_id);
   block_end_times_.emplace(read.block_end_time, client_id);
 }
@@ -129,7 +133,8 @@ void LogReader::unblock_read(ClientId client_id, Read& read) {
 }
 
 MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
-  for (const GroupPointer& group : std::exchange(fetched_groups_, {})) handle_outcome(now, group);
+  for (const GroupPointer& group : std::exchange(fetched_groups_, {}))
+    handle_outcome(now, group, submitter);
   abandon_stalled_fetches(now, submitter);
   while (!prefetches_.empty() && prefetches_.front()->prefetch_expiry_time <= now) {
     const GroupPointer group = prefetches_.front();
@@ -138,13 +143,19 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   deliver_replies();
   expire_reads(now);
   const Position known_position = submitter.get_known_position();
-  wake_readers(now, known_position);
+  // Without a quorum the known position is stale, so the absence of an entry is no answer.
+  const bool has_quorum = !has_blocked_readers() || submitter.has_quorum();
+  if (has_quorum) last_quorum_time_ = now;
+  const MonotonicTime quorum_deadline = last_quorum_time_ + options_.request_timeout;
+  wake_readers(now, known_position, has_quorum);
+  if (now >= quorum_deadline) fail_blocked_readers();
   if (!answered_groups_.empty() ||
       (!blocked_positions_.empty() && blocked_positions_.begin()->first <= known_position)) {
     return now;  // Readers that wake together also fetch together.
   }
 
   MonotonicTime next_time = block_end_times_.empty() ? kNever : block_end_times_.begin()->first;
+  if (!has_quorum && has_blocked_readers()) next_time = std::max(now, quorum_deadline);
   if (!timeout_times_.empty()) next_time = std::min(next_time, timeout_times_.begin()->first);
   while (!scheduled_groups_.empty()) {
     Worker* worker = find_idle_worker();
@@ -160,10 +171,10 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   return fetched_groups_.empty() ? next_time : now;
 }
 
-void LogReader::wake_readers(MonotonicTime now, Position known_position) {
+void LogReader::wake_readers(MonotonicTime now, Position known_position, bool has_quorum) {
   for (size_t count = 0; count < kMaxReadersPerPoll && !blocked_positions_.empty(); ++count) {
     const bool has_entry = blocked_positions_.begin()->first <= known_position;
-    if (!has_entry && block_end_times_.begin()->first > now) return;
+    if (!has_entry && (!has_quorum || block_end_times_.begin()->first > now)) return;
     const ClientId client_id =
         has_entry ? blocked_positions_.begin()->second : block_end_times_.begin()->second;
     Read& read = reads_.at(client_id);
@@ -174,6 +185,15 @@ void LogReader::wake_readers(MonotonicTime now, Position known_position) {
     } else {
       finish_read(client_id, Bytes(kEmptyArray));
     }
+  }
+}
+
+void LogReader::fail_blocked_readers() {
+  for (size_t count = 0; count < kMaxReadersPerPoll && has_blocked_readers(); ++count) {
+    const std::string message = fmt::format(
+        "the proxy has reached no quorum for {} ms, so it cannot tell whether position {} exists",
+        options_.request_timeout / 1ms, blocked_positions_.begin()->first);
+    finish_read(blocked_positions_.begin()->second, encode_error("TIMEOUT", message));
   }
 }
 
@@ -229,13 +249,22 @@ void LogReader::drop_prefetch(const GroupPointer& group) {
   std::erase(prefetches_, group);
 }
 
-// A call cannot be interrupted, so its readers move to a new group. They move only once, because
-// lost probes must not keep a slow fetch, such as one from the archive, from ever completing.
+// A call cannot be interrupted, so its readers move to a new group. Lost probes move them only
+// once, because they must not keep a slow fetch, such as one from the archive, from ever
+// completing. An overdue call moves them for as long as another source is responsive.
 void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter) {
   if (active_fetch_count_ == 0) return;
+  const Duration overdue_age =
+      options_.request_timeout / kOverdueTimeoutDivisor + 2 * fetch_duration_;
+  const auto is_responsive = [&](ReplicaIndex source) {
+    return !contains_replica(unresponsive_sources_, source) && submitter.is_reachable(source);
+  };
   for (Worker& worker : workers_) {
-    if (!worker.group || worker.group->is_replacement ||
-        now < worker.start_time + kStalledFetchAge || submitter.is_reachable(worker.source)) {
+    if (!worker.group || now < worker.start_time + kStalledFetchAge) continue;
+    const bool is_overdue = now >= worker.start_time + overdue_age;
+    if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
+    if ((worker.group->is_replacement || submitter.is_reachable(worker.source)) &&
+        !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_responsive))) {
       continue;
     }
     const GroupPointer group = worker.group;
@@ -249,6 +278,17 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
     for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
     scheduled_groups_.emplace(now, replacement);
   }
+}
+
+// A replica that the proxy hears only through a relay is left out, if a majority remains.
+std::vector<ReplicaIndex> LogReader::list_required_deniers(const Submitter& submitter) const {
+  if (!submitter.has_quorum()) return {};
+  std::vector<ReplicaIndex> sources = submitter.list_read_sources();
+  std::vector<ReplicaIndex> direct_sources = sources;
+  std::erase_if(direct_sources, [&](ReplicaIndex source) {
+    return contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source);
+  });
+  return direct_sources.size() >= majority_ ? direct_sources : sources;
 }
 
 void LogReader::detach_group(Worker& worker) {
@@ -286,8 +326,13 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
                        (replica + kMaxReplicas - archive_source_) % kMaxReplicas);
     });
   }
-  group->quorum_sources = submitter.has_quorum() ? sources : std::vector<ReplicaIndex>();
-  // A replacement's call is never abandoned, so it must not begin while the proxy is partitioned.
+  std::ranges::stable_partition(sources, [&](ReplicaIndex replica) {
+    return !contains_replica(unresponsive_sources_, replica) && submitter.is_reachable(replica);
+  });
+  group->quorum_sources = list_required_deniers(submitter);
+  group->start_time = kNever;
+  // Lost probes do not abandon a replacement's call, so it must not begin while the proxy is
+  // partitioned.
   if (sources.empty() || (group->is_replacement && !submitter.is_reachable(sources.front()))) {
     group->outcome = LogFetch::Outcome::kFailed;
     fetched_groups_.push_back(group);
@@ -300,7 +345,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
   worker.is_busy = true;
   worker.group = group;
   worker.source = group->source = source;
-  worker.start_time = now;
+  worker.start_time = group->start_time = now;
   ++active_fetch_count_;
   worker.runner->submit(
       [this, group, source] {
@@ -313,8 +358,15 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
       });
 }
 
-void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group) {
+void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
+                               const Submitter& submitter) {
   LogFetch& fetch = *group->fetch;
+  if (group->outcome != LogFetch::Outcome::kFailed) {
+    unresponsive_sources_ &= ~get_mask(group->source);
+    fetch_duration_ = std::max(now - group->start_time, fetch_duration_ * 7 / 8);
+  } else if (group->start_time != kNever && !submitter.is_reachable(group->source)) {
+    unresponsive_sources_ |= get_mask(group->source);
+  }
   const bool is_loading = group->outcome == LogFetch::Outcome::kLoading;
   const bool is_known_archived = group->range.from < first_local_position_;
   if (is_loading)

@@ -21,7 +21,7 @@ namespace cidrel {
 class LogReader {
  public:
   LogReader(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
-            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory);
+            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory, uint32_t replica_count);
 
   // Parses the `words` after the command's name. Unless it fails, the caller then orders a LOG.TAIL
   // as `connection.log_read`.
@@ -54,7 +54,8 @@ class LogReader {
     size_t attempt_count = 0;
     size_t source_offset = 0;
     ReplicaIndex source = 0;                   // Of the last attempt.
-    std::vector<ReplicaIndex> quorum_sources;  // At the last attempt. Empty without a quorum.
+    std::vector<ReplicaIndex> quorum_sources;  // Who must deny the range. Empty without a quorum.
+    MonotonicTime start_time;                  // Of the last attempt, or kNever without a call.
     Bytes reply;
   };
   using GroupPointer = std::shared_ptr<Group>;
@@ -76,23 +77,26 @@ class LogReader {
   };
 
   void unblock_read(ClientId client_id, Read& read);
-  void wake_readers(MonotonicTime now, Position known_position);
+  void wake_readers(MonotonicTime now, Position known_position, bool has_quorum);
+  void fail_blocked_readers();
   void expire_reads(MonotonicTime now);
   void join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail);
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail);
   void drop_prefetch(const GroupPointer& group);
   void abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter);
+  std::vector<ReplicaIndex> list_required_deniers(const Submitter& submitter) const;
   void detach_group(Worker& worker);
   Worker* find_idle_worker();
   void start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                    const Submitter& submitter);
-  void handle_outcome(MonotonicTime now, const GroupPointer& group);
+  void handle_outcome(MonotonicTime now, const GroupPointer& group, const Submitter& submitter);
   void deliver_replies();
   void finish_read(ClientId client_id, Bytes reply);
   void erase_read(ClientId client_id);
 
   const ProxyOptions options_;
+  const uint32_t majority_;
   const CommandTable& commands_;
   ConnectionTable& connections_;
   PeerRpcClient& rpc_client_;
@@ -110,6 +114,10 @@ class LogReader {
   // Reads before this position come from the archive, and go to `archive_source_` first.
   Position first_local_position_;
   ReplicaIndex archive_source_ = 0;
+  // A replica is among them from an overdue call until one that it answers, and is asked last.
+  ReplicaMask unresponsive_sources_ = 0;
+  Duration fetch_duration_{};  // A decaying maximum over the answered calls.
+  MonotonicTime last_quorum_time_;
   uint64_t entry_count_ = 0;
   size_t active_fetch_count_ = 0;   // The workers that have a `group`.
   std::array<Worker, 16> workers_;  // An abandoned fetch keeps its thread until its call times out.

@@ -87,6 +87,47 @@ TEST_F(LogReadTest, ReadsDoNotWaitForAReplicaThatHasJustPaused) {
   }
 }
 
+TEST_F(LogReadTest, AsksReplicasWithOverdueCallsLast) {
+  silent_replicas_ = get_mask(1) | get_mask(2);  // The leader is asked after the followers.
+  send_command(reader_, {"LOG.READ", "1", "10"});
+  EXPECT_EQ(receive_bytes(reader_, 2500ms), format_entries(1, 5));
+  scheduler_.run_for(10s);
+  send_command(reader_, {"LOG.READ", "2", "10"});
+  EXPECT_EQ(receive_bytes(reader_), format_entries(2, 5));
+  silent_replicas_ = get_mask(0);
+  get_application(0).is_history_available = false;
+  send_command(reader_, {"LOG.READ", "3", "10"});
+  EXPECT_EQ(receive_bytes(reader_, 4s), format_entries(3, 5));
+}
+
+TEST_F(LogReadTest, BlockedReadersLearnThatTheProxyIsCutOff) {
+  send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "0"});
+  send_command(writer_, {"LOG.READ", "6", "1", "BLOCK", "3000"});
+  scheduler_.run_for(100ms);
+  is_proxy_connected_ = false;
+  scheduler_.run_for(options_.request_timeout + 1100ms);
+  for (const ConnectionId id : {reader_, writer_})
+    EXPECT_THAT(receive_bytes(id, 0s), StartsWith("-TIMEOUT"));
+}
+
+TEST_F(LogReadTest, BlockOutlastsAShortLossOfTheQuorum) {
+  send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "2000"});
+  scheduler_.run_for(100ms);
+  is_proxy_connected_ = false;
+  EXPECT_EQ(receive_bytes(reader_, 3s), "");
+  is_proxy_connected_ = true;
+  EXPECT_EQ(receive_bytes(reader_, 1s), "*0\r\n");
+}
+
+TEST_F(LogReadTest, IsTrimmedAtAProxyThatRelays) {
+  update_applications([](auto& application) { application.oldest_position = {5}; });
+  silent_replicas_ = unlinked_replicas_ = get_mask(0);
+  for (int round = 0; round < 2; ++round) {
+    send_command(reader_, {"LOG.READ", "3", "10"});
+    EXPECT_THAT(receive_bytes(reader_, 2s), StartsWith("-TRIMMED"));
+  }
+}
+
 TEST_F(LogReadTest, TimesOutWhileItsFetchIsBlockedOrQueued) {
   are_calls_dropped_ = true;
   // More distinct ranges than threads.

@@ -137,7 +137,8 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
         node.log, node.page_source, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
-          if (index != paused_replica_ && !are_calls_dropped_)
+          if (index != paused_replica_ && !are_calls_dropped_ &&
+              !contains_replica(silent_replicas_, index))
             return get_application(index).read_history(request.substr(sizeof(LogId)));
           scheduler_.add_blocking_time(3s);
           return make_error("the call timed out");
@@ -236,6 +237,10 @@ void ProxyFixture::schedule_poll(MonotonicTime time, MonotonicTime& scheduled_ti
 }
 
 void ProxyFixture::deliver_message(PeerId source, PeerId destination, ByteView message) {
+  if ((source == kProxyPeer || destination == kProxyPeer) &&
+      contains_replica(unlinked_replicas_, std::min(source.value, destination.value))) {
+    return;
+  }
   if (destination == kProxyPeer) {
     proxy_->handle_message(scheduler_.read_clock(), source, message);
     poll_proxy();

@@ -97,7 +97,9 @@ class ProxyFixture : public testing::Test {
   bool is_proxy_connected_ = true;
   // It receives no message, and a call to it times out after 3 s.
   std::optional<ReplicaIndex> paused_replica_;
-  bool are_calls_dropped_ = false;  // Every call times out in that way.
+  bool are_calls_dropped_ = false;     // Every call times out in that way.
+  ReplicaMask silent_replicas_ = 0;    // Calls to these do.
+  ReplicaMask unlinked_replicas_ = 0;  // They exchange no message with the proxy.
   std::map<ConnectionId, Client> clients_;
 
  private:
