@@ -87,6 +87,18 @@ def test_transient_errors_are_retried_and_a_restore_resumes(start_archiving_clus
     check_log(target, 1, 1000)
 
 
+@pytest.mark.release_only
+def test_invalid_listing_with_status_200_is_retried(start_archiving_cluster, store):
+    cluster = start_archiving_cluster()
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 200)
+    cluster.stop()
+    responses = [(200, b"<ListBucketResult><Contents><Ke", {}), make_error(200, "InternalError")]
+    store.intercept_request = lambda _, key: not key and responses and responses.pop()
+    assert "positions 1 to" in run_cidrel("verify", "--archive-of", cluster.config_path).stdout
+    assert not responses
+
+
 def test_three_readers_download_at_most_twice_what_they_read(start_archiving_cluster, store):
     cluster = start_archiving_cluster("--replicas", 3, "--proxies", 1,
                                       "--set", "log.retention_bytes=16000000")

@@ -78,6 +78,18 @@ TEST_F(ArchiveStoreTest, UploadsAndComparesTwiceThePeakRate) {
   EXPECT_EQ(get_metric(1, "history_uploaded_bytes_total"), 0);
 }
 
+TEST_F(ArchiveStoreTest, AnotherReplicaTakesOverFromASlowUploader) {
+  options.retry_interval = 50ms;  // Replica 0 adds an object well within 10 of these.
+  for (const ReplicaIndex index : {0, 1})
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 20000));
+  enable_archive();
+  ASSERT_TRUE(open_replica(1));
+  archive_store = std::make_shared<SlowStore>(archive_store);
+  ASSERT_TRUE(open_replica(0));
+  run_for(4s);
+  EXPECT_EQ(get_metric(1, "history_unarchived_entries"), 0);
+}
+
 // The second log replaces the first, which nevertheless goes on. The third is unrelated.
 TEST_F(ArchiveStoreTest, EachLogReadsOnlyItsOwnEntries) {
   options.retention_bytes = 40 << 10;
