@@ -26,10 +26,9 @@ constexpr size_t kMaxPrefetchCount = 18;
 constexpr Duration kFirstRetryDelay = 200us;
 constexpr size_t kMaxRetryDoublings = 8;
 constexpr size_t kAttemptsPerLaggingSource = 6;
-// A download from the archive is polled often at first, and left to another replica after 1.6 s.
+// A download from the archive is polled often at first.
 constexpr size_t kPromptLoadingAttempts = 20;
 constexpr size_t kPromptLoadingDoublings = 5;
-constexpr size_t kAttemptsPerLoadingSource = 50;
 constexpr size_t kMaxActiveFetchCount = 6;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
@@ -84,11 +83,13 @@ void LogReader::handle_tail(MonotonicTime now, Connection& connection, Position 
   const ClientId client_id = connection.client_id;
   Read& read = reads_.at(client_id);
   const bool is_sequential = read.range.from == connection.next_log_position;
+  size_t& sequential_count = sequential_counts_[client_id];
+  sequential_count = is_sequential ? sequential_count + 1 : 0;
   connection.next_log_position = read.range.from + read.range.count;
   if (read.range.from <= tail) {
     read.timeout_time = connection.log_read->arrival_time + options_.request_timeout;
     join_group(now, client_id, read, tail);
-    if (is_sequential) prefetch_pages(now, read.range, tail);
+    if (is_sequential) prefetch_pages(now, read.range, tail, sequential_count);
     return;
   }
   if (read.block_duration == 0ns) return finish_read(client_id, Bytes(kEmptyArray));
@@ -110,6 +111,11 @@ void LogReader::limit_blocking(const Connection& connection, MonotonicTime time)
     block_end_times_.emplace(time, client_id);
   }
   read.block_end_time = time;
+}
+
+void LogReader::detach_connection(const Connection& connection) {
+  erase_read(connection.client_id);
+  sequential_counts_.erase(connection.client_id);
 }
 
 void LogReader::erase_read(ClientId client_id) {
@@ -204,6 +210,9 @@ void LogReader::expire_reads(MonotonicTime now) {
     const std::string message =
         fmt::format("no replica served position {} within {} ms ({})", read.range.from,
                     options_.request_timeout / 1ms, read.group->failure);
+    // The retry begins with a replica that may have a better path to the store.
+    if (const auto& sources = read.group->loading_sources; !sources.empty())
+      archive_source_ = (sources.back() + 1) % kMaxReplicas;
     finish_read(client_id, encode_error("TIMEOUT", message));
   }
 }
@@ -229,9 +238,14 @@ LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const
 }
 
 // A range that ends at or before the tail has the same entries for every later reader.
-void LogReader::prefetch_pages(MonotonicTime now, LogRange range, Position tail) {
+void LogReader::prefetch_pages(MonotonicTime now, LogRange range, Position tail,
+                               size_t sequential_count) {
   if (range.count < kMinPrefetchedEntryCount || connections_.is_buffer_memory_low()) return;
-  for (size_t depth = 0; depth < kPrefetchDepth; ++depth) {
+  // A reader that stops must not have caused much more download than it has read.
+  const size_t max_depth = range.from < first_local_position_
+                               ? std::min(kPrefetchDepth, sequential_count / 2)
+                               : kPrefetchDepth;
+  for (size_t depth = 0; depth < max_depth; ++depth) {
     range.from = range.from + range.count;
     if (range.from + (range.count - 1) > tail || prefetches_.size() == kMaxPrefetchCount) return;
     if (open_groups_.contains(range)) continue;
@@ -301,6 +315,18 @@ LogReader::Worker* LogReader::find_idle_worker() {
   return worker == workers_.end() ? nullptr : &*worker;
 }
 
+// A replica that has begun a download is polled until that ends, since another one would start
+// over. After half of the timeout, a second replica downloads the range too.
+ReplicaIndex LogReader::choose_source(MonotonicTime now, const Group& group,
+                                      std::vector<ReplicaIndex> sources) {
+  std::vector<ReplicaIndex> polled = group.loading_sources;
+  if (polled.size() == 1) std::erase(sources, polled.front());
+  if (polled.empty() ||
+      (polled.size() == 1 && now >= group.second_download_time && !sources.empty()))
+    polled.push_back(sources[group.source_offset % sources.size()]);
+  return polled[group.attempt_count % polled.size()];
+}
+
 void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                             const Submitter& submitter) {
   if (!group->is_prefetch) {
@@ -338,7 +364,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     fetched_groups_.push_back(group);
     return;
   }
-  const ReplicaIndex source = sources[group->source_offset % sources.size()];
+  const ReplicaIndex source = choose_source(now, *group, std::move(sources));
   if (!worker.runner) {
     worker.runner = runner_factory_.create_runner("log-read", TaskPriority::kBackground);
   }
@@ -371,7 +397,17 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   const bool is_known_archived = group->range.from < first_local_position_;
   if (is_loading)
     first_local_position_ = std::max(first_local_position_, fetch.get_first_local_position());
-  if (is_known_archived ? group->outcome == LogFetch::Outcome::kComplete && group->source_offset > 0
+  std::vector<ReplicaIndex>& loading_sources = group->loading_sources;
+  const bool is_fallback =
+      group->source_offset > 0 || (!loading_sources.empty() && loading_sources[0] != group->source);
+  if (!is_loading) {
+    std::erase(loading_sources, group->source);
+  } else if (std::ranges::count(loading_sources, group->source) == 0) {
+    loading_sources.push_back(group->source);
+    group->second_download_time =
+        std::min(group->second_download_time, now + options_.request_timeout / 2);
+  }
+  if (is_known_archived ? group->outcome == LogFetch::Outcome::kComplete && is_fallback
                         : group->range.from < first_local_position_) {
     archive_source_ = group->source;
     group->source_offset = 0;
@@ -383,9 +419,8 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   if (group->is_prefetch) return drop_prefetch(group);
   if (group->readers.empty()) return;
   const size_t attempt_count = ++group->attempt_count;
-  if (is_loading ? attempt_count % kAttemptsPerLoadingSource == 0
-                 : group->outcome != LogFetch::Outcome::kLagging ||
-                       attempt_count % kAttemptsPerLaggingSource == 0) {
+  if (!is_loading && (group->outcome != LogFetch::Outcome::kLagging ||
+                      attempt_count % kAttemptsPerLaggingSource == 0)) {
     ++group->source_offset;
   }
   const bool is_denied = fetch.is_denied_by(group->quorum_sources);

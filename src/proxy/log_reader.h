@@ -29,7 +29,7 @@ class LogReader {
   void handle_tail(MonotonicTime now, Connection& connection, Position tail);
   // Makes the connection's BLOCK, if any, end by `time`.
   void limit_blocking(const Connection& connection, MonotonicTime time);
-  void detach_connection(const Connection& connection) { erase_read(connection.client_id); }
+  void detach_connection(const Connection& connection);
   // For a change of the log, once every connection has been detached.
   void drop_cached_pages();
 
@@ -53,9 +53,11 @@ class LogReader {
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
     size_t source_offset = 0;
-    ReplicaIndex source = 0;                   // Of the last attempt.
-    std::vector<ReplicaIndex> quorum_sources;  // Who must deny the range. Empty without a quorum.
-    MonotonicTime start_time;                  // Of the last attempt, or kNever without a call.
+    ReplicaIndex source = 0;                    // Of the last attempt.
+    std::vector<ReplicaIndex> quorum_sources;   // Who must deny the range. Empty without a quorum.
+    MonotonicTime start_time;                   // Of the last attempt, or kNever without a call.
+    std::vector<ReplicaIndex> loading_sources;  // Those that download the range from the archive.
+    MonotonicTime second_download_time = kNever;
     Bytes reply;
   };
   using GroupPointer = std::shared_ptr<Group>;
@@ -82,12 +84,14 @@ class LogReader {
   void expire_reads(MonotonicTime now);
   void join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail);
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
-  void prefetch_pages(MonotonicTime now, LogRange range, Position tail);
+  void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
   void abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter);
   std::vector<ReplicaIndex> list_required_deniers(const Submitter& submitter) const;
   void detach_group(Worker& worker);
   Worker* find_idle_worker();
+  static ReplicaIndex choose_source(MonotonicTime now, const Group& group,
+                                    std::vector<ReplicaIndex> sources);
   void start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                    const Submitter& submitter);
   void handle_outcome(MonotonicTime now, const GroupPointer& group, const Submitter& submitter);
@@ -103,6 +107,7 @@ class LogReader {
   TaskRunnerFactory& runner_factory_;
 
   std::map<ClientId, Read> reads_;
+  std::map<ClientId, size_t> sequential_counts_;  // Of the reads that continued the previous one.
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
   std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;

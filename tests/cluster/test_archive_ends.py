@@ -19,7 +19,8 @@ def test_backup_succeeds_with_a_retention_below_the_checkpoint_interval(start_cl
 
 
 def test_verify_misses_no_oldest_object_of_a_restored_cluster(start_cluster, tmp_path):
-    options = (*RETENTION_OPTIONS, "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    options = (*RETENTION_OPTIONS, "--set", f"log.archive_dir={tmp_path / 'archive'}",
+               "--set", "storage.checkpoint_interval_bytes=65536")
     source = start_cluster(*options)
     append_entries(source, 1, 1000)
     wait_for_trim(source, 1000)

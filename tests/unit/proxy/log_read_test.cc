@@ -237,6 +237,51 @@ TEST_F(LogReadTest, SequentialConsumerGetsEachPageFromOneFetchAtAnyPace) {
   }
 }
 
+TEST_F(LogReadTest, SlowDownloadStaysWithOneReplicaAndIsNotForgotten) {
+  update_applications([](auto& application) { application.is_loading = true; });
+  send_command(reader_, {"LOG.READ", "1", "2"});
+  EXPECT_EQ(receive_bytes(reader_, 2400ms), "");
+  std::vector<RecordingApplication*> asked;
+  update_applications([&](auto& application) {
+    if (application.history_read_count > 0) asked.push_back(&application);
+  });
+  ASSERT_EQ(asked.size(), 1u);
+  EXPECT_EQ(receive_bytes(reader_, 1s), "");
+  asked.front()->is_loading = false;
+  EXPECT_EQ(receive_bytes(reader_, 200ms), format_entries(1, 2));
+}
+
+TEST_F(LogReadTest, AnyReplicaThatReachesTheArchiveServesTheReadOrItsRetry) {
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    update_applications([](auto& application) { application.is_loading = true; });
+    send_command(reader_, {"LOG.READ", "1", "2"});
+    scheduler_.run_for(10ms);
+    get_application(index).is_loading = false;
+    Bytes reply = receive_bytes(reader_, 6s);
+    if (reply.starts_with("-TIMEOUT")) {
+      send_command(reader_, {"LOG.READ", "1", "2"});
+      reply = receive_bytes(reader_, 6s);
+    }
+    EXPECT_EQ(reply, format_entries(1, 2));
+  }
+}
+
+TEST_F(LogReadTest, PrefetchFromTheArchiveIsAtMostHalfOfWhatWasRead) {
+  for (int index = 5; index < 9000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
+  scheduler_.run_for(1s);
+  update_applications([](auto& application) { application.is_loading = true; });
+  send_command(reader_, {"LOG.READ", "9000", "1"});
+  scheduler_.run_for(10ms);
+  update_applications([](auto& application) { application.is_loading = false; });
+  scheduler_.run_for(100ms);
+  const size_t earlier_count = count_history_reads();
+  for (size_t page_count = 1; page_count <= 8; ++page_count) {
+    send_command(reader_, {"LOG.READ", std::to_string(page_count * 500), "500"});
+    scheduler_.run_for(50ms);
+    EXPECT_EQ(count_history_reads() - earlier_count, page_count + (page_count - 1) / 2);
+  }
+}
+
 TEST_F(LogReadTest, FailedOrExpiredPrefetchDoesNotAffectALaterRead) {
   for (int index = 5; index < 3000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
   scheduler_.run_for(1s);

@@ -53,6 +53,7 @@ class RecordingApplication : public Application {
   std::optional<Deferral> deferral;  // The reply to the deferrable request ID "old".
   // These affect read_history() only.
   bool is_history_available = true;
+  bool is_loading = false;  // Every entry is archived, and its download has not ended.
   Position oldest_position{1};
   Position visible_position{UINT64_MAX};
   size_t history_read_count = 0;
