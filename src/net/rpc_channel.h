@@ -36,6 +36,10 @@ class RpcChannel {
   asio::ip::tcp::socket& get_socket() { return stream_.next_layer(); }
   // Makes the pending operation fail.
   void close_socket();
+  // It grows as the socket accepts a frame.
+  uint64_t count_written_bytes() {
+    return BIO_number_written(SSL_get_wbio(stream_.native_handle()));
+  }
 
   asio::awaitable<void> perform_handshake(asio::ssl::stream_base::handshake_type side);
   // The key that the handshake used.

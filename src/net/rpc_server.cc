@@ -4,12 +4,12 @@
 #include <list>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "base/logging.h"
 #include "clock/software_clock.h"
 #include "net/log_limiter.h"
 #include "net/rpc_channel.h"
+#include "net/rpc_workers.h"
 
 // clang-format off
 #include <boost/asio/co_spawn.hpp>
@@ -17,8 +17,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
-
-#include "os/threads.h"
 // clang-format on
 
 namespace cidrel {
@@ -26,34 +24,9 @@ namespace {
 
 using asio::ip::tcp;
 
-constexpr size_t kBulkThreadCount = 8;
 constexpr size_t kAdminThreadCount = 2;
 constexpr Duration kAcceptRetryDelay = 50ms;
-
-// Threads that run one io_context until stop().
-class ThreadPool {
- public:
-  asio::io_context& get_context() { return context_; }
-
-  void start(std::string_view name, size_t thread_count) {
-    while (threads_.size() < thread_count) {
-      threads_.emplace_back([this, name] {
-        set_thread_name(name);
-        const auto work_guard = asio::make_work_guard(context_);
-        context_.run();
-      });
-    }
-  }
-
-  void stop() {
-    context_.stop();
-    threads_.clear();
-  }
-
- private:
-  asio::io_context context_;
-  std::vector<std::jthread> threads_;
-};
+constexpr Duration kHandshakeTimeout = 10s;
 
 // A bounded set of open channels. It closes the least recently used one to admit another.
 class ChannelSet {
@@ -62,25 +35,34 @@ class ChannelSet {
 
   void mark_used(RpcChannel& channel) {
     remove_channel(channel);
-    if (channels_.size() == max_size_) {
-      channels_.front()->close_socket();
-      channels_.pop_front();
-    }
-    channels_.push_back(&channel);
+    if (channels_.size() == max_size_) close_oldest_channel();
+    channels_.emplace_back(&channel, read_monotonic_time());
   }
-  void remove_channel(RpcChannel& channel) { channels_.remove(&channel); }
+  void remove_channel(RpcChannel& channel) {
+    channels_.remove_if([&](const auto& entry) { return entry.first == &channel; });
+  }
+  void close_channels_used_before(MonotonicTime time) {
+    while (!channels_.empty() && channels_.front().second < time) close_oldest_channel();
+  }
 
  private:
+  void close_oldest_channel() {
+    channels_.front().first->close_socket();
+    channels_.pop_front();
+  }
+
   size_t max_size_;
-  std::list<RpcChannel*> channels_;
+  std::list<std::pair<RpcChannel*, MonotonicTime>> channels_;
 };
 
 }  // namespace
 
 class RpcServer::Implementation {
  public:
-  Implementation(const SocketAddress& address, Descriptor listener)
-      : local_address_(SocketAddress::get_bound_address(listener.get())),
+  Implementation(const SocketAddress& address, Descriptor listener,
+                 size_t max_unauthenticated_count)
+      : unauthenticated_channels_(max_unauthenticated_count),
+        local_address_(SocketAddress::get_bound_address(listener.get())),
         acceptor_(io_pool_.get_context(), address.get_family() == AF_INET ? tcp::v4() : tcp::v6(),
                   listener.release()) {}
 
@@ -136,14 +118,18 @@ class RpcServer::Implementation {
   void start_accepting() {
     if (std::exchange(is_accepting_, true)) return;
     asio::co_spawn(io_pool_.get_context(), accept_connections(), asio::detached);
+    asio::co_spawn(io_pool_.get_context(), expire_handshakes(), asio::detached);
     io_pool_.start("rpc-io", 1);
   }
 
-  // Creates the threads at the first call of `method`.
-  ThreadPool& start_bulk_pool(const std::string& method) {
-    ThreadPool& pool = bulk_pools_.at(method);
-    pool.start("rpc-bulk", kBulkThreadCount);
-    return pool;
+  asio::awaitable<void> expire_handshakes() {
+    asio::steady_timer timer(io_pool_.get_context());
+    while (true) {
+      timer.expires_after(kHandshakeTimeout / 4);
+      co_await timer.async_wait(asio::use_awaitable);
+      unauthenticated_channels_.close_channels_used_before(read_monotonic_time() -
+                                                           kHandshakeTimeout);
+    }
   }
 
   std::shared_ptr<const KeyRing> get_key_ring() {
@@ -207,13 +193,34 @@ class RpcServer::Implementation {
                  !status) {
         response = status.get_error();
       } else if (const auto entry = methods_.find(method); entry != methods_.end()) {
-        ThreadPool& pool = entry->second.is_administrative ? admin_pool_ : start_bulk_pool(method);
-        response = co_await asio::co_spawn(pool.get_context(),
+        if (!entry->second.is_administrative) {
+          co_await serve_bulk_call(channel, entry->second.handler, method, request.body);
+          continue;
+        }
+        response = co_await asio::co_spawn(admin_pool_.get_context(),
                                            run_handler(entry->second.handler, method, request.body),
                                            asio::use_awaitable);
       }
       co_await channel.write_response(response);
     }
+  }
+
+  asio::awaitable<void> serve_bulk_call(RpcChannel& channel, const RpcHandler& handler,
+                                        const std::string& method, ByteView request) {
+    BulkWorkers& workers = bulk_pools_.at(method);
+    BulkWorkers::Worker* worker = co_await workers.acquire_worker(io_pool_.get_context());
+    // No destructor may release the worker: at a stop, the workers are destroyed before this frame.
+    try {
+      const Result<Bytes> response = co_await asio::co_spawn(
+          worker->pool.get_context(), run_handler(handler, method, request), asio::use_awaitable);
+      worker->writing_channel = &channel;
+      worker->progress_time = read_monotonic_time();
+      co_await channel.write_response(response);
+    } catch (...) {
+      workers.release_worker(*worker);
+      throw;
+    }
+    workers.release_worker(*worker);
   }
 
   static asio::awaitable<Result<Bytes>> run_handler(const RpcHandler& handler,
@@ -245,21 +252,23 @@ class RpcServer::Implementation {
   std::atomic<uint64_t> call_count_ = 0;
   std::atomic<uint64_t> rejection_count_ = 0;
   LogLimiter log_limiter_;
-  ChannelSet unauthenticated_channels_{kMaxUnauthenticatedConnections};
+  ChannelSet unauthenticated_channels_;
   ChannelSet authenticated_channels_{kMaxAuthenticatedConnections};
   SocketAddress local_address_;
 
   // Queued handlers own their connections' sockets, so their pools are destroyed first.
   ThreadPool io_pool_;
-  std::map<std::string, ThreadPool> bulk_pools_;  // By method.
+  std::map<std::string, BulkWorkers> bulk_pools_;  // By method.
   ThreadPool admin_pool_;
   tcp::acceptor acceptor_;
 };
 
 Result<std::unique_ptr<RpcServer>> RpcServer::create(const SocketAddress& address,
-                                                     const KeyRing& key_ring) {
+                                                     const KeyRing& key_ring,
+                                                     size_t max_unauthenticated_count) {
   CIDREL_ASSIGN_OR_RETURN(Descriptor listener, open_listening_socket(address));
-  auto implementation = std::make_unique<Implementation>(address, std::move(listener));
+  auto implementation =
+      std::make_unique<Implementation>(address, std::move(listener), max_unauthenticated_count);
   implementation->set_key_ring(key_ring);
   return std::unique_ptr<RpcServer>(new RpcServer(std::move(implementation)));
 }

@@ -11,20 +11,23 @@
 namespace cidrel {
 
 // Serves RpcClient. One thread does all network I/O without blocking, so a stalled connection
-// holds no thread. Each bulk method has its own thread pool, so that LOG.READ cannot delay a
-// catch-up, and the administrative methods share one. Connections are bounded in number, those that
-// have yet to authenticate separately: at a bound, a new connection displaces the least recently
-// used one of its kind.
+// holds no thread. Each bulk method has its own threads, so that LOG.READ cannot delay a catch-up,
+// and the administrative methods share some. A bulk thread takes its next call once its response
+// has been sent, which bounds the memory of responses. Connections are bounded in number, those
+// that have yet to authenticate separately: at a bound, a new connection displaces the least
+// recently used one of its kind. A handshake has a timeout.
 //
 // Methods are registered before start(). set_key_ring() and report_metrics() are thread-safe.
 class RpcServer final : public RpcRegistry {
  public:
   static constexpr size_t kMaxUnauthenticatedConnections = 256;
   static constexpr size_t kMaxAuthenticatedConnections = 512;
+  static constexpr size_t kBulkThreadCount = 8;  // For each method.
 
   // Listens at once. Connections wait in the backlog until refuse_calls() or start().
-  static Result<std::unique_ptr<RpcServer>> create(const SocketAddress& address,
-                                                   const KeyRing& key_ring);
+  static Result<std::unique_ptr<RpcServer>> create(
+      const SocketAddress& address, const KeyRing& key_ring,
+      size_t max_unauthenticated_count = kMaxUnauthenticatedConnections);
   ~RpcServer() override;
 
   void register_method(std::string_view method, RpcHandler handler) override;

@@ -108,7 +108,13 @@ class NodeRuntime::Implementation {
                                               return transport_->get_peer_address(peer).to_string();
                                             }},
                   *transport_);
-    CIDREL_ASSIGN_OR_RETURN(rpc_server_, RpcServer::create(address, key_ring));
+    // A proxy's clients leave it 128 descriptors, and only tools connect to this port.
+    constexpr uint64_t kMaxProxyHandshakeCount = 32;
+    const uint64_t max_handshake_count =
+        std::min<uint64_t>(open_file_limit_ / 16 + 1,
+                           kind_ == NodeKind::kProxy ? kMaxProxyHandshakeCount
+                                                     : RpcServer::kMaxUnauthenticatedConnections);
+    CIDREL_ASSIGN_OR_RETURN(rpc_server_, RpcServer::create(address, key_ring, max_handshake_count));
     rpc_server_->set_caller_check(std::bind_front(&Implementation::check_caller, this));
     rpc_server_->refuse_calls(fmt::format(
         "{} is starting as process {}{}", node_.name, getpid(),

@@ -26,6 +26,11 @@ constexpr int64_t kMinBacklogReads = 512;
 constexpr int64_t kMaxBacklogReads = 4 * kMinBacklogReads;
 constexpr size_t kMaxSocketChangesPerPoll = 8;
 constexpr Duration kHandshakeTimeout = 30s;
+// OpenSSL allocates the size that a handshake message announces, which is up to 128 KiB.
+constexpr size_t kMaxHandshakeBytes = size_t{160} << 10;
+constexpr size_t kMinHandshakeCount = 64;
+// New handshakes wait beyond this, so that those that have begun finish first.
+constexpr size_t kMaxHandshakeTaskCount = 16;
 constexpr Duration kLingerTimeout = 1s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For the node's own sockets and files, so that status and LOG.READ work at the client limit.
@@ -50,10 +55,12 @@ size_t compute_max_client_count(uint64_t open_file_limit) {
 
 }  // namespace
 
-ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core)
+ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core, uint64_t max_buffer_bytes)
     : runtime_(runtime),
       core_(core),
       max_client_count_(compute_max_client_count(runtime.get_open_file_limit())),
+      max_handshake_count_(
+          std::max<size_t>(kMinHandshakeCount, max_buffer_bytes / kMaxHandshakeBytes)),
       now_(runtime.read_clock()),
       read_buffer_(kMaxTransferBytes),
       transfer_pool_(runtime.get_task_runner_factory(),
@@ -142,7 +149,6 @@ void ClientServer::accept_client() {
 
   auto owner = std::make_unique<Client>(std::move(socket), tls_context_, address);
   Client& client = *owner;
-  // Registration reports the socket as writable at once, which starts a handshake.
   const Status status = runtime_.get_event_loop().add_descriptor(
       client.descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
       [this, &client](uint32_t events) { handle_events(client, events); });
@@ -177,7 +183,12 @@ void ClientServer::refuse_client(const Descriptor& socket) {
 void ClientServer::handle_events(Client& client, uint32_t events) {
   if (client.phase == Phase::kHandshake || client.has_task) {
     client.deferred_events |= events;
-    if (!client.has_task) start_handshake_task(client);
+    if (client.has_task) return;
+    if (client.handshake_number != 0) return start_handshake_task(client);
+    if (client.deferred_events != EPOLLOUT && !std::exchange(client.is_handshake_queued, true)) {
+      handshake_queue_.push_back(client.descriptor);
+      start_queued_handshakes();
+    }
     return;
   }
   if ((events & EPOLLERR) != 0) return close_client(client);
@@ -188,6 +199,27 @@ void ClientServer::handle_events(Client& client, uint32_t events) {
   }
 }
 
+void ClientServer::start_queued_handshakes() {
+  while (!handshake_queue_.empty() && handshake_task_count_ < kMaxHandshakeTaskCount) {
+    Client* client = clients_[handshake_queue_.front()].get();
+    handshake_queue_.pop_front();
+    if (client == nullptr || !std::exchange(client->is_handshake_queued, false)) continue;
+    if (handshakes_.size() >= max_handshake_count_) {
+      ++evicted_handshake_count_;
+      if (should_log_refusal()) {
+        log_event(LogLevel::kWarning, "clients_evicted",
+                  "closed the oldest of {} TLS handshakes, which is the most that "
+                  "proxy.max_client_buffer_bytes allows",
+                  handshakes_.size());
+      }
+      close_client(*clients_[handshakes_.begin()->second]);
+    }
+    client->handshake_number = ++last_handshake_number_;
+    handshakes_[client->handshake_number] = client->descriptor;
+    start_handshake_task(*client);
+  }
+}
+
 void ClientServer::start_handshake_task(Client& client) {
   if (!handshake_runner_) {
     handshake_runner_ =
@@ -195,14 +227,21 @@ void ClientServer::start_handshake_task(Client& client) {
   }
   client.stream.record_events(std::exchange(client.deferred_events, 0));
   client.has_task = true;
+  ++handshake_task_count_;
   submit_with_result(
       *handshake_runner_, [&client] { return client.stream.continue_handshake(); },
-      [this, &client](const Result<bool>& result) { finish_handshake_task(client, result); });
+      [this, &client](const Result<bool>& result) {
+        --handshake_task_count_;
+        finish_handshake_task(client, result);
+        start_queued_handshakes();
+      });
 }
 
 void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_complete) {
   client.has_task = false;
-  if (!is_complete) {
+  if (client.close_time == kNever && !(is_complete && *is_complete)) {
+    close_client(client);  // The handshake timed out or was displaced during the task.
+  } else if (!is_complete) {
     ++failed_handshake_count_;
     if (should_log_refusal()) {
       log_event(LogLevel::kWarning, "tls_handshake_failed", "client {}: {}",
@@ -211,11 +250,10 @@ void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_
     client.stream.record_events(client.deferred_events);
     start_lingering(client);
   } else if (*is_complete) {
+    handshakes_.erase(client.handshake_number);
     set_close_time(client, kNever);
     open_connection(client);
     handle_events(client, std::exchange(client.deferred_events, 0));
-  } else if (client.close_time == kNever) {
-    close_client(client);  // The handshake timed out during the task.
   } else if (client.deferred_events != 0) {
     start_handshake_task(client);
   }
@@ -375,6 +413,7 @@ void ClientServer::set_close_time(Client& client, MonotonicTime time) {
 
 void ClientServer::close_client(Client& client) {
   set_close_time(client, kNever);
+  handshakes_.erase(client.handshake_number);
   if (client.has_task) return;  // Its completion closes the client.
   if (client.phase == Phase::kOpen) core_.close_connection(client.connection);
   runtime_.get_event_loop().remove_descriptor(client.descriptor);
@@ -389,6 +428,11 @@ void ClientServer::report_metrics(MetricSink& sink) const {
                    refused_count_);
   sink.add_counter({"proxy_tls_handshake_failures_total", "Failed TLS handshakes of clients."},
                    failed_handshake_count_);
+  sink.add_gauge({"proxy_tls_handshakes", "TLS handshakes of clients that are under way."},
+                 static_cast<double>(handshakes_.size()));
+  sink.add_counter({"proxy_evicted_tls_handshakes_total",
+                    "TLS handshakes closed because of proxy.max_client_buffer_bytes."},
+                   evicted_handshake_count_);
   constexpr std::string_view kCallsName = "proxy_client_socket_calls_total";
   constexpr std::string_view kCallsHelp = "Reads and writes on client sockets.";
   sink.add_counter({kCallsName, kCallsHelp, "call=\"read\""}, read_call_count_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -23,7 +24,8 @@ namespace cidrel {
 // long. TLS handshakes run on a background thread, and so do the transfers of a long queue.
 class ClientServer {
  public:
-  ClientServer(NodeRuntime& runtime, ProxyCore& core);
+  // TLS handshakes hold at most `max_buffer_bytes`; beyond that, a new one displaces the oldest.
+  ClientServer(NodeRuntime& runtime, ProxyCore& core, uint64_t max_buffer_bytes);
   ~ClientServer();
 
   Status listen(const SocketAddress& address);
@@ -62,6 +64,8 @@ class ClientServer {
     // events accumulate here.
     bool has_task = false;
     bool has_deferred_write = false;
+    bool is_handshake_queued = false;
+    uint64_t handshake_number = 0;  // Its key in `handshakes_`, or 0 before its first step.
     uint32_t deferred_events = 0;
     MonotonicTime close_time = kNever;
     SocketAddress address;
@@ -70,6 +74,7 @@ class ClientServer {
   void accept_client();
   void refuse_client(const Descriptor& socket);
   void handle_events(Client& client, uint32_t events);
+  void start_queued_handshakes();
   void start_handshake_task(Client& client);
   void finish_handshake_task(Client& client, const Result<bool>& is_complete);
   void open_connection(Client& client);
@@ -98,6 +103,7 @@ class ClientServer {
   NodeRuntime& runtime_;
   ProxyCore& core_;
   const size_t max_client_count_;
+  const size_t max_handshake_count_;
   ClockReading now_;
   Descriptor listener_;
   MonotonicTime accept_time_ = kNever;
@@ -109,6 +115,12 @@ class ClientServer {
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.
   std::deque<int> read_queue_;
   std::deque<int> write_queue_;
+  std::deque<int> handshake_queue_;  // Clients whose first input has arrived.
+  // The descriptors of the clients for which OpenSSL holds the buffers of a handshake, oldest
+  // first.
+  std::map<uint64_t, int> handshakes_;
+  uint64_t last_handshake_number_ = 0;
+  size_t handshake_task_count_ = 0;
   int64_t backlog_read_count_ = 0;
   std::set<std::pair<MonotonicTime, int>> close_times_;
   std::vector<char> read_buffer_;
@@ -116,6 +128,7 @@ class ClientServer {
   LogLimiter refusal_log_limiter_{1s};
   uint64_t refused_count_ = 0;
   uint64_t failed_handshake_count_ = 0;
+  uint64_t evicted_handshake_count_ = 0;
   uint64_t read_call_count_ = 0;
   uint64_t write_call_count_ = 0;
   uint64_t offloaded_count_ = 0;

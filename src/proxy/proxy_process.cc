@@ -47,7 +47,8 @@ class ProxyService : public NodeService {
               runtime.get_config().protocol, state_machine, runtime.get_message_sender(),
               runtime.get_peer_rpc_client(), runtime.get_task_runner_factory(),
               runtime.read_clock()),
-        server_(runtime, core_) {
+        server_(runtime, core_,
+                fit_buffers_to_memory(runtime.get_config().proxy).max_client_buffer_bytes / 2) {
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }
 

@@ -1,18 +1,30 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 
+#include <deque>
 #include <filesystem>
 #include <future>
 #include <thread>
 
+#include "net/rpc_channel.h"
 #include "net/rpc_client.h"
 #include "net/rpc_server.h"
 #include "unit/net/test_support.h"
+
+// clang-format off
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+// clang-format on
 
 namespace cidrel {
 namespace {
 
 using testing::HasSubstr;
+
+asio::awaitable<void> request_large_response(RpcChannel& channel) {
+  co_await channel.perform_handshake(asio::ssl::stream_base::client);
+  co_await channel.write_request("large", "");
+}
 
 class RpcTest : public testing::Test {
  protected:
@@ -29,6 +41,7 @@ class RpcTest : public testing::Test {
       return Error{fmt::format("call {} failed", ++failure_count_), EAGAIN};
     });
     server_->register_method("oversize", [](ByteView) { return Bytes(kMaxRpcBytes + 1, 'x'); });
+    server_->register_method("large", [](ByteView) { return Bytes(kMaxRpcBytes, 'x'); });
     server_->register_method("block", [this](ByteView) {
       released_.wait();
       return Bytes();
@@ -166,6 +179,34 @@ TEST_F(RpcTest, StalledAndInvalidConnectionsHarmNoOther) {
       RpcClient(create_key_ring("a")).call(address_.to_string(), "echo", "new", kTestTimeout));
   char byte = 0;
   EXPECT_LE(recv(connections.front().get(), &byte, 1, 0), 0) << "the oldest one is displaced";
+}
+
+// Callers that send their request, and never read.
+TEST_F(RpcTest, UnreadResponsesAreBoundedAndStopNoOtherCaller) {
+  constexpr size_t kCallerCount = RpcServer::kBulkThreadCount + 4;
+  asio::io_context context;
+  const auto tls_context = create_rpc_tls_context();
+  std::deque<RpcChannel> channels;
+  for (size_t count = 0; count < kCallerCount; ++count) {
+    RpcChannel& channel = channels.emplace_back(
+        asio::ip::tcp::socket(context, asio::ip::tcp::v4(), open_raw_connection("").release()),
+        *tls_context, std::make_shared<KeyRing>(create_key_ring("a")));
+    asio::co_spawn(context, request_large_response(channel), asio::detached);
+  }
+  context.run();
+  while (read_counter(*server_, "rpc_calls_total") < kCallerCount) std::this_thread::yield();
+  ASSERT_TRUE(call_method("large", "", 120s));
+  // This call and four others got their threads from callers that were disconnected.
+  size_t disconnected_count = 0;
+  for (RpcChannel& channel : channels) {
+    asio::co_spawn(context, channel.read_response(),
+                   [&](const std::exception_ptr& error, const Result<Bytes>&) {
+                     disconnected_count += error ? 1 : 0;
+                   });
+  }
+  context.restart();
+  context.run();
+  EXPECT_GE(disconnected_count, kCallerCount + 1 - RpcServer::kBulkThreadCount);
 }
 
 TEST_F(RpcTest, ServesConcurrentCallers) {

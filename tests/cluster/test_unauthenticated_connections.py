@@ -1,0 +1,50 @@
+"""Connections without a login exhaust neither the memory nor the descriptors of a node."""
+
+import contextlib
+import socket
+
+import pytest
+from harness import BINARY, wait_until
+from resp_client import RespClient, assert_error
+from test_client_security import create_client_context, start_tls_cluster
+from test_memory_limit import read_peak_resident_bytes
+
+pytestmark = pytest.mark.release_only
+
+# A TLS record with only the header of a ClientHello, which announces 131,000 bytes.
+TRUNCATED_CLIENT_HELLO = b"\x16\x03\x01\x00\x04\x01" + (131000).to_bytes(3, "big")
+
+
+def test_stalled_tls_handshakes_stay_within_the_buffer_limit(start_cluster, tmp_path):
+    limit_bytes = 32 << 20
+    connection_count = 800
+    cluster = start_tls_cluster(start_cluster, tmp_path,
+                                "--set", f"proxy.max_client_buffer_bytes={limit_bytes}")
+    port = cluster.get_client_port()
+    initial_bytes = read_peak_resident_bytes(cluster.get_pid("proxy-0"))
+    with contextlib.ExitStack() as stack:
+        for _ in range(connection_count):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+            connection.sendall(TRUNCATED_CLIENT_HELLO)
+        with RespClient(port, create_client_context(tmp_path)) as client:
+            assert client.call_command("LOG.TAIL") == 0
+        assert read_peak_resident_bytes(cluster.get_pid("proxy-0")) - initial_bytes < limit_bytes
+        assert cluster.get_metric("proxy-0", "proxy_evicted_tls_handshakes_total") > 0
+    wait_until(lambda: cluster.get_metric("proxy-0", "proxy_tls_handshakes") == 0)
+
+
+def test_idle_node_connections_leave_the_reserved_descriptors(create_cluster):
+    cluster = create_cluster()
+    cluster.command = ("prlimit", "--nofile=300:300", BINARY)
+    cluster.start("--replicas", 1, "--proxies", 1)
+    node_port = int(cluster.read_config()["proxies"][0]["address"].rsplit(":", 1)[1])
+    with contextlib.ExitStack() as stack:
+        for _ in range(150):
+            stack.enter_context(socket.create_connection(("127.0.0.1", node_port)))
+        # This call is accepted after the idle connections.
+        assert cluster.get_node_status("proxy-0")["ready"]
+        clients = [stack.enter_context(RespClient(cluster.get_client_port())) for _ in range(200)]
+        assert_error(clients[-1].read_reply(), "ERR", "max number of clients")
+        reply = clients[0].call_command("LOG.APPEND", "id", "x")
+        assert clients[0].call_command("LOG.READ", 1, 1)[0][2] == reply
+        cluster.run_with_config("reload")
