@@ -53,14 +53,19 @@ Arena::Reference Arena::allocate(size_t size) {
   const size_t size_class = get_size_class(size);
   const size_t units = get_class_units(size_class);
   live_bytes_ += units * kUnitBytes;
-  if (const Reference block = free_lists_[size_class]; block != 0) {
-    std::memcpy(&free_lists_[size_class], resolve(block), sizeof(Reference));
-    __builtin_prefetch(resolve(free_lists_[size_class]), 1);
+  if (const Reference block = pop_free_block(size_class); block != 0) {
+    free_unit_count_ -= units;
     return block;
   }
-  if (constexpr uint64_t kLineUnits = kCacheLineBytes / kUnitBytes; units > kLinearClassCount) {
-    next_unit_ = (next_unit_ + kLineUnits - 1) / kLineUnits * kLineUnits;
+  const uint64_t alignment = units > kLinearClassCount ? kCacheLineBytes / kUnitBytes : 1;
+  if (free_unit_count_ > (next_unit_ - skipped_units_) / 16) {
+    merge_free_blocks();
+    if (const std::optional<uint64_t> block = free_units_.take_units(units, alignment)) {
+      free_unit_count_ -= units;
+      return static_cast<Reference>(*block);
+    }
   }
+  next_unit_ = (next_unit_ + alignment - 1) & ~(alignment - 1);
   if (const uint64_t end_unit = chunks_.size() * kUnitsPerChunk;
       next_unit_ + units > end_unit || (spare_chunk_ && !is_chunk_touched_)) {
     CIDREL_ASSERT(end_unit * kUnitBytes < kCapacityBytes, "the state table exceeds {} bytes",
@@ -78,9 +83,29 @@ Arena::Reference Arena::allocate(size_t size) {
   return static_cast<Reference>(std::exchange(next_unit_, next_unit_ + units));
 }
 
+Arena::Reference Arena::pop_free_block(size_t size_class) {
+  const Reference block = free_lists_[size_class];
+  if (block == 0) return 0;
+  std::memcpy(&free_lists_[size_class], resolve(block), sizeof(Reference));
+  __builtin_prefetch(resolve(free_lists_[size_class]), 1);
+  return block;
+}
+
+void Arena::merge_free_blocks() {
+  // Many for each allocation, so that few blocks are split before their neighbors have joined them.
+  constexpr size_t kMaxBlockCount = 64;
+  size_t block_count = 0;
+  for (size_t size_class = 1; size_class < free_lists_.size(); ++size_class) {
+    for (; block_count < kMaxBlockCount && free_lists_[size_class] != 0; ++block_count) {
+      free_units_.add_units(pop_free_block(size_class), get_class_units(size_class));
+    }
+  }
+}
+
 void Arena::free(Reference block, size_t size) {
   const size_t size_class = get_size_class(size);
   live_bytes_ -= get_class_units(size_class) * kUnitBytes;
+  free_unit_count_ += get_class_units(size_class);
   std::memcpy(resolve(block), &free_lists_[size_class], sizeof(Reference));
   free_lists_[size_class] = block;
 }

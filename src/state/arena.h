@@ -5,6 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "state/free_unit_map.h"
+
 namespace cidrel {
 
 // An anonymous mapping of kBytes, on huge pages where the kernel has them.
@@ -27,7 +29,8 @@ class MemoryChunk {
 };
 
 // Allocates blocks that 32 bits address, which halves the size of the state table's slots. Freed
-// blocks are reused within their size class. Memory returns to the system only on destruction.
+// blocks are reused within their size class. Once a sixteenth is free, they are also merged and
+// split for other sizes. Memory returns to the system only on destruction.
 class Arena {
  public:
   using Reference = uint32_t;  // Never 0.
@@ -57,6 +60,11 @@ class Arena {
  private:
   static constexpr size_t kUnitsPerChunk = MemoryChunk::kBytes / kUnitBytes;
 
+  // Returns 0 if the list is empty.
+  Reference pop_free_block(size_t size_class);
+  // Moves some blocks from `free_lists_` to `free_units_`.
+  void merge_free_blocks();
+
   std::vector<std::shared_ptr<MemoryChunk>> chunks_;
   std::vector<char*> chunk_addresses_;
   std::shared_ptr<MemoryChunk> spare_chunk_;
@@ -65,6 +73,8 @@ class Arena {
   bool is_chunk_touched_ = false;  // The last one was a spare chunk.
   uint64_t live_bytes_ = 0;
   std::array<Reference, 80> free_lists_{};  // A free block starts with the next one's reference.
+  FreeUnitMap<kUnitsPerChunk> free_units_;
+  uint64_t free_unit_count_ = 0;  // In `free_lists_` and `free_units_`.
 };
 
 }  // namespace cidrel

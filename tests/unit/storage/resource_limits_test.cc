@@ -12,11 +12,12 @@ class ResourceLimitsTest : public testing::Test, public StorageHarness {};
 TEST_F(ResourceLimitsTest, FreeBlocksOfOtherSizesCountAsUsedMemory) {
   options.storage.state_memory_bytes = 100 << 10;
   ASSERT_TRUE(open_storage());
-  // At most 100 accounts of under 150 bytes exist at a time, but each round has another size class.
+  // The remaining accounts and the table's buckets take 73 KiB. The gaps between those accounts are
+  // too small for each later round.
   for (size_t name_bytes = 16; name_bytes <= 128; name_bytes += 16) {
     ASSERT_TRUE(name_bytes > 64 || storage->has_space()) << name_bytes;
     for (const std::string_view operation : {"CREDIT", "DEBIT"}) {
-      for (int number = 0; number < 100; ++number) {
+      for (int number = 0; number < 100; number += operation == "CREDIT" ? 1 : 2) {
         commit_line(
             fmt::format("LEDGER.{0} {0}-{1}-{2} {1:0{2}} 1", operation, number, name_bytes));
       }
