@@ -10,7 +10,7 @@
 namespace cidrel {
 
 // What the protocol needs from the replicated state. Payloads and results are opaque to it.
-// StorageServer makes every call, on the execution thread.
+// StorageServer makes every call but accepts_payload(), on the execution thread.
 //
 // When the application has been opened, its executed and committed index both equal the index of
 // get_checkpoint().
@@ -21,6 +21,10 @@ class Application {
   // Starts background work, after each group of the calls below. Returns the time of the next call,
   // which is `now` if execution can resume. An Error is fatal.
   virtual Result<MonotonicTime> poll(MonotonicTime /*now*/) { return kNever; }
+
+  // Thread-safe. A proxy's batch enters no log unless this is true. So execute() may fail fatally
+  // on a payload for which it is false: another program has accepted that.
+  virtual bool accepts_payload(ByteView /*payload*/) const { return true; }
 
   // A hint that `payload` will probably be executed soon.
   virtual void prefetch(const SharedBytes& payload) = 0;

@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kTargetGroupBytes = 16 << 10;
 static_assert(kTargetGroupBytes + kMaxForwardedBytes < kMaxPayloadBytes);
 // Committed groups that are kept for proxies whose answer was lost. A later resend executes again.
+// Their results also stay within half of `max_uncommitted_bytes`.
 constexpr uint64_t kKeptGroupCount = 256;
 constexpr size_t kTypicalMemberCount = 16;
 
@@ -68,6 +69,7 @@ void BatchGrouper::collect_results(LogIndex executed_index) {
     Group& group = get_group(first_unexecuted_sequence_);
     if (group.index == LogIndex{} || group.index > executed_index) return;
     group.results = std::move(context_.log.get_entry(group.index).results);
+    result_bytes_ += group.results.size();
     ByteReader reader(group.results);
     for (Member& member : group.members) {
       reader.read(member.results);
@@ -116,9 +118,12 @@ void BatchGrouper::answer_committed_batches() {
   }
   if (first_uncommitted_sequence_ == previous_sequence) return;
   proxies_.flush();  // Its replies refer to the groups' results.
-  for (; first_sequence_ + kKeptGroupCount <
-         std::min(first_uncommitted_sequence_, first_unsent_sequence_);
+  const uint64_t end_sequence = std::min(first_uncommitted_sequence_, first_unsent_sequence_);
+  for (; first_sequence_ + kKeptGroupCount < end_sequence ||
+         (first_sequence_ < end_sequence &&
+          result_bytes_ > context_.options.max_uncommitted_bytes / 2);
        ++first_sequence_) {
+    result_bytes_ -= groups_.front().results.size();
     for (const Member& member : groups_.front().members) locations_.erase(member.id);
     groups_.pop_front();
   }

@@ -60,6 +60,7 @@ class BatchGrouper {
   const uint64_t incarnation_;  // Of the groups' batch IDs.
   Bytes open_payload_;
   std::deque<Group> groups_;
+  uint64_t result_bytes_ = 0;  // Of `groups_`.
   absl::btree_map<BatchId, MemberLocation> locations_;
   // Sequences of groups, in ascending order.
   uint64_t first_sequence_ = 1;

@@ -46,6 +46,7 @@ void Leader::handle_submit(const Submit& submit) {
 }
 
 bool Leader::admit_batch(const Submit& submit) {
+  if (proxies_.resend_retained_result({submit.header.incarnation, submit.sequence})) return false;
   if (!has_capacity()) {
     CIDREL_PROBE("protocol.leader_backpressure");
     ++context_.counters.refused_batches;

@@ -1,6 +1,7 @@
 #include "protocol/log_compactor.h"
 
 #include "base/coverage.h"
+#include "protocol/proxy_table.h"
 
 namespace cidrel {
 namespace {
@@ -77,8 +78,23 @@ void LogCompactor::release_wal(bool has_new_checkpoint, LogIndex final_index) {
   released_floor_ = floor;
 }
 
+// Keeps the results of the unretired final entries within half of `max_uncommitted_bytes`. The
+// proxy table has its own copies of large results.
+void LogCompactor::retire_large_results(LogIndex final_index) {
+  ReplicaLog& log = context_.log;
+  const uint64_t max_bytes = std::max<uint64_t>(
+      kMaxSharedResultBytes, context_.options.max_uncommitted_bytes / 2 / kUnretiredEntryCount);
+  const LogIndex last_index = std::min(final_index, log.get_commit_point());
+  for (LogIndex index = std::max(last_checked_index_, log.get_retired_index()) + 1;
+       index <= last_index; ++index) {
+    if (log.get_entry(index).results.size() > max_bytes) log.retire_through(index);
+  }
+  last_checked_index_ = last_index;
+}
+
 void LogCompactor::poll(LogIndex final_index) {
   ReplicaLog& log = context_.log;
+  retire_large_results(final_index);
   if (log.get_retired_index() + kUnretiredEntryCount < final_index) {
     const LogIndex target = final_index - kUnretiredEntryCount;
     log.retire_through(std::min(target, log.get_retired_index() + kMaxRetiredEntriesPerPoll));

@@ -25,12 +25,14 @@ class LogCompactor {
     WalSequence floor;
   };
 
+  void retire_large_results(LogIndex final_index);
   void index_entries();
   void release_wal(bool has_new_checkpoint, LogIndex final_index);
 
   ReplicaContext& context_;
   LogIndex checkpoint_index_;
   LogIndex oldest_peer_checkpoint_;
+  LogIndex last_checked_index_;  // By retire_large_results().
   MonotonicTime index_due_time_ = kNever;
   std::optional<PendingRelease> pending_release_;
   WalSequence released_floor_;

@@ -30,10 +30,10 @@ LogIndex find_widely_held_index(const ReplicaContext& context) {
                     context.log.get_sync_point(), context.log.get_last_index());
 }
 
-// Nothing waits for the entries that a follower executes ahead of its commit point.
+// Execution ahead of the commit point may pause until that advances, which does not depend on it.
+// So only a committed entry shows a stall.
 bool is_execution_awaited(const ReplicaContext& context) {
-  return context.get_leader() == context.self ||
-         context.execution.get_executed_index() < context.log.get_commit_point();
+  return context.execution.get_executed_index() < context.log.get_commit_point();
 }
 
 }  // namespace
@@ -111,7 +111,11 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
     pipeline_.submit(log.get_point(index), entry.batch->payload,
                      needs_results(entry.key, is_leading));
   }
-  pipeline_.set_commit_point(log.get_commit_point(), context_.get_commit_view());
+  // The application bounds the results of the entries that are not final. That must cover the
+  // results in the pipeline.
+  const LogIndex final_limit = is_leading ? get_executed_index() : log.get_commit_point();
+  pipeline_.set_commit_point(std::min(log.get_commit_point(), final_limit),
+                             context_.get_commit_view());
   update_stall_timer();
 }
 

@@ -89,12 +89,24 @@ void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView
   add_result(batch_id.proxy_incarnation, {batch_id.sequence, index, std::nullopt, results});
 }
 
+bool ProxyTable::resend_retained_result(BatchId batch_id) {
+  const BatchResult* result = retained_results_.find_result(batch_id);
+  if (result == nullptr || result->index > context_.log.get_commit_point()) return false;
+  CIDREL_PROBE("protocol.retained_result_resent");
+  if (const Session* session = find_and_queue(batch_id.proxy_incarnation)) {
+    send_result_alone(*session, *result);
+  }
+  return true;
+}
+
 void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
   Session* session = find_and_queue(incarnation);
   if (session == nullptr) return;
   const size_t size = result.results.size() + sizeof(BatchResult);
   if (size > kMaxSharedResultBytes) {
     send_result_alone(*session, result);
+    retained_results_.insert_result({incarnation, result.sequence}, result, context_.now.monotonic,
+                                    context_.options.max_uncommitted_bytes);
   } else {
     if (session->result_bytes + size > kMaxQueuedResultBytes) send_reply(*session);
     session->result_bytes += size;
@@ -159,11 +171,13 @@ void ProxyTable::reset_view() {
     session->buffered_sequences.clear();
   }
   durable_sync_point_ = known_commit_point_ = {};
+  retained_results_.drop_results_before(kNever);
   is_far_behind_ = false;
   policy_.reset();
 }
 
 void ProxyTable::remove_inactive_proxies() {
+  retained_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
   absl::erase_if(sessions_, [&](const auto& item) {
     const Session& session = *item.second;
     return !session.is_queued &&

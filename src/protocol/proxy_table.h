@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/replica_context.h"
+#include "protocol/retained_results.h"
 
 namespace cidrel {
 
@@ -36,6 +37,8 @@ class ProxyTable {
   // The results must stay valid until the next flush(). A large result leaves at once.
   void queue_result(LogIndex index, const ReplicaLog::Entry& entry);
   void queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results);
+  // Returns false unless the batch has committed in this view, and its large result is retained.
+  bool resend_retained_result(BatchId batch_id);
   void flush();
 
   // These go into every Reply. The sync point is 0 unless the replica is normal.
@@ -75,6 +78,7 @@ class ProxyTable {
   ReplicaContext& context_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
+  RetainedResults retained_results_;
   LogIndex durable_sync_point_;
   LogIndex known_commit_point_;
   bool is_far_behind_ = false;

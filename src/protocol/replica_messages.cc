@@ -60,7 +60,8 @@ void Replica::note_proxy_message(std::optional<PeerId> source, const ProxyHeader
 }
 
 void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& submit) {
-  if (is_leader_payload(submit.payload)) [[unlikely]] {
+  if (is_leader_payload(submit.payload) || !context_.execution.accepts_payload(submit.payload))
+      [[unlikely]] {
     ++context_.counters.invalid_messages;
     return;
   }

@@ -67,6 +67,10 @@ void StorageClient::send_requests(MonotonicTime now) {
   is_queue_full_ = queues_.requests.is_full();
 }
 
+bool StorageClient::accepts_payload(ByteView payload) const {
+  return queues_.accepts_payload(payload);
+}
+
 void StorageClient::submit(const LogPoint& point, const SharedBytes& payload, bool needs_results) {
   submitted_index_ = point.index;
   has_urgent_request_ |= needs_results;

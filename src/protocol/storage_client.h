@@ -60,6 +60,7 @@ class StorageClient {
   // The newest last.
   const std::deque<StateDigest>& get_recent_digests() const { return digests_; }
 
+  bool accepts_payload(ByteView payload) const;
   bool has_capacity() const {
     return submitted_index_ - collected_index_ < kMaxPendingEntries && !is_queue_full_;
   }

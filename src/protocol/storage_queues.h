@@ -92,6 +92,9 @@ class StagedQueue {
 struct StorageQueues {
   StagedQueue<StorageRequest> requests;
   StagedQueue<StorageEvent> events;
+  std::function<bool(ByteView)> accepts_payload = [](ByteView) {
+    return true;
+  };  // See Application.
 };
 
 }  // namespace cidrel

@@ -34,6 +34,7 @@ class StorageServer::Implementation {
  public:
   Implementation(Application& application, std::function<void()> wake_client)
       : application_(application), wake_client_(std::move(wake_client)) {
+    queues_.accepts_payload = std::bind_front(&Application::accepts_payload, &application);
     restart_at(application.get_checkpoint().point.index);
     stage_changes();
     queues_.events.flush();

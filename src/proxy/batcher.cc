@@ -140,7 +140,7 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   header_ = {.kind = submitter.has_space() ? BatchKind::kNormal : BatchKind::kLookupOnly,
              .known_position = submitter.get_known_position(),
              .wall_time_us = now.local.time_since_epoch() / 1us};
-  trailer_ = {};
+  trailer_ = {.known_index = submitter.get_commit_point()};
   RequestQueue requests;
   const size_t end_size = builder_.get_payload_size() + flow_.get_target_batch_bytes();
   const size_t byte_quota =

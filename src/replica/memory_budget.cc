@@ -1,5 +1,6 @@
 #include "replica/memory_budget.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,7 +15,11 @@ constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMinLimitBytes = 512 * kMebibyte;
 // Code, stacks, I/O buffers, and the memory that is touched ahead of the heap and the state table.
 constexpr uint64_t kFixedBytes = 192 * kMebibyte;
+// The touched end of the heap. Without it, the next allocation would make the heap grow again.
+constexpr uint64_t kKeptHeapTopBytes = 64 * kMebibyte;
 constexpr uint64_t kBytesPerRecentRecord = 76;
+// The effects and the result of a ledger write take about four times its command's size.
+constexpr uint64_t kSpeculativeBytesPerPayloadByte = 4;
 
 struct Buffer {
   uint64_t& bound;
@@ -22,6 +27,13 @@ struct Buffer {
   uint64_t min_bound;
   uint64_t bytes_per_unit;  // The memory that each unit of `bound` can take.
 };
+
+MemorySpace measure_remaining_memory(uint64_t limit_bytes) {
+  const uint64_t used_bytes = read_process_usage(getpid()).value_or(ProcessUsage()).resident_bytes;
+  const MemorySpace space = measure_process_memory_space();
+  return {std::min(space.available_bytes, limit_bytes - std::min(limit_bytes, used_bytes)),
+          std::min(space.total_bytes, limit_bytes)};
+}
 
 }  // namespace
 
@@ -48,9 +60,10 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
   const std::initializer_list<Buffer> buffers = {
       // The log, and the batches that a follower receives while it is behind.
       {options.protocol.log_memory_bytes, defaults.protocol.log_memory_bytes, 8 * kMebibyte, 2},
-      // The log, the late buffer and the undo log.
+      // The log, the late buffer, twice for committed results, and the effects of uncommitted
+      // entries.
       {options.protocol.max_uncommitted_bytes, defaults.protocol.max_uncommitted_bytes,
-       4 * kMebibyte, 3},
+       4 * kMebibyte, 4 + kSpeculativeBytesPerPayloadByte},
       {options.wal.buffer_bytes, defaults.wal.buffer_bytes, 8 * kMebibyte, 1},
       {options.storage.checkpoint_memory_bytes, checkpoint_bytes, 8 * kMebibyte,
        options.storage.max_pending_checkpoints + 1},
@@ -73,6 +86,13 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
     budget.buffer_bytes += std::min(buffer.bound, bound) * buffer.bytes_per_unit;
   }
   options.dedup.table_record_count = static_cast<uint32_t>(std::bit_floor(table_record_count));
+  options.storage.speculative_memory_bytes =
+      kSpeculativeBytesPerPayloadByte * options.protocol.max_uncommitted_bytes;
+  // A start loads the log after the checkpoint into memory, while the buffers are still empty.
+  if (options.wal.max_bytes == defaults.wal.max_bytes) {
+    options.wal.max_bytes =
+        std::min(options.wal.max_bytes, 64 * kMebibyte + budget.limit_bytes / 4);
+  }
 
   // Only a control group can be so small that the eighth applies.
   budget.state_bytes =
@@ -83,10 +103,12 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
 }
 
 MemorySpace measure_memory_space_under_limit(uint64_t limit_bytes) {
-  const uint64_t used_bytes = read_process_usage(getpid()).value_or(ProcessUsage()).resident_bytes;
-  const MemorySpace space = measure_process_memory_space();
-  return {std::min(space.available_bytes, limit_bytes - std::min(limit_bytes, used_bytes)),
-          std::min(space.total_bytes, limit_bytes)};
+  const MemorySpace space = measure_remaining_memory(limit_bytes);
+  // This is twice the reserve of the SpaceMonitor.
+  if (space.available_bytes >= std::min(space.total_bytes / 8, 4096 * kMebibyte)) return space;
+  // Free blocks of the heap are resident, and would otherwise count as used for good.
+  malloc_trim(kKeptHeapTopBytes);
+  return measure_remaining_memory(limit_bytes);
 }
 
 }  // namespace cidrel

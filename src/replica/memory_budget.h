@@ -17,7 +17,7 @@ struct MemoryBudget {
 Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNodeOptions& options);
 
 // Returns the memory that this process could still use under `limit_bytes`, its control groups and
-// the machine. Blocks.
+// the machine. When little is left, it first returns the heap's free pages to the system. Blocks.
 MemorySpace measure_memory_space_under_limit(uint64_t limit_bytes);
 
 }  // namespace cidrel

@@ -113,6 +113,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
     results->append(results_.get_view());
   }
 
+  has_skipped_unknown_command_ = batch.has_unknown_command;
   executed_.point = point;
   executed_.table_hash = table_->get_hash();
   executed_.log_bytes += payload->size() + kEntryChargeBytes;

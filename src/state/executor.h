@@ -47,6 +47,8 @@ class Executor {
   // Returns false, with no effect, while the index reads the disk.
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results,
                Deduplication deduplication = Deduplication::kEnabled);
+  // Whether the last executed entry had a batch for which has_unknown_command() is true.
+  bool has_skipped_unknown_command() const { return has_skipped_unknown_command_; }
   void commit(LogIndex index, CommitObserver& observer);
   // Returns null, or the memory of the undone entries, whose release may take long.
   std::shared_ptr<void> roll_back(LogIndex index);
@@ -122,6 +124,7 @@ class Executor {
 
   // Of the current entry.
   const PreparedMember* member_ = nullptr;
+  bool has_skipped_unknown_command_ = false;
   AppendBuffer results_;
   size_t reply_offset_ = 0;
   AppendBuffer write_locations_;

@@ -34,11 +34,31 @@ class HintCollector final : public KeyPrefetcher {
 
 }  // namespace
 
+bool has_unknown_command(const CommandTable& commands, ByteView payload) {
+  ByteReader reader(payload);
+  BatchHeader header;
+  if (!reader.read(header) || header.version <= kLastBatchVersionWithoutTrailer) return false;
+  if (header.version > kBatchFormatVersion) return true;
+  if (header.kind >= BatchKind::kControl) return false;
+  ParsedCommand command;
+  size_t result_bytes = sizeof(BatchOutcome);
+  for (ByteView canonical; !reader.get_remainder().empty() && reader.read(canonical);) {
+    if (canonical.starts_with(kSegmentMarker)) continue;
+    if (!commands.decode_command(canonical, command)) return true;
+    result_bytes += get_max_result_bytes(*command.spec);
+    if (command.spec->has_request_id() && reader.get_remainder().starts_with(kDeferrableMarker)) {
+      reader.read_raw(sizeof(kDeferrableMarker));
+    }
+  }
+  return result_bytes > kMaxResultBytes;
+}
+
 void BatchPreparer::prepare_batch(const SharedBytes& payload, PreparedBatch& batch) {
   batch.payload = payload;
   batch.commands = {};
   batch.members.clear();
   batch.segments.clear();
+  batch.has_unknown_command = false;
   truncate_hints({}, batch);
   if (is_batch_group(*payload)) {
     prefetch_bytes(ByteView(*payload).substr(0, kPrefetchBytes));
@@ -101,6 +121,7 @@ void BatchPreparer::add_member(ByteView payload, PreparedBatch& batch) {
   member.first_segment = batch.segments.size();
   member.is_well_formed = parse_member(payload, member, batch);
   if (!member.is_well_formed) {
+    batch.has_unknown_command |= has_unknown_command(commands_, payload);
     member.command_count = 0;
     truncate_hints(previous_counts, batch);
   }

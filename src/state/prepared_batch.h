@@ -53,6 +53,7 @@ struct PreparedBatch {
   std::vector<PreparedMember> members;        // Exactly one, unless the payload is a group.
   std::span<const PreparedCommand> commands;  // Of all members.
   std::vector<PreparedSegment> segments;
+  bool has_unknown_command = false;  // In any member.
 
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;
@@ -69,6 +70,11 @@ struct PreparedBatch {
 
   std::vector<PreparedCommand> command_storage;  // Never shrinks, so it is initialized only once.
 };
+
+// Tells whether `payload`, which is one batch, is malformed for a reason that depends on the
+// program: its version, or a command's declaration or validation. It is false before version 4,
+// since replicas then let such a batch commit without effect.
+bool has_unknown_command(const CommandTable& commands, ByteView payload);
 
 class BatchPreparer {
  public:

@@ -254,6 +254,7 @@ bool StorageEngine::can_execute() const {
   return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
          lifecycle_ != StorageLifecycle::kRewriting && fatal_status_.is_ok() &&
          history_->has_capacity() && dedup_index_.has_capacity() &&
+         executor_.get_speculative_bytes() <= options_.speculative_memory_bytes &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
 
@@ -265,13 +266,26 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     CIDREL_PROBE("storage.execution_blocked");
     return false;
   }
-  return executor_.execute(point, payload, results, deduplication_);
+  if (!executor_.execute(point, payload, results, deduplication_)) return false;
+  if (!executor_.has_skipped_unknown_command()) return true;
+  // The program that accepted the batch could decode it, and may have acknowledged its writes.
+  roll_back(point.index - 1);
+  fatal_status_ = make_error(
+      "the log entry at index {} has a command or a batch version that this program of state "
+      "machine {:?} cannot decode; start the program that wrote the log",
+      point.index, identity_.state_machine_name);
+  return false;
+}
+
+bool StorageEngine::accepts_payload(ByteView payload) const {
+  return !has_unknown_command(commands_, payload);
 }
 
 uint64_t StorageEngine::get_wait_progress() const {
   if (!is_execution_blocked_) return dedup_index_.count_disk_lookups();
   return history_->get_written_segment_count() + checkpointer_.get_step_count() +
-         dedup_index_.count_filter_updates() + dedup_index_.count_merge_steps();
+         dedup_index_.count_filter_updates() + dedup_index_.count_merge_steps() +
+         executor_.get_committed().point.index.value;
 }
 
 void StorageEngine::commit(LogIndex index, View view) {

@@ -61,6 +61,7 @@ class StorageEngine final : public Application, private CommitObserver {
   Result<MonotonicTime> poll(MonotonicTime now) override;
   void prefetch(const SharedBytes& payload) override;
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) override;
+  bool accepts_payload(ByteView payload) const override;
   uint64_t get_wait_progress() const override;
   void commit(LogIndex index, View view) override;
   void roll_back(LogIndex index) override;

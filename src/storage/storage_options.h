@@ -18,6 +18,8 @@ struct StorageOptions {
   // Set by apply_memory_budget().
   uint64_t state_memory_bytes = 0;  // For the state table and the dedup runs. 0: unlimited.
   uint64_t checkpoint_memory_bytes = uint64_t{256} << 20;  // That one checkpoint releases.
+  // Execution pauses while the undo logs and the results of uncommitted entries exceed this.
+  uint64_t speculative_memory_bytes = uint64_t{512} << 20;
 
   // Only tests change the rest.
   uint64_t state_block_bytes = uint64_t{64} << 10;

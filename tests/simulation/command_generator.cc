@@ -32,6 +32,10 @@ Bytes CommandGenerator::draw_command() {
   return writes_.emplace_back(draw_write(get_request_id(writes_.size())));
 }
 
+Bytes CommandGenerator::draw_hold_read() {
+  return encode_command({"LEDGER.GETHOLD", draw_hold_id()});
+}
+
 Bytes CommandGenerator::draw_read() {
   if (random_.draw_chance(mix_.log_read_probability)) {
     const std::string from = std::to_string(draw_recent_index(writes_.size()) + 1);
@@ -41,7 +45,7 @@ Bytes CommandGenerator::draw_read() {
     case 0:
       return encode_command({"LOG.TAIL"});
     case 1:
-      return encode_command({"LEDGER.GETHOLD", draw_hold_id()});
+      return draw_hold_read();
     case 2:
     case 3:
       return encode_command({"REQUEST.GET", get_request_id(draw_recent_index(writes_.size()))});
@@ -125,7 +129,8 @@ std::string CommandGenerator::draw_hold_id() {
 }
 
 std::string CommandGenerator::draw_account() {
-  return prefix_ + "a" + std::to_string(random_.draw_below(mix_.account_count));
+  return prefix_ + std::string(1 + mix_.account_padding_bytes, 'a') +
+         std::to_string(random_.draw_below(mix_.account_count));
 }
 
 }  // namespace cidrel::simulation

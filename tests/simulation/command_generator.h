@@ -16,6 +16,7 @@ struct CommandMix {
   double repeat_probability = 0.1;     // Of an earlier write, which may still be in flight.
   double conflict_probability = 0.02;  // Of a different write with an earlier ID.
   double settlement_probability = 0;   // Of a transaction, or of one operation by itself.
+  uint64_t account_padding_bytes = 0;  // It lengthens the replies of LEDGER.GETHOLD.
 };
 
 // Draws RESP commands of every kind. Few accounts make each result depend on the order.
@@ -24,6 +25,7 @@ class CommandGenerator {
   CommandGenerator(Random& random, const CommandMix& mix) : random_(random), mix_(mix) {}
 
   Bytes draw_command();
+  Bytes draw_hold_read();
   // From now on, uses only IDs and accounts that no earlier command has used.
   void change_namespace();
 

@@ -28,6 +28,7 @@ inline constexpr std::string_view kRareProbes[] = {
     "transfer.lease_expired",
     "wal.manifest_rebuilt",
     "protocol.replay_keeps_prefix",
+    "protocol.retained_result_resent",
     "history.archive_forked",
     "protocol.rolled_back_result_dropped",
 };

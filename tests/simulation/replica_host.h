@@ -55,6 +55,10 @@ class ReplicaHost final : public Host {
   void override_options(const ReplicaNodeOptions& options);
   // Does nothing without an override.
   void repair_configuration();
+  // For later processes.
+  void set_dedup_retention(const DedupRetention& retention) {
+    options_.storage.dedup_retention = retention;
+  }
 
   void flip_bit(const std::string& path, uint64_t bit_index);
   // The process crashes after `operation_count` further disk operations, of this or a later start.

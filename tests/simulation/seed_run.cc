@@ -56,6 +56,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   replica.wal.flush_bytes = random.draw_choice({4, 16}) << 10;
   replica.wal.lazy_flush_delay = random.draw_choice({1ms, 5ms, 20ms});
   replica.storage.checkpoint_interval_bytes = random.draw_log_uniform(4 << 10, 256 << 10);
+  replica.storage.speculative_memory_bytes = random.draw_choice({4 << 10, 1 << 20, 1 << 20});
   replica.storage.disk_reserve_bytes = random.draw_choice({1, 256 << 10});
   replica.storage.maintenance_interval = random.draw_choice({5ms, 20ms, 100ms});
   if (random.draw_chance(0.4)) {
@@ -85,12 +86,14 @@ WorkloadOptions draw_workload_options(Random& random) {
           .burst_period = random.draw_log_uniform(5ms, 25ms),
           .client_timeout = random.draw_log_uniform(20ms, 400ms),
           .abandon_probability = random.draw_choice({0.0, 0.2, 0.8}),
+          .read_burst_probability = random.draw_choice({0.0, 0.0, 0.005}),
           .mix = {.account_count = random.draw_log_uniform(2, 200),
                   .max_payload_bytes = random.draw_choice<uint64_t>({16, 200, 200, 3000, 65536}),
                   .read_probability = random.draw_choice({0.05, 0.25, 0.5}),
                   .log_read_probability = random.draw_choice({0.0, 0.02, 0.1}),
                   .repeat_probability = random.draw_choice({0.02, 0.1, 0.3}),
-                  .settlement_probability = 0.25}};
+                  .settlement_probability = 0.25,
+                  .account_padding_bytes = random.draw_choice<uint64_t>({0, 100})}};
 }
 
 void configure_machines(Cluster& cluster, Random& random) {
@@ -105,6 +108,14 @@ void configure_machines(Cluster& cluster, Random& random) {
     host->set_scheduling_delays(random.draw_log_uniform(1us, 50us),
                                 random.draw_log_uniform(5us, 1ms));
   }
+}
+
+// Starts the replicas without their deduplication window. Each gets it at its first restart.
+void start_without_dedup_window(Cluster& cluster) {
+  const DedupRetention& retention = cluster.get_options().replica.storage.dedup_retention;
+  for (ReplicaHost& replica : cluster.get_replicas()) replica.set_dedup_retention({});
+  cluster.start_all();
+  for (ReplicaHost& replica : cluster.get_replicas()) replica.set_dedup_retention(retention);
 }
 
 void run_with_faults(Cluster& cluster, FaultInjector& faults, uint64_t command_count) {
@@ -289,7 +300,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   if (config_seed) random = Random(seed);
 
   HistoryDamageCounter damage_counter(cluster);
-  cluster.start_all();
+  random.draw_chance(0.3) ? start_without_dedup_window(cluster) : cluster.start_all();
   workload.start();
   if (random.draw_chance(0.9)) workload.require_progress(1);
   if (options.replica_count > 1 && random.draw_chance(0.15)) {

@@ -64,7 +64,13 @@ void Workload::send_commands(Client& client) {
   if (!client.connection || !client.connection->is_open) connect(client);
   if ((client.proxy->get_host_mask() & allowed_proxies_) == 0) return;
   if (!client.connection->is_open) return schedule_send(client, 1ms);
-  const uint64_t depth = world_.get_random().draw_between(1, options_.max_pipeline_depth);
+  Random& random = world_.get_random();
+  uint64_t depth = random.draw_between(1, options_.max_pipeline_depth);
+  if (options_.read_burst_probability > 0 && client.retries.empty() &&
+      random.draw_chance(options_.read_burst_probability)) {
+    depth = random.draw_log_uniform(10, 100);
+    client.retries.assign(depth, generator_.draw_hold_read());
+  }
   while (client.connection->pending_attempts.size() < depth) {
     if (client.retries.empty()) client.retries.push_back(generator_.draw_command());
     ++pending_count_;

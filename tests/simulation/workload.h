@@ -17,7 +17,8 @@ struct WorkloadOptions {
   Duration burst_period = 20ms;
   // After this long without a reply, a client closes its connection and retries elsewhere.
   Duration client_timeout = 200ms;
-  double abandon_probability = 0.2;  // Of a command with an unknown outcome.
+  double abandon_probability = 0.2;   // Of a command with an unknown outcome.
+  double read_burst_probability = 0;  // Of a pipeline of reads whose result needs many datagrams.
   CommandMix mix;
 };
 

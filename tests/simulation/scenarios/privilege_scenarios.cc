@@ -26,5 +26,20 @@ TEST_P(Scenario, LeaderRefusesControlPayloadsAndGroupsFromAProxy) {
   EXPECT_EQ(collect_metric_table(leader).at("replica_invalid_messages_total"), 2);
 }
 
+TEST_P(Scenario, BatchWithAnUnknownCommandEntersNoLog) {
+  start_cluster();
+  const Bytes payload = encode_values(BatchHeader(), ByteView("\xf0"));
+  const Submit submit{.header = {.incarnation = 1}, .sequence = 1, .payload = payload};
+  Bytes buffer;
+  for (ReplicaIndex index = 0; index < options_.replica_count; ++index) {
+    const LogId log_id = get_replica(index).get_node()->get_replica().get_log_id();
+    cluster_->get_proxy(0).inject_message(PeerId{index}, encode_message(submit, log_id, buffer));
+  }
+  commit_credits(0, "account", 2);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    EXPECT_EQ(replica.collect_metrics().at("replica_invalid_messages_total"), 1);
+  }
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

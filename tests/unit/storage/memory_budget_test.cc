@@ -35,6 +35,14 @@ TEST(MemoryBudgetTest, LargeMachineKeepsTheDefaults) {
   EXPECT_EQ(options.dedup.table_record_count, DedupOptions().table_record_count);
 }
 
+TEST(MemoryBudgetTest, LogThatAStartLoadsFitsTheLimit) {
+  for (uint64_t limit = kGibibyte / 2; limit <= 64 * kGibibyte; limit *= 2) {
+    ReplicaNodeOptions options;
+    ASSERT_TRUE(apply_memory_budget(limit, options));
+    EXPECT_LT(options.wal.max_bytes + options.storage.state_memory_bytes, limit) << limit;
+  }
+}
+
 TEST(MemoryBudgetTest, KeepsABoundThatTheOperatorSet) {
   ReplicaNodeOptions options{.protocol = {.max_uncommitted_bytes = kGibibyte}};
   ASSERT_TRUE(apply_memory_budget(4 * kGibibyte, options));
