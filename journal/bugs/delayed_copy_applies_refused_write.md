@@ -1,0 +1,11 @@
+# A write that got NOSPACE took effect
+
+Found by a tester model. A delayed datagram of the same attempt executed a credit after its `NOSPACE`.
+
+**Cause.** The write was deferred, and its resubmission was refused. The delayed copy joined a batch group with a higher
+threshold, under which its ID no longer collided.
+
+**Fix.** The proxy answers `TIMEOUT` instead of `NOSPACE` to a write that was deferred in a batch that admits writes.
+Judging each member by its own threshold was not tried: the index prepares an entry's lookups for one threshold.
+
+**Test.** `BatchingTest.DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute`.
