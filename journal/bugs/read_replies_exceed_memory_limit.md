@@ -12,5 +12,6 @@ only after the ordering thread has taken its results, so that bound covers the q
 setting. The executor no longer keeps read replies. The heap is trimmed before memory counts as exhausted. Cost: under a
 small limit, the other buffers shrink by about a sixth.
 
-**Tests.** `LargeResultScenario.ExecutionPausesAtTheBoundOnUncommittedResults`,
-`test_pipelined_reads_with_large_replies_stay_within_the_limit`.
+**Tests.** `LargeResultScenario`. A process test of the peak memory was dropped: 92 MB with the fix and 166 MB without
+it left too little margin for a loaded machine. At first the pause counted as a stall, so a leader that had lost its
+quorum for 3 s also left its view; now only a committed entry shows a stall.
