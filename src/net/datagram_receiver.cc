@@ -36,15 +36,17 @@ ReceivedDatagram DatagramReceiver::open_datagram(std::span<char> datagram) {
   if (!record.rejection && !decrypt_datagram(key_ring, record.header, datagram)) {
     record.rejection = Rejection::kNotAuthentic;
   }
+  record.is_authentic = !record.rejection;
+  if (record.header.version == 1 && key_ring.find_key(record.header.key_id) != nullptr) {
+    record.rejection = Rejection::kOldRelease;
+  }
   return record;
 }
 
 std::optional<Rejection> DatagramReceiver::check_header(const KeyRing& key_ring,
                                                         const DatagramHeader& header,
                                                         size_t datagram_size) const {
-  if (header.version == 1 && key_ring.find_key(header.key_id) != nullptr)
-    return Rejection::kOldRelease;
-  if (header.version != kDatagramVersion) return Rejection::kUnknownVersion;
+  if (header.version != kDatagramVersion && header.version != 1) return Rejection::kUnknownVersion;
   if (datagram_size < kDatagramOverheadBytes) return Rejection::kTruncated;
   if (header.cluster_tag != get_short_cluster_tag(key_ring)) return Rejection::kWrongCluster;
   if (key_ring.find_key(header.key_id) == nullptr) return Rejection::kUnknownKey;

@@ -39,6 +39,7 @@ const SessionTable::Session* SessionTable::accept_datagram(MonotonicTime now,
     record_rejection(now, datagram.source, rejection, header);
     return nullptr;
   };
+  if (datagram.rejection == Rejection::kOldRelease) record_old_sender(now, datagram);
   if (datagram.rejection) return reject_datagram(*datagram.rejection);
   const auto entry = sessions_.find(header.session);
   Session* session = entry == sessions_.end() ? add_session(header) : entry->second.get();
@@ -80,7 +81,6 @@ void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& sour
                                     Rejection rejection, const DatagramHeader& header) {
   const auto index = static_cast<size_t>(rejection);
   ++rejection_counts_[index];
-  if (rejection == Rejection::kOldRelease) record_old_sender(now, source, header.sender);
   const std::string_view cause =
       rejection == Rejection::kWrongDestination && identity_.node_id < kProxyBit
           ? "its sender's configuration has another replica at this address"
@@ -91,16 +91,17 @@ void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& sour
             source.to_string(), header.version, header.key_id, cause, rejection_counts_[index]);
 }
 
-void SessionTable::record_old_sender(MonotonicTime now, const SocketAddress& source,
-                                     NodeId sender) {
+void SessionTable::record_old_sender(MonotonicTime now, const ReceivedDatagram& datagram) {
+  const NodeId sender = datagram.header.sender;
   std::erase_if(old_senders_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   if (old_senders_.size() == kMaxOldSenderCount && !old_senders_.contains(sender)) return;
   OldSender& entry = old_senders_[sender];
   entry.expiry_time = now + kOldSenderTimeout;
   if (!entry.description.empty()) return;
-  entry.description = describe_old_release(
+  entry.description = describe_old_sender(
       fmt::format("{} at {}", sender < kProxyBit ? fmt::format("replica {}", sender) : "the proxy",
-                  source.to_string()));
+                  datagram.source.to_string()),
+      datagram.is_authentic);
   log_event(LogLevel::kError, "settings_mismatch", "{}; its messages are refused",
             entry.description);
 }

@@ -40,7 +40,7 @@ class SessionTable {
 
   void record_rejection(MonotonicTime now, const SocketAddress& source, Rejection rejection,
                         const DatagramHeader& header = {});
-  // Describes the recent senders of release 0.1.0: replicas, then proxies if `includes_proxies`.
+  // Describes the recent senders of old releases: replicas, then proxies if `includes_proxies`.
   std::vector<std::string> list_old_senders(MonotonicTime now, bool includes_proxies) const;
   void report_metrics(MetricSink& sink) const;
 
@@ -53,7 +53,7 @@ class SessionTable {
   };
 
   Session* add_session(const DatagramHeader& header);
-  void record_old_sender(MonotonicTime now, const SocketAddress& source, NodeId sender);
+  void record_old_sender(MonotonicTime now, const ReceivedDatagram& datagram);
 
   LocalIdentity identity_;
   boost::unordered_flat_map<SessionId, std::unique_ptr<Session>, SessionIdHash> sessions_;

@@ -374,6 +374,28 @@ TEST_P(UdpTransportTest, EchoesSeveralRingsOfMessagesIntact) {
   }
 }
 
+TEST(SessionTableTest, NamesTheReleaseOfAnOldSender) {
+  const KeyRing key_ring = create_key_ring("a");
+  const LocalIdentity identity{.node_id = 0, .replica_count = 3};
+  const SharedKeyRing shared_key_ring(key_ring);
+  DatagramReceiver receiver(identity, shared_key_ring);
+  SessionTable table(identity);
+  for (const NodeId sender : {1, 2}) {
+    const DatagramHeader header{.version = 1,
+                                .cluster_tag = get_short_cluster_tag(key_ring),
+                                .key_id = key_ring.get_sending_key().id,
+                                .sender = sender,
+                                .destination = 1};
+    Bytes datagram(kDatagramOverheadBytes, '\0');
+    DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
+        .encrypt_datagram(header, {}, datagram.data());
+    if (sender == 1) datagram.back() ^= 1;  // Release 0.1.0 derives another key.
+    EXPECT_EQ(table.accept_datagram({}, receiver.open_datagram(datagram)), nullptr);
+  }
+  EXPECT_THAT(table.list_old_senders({}, false), ElementsAre(testing::HasSubstr("release 0.1.0"),
+                                                             testing::HasSubstr("release 0.2.0")));
+}
+
 TEST(SessionTableTest, FollowsKeyEpochsAndExpiresTheLongestSilentSession) {
   const KeyRing key_ring = create_key_ring("a");
   const LocalIdentity identity{.node_id = 0, .replica_count = 1};
