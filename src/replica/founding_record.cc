@@ -34,7 +34,6 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
                           read_if_intact(file_system, join_path(directory, kStateMachineFileName),
                                          kStateMachineFormat));
   auto stored = decode_value<ClusterSettings>(encoded.value_or("")).value_or(ClusterSettings());
-  record.is_write_pending_ = stored.empty();
   if (stored.empty() && state_machine_name) stored = {{"state_machine", *state_machine_name}};
   for (const ClusterSetting& setting : stored) {
     const std::string mismatch =
@@ -46,8 +45,15 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
                       mismatch);
   }
   std::erase_if(settings, std::not_fn(&ClusterSetting::is_permanent));
+  record.is_write_pending_ = stored.size() < settings.size();
   record.settings_ = std::move(settings);
   return record;
+}
+
+void FoundingRecord::omit_request_id_key() {
+  std::erase_if(settings_, [](const ClusterSetting& setting) {
+    return setting.name == "request_id_key_fingerprint";
+  });
 }
 
 void FoundingRecord::write_if_agreed(PeerId node) {

@@ -20,6 +20,9 @@ class FoundingRecord {
   static Result<FoundingRecord> open(FileSystem& file_system, const std::string& directory,
                                      ClusterSettings settings, uint32_t replica_count);
 
+  // For a directory with entries and no checkpoint, which may have been written under another
+  // request ID key. The first start that finds a checkpoint records the key.
+  void omit_request_id_key();
   // For this replica once it has opened its data, and before each message that passed the
   // AgreementGate. The call that completes a majority blocks while it writes a missing record.
   void note_agreeing_node(PeerId node) {

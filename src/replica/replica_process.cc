@@ -205,6 +205,10 @@ Status run_replica_process(const Config& config, std::string_view name,
                             return runtime->read_clock();
                           }));
   // Opening has compared the settings with those of any checkpoint.
+  if (node->get_status().last_index != LogIndex{} &&
+      !node->get_application().get_checkpoint_store().pin_published()) {
+    founding_record.omit_request_id_key();
+  }
   founding_record.note_agreeing_node(PeerId{index});
   ReplicaService service(*runtime, *node, *execution_thread, founding_record);
   const StorageStatusSource storage_status(*node);

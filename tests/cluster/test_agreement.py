@@ -117,6 +117,20 @@ def test_founding_settings_win_over_every_file(start_cluster):
     assert result.returncode == 1 and "request id key fingerprint" in result.stderr
 
 
+@pytest.mark.release_only
+def test_wrong_key_is_not_recorded_beside_entries_without_a_checkpoint(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    reply = cluster.connect_client().execute_command("LOG.APPEND", "id", "payload")
+    cluster.stop()
+    (cluster.get_data_directory("replica-0") / "settings").unlink()
+    key_path = cluster.directory / "secrets/request-id.key"
+    for key in (secrets.token_hex(16), key_path.read_text()):
+        key_path.write_text(key)
+        cluster.start()
+        assert cluster.connect_client().execute_command("REQUEST.GET", "id") == reply
+        cluster.stop()
+
+
 def test_reload_removes_a_user_from_an_unlisted_proxy(cluster_and_host):
     cluster, host = cluster_and_host
     password_hash = run_cidrel("hash-password", input="secret\n").stdout.strip()
