@@ -175,6 +175,9 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
 }
 
 void Submitter::enter_log() {
+  // Their clients chose these commands by what they had read from the previous log.
+  pending_.clear();
+  pending_bytes_ = 0;
   outbox_.set_log_id(get_log_id());
   known_position_ = {};
   leader_receive_time_.reset();
