@@ -94,7 +94,12 @@ std::optional<LogPage> CatchUp::poll(bool is_requested) {
   // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
   const bool is_empty = commit_point.value == 0 && context_.state == ReplicaState::kRecovering;
   needs_checkpoint_ = is_empty || is_stuck;
-  if (needs_checkpoint_) request_state_transfer(context_, commit_point + 1);
+  // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
+  const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
+  if (needs_checkpoint_) {
+    request_state_transfer(
+        context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index));
+  }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);
   return context_.admission.can_store_ordered_entry() ? take_next_page() : std::nullopt;
