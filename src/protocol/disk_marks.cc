@@ -6,6 +6,7 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kPersistInterval = 100ms;
+constexpr Duration kLateAnswerTimeout = 2 * kIdleHeartbeatInterval;
 
 ReplicaMask get_answered_peers(const ReplicaContext& context) {
   return context.peers.select([](const Peer& peer) { return peer.has_answered; });
@@ -40,7 +41,7 @@ void DiskMarks::update() {
   last_periodic_sequence_ = context_.wal.get_last_sequence();
 }
 
-DiskMarks::Verdict DiskMarks::classify_own_disk() const {
+DiskMarks::Verdict DiskMarks::classify_own_disk() {
   // Otherwise a further restart would take an old disk for a newer one.
   CIDREL_ASSERT(context_.wal.get_last_sequence() == start_mark_.sequence, "record {} after {}",
                 context_.wal.get_last_sequence(), start_mark_.sequence);
@@ -49,6 +50,8 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
   const ReplicaMask ahead = context_.peers.select([&](const Peer& peer) {
     // A new disk of the first leader is also old if that leader has already synced entries.
     const Heartbeat& heartbeat = peer.heartbeat;
+    // Snapshots are never simultaneous, and a renewal reads the later one too.
+    if (is_unverified_copy() && heartbeat.has_copied_disk) return false;
     return heartbeat.recorded_marks[context_.self] > start_mark_ ||
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
             heartbeat.sync_point.value > 0);
@@ -64,11 +67,13 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() const {
   const ReplicaMask witnesses = answered & context_.peers.select([&](const Peer& peer) {
     return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
   });
-  if (answered != context_.peers.get_all() &&
-      count_replicas(witnesses) < context_.quorums.get_fault_limit()) {
-    return Verdict::kPending;
+  if (answered != context_.peers.get_all()) {
+    if (count_replicas(witnesses) < context_.quorums.get_fault_limit()) return Verdict::kPending;
+    // The first f peers to answer may be the ones that have missed the newest writes.
+    answer_deadline_ = std::min(answer_deadline_, context_.now.monotonic + kLateAnswerTimeout);
+    if (context_.now.monotonic < answer_deadline_) return Verdict::kPending;
   }
-  return context_.metadata.get_lineage().is_derived ? classify_upgraded_disk() : Verdict::kCurrent;
+  return context_.metadata.get_lineage().is_derived ? Verdict::kNeedsRenewal : Verdict::kCurrent;
 }
 
 ReplicaMask DiskMarks::get_live_peers() const {
@@ -76,31 +81,18 @@ ReplicaMask DiskMarks::get_live_peers() const {
       [&](const Peer& peer) { return peer.has_answered && peer.is_alive(context_.now.monotonic); });
 }
 
-// Of the replicas with a complete disk of release 0.1.0, the lowest index draws the LogId.
-DiskMarks::Verdict DiskMarks::classify_upgraded_disk() const {
-  const ReplicaMask candidates = get_live_peers() & context_.peers.select([](const Peer& peer) {
-    const Heartbeat& heartbeat = peer.heartbeat;
-    return heartbeat.state == ReplicaState::kRestarting && !heartbeat.is_newly_formatted &&
-           !heartbeat.has_copied_disk;
-  });
-  const bool is_lowest = (candidates & (get_mask(context_.self) - 1)) == 0;
-  return is_lowest && !context_.metadata.get().is_newly_formatted ? Verdict::kNeedsRenewal
-                                                                  : Verdict::kPending;
-}
-
 bool DiskMarks::is_unverified_copy() const {
   return context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
 }
 
 bool DiskMarks::has_copied_disk() const {
-  return context_.disk_trust == DiskTrust::kCopied &&
-         context_.wal.get_flushed_sequence() <= start_mark_.sequence;
+  return is_unverified_copy() || context_.metadata.get().is_resumed_copy;
 }
 
 // A copy recovers like a damaged disk. But after a move of most disks, no majority is left to
-// recover from. Then the copies with the best logs resume, and only as many as a majority needs, so
-// that the next view change must read the best log of all. Any absent replica might have that log.
-// The copies may be snapshots, whose positions were used before, so the best one renews the LogId.
+// recover from. Then all copies resume, and the next view change reads every log; see
+// copied_logs.h. The copies may be snapshots, whose positions were used before, so the best one
+// renews the LogId.
 DiskMarks::Verdict DiskMarks::classify_copy() const {
   const ReplicaMask answered = get_live_peers();
   const auto own_rank =
@@ -117,13 +109,13 @@ DiskMarks::Verdict DiskMarks::classify_copy() const {
     ++disk_count;
     participant_count += peer.is_participating() && !heartbeat.has_copied_disk;
     original_count += !heartbeat.has_copied_disk;
-    better_copy_count +=
-        heartbeat.has_copied_disk && std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
-                                                heartbeat.last_index, replica) > own_rank;
+    better_copy_count += heartbeat.has_copied_disk && !peer.is_participating() &&
+                         std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
+                                    heartbeat.last_index, replica) > own_rank;
   });
   const uint32_t majority = context_.quorums.get_majority();
   if (participant_count >= majority) return Verdict::kUnneededCopy;
-  if (answered != context_.peers.get_all() || original_count + better_copy_count >= majority ||
+  if (answered != context_.peers.get_all() || original_count >= majority ||
       disk_count < std::min(majority, count_replicas(answered))) {
     return Verdict::kPending;
   }
@@ -131,7 +123,7 @@ DiskMarks::Verdict DiskMarks::classify_copy() const {
     return better_copy_count == 0 ? Verdict::kNeedsRenewal : Verdict::kPending;
   }
   CIDREL_PROBE("protocol.copied_disk_resumed");
-  return Verdict::kCurrent;
+  return Verdict::kNeededCopy;
 }
 
 bool DiskMarks::is_leader_missing_commits() {
@@ -158,6 +150,11 @@ std::string DiskMarks::describe_wait() const {
         "the other disks are lost for good, `cidrel accept-loss` resumes from the best remaining "
         "log",
         context_.quorums.get_majority(), count_replicas(context_.peers.get_all()), answer_count);
+  }
+  if (context_.metadata.get().is_resumed_copy) {
+    return "the data directory is a copy, and may lack acknowledged writes; a view change must "
+           "read the logs of all replicas. If other disks are lost for good, or a replica logs "
+           "copies_ambiguous, `cidrel accept-loss` resumes from the best remaining log";
   }
   if (context_.metadata.get().is_newly_formatted) {
     return fmt::format("a new cluster starts once all {} other replicas answer; {} have",

@@ -16,6 +16,7 @@ class DiskMarks {
     kCurrent,
     kOld,
     kUnneededCopy,  // It may be old, and a majority runs without it.
+    kNeededCopy,    // It may be old, but the view change of a pending renewal needs its log.
     kNeedsRenewal,  // It may resume under a new LogId, which this replica must draw.
   };
 
@@ -28,9 +29,9 @@ class DiskMarks {
   void update();
 
   // Judges the disk as it was at the start, from the peers that have answered.
-  Verdict classify_own_disk() const;
+  Verdict classify_own_disk();
   bool is_unverified_copy() const;
-  // Holds for a copy until it has flushed a record of its own.
+  // Holds for a copy until it has installed a view.
   bool has_copied_disk() const;
   std::string describe_wait() const;
 
@@ -47,11 +48,11 @@ class DiskMarks {
 
   ReplicaMask get_live_peers() const;
   Verdict classify_copy() const;
-  Verdict classify_upgraded_disk() const;
 
   ReplicaContext& context_;
   DiskMark start_mark_;
   DiskMark own_mark_;
+  MonotonicTime answer_deadline_ = kNever;  // Until then, further peers may expose an old disk.
   // Records of peers' marks are not advertised, or an idle cluster would write them forever.
   WalSequence last_significant_sequence_;
   WalSequence last_periodic_sequence_;

@@ -265,8 +265,8 @@ void Leader::tick() {
 
 void Leader::propose_control_batch() {
   const MonotonicTime now = context_.now.monotonic;
-  if (now < next_control_time_ || executor_.get_executed_index() < context_.log.get_sync_point() ||
-      !has_capacity()) {
+  if (now < next_control_time_ || context_.metadata.get_lineage().is_renewal_pending() ||
+      executor_.get_executed_index() < context_.log.get_sync_point() || !has_capacity()) {
     return;
   }
   const ReplicaMask supporters = context_.peers.select([&](const Peer& peer) {

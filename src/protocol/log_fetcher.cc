@@ -49,7 +49,8 @@ Sync make_sync(ReplicaContext& context, LogIndex first_index, uint64_t max_count
             .last_index = last.index,
             .last_hash = last.hash,
             .sent = context.get_cluster_time(),
-            .designated_quorum = context.metadata.get().designated_quorum};
+            .designated_quorum = context.metadata.get().designated_quorum,
+            .incarnations = context.metadata.get().incarnations};
   const uint64_t count = std::min(max_count, last.index + 1 - first_index);
   sync.keys.reserve(count);
   for (uint64_t offset = 0; offset < count; ++offset) {

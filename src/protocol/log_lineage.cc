@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "base/hash.h"
 #include "protocol/quorum.h"
@@ -46,6 +47,11 @@ std::optional<LogLineage> decode_lineage(ByteView bytes) {
     return lineage;
   }
   return decode_value<LogLineage>(bytes);
+}
+
+bool LogLineage::confirm_renewal_by_key(const OrderKey& last_key) {
+  if (!renewal_point || last_key.view < renewal_point->view) return false;
+  return !std::exchange(renewal_point->is_confirmed, true);
 }
 
 LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {

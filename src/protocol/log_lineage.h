@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/log_point.h"
 #include "base/types.h"
 
 namespace cidrel {
@@ -21,11 +22,15 @@ std::string format_log_id(LogId id);
 // Returns 0 for text of any other form.
 LogId parse_log_id(std::string_view text);
 
-// The first view that was led under a renewed LogId, and the end of the log that it began with.
+// The view that proposes a renewed LogId, and the end of the log that it begins with.
 struct RenewalPoint {
   View view;
   LogIndex index;
-  CIDREL_FIELDS(view, index)
+  OrderKey key;  // Of the entry at `index`.
+  // The view change had no majority of original disks, so it read the log of every replica.
+  bool is_from_copies = false;
+  bool is_confirmed = false;  // A majority has durably installed `view`.
+  CIDREL_FIELDS(view, index, key, is_from_copies, is_confirmed)
   bool operator==(const RenewalPoint&) const = default;
 };
 
@@ -45,8 +50,12 @@ struct LogLineage {
                 renewal_point)
   bool operator==(const LogLineage&) const = default;
 
-  // While this holds, the replica has voted for nothing under `id`, and may take another ID.
-  bool is_renewal_pending() const { return is_renewed && !renewal_point; }
+  // While this holds, the replica has no entry of `id`, and may take another ID.
+  bool is_renewal_pending() const {
+    return is_renewed && !(renewal_point && renewal_point->is_confirmed);
+  }
+  // Only a confirmed renewal has entries of its own. Returns whether `last_key` proves that anew.
+  bool confirm_renewal_by_key(const OrderKey& last_key);
   // Returns 0 unless `is_renewed`.
   LogId get_predecessor_id() const;
   // Returns the ID of the log that the replica's entries come from.

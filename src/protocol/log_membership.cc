@@ -6,12 +6,20 @@ namespace {
 // An accept-loss reaches the replicas one after the other.
 constexpr Duration kAcceptanceTimeout = 10s;
 
+// The greatest of the renewals of one log prevails.
+auto get_renewal_rank(const LogLineage& lineage) {
+  return std::tuple(!lineage.is_renewal_pending(),
+                    lineage.renewal_point ? lineage.renewal_point->view : View{},
+                    ~lineage.id.value);
+}
+
 }  // namespace
 
 LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
     : context_(context), peers_(peers) {
   context.outbox.set_log_id(context.get_log_id());
   const Metadata& metadata = context.metadata.get();
+  confirm_renewal(false);
   // The original of this disk may have gone on to vote under the pending ID.
   if (const LogLineage& own = context.metadata.get_lineage();
       own.is_renewal_pending() && context.disk_trust == DiskTrust::kCopied) {
@@ -27,12 +35,16 @@ bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbe
   const bool has_changed = peer_logs_[source].lineage.id != heartbeat.lineage.id;
   peer_logs_[source] = {heartbeat.lineage, heartbeat.is_newly_formatted, heartbeat.state,
                         heartbeat.view};
-  // A follower installs a view only after its leader's heartbeat, so it stores this before it
-  // votes.
-  if (const LogLineage& own = context_.metadata.get_lineage(); own.is_renewal_pending() &&
-                                                               heartbeat.lineage.id == own.id &&
-                                                               heartbeat.lineage.renewal_point) {
-    context_.metadata.set_lineage(heartbeat.lineage);
+  const LogLineage& own = context_.metadata.get_lineage();
+  const bool is_same_log = heartbeat.lineage.id == own.id;
+  peers_[source].lacks_log =
+      heartbeat.state == ReplicaState::kDiverged ||
+      (is_same_log ? heartbeat.state == ReplicaState::kRecovering
+                   : heartbeat.lineage.get_stable_id() != own.get_stable_id());
+  // A follower installs a view only after its leader's heartbeat, so it stores this first.
+  if (own.is_renewal_pending() && is_same_log &&
+      get_renewal_rank(heartbeat.lineage) > get_renewal_rank(own)) {
+    store_lineage(heartbeat.lineage);
   }
   return has_changed;
 }
@@ -53,7 +65,10 @@ ReplicaMask LogMembership::get_identified_peers() const {
   // Founding counts every answer, so it must also heed those of peers that have fallen silent.
   const bool is_founding = context_.metadata.get().is_newly_formatted;
   ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
-    return peer.has_answered && (is_founding || peer.is_alive(context_.now.monotonic));
+    // The process on a replaced machine goes on sending, but no longer receives.
+    const MonotonicTime now = context_.now.monotonic;
+    return is_founding ? peer.has_answered
+                       : peer.is_alive(now) && peer.has_answered_since(now - kAcceptanceTimeout);
   });
   for_each_replica(peers, [&](ReplicaIndex replica) {
     if (peer_logs_[replica].lineage.id == LogId{}) peers &= ~get_mask(replica);
@@ -95,15 +110,16 @@ bool LogMembership::can_log_serve() const {
   if (context_.get_log_id() == LogId{}) return false;
   // The echo tells a current heartbeat from a delayed one.
   const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
-    return peer.is_participating() && peer.has_answered && peer.heartbeat.echo &&
-           context_.now.monotonic - peer.heartbeat.echo->sent < kPeerTimeout;
+    return peer.is_participating() && !peer.heartbeat.has_copied_disk &&
+           peer.has_answered_since(context_.now.monotonic - kPeerTimeout);
   });
   const ReplicaMask installed_peers = peers & context_.peers.select([&](const Peer& peer) {
     return get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context_.get_view());
   });
   const bool is_normal = context_.state == ReplicaState::kNormal;
   const bool is_participating = is_normal || context_.state == ReplicaState::kViewChange;
-  return count_replicas(peers) + is_participating >= context_.quorums.get_majority() &&
+  const bool is_complete = is_participating && !context_.metadata.get().is_resumed_copy;
+  return count_replicas(peers) + is_complete >= context_.quorums.get_majority() &&
          (is_normal || installed_peers != 0);
 }
 
@@ -115,7 +131,10 @@ void LogMembership::update_establishment() {
                            std::ranges::any_of(peer_logs_, [&](const PeerLog& peer) {
                              return peer.lineage.id == own.id && peer.lineage.is_established;
                            });
-  if (!lineage.is_established) return;
+  if (lineage.is_established) store_lineage(std::move(lineage));
+}
+
+void LogMembership::store_lineage(LogLineage lineage) {
   context_.metadata.set_lineage(std::move(lineage));
   if (context_.state != ReplicaState::kRestarting) context_.metadata.persist();
 }
@@ -144,8 +163,10 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
       majority = {.lineage = peer.lineage, .view = peer.view};
     }
   });
-  if (!majority || (context_.metadata.get_lineage().replaces_log(majority->lineage.id) &&
-                    join_time_ > context_.now.monotonic - kAcceptanceTimeout)) {
+  const LogLineage& own = context_.metadata.get_lineage();
+  if (!majority || (own.replaces_log(majority->lineage.id) &&
+                    ((own.is_established && !own.is_renewed) ||
+                     join_time_ > context_.now.monotonic - kAcceptanceTimeout))) {
     return std::nullopt;
   }
 
@@ -162,22 +183,23 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
   return majority;
 }
 
-// A leader can fail before any peer learns its renewal point. The others may then take another ID.
-std::optional<LogMembership::MajorityLog> LogMembership::find_served_sibling() const {
-  const LogLineage& own = context_.metadata.get_lineage();
-  const LogIndex commit_point = context_.log.get_commit_point();
-  std::optional<MajorityLog> sibling;
-  if (!own.renewal_point || commit_point > own.renewal_point->index) return sibling;
-  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
-    const PeerLog& peer = peer_logs_[replica];
-    if (peer.lineage.id != own.id && peer.lineage.renewal_point &&
-        peer.lineage.get_predecessor_id() == own.get_predecessor_id() &&
-        !peer.lineage.is_past_renewal(context_.metadata.get().last_normal_view, commit_point) &&
-        count_participants(peer.lineage.id) >= context_.quorums.get_majority()) {
-      sibling = {.lineage = peer.lineage, .view = peer.view};
-    }
-  });
-  return sibling;
+bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
+  const std::optional<RenewalPoint>& point = renewal.renewal_point;
+  if (!point) return false;
+  const ReplicaLog& log = context_.log;
+  // This disk takes part in the renewal, so its views may be those of other proposals.
+  if (context_.metadata.get_lineage().is_renewal_pending()) {
+    return get_epoch(context_.get_commit_view()) == get_epoch(point->view) &&
+           log.get_commit_point() > point->index;
+  }
+  // The stored commit point trails the replies. A renewal from copies has read another disk as this
+  // replica's, so any further entry of this one may have been acknowledged.
+  const LogPoint last = log.get_point(log.get_last_index());
+  return (point->is_from_copies && (last.index > point->index || last.key > point->key) &&
+          get_epoch(context_.metadata.get().last_normal_view) == get_epoch(point->view)) ||
+         renewal.is_past_renewal(
+             std::max(context_.metadata.get().last_normal_view, context_.get_commit_view()),
+             log.get_commit_point());
 }
 
 std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() const {
@@ -185,11 +207,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
   const Metadata& metadata = context_.metadata.get();
   const LogId stable_id = own.get_stable_id();
   if (stable_id == LogId{} || metadata.is_newly_formatted) return std::nullopt;
-  if (auto sibling = find_served_sibling()) return sibling;
   const bool is_served = count_participants(stable_id) >= context_.quorums.get_majority();
-  const auto get_rank = [](const LogLineage& lineage) {
-    return std::pair(lineage.is_renewal_pending(), lineage.id);
-  };
   const PeerLog* best = nullptr;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
@@ -198,15 +216,18 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
         (is_served ? peer.lineage.id : peer.lineage.get_predecessor_id()) != stable_id) {
       return;
     }
-    if (best == nullptr || get_rank(peer.lineage) < get_rank(best->lineage)) best = &peer;
+    if (best == nullptr || get_renewal_rank(peer.lineage) > get_renewal_rank(best->lineage))
+      best = &peer;
   });
-  if (best == nullptr || (own.is_renewal_pending() && get_rank(own) < get_rank(best->lineage))) {
+  if (best == nullptr || (own.is_renewal_pending() && !is_served &&
+                          get_renewal_rank(own) > get_renewal_rank(best->lineage))) {
     return std::nullopt;
   }
   MajorityLog renewed{.lineage = best->lineage, .view = best->view};
-  if (!is_served &&
-      best->lineage.is_past_renewal(std::max(metadata.last_normal_view, context_.get_commit_view()),
-                                    context_.log.get_commit_point())) {
+  const std::optional<RenewalPoint>& point = best->lineage.renewal_point;
+  renewed.needs_recovery = is_served ? metadata.is_resumed_copy
+                                     : !own.is_renewal_pending() && point && point->is_from_copies;
+  if (!is_served && may_hold_unrenewed_writes(best->lineage)) {
     renewed.conflict = fmt::format(
         "this replica holds log_id {:?} through position {}, but others resumed as log_id {:?} "
         "from older copies, so it may have the only copy of acknowledged writes",
@@ -227,17 +248,31 @@ bool LogMembership::has_peer_awaiting_renewal() const {
   return has_peer;
 }
 
-void LogMembership::record_renewal_point() {
-  if (!context_.metadata.get_lineage().is_renewal_pending()) return;
-  LogLineage lineage = context_.metadata.get_lineage();
-  lineage.renewal_point = RenewalPoint{context_.get_view(), context_.log.get_last_index()};
-  context_.metadata.set_lineage(std::move(lineage));
-  context_.metadata.persist();
+bool LogMembership::confirm_renewal(bool is_role_durable) {
+  const LogLineage& own = context_.metadata.get_lineage();
+  if (!own.is_renewal_pending() || !own.renewal_point) return false;
+  const View view = own.renewal_point->view;
+  const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
+    return peer.heartbeat.last_normal_view == view && peer.heartbeat.is_role_durable;
+  });
+  const bool is_installed = is_role_durable && context_.metadata.get().last_normal_view == view;
+  LogLineage lineage = own;
+  lineage.renewal_point->is_confirmed =
+      count_replicas(peers) + is_installed >= context_.quorums.get_majority();
+  lineage.confirm_renewal_by_key(context_.log.get_point(context_.log.get_last_index()).key);
+  if (lineage.is_renewal_pending()) return false;
+  store_lineage(std::move(lineage));
+  return true;
 }
 
 void LogMembership::join_log(const LogLineage& lineage) {
   join_time_ = context_.now.monotonic;
   context_.metadata.set_lineage(lineage);
+  // Earlier copies of the peers' disks may resume, and would never reach these marks.
+  if (lineage.is_renewal_pending() && context_.state == ReplicaState::kRestarting &&
+      context_.disk_trust == DiskTrust::kCopied) {
+    context_.metadata.clear_peer_marks();
+  }
   context_.outbox.set_log_id(lineage.id);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     Peer& peer = peers_[replica];

@@ -20,6 +20,7 @@ class LogMembership {
     View view;
     // Why this replica must not join it, or empty.
     std::string conflict;
+    bool needs_recovery = false;  // Another disk may have voted as this replica.
   };
 
   LogMembership(ReplicaContext& context, PeerTable& peers);
@@ -35,13 +36,15 @@ class LogMembership {
   // Returns another log that a majority serves. Unless a majority serves this replica's log, one
   // peer's word that an established log has replaced it is enough.
   std::optional<MajorityLog> find_majority_log() const;
-  // Returns the renewal of this replica's log to join: one that has had a leader, or else the
-  // lowest pending one. A pending renewal ends instead if a majority serves its predecessor.
+  // Returns the renewal of this replica's log to join: a confirmed one, or else the one that the
+  // highest view has proposed, or else the lowest. A pending renewal ends instead if a majority
+  // serves its predecessor.
   std::optional<MajorityLog> find_renewed_log() const;
   // Whether a live peer has yet to join this replica's renewal. Its disk looks empty until then.
   bool has_peer_awaiting_renewal() const;
-  // Call it before leading a view. It ends a pending renewal.
-  void record_renewal_point();
+  // Ends a pending renewal that a majority has installed, and returns whether it did.
+  // `is_role_durable` is as in Heartbeat.
+  bool confirm_renewal(bool is_role_durable);
   // Whether a majority takes part in this replica's log, and one of them has installed it.
   bool can_log_serve() const;
   void update_establishment();
@@ -61,7 +64,8 @@ class LogMembership {
 
   // The live peers that have answered this process, and that have a LogId.
   ReplicaMask get_identified_peers() const;
-  std::optional<MajorityLog> find_served_sibling() const;
+  bool may_hold_unrenewed_writes(const LogLineage& renewal) const;
+  void store_lineage(LogLineage lineage);
   // Among the identified peers and this replica.
   uint32_t count_participants(LogId id) const;
 

@@ -19,7 +19,7 @@ namespace cidrel {
 inline constexpr uint8_t kMessageVersion = 6;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
-inline constexpr size_t kMaxKeysPerDatagram = 36;
+inline constexpr size_t kMaxKeysPerDatagram = 35;
 
 // ---- Proxy to replica
 
@@ -152,7 +152,8 @@ struct Heartbeat {
   IncarnationVector incarnations;
   StateDigest digest;
   DiskMark own_mark;
-  bool has_copied_disk = false;  // After a crash, the sender would have DiskTrust::kCopied.
+  bool has_copied_disk = false;  // See DiskMarks::has_copied_disk().
+  bool is_role_durable = false;  // A restart would find `last_normal_view` and `lineage`.
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
   // The following fields are about the receiver.
@@ -163,7 +164,7 @@ struct Heartbeat {
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas, base_index,
                 base_hash, commit_view, checkpoint_index, stored_index, commit_position, execution,
                 sync_point, last_index, view_start_index, policy, delays, incarnations, digest,
-                own_mark, has_copied_disk, recorded_marks, echoed_boot_nonce, echo)
+                own_mark, has_copied_disk, is_role_durable, recorded_marks, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -179,8 +180,10 @@ struct Sync {
   uint8_t designated_quorum = 0;  // Of the sender's last normal view.
   // For each follower, the responders that wait for its acknowledgement of `last_index`.
   PerReplica<uint8_t> ack_destinations{};
+  // Acknowledgements name no incarnation, so a superseded process must stop before it sends one.
+  IncarnationVector incarnations;
   CIDREL_FIELDS(view, first_index, previous_hash, keys, commit_point, last_index, last_hash, sent,
-                designated_quorum, ack_destinations)
+                designated_quorum, ack_destinations, incarnations)
 };
 
 struct SyncAck {
@@ -226,8 +229,9 @@ struct ViewChangeLog {
   Hash128 last_hash;
   IncarnationVector incarnations;
   uint8_t designated_quorum = 0;  // Of the last normal view.
+  bool is_resumed_copy = false;   // See Metadata.
   CIDREL_FIELDS(view, last_normal_view, commit_point, sync_point, last_index, last_hash,
-                incarnations, designated_quorum)
+                incarnations, designated_quorum, is_resumed_copy)
 };
 
 struct RecoveryRequest {

@@ -32,6 +32,7 @@ class MetadataStore {
                   "view {}, last normal view {}", metadata_.view, metadata_.last_normal_view);
     modify().last_normal_view = metadata_.view;
     modify().designated_quorum = designated_quorum;
+    set_resumed_copy(false);
     set_complete(true);
   }
   // Either verdict ends the state of a newly formatted disk.
@@ -39,11 +40,13 @@ class MetadataStore {
     modify().is_complete = is_complete;
     modify().is_newly_formatted = false;
   }
+  void set_resumed_copy(bool is_resumed_copy) { modify().is_resumed_copy = is_resumed_copy; }
   void raise_peer_mark(ReplicaIndex peer, DiskMark mark) {
     CIDREL_ASSERT(peer != self_ && mark > metadata_.peer_marks[peer], "replica {}, mark {}.{}",
                   peer, mark.incarnation, mark.sequence);
     modify().peer_marks[peer] = mark;
   }
+  void clear_peer_marks() { modify().peer_marks = {}; }
   void set_checkpoint_index(LogIndex index) { modify().checkpoint_index = index; }
   // It is stored as the payload of each metadata record.
   const LogLineage& get_lineage() const { return lineage_; }
@@ -54,7 +57,9 @@ class MetadataStore {
   // Returns the sequence of the record that has the current metadata.
   WalSequence persist() {
     if (std::exchange(is_dirty_, false)) {
-      sequence_ = writer_.append(metadata_, encode_values(lineage_, metadata_.designated_quorum));
+      const uint8_t last_byte =
+          metadata_.designated_quorum | (metadata_.is_resumed_copy ? kResumedCopyBit : 0);
+      sequence_ = writer_.append(metadata_, encode_values(lineage_, last_byte));
     }
     return sequence_;
   }

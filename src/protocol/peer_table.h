@@ -18,10 +18,16 @@ struct Peer {
   std::optional<MonotonicTime> last_receive_time;
   // The heartbeat echoes this replica's boot nonce, so it is not a stray from the past.
   bool has_answered = false;
+  // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
+  bool lacks_log = false;
   DelayEstimator round_trip;
 
   bool is_alive(MonotonicTime now) const {
     return last_receive_time && now - *last_receive_time < kPeerTimeout;
+  }
+  // Whether the peer has received a heartbeat that this process sent after `time`.
+  bool has_answered_since(MonotonicTime time) const {
+    return has_answered && heartbeat.echo && heartbeat.echo->sent > time;
   }
   // Whether the peer has a complete disk and takes part in the protocol.
   bool is_participating() const {

@@ -153,7 +153,9 @@ void ProxyTable::send_reply(Session& session) {
 
 void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
   reply.replica = static_cast<uint8_t>(context_.self);
-  reply.state = context_.state;
+  // No proxy may choose a log_id that can still change.
+  reply.state = context_.metadata.get_lineage().is_renewal_pending() ? ReplicaState::kRestarting
+                                                                     : context_.state;
   reply.view = context_.get_view();
   reply.has_space = context_.execution.has_space();
   if (session.address) context_.outbox.send(*session.address, reply);

@@ -49,6 +49,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   if (now.monotonic >= next_tick_time_) tick();
   poll_role();
   poll_catch_up();
+  if (membership_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
   executor_.defer_stored_entries(catch_up_.should_defer_execution());
   recovery_responder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
@@ -126,8 +127,9 @@ void Replica::tick() {
   if (leader_) leader_->tick();
   update_leadership();
 
-  const bool is_urgent =
-      context_.state == ReplicaState::kViewChange || leadership_.suspects_leader();
+  const bool is_urgent = context_.state == ReplicaState::kViewChange ||
+                         leadership_.suspects_leader() ||
+                         (is_participating() && get_lineage().is_renewal_pending());
   // Proxies skip a replica that is far behind, so no batch arrives to show the load.
   const bool is_busy = is_urgent || now < busy_until_ || proxies_.is_far_behind();
   const Duration heartbeat_interval = is_urgent ? kUrgentHeartbeatInterval
@@ -228,6 +230,7 @@ void Replica::finish_restart() {
     return start_recovery("the data directory is a copy");
   }
   const bool is_founding = context_.metadata.get().is_newly_formatted;
+  if (verdict == DiskMarks::Verdict::kNeededCopy) context_.metadata.set_resumed_copy(true);
   context_.metadata.set_complete(true);
   context_.metadata.persist();
   if (is_founding && context_.get_leader() == context_.self) {
@@ -254,7 +257,7 @@ void Replica::start_leading() {
                                 count_replicas(quorum) == context_.quorums.get_majority()),
                 "designated quorum {:b}", quorum);
   end_role(ReplicaState::kNormal);
-  membership_.record_renewal_point();
+  role_start_sequence_ = context_.wal.get_last_sequence();
   leader_.emplace(context_, proxies_, executor_);
   log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", metadata.view,
             log.get_sync_point());
@@ -272,6 +275,7 @@ void Replica::resume_from_metadata() {
     return;
   }
   end_role(ReplicaState::kNormal);
+  role_start_sequence_ = context_.wal.get_last_sequence();
   follower_.emplace(context_, proxies_);
   log_event(LogLevel::kInfo, "following", "following view {} from index {}", metadata.view,
             context_.log.get_sync_point());

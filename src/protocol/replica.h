@@ -38,6 +38,7 @@ class Replica {
   MonotonicTime poll(ClockReading now);
 
   bool is_leading() const { return leader_.has_value(); }
+  bool is_participating() const;
   bool is_recovering() const { return recovery_.has_value(); }
   // Whether its log is among those that reach the commit point, so that it may have to lead next.
   bool is_in_committing_majority() const;
@@ -94,7 +95,7 @@ class Replica {
   void update_leadership();
   void update_membership();
   void renew_log_id(const LogLineage& lineage);
-  bool is_participating() const;
+  bool is_role_durable() const;
   // Whether its log or its execution is too far behind for a prompt vote or for leading.
   bool is_lagging() const;
   bool is_backlogged_leader() const;
@@ -140,6 +141,7 @@ class Replica {
   std::optional<Recovery> recovery_;
   uint64_t recovery_count_ = 0;
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
+  WalSequence role_start_sequence_;    // Of a leader or a follower.
   std::string contradiction_;          // Why the state is kDiverged.
 
   ByteView current_message_;  // The encoded message being handled, for relaying.

@@ -18,7 +18,9 @@ void Replica::update_membership() {
   membership_.update_establishment();
   if (const auto renewed = membership_.find_renewed_log()) {
     if (!renewed->conflict.empty()) return stop_on_contradiction(renewed->conflict);
-    return renew_log_id(renewed->lineage);
+    renew_log_id(renewed->lineage);
+    if (renewed->needs_recovery && !recovery_) start_recovery("the disk is an old one");
+    return;
   }
   const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
   const bool is_new = context_.metadata.get().is_newly_formatted;
@@ -45,6 +47,11 @@ void Replica::update_membership() {
   }
 }
 
+bool Replica::is_role_durable() const {
+  return context_.state == ReplicaState::kNormal &&
+         context_.wal.get_durable_sequence() >= role_start_sequence_;
+}
+
 void Replica::renew_log_id(const LogLineage& lineage) {
   log_event(LogLevel::kWarning, "log_renewed",
             "log_id {:?} continues as {:?}, after an upgrade or a copy of most data directories",
@@ -52,7 +59,11 @@ void Replica::renew_log_id(const LogLineage& lineage) {
   membership_.join_log(lineage);
   needs_heartbeat_round_ = true;
   // Nothing may commit under the new ID before a view change has set its renewal point.
-  if (leader_) start_view_change(context_.get_view() + 1);
+  if (leader_ || (view_change_ && context_.get_leader() == context_.self)) {
+    start_view_change(context_.get_view() + 1);
+  } else if (view_change_) {
+    view_change_.emplace(context_);
+  }
   if (recovery_) start_recovery("the log_id has changed");
 }
 
@@ -86,7 +97,10 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);
   if (!has_joined) membership_.join_log(plan.lineage);
-  if (!is_participating()) context_.metadata.take_new_incarnation(get_epoch(plan.view));
+  if (!is_participating() || metadata.is_resumed_copy) {
+    context_.metadata.take_new_incarnation(get_epoch(plan.view));
+  }
+  context_.metadata.set_resumed_copy(false);
   context_.metadata.set_complete(true);
   start_view_change(plan.view);
   if (context_.get_leader() == context_.self) view_change_->start_with_own_log();

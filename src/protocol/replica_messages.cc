@@ -112,6 +112,16 @@ void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
   const Heartbeat& previous = context_.peers[source].heartbeat;
   if (heartbeat.boot_nonce == previous.boot_nonce && heartbeat.sent < previous.sent) return;
+  // A process that this one does not reach, such as that of a replaced machine, must not displace
+  // one that it does. A restarted process answers the requested heartbeat at once.
+  const MonotonicTime echo_limit = context_.now.monotonic - kPeerTimeout;
+  if (heartbeat.boot_nonce != previous.boot_nonce &&
+      context_.peers[source].has_answered_since(echo_limit) &&
+      (heartbeat.echoed_boot_nonce != context_.boot_nonce || !heartbeat.echo ||
+       heartbeat.echo->sent <= echo_limit)) {
+    heartbeat_requesters_ |= get_mask(source);
+    return;
+  }
   if (membership_.note_heartbeat(source, heartbeat)) {
     next_tick_time_ = context_.now.monotonic;
     heartbeat_requesters_ |= get_mask(source);
@@ -193,6 +203,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .digest = context_.execution.get_summary().digest,
                       .own_mark = disk_marks_.get_own_mark(),
                       .has_copied_disk = disk_marks_.has_copied_disk(),
+                      .is_role_durable = is_role_durable(),
                       .recorded_marks = metadata.peer_marks};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
@@ -210,7 +221,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {
-  if (sync.view != context_.get_view()) return;
+  context_.metadata.merge_incarnations(sync.incarnations);
+  if (sync.view != context_.get_view() || context_.metadata.is_incarnation_superseded()) return;
   if (view_change_) view_change_->handle_sync(source, sync);
   if (source != context_.get_leader()) return;
   leader_timer_.note_message();

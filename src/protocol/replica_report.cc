@@ -34,6 +34,9 @@ ReplicaStatus Replica::get_status() const {
   } else if (context_.state == ReplicaState::kDiverged) {
     status.reason =
         contradiction_ + "; stop the replica, move its data directory away and start it again";
+  } else if (metadata.is_resumed_copy) {
+    status.state = ReplicaState::kRecovering;
+    status.reason = disk_marks_.describe_wait();
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
     status.reason = "the log has been copied from the other replicas, and is not yet durable";
   } else if (view_change_ || leadership_.suspects_leader()) {
@@ -44,6 +47,8 @@ ReplicaStatus Replica::get_status() const {
         "view {} has no working leader; a view change needs {} replicas with complete disks, and "
         "{} are connected",
         metadata.view, context_.quorums.get_majority(), count_replicas(peers) + 1);
+  } else if (status.lineage.is_renewal_pending()) {
+    status.reason = "a majority has yet to store the new log_id";
   } else if (!context_.wal.has_capacity() && !leadership_.can_lead()) {
     status.reason = "the write-ahead log is full or stalled, and accepts no new batch";
   } else if (catch_up_.is_active()) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/copied_logs.h"
 #include "protocol/designated_quorum.h"
 
 namespace cidrel {
@@ -54,7 +56,8 @@ ViewChangeLog ViewChange::describe_log() const {
           .last_index = log.get_last_index(),
           .last_hash = log.get_point(log.get_last_index()).hash,
           .incarnations = metadata.incarnations,
-          .designated_quorum = metadata.designated_quorum};
+          .designated_quorum = metadata.designated_quorum,
+          .is_resumed_copy = metadata.is_resumed_copy};
 }
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }
@@ -119,6 +122,7 @@ ViewChange::Progress ViewChange::poll_follower() {
 }
 
 ViewChange::Progress ViewChange::poll_candidate() {
+  if (are_copies_ambiguous_) return Progress::kPending;
   if (rebuild_ && context_.is_due(std::max(last_progress_time_, rebuild_start_time_) +
                                   rebuild_timeout_ + 2 * rebuild_->round_trip)) {
     CIDREL_PROBE("protocol.rebuild_restarted");
@@ -138,9 +142,10 @@ ViewChange::Progress ViewChange::poll_candidate() {
       const bool has_prefix = !rebuild_->prefix_installer ||
                               rebuild_->prefix_installer->poll() == LogInstaller::Progress::kStaged;
       if (!has_prefix || !has_suffix_keys) return Progress::kPending;
-      choose_suffix();
+      rebuild_->doubtful != 0 ? choose_suffix_of_copies() : choose_suffix();
     }
-    if (!stage_suffix()) return Progress::kPending;
+    if (are_copies_ambiguous_ || !stage_suffix()) return Progress::kPending;
+    propose_renewal();
     install_view(context_, choose_designated_quorum(context_));
     rebuild_.reset();
     barrier_ = context_.wal.get_last_sequence();
@@ -155,21 +160,20 @@ void ViewChange::select_logs() {
   logs_[self] = describe_log();
   if (unresponsive_ != 0 && context_.is_due(exclusion_end_time_)) unresponsive_ = 0;
   ReplicaMask members = 0;
-  ReplicaIndex best = self;
   for_each_replica(context_.quorums.get_all_replicas(), [&](ReplicaIndex replica) {
     std::optional<ViewChangeLog>& log = logs_[replica];
     if (log && context_.metadata.get().incarnations.supersedes(log->incarnations, replica)) {
       CIDREL_PROBE("protocol.stray_view_change_log");
       log.reset();
     }
-    if (!log || contains_replica(unresponsive_, replica)) return;
-    members |= get_mask(replica);
-    if (std::tie(log->last_normal_view, log->sync_point) >
-        std::tie(logs_[best]->last_normal_view, logs_[best]->sync_point)) {
-      best = replica;
-    }
+    if (log && !contains_replica(unresponsive_, replica)) members |= get_mask(replica);
   });
   if (count_replicas(members) < context_.quorums.get_majority()) return;
+  const ReplicaMask copies = find_doubtful_copies(members);
+  const bool needs_copies = count_replicas(members & ~copies) < context_.quorums.get_majority();
+  if (needs_copies && !has_all_logs(members)) return;
+  if (!needs_copies) members &= ~copies;
+  const ReplicaIndex best = find_best_log(members);
   if (should_await_further_logs(members, *logs_[best])) return;
 
   rebuild_start_time_ = context_.now.monotonic;
@@ -177,6 +181,8 @@ void ViewChange::select_logs() {
   rebuild.threshold = context_.quorums.get_rebuild_threshold(count_replicas(members));
   // Every member of a designated quorum holds what committed fast, and a majority includes one.
   const ReplicaMask designated_quorum = logs_[best]->designated_quorum;
+  rebuild.designated_quorum = designated_quorum;
+  if (needs_copies) rebuild.doubtful = copies | (context_.quorums.get_all_replicas() & ~members);
   const ReplicaMask witnesses = designated_quorum != 0 ? members & designated_quorum : members;
   if (designated_quorum != 0) {
     CIDREL_PROBE("protocol.rebuilt_from_designated_quorum");
@@ -204,6 +210,42 @@ void ViewChange::select_logs() {
   } else {
     rebuild.prefix_installer.emplace(context_, best, logs_[best]->sync_point);
   }
+}
+
+ReplicaIndex ViewChange::find_best_log(ReplicaMask members) const {
+  ReplicaIndex best =
+      contains_replica(members, context_.self) ? context_.self : std::countr_zero(members);
+  for_each_replica(members, [&](ReplicaIndex replica) {
+    const std::optional<ViewChangeLog>& log = logs_[replica];
+    if (std::tie(log->last_normal_view, log->sync_point) >
+        std::tie(logs_[best]->last_normal_view, logs_[best]->sync_point)) {
+      best = replica;
+    }
+  });
+  return best;
+}
+
+ReplicaMask ViewChange::find_doubtful_copies(ReplicaMask members) const {
+  // A view of this renewal has every earlier commit, and no copy has voted since.
+  const ViewChangeLog& best = *logs_[find_best_log(members)];
+  const std::optional<RenewalPoint>& point = context_.metadata.get_lineage().renewal_point;
+  if (point && !best.is_resumed_copy && best.last_normal_view >= point->view) return 0;
+  ReplicaMask copies = 0;
+  for_each_replica(members, [&](ReplicaIndex replica) {
+    if (logs_[replica]->is_resumed_copy) copies |= get_mask(replica);
+  });
+  return copies;
+}
+
+// Any absent replica might have the only current copy of an entry. Beside f empty disks, one old
+// copy would be a failure too many.
+bool ViewChange::has_all_logs(ReplicaMask members) const {
+  const ReplicaMask all = context_.quorums.get_all_replicas();
+  const ReplicaMask empty_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.has_answered && peer.is_alive(context_.now.monotonic) && peer.lacks_log;
+  });
+  return members == all || ((members | empty_peers) == all &&
+                            count_replicas(members) > context_.quorums.get_majority());
 }
 
 // Unsynced entries that only some members hold must be copied to a majority before the view can
@@ -275,6 +317,43 @@ void ViewChange::choose_suffix() {
   }
   if (!rebuild_->chosen_keys.empty()) CIDREL_PROBE("protocol.unsynced_entries_rebuilt");
   rebuild_->has_chosen_suffix = true;
+}
+
+void ViewChange::choose_suffix_of_copies() {
+  PerReplica<std::vector<OrderKey>> suffixes;
+  const OrderKey last_prefix_key = context_.log.get_last_staged_point().key;
+  for (const auto& [key, holder] : rebuild_->suffix_keys) {
+    if (key > last_prefix_key && key.view < context_.get_view()) suffixes[holder].push_back(key);
+  }
+  const std::optional<CopiedSuffix> suffix = choose_copied_suffix(
+      context_.quorums, rebuild_->designated_quorum, rebuild_->doubtful, suffixes);
+  if (!suffix) {
+    are_copies_ambiguous_ = true;
+    return log_event(
+        LogLevel::kError, "copies_ambiguous",
+        "the copied logs differ after index {}, and either version may have been acknowledged",
+        context_.log.get_last_staged_point().index);
+  }
+  rebuild_->chosen_keys.assign(suffix->keys.begin(), suffix->keys.end());
+  rebuild_->chosen_holders.assign(suffix->keys.size(), std::countr_zero(suffix->holders));
+  rebuild_->has_chosen_suffix = true;
+}
+
+// The LogId is decided like the log: the proposal of the highest view replaces earlier ones.
+void ViewChange::propose_renewal() {
+  LogLineage lineage = context_.metadata.get_lineage();
+  if (!lineage.is_renewal_pending()) return;
+  const LogPoint last = context_.log.get_last_staged_point();
+  if (!lineage.confirm_renewal_by_key(last.key)) {
+    lineage.renewal_point = RenewalPoint{
+        .view = context_.get_view(),
+        .index = last.index,
+        .key = last.key,
+        .is_from_copies = rebuild_->doubtful != 0 ||
+                          (lineage.renewal_point && lineage.renewal_point->is_from_copies)};
+  }
+  context_.metadata.set_lineage(std::move(lineage));
+  context_.metadata.persist();
 }
 
 bool ViewChange::stage_suffix() {

@@ -49,6 +49,9 @@ class ViewChange {
     Duration round_trip{};                          // To the farthest member.
     PerReplica<std::optional<ViewChangeLog>> logs;  // Those with the highest last normal view.
     uint32_t threshold = 0;  // How many of `logs` must hold an unsynced entry.
+    // Unless it is 0, choose_copied_suffix() replaces `threshold`.
+    ReplicaMask doubtful = 0;
+    ReplicaMask designated_quorum = 0;
     std::optional<LogInstaller> prefix_installer;  // Unless the candidate's prefix is longest.
     PerReplica<std::unique_ptr<LogFetcher>> suffix_fetchers;
     std::vector<std::pair<OrderKey, ReplicaIndex>> suffix_keys;  // With a replica that holds each.
@@ -66,11 +69,17 @@ class ViewChange {
   Progress poll_follower();
   Progress poll_candidate();
   void select_logs();
+  ReplicaIndex find_best_log(ReplicaMask members) const;
+  // Returns the copies among `members` whose logs may lack entries that the new log needs.
+  ReplicaMask find_doubtful_copies(ReplicaMask members) const;
+  bool has_all_logs(ReplicaMask members) const;
   bool should_await_further_logs(ReplicaMask members, const ViewChangeLog& best);
   ReplicaMask get_awaited_sources();
   bool fetch_suffix_keys();
   void choose_suffix();
+  void choose_suffix_of_copies();
   bool stage_suffix();
+  void propose_renewal();
   void note_progress() { last_progress_time_ = context_.now.monotonic; }
 
   ReplicaContext& context_;
@@ -86,6 +95,7 @@ class ViewChange {
   ReplicaMask unresponsive_ = 0;
   MonotonicTime exclusion_end_time_;
   bool is_installed_ = false;
+  bool are_copies_ambiguous_ = false;
   MonotonicTime last_progress_time_;
   MonotonicTime rebuild_start_time_;
 };

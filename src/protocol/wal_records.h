@@ -32,7 +32,11 @@ struct Metadata {
   // Of the last normal view; see Quorums::is_fast_quorum(). It is the last byte of the record's
   // payload, and 0 in a record of release 0.1.0, which has no payload.
   uint8_t designated_quorum = 0;
+  // The disk is a copy that takes part in a renewal, and has installed no view since. Its log may
+  // lack entries that the replica has voted for. It is stored as kResumedCopyBit of that byte.
+  bool is_resumed_copy = false;
 };
+inline constexpr uint8_t kResumedCopyBit = 1 << kMaxReplicas;
 
 // The body is the payload. A record of release 0.1.0 has only the batch ID of the key.
 struct PayloadRecord {

@@ -41,7 +41,9 @@ void WalReplay::handle_gap() {
 void WalReplay::set_metadata(const Metadata& metadata) {
   metadata_ = metadata;
   if (payload_.empty()) return;
-  metadata_.designated_quorum = static_cast<uint8_t>(payload_.back());
+  const auto last_byte = static_cast<uint8_t>(payload_.back());
+  metadata_.designated_quorum = last_byte & ~kResumedCopyBit;
+  metadata_.is_resumed_copy = (last_byte & kResumedCopyBit) != 0;
   payload_.remove_suffix(1);
 }
 

@@ -9,6 +9,7 @@
 #include "disk/block_file.h"
 #include "replica/data_directory.h"
 #include "storage/state_file.h"
+#include "wal/segment_store.h"
 
 namespace cidrel {
 namespace {
@@ -23,30 +24,49 @@ struct OriginRecord {
   uint64_t anchor_checksum = 0;
   DiskTrust trust = DiskTrust::kOriginal;
   WalSequence judged_sequence;  // `trust` applies while the log does not go beyond it.
-  CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence)
+  // Release 0.2.0 stored only the fields above.
+  uint64_t generation = 0;  // Raised by each rollback.
+  std::string path;         // The directory's canonical path, which names the mark.
+  CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path)
 };
+
+// The generation and the sequence.
+using HighWaterMark = std::pair<uint64_t, WalSequence>;
+// The offsets of a mark's words in shared memory.
+constexpr size_t kSequenceWord = 0;
+constexpr size_t kGenerationWord = 1;
 
 uint64_t compute_anchor_checksum(const FileOrigin& anchor) {
   return compute_checksum(
       encode_values(anchor.volume_id, anchor.inode_number, anchor.birth_time, anchor.change_time));
 }
 
-Result<bool> is_directory_copied(FileSystem& file_system, const std::string& directory,
-                                 const OriginRecord& record) {
+Result<bool> is_anchor_changed(FileSystem& file_system, const std::string& directory,
+                               const OriginRecord& record) {
   const auto anchor = file_system.get_file_origin(join_path(directory, kAnchorFileName));
   if (!anchor && anchor.get_error().error_number == ENOENT) return true;
   CIDREL_RETURN_IF_ERROR(anchor);
-  if (compute_anchor_checksum(*anchor) != record.anchor_checksum) return true;
+  return compute_anchor_checksum(*anchor) != record.anchor_checksum;
+}
 
-  // `rsync -a` replaces only the files that differ, and dates each back to before its birth. A
-  // write after a backward step of the wall clock does that too, but also to the change time.
+// For logs of earlier releases, which recorded no inodes. `cp -a`, `rsync -a` and `tar` date a file
+// back to before its birth. A write after a backward step of the wall clock does that too, but also
+// to the change time. Files born until `judged_time` have been judged before.
+Result<bool> has_backdated_wal_file(FileSystem& file_system, const std::string& directory,
+                                    Duration judged_time) {
   const std::string wal_directory = join_path(directory, kWalDirectoryName);
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(wal_directory));
   return std::ranges::any_of(names, [&](const std::string& name) {
     const auto file = file_system.get_file_origin(join_path(wal_directory, name));
     return file && file->change_time >= file->birth_time &&
-           file->birth_time > std::max(file->modification_time, anchor->change_time);
+           file->birth_time > std::max(file->modification_time, judged_time);
   });
+}
+
+Status write_record(FileSystem& file_system, const std::string& directory,
+                    const OriginRecord& record) {
+  return write_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat,
+                             encode_values(record));
 }
 
 // Until `record` is durable, the earlier one does not match the new anchor.
@@ -55,12 +75,34 @@ Status write_origin(FileSystem& file_system, const std::string& directory, Origi
   CIDREL_RETURN_IF_ERROR(replace_file_atomically(file_system, path, {}));
   CIDREL_ASSIGN_OR_RETURN(const FileOrigin anchor, file_system.get_file_origin(path));
   record.anchor_checksum = compute_anchor_checksum(anchor);
-  return write_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat,
-                             encode_values(record));
+  return write_record(file_system, directory, record);
 }
 
-std::atomic_ref<uint64_t> get_mark_value(SharedMemory& memory) {
-  return std::atomic_ref(*reinterpret_cast<uint64_t*>(memory.get_bytes().data()));
+std::string get_mark_name(const std::string& directory, const OriginRecord& record) {
+  return fmt::format("cidrel-mark-{:016x}", compute_checksum(directory, record.mark_id));
+}
+
+std::atomic_ref<uint64_t> get_mark_word(SharedMemory& memory, size_t word) {
+  return std::atomic_ref(reinterpret_cast<uint64_t*>(memory.get_bytes().data())[word]);
+}
+
+HighWaterMark load_mark(SharedMemory& memory) {
+  return {get_mark_word(memory, kGenerationWord).load(),
+          {get_mark_word(memory, kSequenceWord).load()}};
+}
+
+// A crash between the two stores leaves a mark that is higher than before.
+void raise_mark(SharedMemory& memory, HighWaterMark mark) {
+  if (mark <= load_mark(memory)) return;
+  get_mark_word(memory, kGenerationWord).store(mark.first, std::memory_order_release);
+  get_mark_word(memory, kSequenceWord).store(mark.second.value, std::memory_order_release);
+}
+
+// A missing mark is 0.
+HighWaterMark read_mark(FileSystem& file_system, const std::string& name) {
+  const auto memory = file_system.map_shared_memory(name, std::nullopt);
+  return memory && (*memory)->get_bytes().size() == kIoAlignment ? load_mark(**memory)
+                                                                 : HighWaterMark();
 }
 
 // Returns null if the machine has no usable shared memory. A new mark is 0.
@@ -76,31 +118,62 @@ std::unique_ptr<SharedMemory> map_mark(FileSystem& file_system, const std::strin
 
 }  // namespace
 
+Status DirectoryOrigin::check_wal_files(FileSystem& file_system, const std::string& directory) {
+  const std::string anchor_path = join_path(directory, kAnchorFileName);
+  const auto anchor = file_system.get_file_origin(anchor_path);
+  auto store = SegmentStore::load(file_system, join_path(directory, kWalDirectoryName),
+                                  WalOptions().segment_bytes);
+  // Opening the log reports any error.
+  if (!anchor || !store) return {};
+  std::optional<bool> is_copied = store->has_replaced_segment();
+  if (!is_copied) {
+    CIDREL_ASSIGN_OR_RETURN(is_copied,
+                            has_backdated_wal_file(file_system, directory, anchor->change_time));
+  }
+  if (!*is_copied) return {};
+  CIDREL_RETURN_IF_ERROR(file_system.remove_file(anchor_path));
+  return file_system.sync_directory(directory);
+}
+
 Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std::string& directory,
-                                              WalSequence last_sequence, uint64_t boot_nonce) {
+                                              WalSequence last_sequence,
+                                              const RestoredReplica& restored,
+                                              uint64_t boot_nonce) {
   const Result<Bytes> encoded =
       read_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat);
   if (!encoded && !indicates_damage(encoded.get_error())) return encoded.get_error();
-  const bool is_first_start = !encoded && encoded.get_error().error_number == ENOENT;
-  // A damaged record matches no anchor.
-  const OriginRecord record = (encoded ? decode_value<OriginRecord>(*encoded) : std::nullopt)
-                                  .value_or(OriginRecord{.mark_id = boot_nonce});
-  // With the path in the name, a copy of a whole cluster can run beside the original.
+  // A missing or damaged record matches no anchor.
+  OriginRecord record{.mark_id = boot_nonce};
+  if (encoded) ByteReader(*encoded).read(record);
+  CIDREL_ASSIGN_OR_RETURN(bool is_copied, is_anchor_changed(file_system, directory, record));
+  const bool has_no_record = !encoded && encoded.get_error().error_number == ENOENT;
+  if (has_no_record && restored.lineage->is_derived) {
+    CIDREL_ASSIGN_OR_RETURN(is_copied, has_backdated_wal_file(file_system, directory, {}));
+  } else if (has_no_record && restored.lineage->id == LogId{}) {
+    is_copied = false;  // This is its first start.
+  }
+
+  // With the path in the name, a copy of a whole cluster can run beside the original. Release 0.2.0
+  // used the configured path, and a directory that is no copy may have been renamed or remounted.
+  CIDREL_ASSIGN_OR_RETURN(const std::string path, file_system.get_canonical_path(directory));
+  const std::string& previous_path = record.path.empty() || is_copied ? directory : record.path;
+  const HighWaterMark mark = std::max(read_mark(file_system, get_mark_name(path, record)),
+                                      read_mark(file_system, get_mark_name(previous_path, record)));
   DirectoryOrigin origin;
-  origin.mark_ = map_mark(
-      file_system, fmt::format("cidrel-mark-{:016x}", compute_checksum(directory, record.mark_id)));
-  const WalSequence mark{origin.mark_ ? get_mark_value(*origin.mark_).load() : 0};
+  origin.mark_ = map_mark(file_system, get_mark_name(path, record));
+  if (origin.mark_) raise_mark(*origin.mark_, mark);
 
   DiskTrust found_trust = DiskTrust::kOriginal;
-  CIDREL_ASSIGN_OR_RETURN(const bool is_copied,
-                          is_directory_copied(file_system, directory, record));
-  if (mark > last_sequence) {
+  if (mark > HighWaterMark(record.generation, last_sequence)) {
     CIDREL_PROBE("replica.high_water_mark_ahead");
-    log_event(LogLevel::kError, "directory_rolled_back",
-              "the write-ahead log in {} ends at record {}, but had reached record {}", directory,
-              last_sequence, mark);
+    log_event(
+        LogLevel::kError, "directory_rolled_back",
+        "the write-ahead log in {} ends at record {} of generation {}, but had reached record "
+        "{} of generation {}",
+        directory, last_sequence, record.generation, mark.second, mark.first);
     found_trust = DiskTrust::kRolledBack;
-  } else if (is_copied && !is_first_start) {
+    record.generation = mark.first + 1;
+  } else if (is_copied) {
     CIDREL_PROBE("replica.copied_directory");
     log_event(LogLevel::kWarning, "directory_copied",
               "{} was copied, restored or changed by another program, and may lack writes",
@@ -110,17 +183,26 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
 
   origin.trust_ = std::max(
       found_trust, last_sequence <= record.judged_sequence ? record.trust : DiskTrust::kOriginal);
-  if (is_first_start || found_trust != DiskTrust::kOriginal) {
-    CIDREL_RETURN_IF_ERROR(write_origin(
-        file_system, directory,
-        {.mark_id = record.mark_id, .trust = origin.trust_, .judged_sequence = last_sequence}));
+  origin.generation_ = record.generation;
+  const bool has_new_path = std::exchange(record.path, path) != path;
+  if (has_no_record || found_trust != DiskTrust::kOriginal) {
+    record.trust = origin.trust_;
+    record.judged_sequence = last_sequence;
+    CIDREL_RETURN_IF_ERROR(write_origin(file_system, directory, record));
+  } else if (has_new_path) {
+    // A replica with a full disk must still serve. Its next start tries again.
+    if (const Status status = write_record(file_system, directory, record); !status) {
+      log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
+    }
   }
-  origin.set_high_water_mark(last_sequence);
+  origin.set_high_water_mark(last_sequence, /*is_participating=*/false);
   return origin;
 }
 
-void DirectoryOrigin::set_high_water_mark(WalSequence durable_sequence) {
-  if (mark_) get_mark_value(*mark_).store(durable_sequence.value, std::memory_order_release);
+void DirectoryOrigin::set_high_water_mark(WalSequence durable_sequence, bool is_participating) {
+  if (mark_ && (is_participating || load_mark(*mark_).first == generation_)) {
+    raise_mark(*mark_, {generation_, durable_sequence});
+  }
 }
 
 }  // namespace cidrel

@@ -12,22 +12,29 @@ namespace cidrel {
 // journal/old-disks.md. There are two kinds of evidence:
 //
 // - A file in the directory records what a copy does not preserve: the FileOrigin of an empty file.
+//   The manifest of the write-ahead log does the same for its segments.
 // - Shared memory has the high-water mark, the newest durable sequence of the write-ahead log. It
-//   exposes a rollback in place too, but ends with a reboot.
+//   exposes a rollback in place too, but ends with a reboot. It never decreases: a directory that
+//   was rolled back begins a new generation of sequences.
 class DirectoryOrigin {
  public:
+  // Blocks. Call it before opening the write-ahead log, which erases the evidence of a copy.
+  static Status check_wal_files(FileSystem& file_system, const std::string& directory);
   // Blocks. `last_sequence` is that of the write-ahead log, which has just been opened. The trust
   // is recorded, and holds for later starts until the log has another record: a replica appends
-  // none before it has acted on it. `boot_nonce` is random.
+  // none before it has acted on it. `boot_nonce` is random. `restored` is what the log held.
   static Result<DirectoryOrigin> open(FileSystem& file_system, const std::string& directory,
-                                      WalSequence last_sequence, uint64_t boot_nonce);
+                                      WalSequence last_sequence, const RestoredReplica& restored,
+                                      uint64_t boot_nonce);
 
   DiskTrust get_trust() const { return trust_; }
-  // Call it before any message that depends on `durable_sequence` leaves. It is one memory store.
-  void set_high_water_mark(WalSequence durable_sequence);
+  // Call it before any message that depends on `durable_sequence` leaves. After a rollback, the
+  // mark keeps describing the lost disk until `is_participating`.
+  void set_high_water_mark(WalSequence durable_sequence, bool is_participating);
 
  private:
   DiskTrust trust_ = DiskTrust::kOriginal;
+  uint64_t generation_ = 0;
   std::unique_ptr<SharedMemory> mark_;
 };
 

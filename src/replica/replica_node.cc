@@ -53,6 +53,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   node->max_retained_wal_bytes_ =
       std::min({8 * options.storage.checkpoint_interval_bytes, options.wal.max_bytes / 4,
                 std::max(node->storage_->get_disk_reserve_bytes() / 8, options.wal.segment_bytes)});
+  CIDREL_RETURN_IF_ERROR(DirectoryOrigin::check_wal_files(storage.file_system, storage.directory));
   WalReplay replay(node->storage_->get_checkpoint());
   CIDREL_ASSIGN_OR_RETURN(
       node->wal_,
@@ -70,8 +71,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
   CIDREL_RETURN_IF_ERROR(node->log_origin_.check_replica(
       restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id));
   CIDREL_ASSIGN_OR_RETURN(
-      node->origin_, DirectoryOrigin::open(storage.file_system, storage.directory,
-                                           node->wal_->get_last_sequence(), storage.boot_nonce));
+      node->origin_,
+      DirectoryOrigin::open(storage.file_system, storage.directory, node->wal_->get_last_sequence(),
+                            restored, storage.boot_nonce));
   const ReplicaIdentity replica_identity{
       storage.replica_index, storage.replica_count, storage.boot_nonce,
       compute_checksum(encode_values(options.storage.dedup_retention)), node->origin_.get_trust()};
@@ -114,12 +116,12 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
-  origin_.set_high_water_mark(wal_->get_durable_sequence());
+  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->is_participating());
   if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
   const MonotonicTime protocol_time = replica_->poll(now);
   io_scheduler_->set_in_majority(replica_->is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.
-  origin_.set_high_water_mark(wal_->get_durable_sequence());
+  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->is_participating());
   publish_log_id();
   log_origin_.update_file(*replica_, *wal_, get_history(), cluster_id_);
   stored_log_->set_discarding(execution_->is_discarding());
@@ -159,7 +161,7 @@ Status ReplicaNode::close() {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   replica_->prepare_shutdown();
   CIDREL_RETURN_IF_ERROR(wal_->close());
-  origin_.set_high_water_mark(wal_->get_flushed_sequence());
+  origin_.set_high_water_mark(wal_->get_flushed_sequence(), replica_->is_participating());
   return {};
 }
 

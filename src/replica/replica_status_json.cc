@@ -37,6 +37,7 @@ void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
   if (lineage.renewal_point) {
     output["renewal_view"] = lineage.renewal_point->view.value;
     output["renewal_index"] = lineage.renewal_point->index.value;
+    output["is_renewal_confirmed"] = lineage.renewal_point->is_confirmed;
   }
   nlohmann::json& replaced_ids = output["replaced_log_ids"] = nlohmann::json::array();
   for (const LogId id : lineage.replaced_ids) replaced_ids.push_back(format_log_id(id));
@@ -51,8 +52,9 @@ LogLineage parse_lineage_fields(const nlohmann::json& input) {
   }
   lineage.is_renewed = input.value("is_log_renewed", false);
   if (input.contains("renewal_view")) {
-    lineage.renewal_point = RenewalPoint{{input.at("renewal_view").get<uint64_t>()},
-                                         {input.at("renewal_index").get<uint64_t>()}};
+    lineage.renewal_point = RenewalPoint{.view = {input.at("renewal_view").get<uint64_t>()},
+                                         .index = {input.at("renewal_index").get<uint64_t>()},
+                                         .is_confirmed = input.at("is_renewal_confirmed")};
   }
   return lineage;
 }

@@ -1,6 +1,7 @@
 """Copies of a data directory on a real file system, while the only reachable peer lags."""
 
 import filecmp
+import os
 import re
 import shutil
 from pathlib import Path
@@ -77,6 +78,56 @@ def test_old_copy_waits_for_the_replica_with_the_write(start_cluster, tmp_path, 
     cluster.start_node(HOLDER)
     cluster.wait_until_ready()
     assert read_balance(cluster) == 10
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_rollback_is_detected_under_another_path(start_cluster, tmp_path, is_renamed):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+
+    def roll_back_and_change_path(copy, directory):
+        roll_back_in_place(copy, directory)
+        if is_renamed:
+            directory.rename(directory.with_name("renamed"))
+        else:
+            directory.with_name("renamed").symlink_to(directory)
+        cluster.config_path.write_text(
+            cluster.config_path.read_text().replace(f'data/{COPIED}"', 'data/renamed"'))
+
+    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_and_change_path, is_rebooted=False)
+    cluster.get_node_status(COPIED)
+    assert "directory_rolled_back" in cluster.read_log(COPIED)
+
+
+@pytest.mark.release_only
+def test_file_times_do_not_make_a_directory_a_copy(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    log_id = cluster.get_node_status(HOLDER)["log_id"]
+    client = cluster.connect_client()
+    for number in range(800):
+        client.execute_command("LOG.APPEND", number, os.urandom(60_000))
+    cluster.stop()
+    for path in (cluster.get_data_directory(HOLDER) / "wal").iterdir():
+        os.utime(path, (0, 0))
+    cluster.start()
+    assert cluster.get_node_status(HOLDER)["log_id"] == log_id
+
+
+@pytest.mark.release_only
+def test_majority_without_its_memory_tails_refuses_service(start_cluster):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set", "durability=memory")
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
+    mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
+                       for name in (COPIED, LAGGING))
+    cluster.kill_nodes(COPIED, LAGGING)
+    for path in re.findall(r"/dev/shm/cidrel-wal-\w+", mappings):
+        Path(path).unlink()
+    for name in (COPIED, LAGGING):
+        cluster.start_node(name)
+    for name in (COPIED, LAGGING):
+        wait_until(lambda: "accept-loss" in cluster.get_node_status(name)["reason"])
+        assert "wal_tail_lost" in cluster.read_log(name)
+    wait_until(lambda: not cluster.get_node_status("proxy-0")["ready"])
 
 
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):

@@ -192,7 +192,10 @@ bool Cluster::is_converged() {
            replica.get_node()->get_history().get_missing_count() == 0;
   };
   return std::ranges::all_of(replicas_, has_converged) &&
-         std::ranges::all_of(proxies_, [](auto& proxy) { return proxy.get_status().is_ready; });
+         std::ranges::all_of(proxies_, [&](const ProxyHost& proxy) {
+           const auto status = proxy.get_status();
+           return status.is_ready && status.log_id == format_log_id(expected.lineage.id);
+         });
 }
 
 bool Cluster::wait_for_convergence() {

@@ -72,6 +72,75 @@ TEST_P(LossScenario, ReplicaWithAnAbandonedCheckpointBeforeTheTrimmedLogRejoins)
   expect_abandoned_replica_to_rejoin(800);
 }
 
+TEST_P(LossScenario, PendingBatchIsNotResentIntoTheNewLog) {
+  verifies_history_ = false;
+  start_cluster();
+  commit_credits(0, "kept", 10);
+  wait_for_convergence();
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).wipe_disk();
+  const RuleId rule = get_network().add_rule({.types = kMessageTypes<Submit>});
+  send_command(0, {"LEDGER.CREDIT", "pending", "kept", "100"});
+  cluster_->start_all();
+  world_.run_for(1s);
+  ASSERT_GT(get_network().get_match_count(rule), 0u);
+  accept_loss();
+  get_network().remove_rule(rule);
+  world_.run_for(1s);
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 10);
+}
+
+// The processes on the replaced machines go on sending, and receive nothing.
+TEST_P(LossScenario, HeartbeatsOfReplacedMachinesStopNoReplica) {
+  start_cluster();
+  commit_credits(0, "kept", 10);
+  std::map<std::pair<HostIndex, HostMask>, Heartbeat> heartbeats;
+  auto is_recording = std::make_shared<bool>(true);
+  get_network().add_observer(
+      [&, is_recording](HostIndex source, HostMask destinations, const Message& message) {
+        const auto* heartbeat = std::get_if<Heartbeat>(&message);
+        if (*is_recording && heartbeat && source <= 2)
+          heartbeats[{source, destinations}] = *heartbeat;
+      });
+  world_.run_for(200ms);
+  *is_recording = false;
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  accept_loss();
+  world_.run_for(11s);
+  for (int round = 0; round < 100; ++round) {
+    for (auto& [link, heartbeat] : heartbeats) {
+      heartbeat.is_leading = false;  // The invariants know one process for each replica.
+      Bytes buffer;
+      const ByteView message = encode_message(heartbeat, heartbeat.lineage.id, buffer);
+      for_each_replica(link.second & get_replica_mask(3, 4), [&](ReplicaIndex survivor) {
+        get_replica(link.first).inject_message(PeerId{survivor}, message);
+      });
+    }
+    commit_credits(0, "kept", 1);
+    world_.run_for(10ms);
+  }
+}
+
+TEST_P(LossScenario, ResumesFromAReplicaWhoseLogInMemoryBeginsAfterItsCheckpoint) {
+  options_.replica_count = 3;
+  start_cluster();
+  commit_credits(0, "kept", 400);
+  ReplicaNodeOptions options = options_.replica;
+  options.storage.checkpoint_interval_bytes = 64 << 20;
+  get_replica(2).override_options(options);
+  get_replica(2).wipe_disk();
+  get_replica(2).start();
+  wait_for_convergence();
+  commit_credits(0, "kept", 800);
+  wait_for_convergence();
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  world_.run_for(1s);
+  accept_loss();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "kept"}).balance, 1200);
+}
+
 TEST_P(LossScenario, AbsentReplicaCompletesAMajorityOfTheNewLog) {
   abandon_credits(3);
   commit_credits(1, "new", 5);

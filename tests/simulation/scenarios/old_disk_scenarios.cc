@@ -10,6 +10,7 @@ class OldDiskScenario : public Scenario {
   // Takes `images_`, commits X on replicas 0 to 2 only, and stops all replicas.
   void commit_after_copying_disks() {
     start_cluster();
+    first_image_ = get_replica(2).get_disk().copy_image();
     commit_credits(0, "bob", 3);
     wait_for_convergence();
     first_log_id_ = get_replica(0).get_status().lineage.id;
@@ -43,6 +44,7 @@ class OldDiskScenario : public Scenario {
     EXPECT_EQ(parse_reply(wait_for_reply(read)).balance, 10);
   }
 
+  DiskImage first_image_;  // Of replica 2.
   PerReplica<DiskImage> images_;
   LogId first_log_id_;
 };
@@ -59,6 +61,77 @@ TEST_P(OldDiskScenario, S26_DeviceRolledBackInPlace) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(images_[2], RestoreEvidence::kHighWaterMark);
   expect_refusal_without_replica_0({2, 3, 4});
+}
+
+TEST_P(OldDiskScenario, SecondRollbackToANewerSnapshotIsDetected) {
+  commit_after_copying_disks();
+  get_replica(2).restore_disk(first_image_, RestoreEvidence::kHighWaterMark);
+  get_replica(2).start();
+  world_.run_for(100ms);
+  get_replica(2).restore_disk(images_[2], RestoreEvidence::kHighWaterMark);
+  expect_refusal_without_replica_0({2, 3, 4});
+}
+
+TEST_P(OldDiskScenario, SlowerPeerExposesARollbackAcrossAReboot) {
+  commit_after_copying_disks();
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).start();
+  commit_credits(0, "bob", 1);
+  world_.run_for(300ms);
+  get_replica(1).crash();
+  get_replica(2).restore_disk(images_[2]);
+  get_network().add_rule(
+      {.sources = get_replica_mask(0), .action = LinkRule::Action::kDelay, .delay = 20ms});
+  get_network().partition_hosts(get_replica_mask(0), get_replica_mask(3, 4));
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  world_.run_for(1s);
+  EXPECT_EQ(get_replica(2).get_status().state, ReplicaState::kRecovering);
+}
+
+// A follower can pass the leader's syncs to a process that has been replaced.
+TEST_P(OldDiskScenario, SupersededProcessAcknowledgesNoSync) {
+  start_cluster();
+  commit_credits(0, "bob", 3);
+  Sync sync{.view = get_replica(0).get_status().view, .first_index = {1}};
+  sync.incarnations.values[4] = 1;
+  Bytes buffer;
+  get_replica(0).inject_message(
+      PeerId{4}, encode_message(sync, get_replica(0).get_status().lineage.id, buffer));
+  wait_until("a recovery", [&] { return count_probe_hits("protocol.recovered") == 1; });
+}
+
+TEST_P(OldDiskScenario, CopyOfOnlyTheWriteAheadLogIsDetected) {
+  commit_after_copying_disks();
+  std::erase_if(images_[2].inode_numbers,
+                [](const auto& file) { return file.first.starts_with("/data/wal/"); });
+  get_replica(2).restore_disk(images_[2]);
+  expect_refusal_without_replica_0({2, 3, 4});
+}
+
+TEST_P(OldDiskScenario, CopyWithoutItsOriginFileIsDetected) {
+  commit_after_copying_disks();
+  images_[2].files.erase("/data/identity.origin");
+  get_replica(2).restore_disk(images_[2], RestoreEvidence::kInodeNumbers);
+  expect_refusal_without_replica_0({2, 3, 4});
+}
+
+// The leader's old copy has the highest sync point, and lacks the second fast commit.
+TEST_P(OldDiskScenario, OldCopyDoesNotOutvoteAFastCommit) {
+  options_.replica_count = 3;
+  options_.replica.protocol.leader_timeout = 30s;
+  start_cluster();
+  commit_credits(0, "bob", 20);
+  wait_for_convergence();
+  get_network().add_rule({get_replica_mask(0), kAllReplicas});
+  commit_credits(0, "alice", 1);
+  world_.run_for(15ms);
+  const DiskImage old_image = get_replica(0).get_disk().copy_image();
+  commit_credits(0, "alice", 1);
+  get_replica(0).restore_disk(old_image, RestoreEvidence::kInodeNumbers);
+  move_disk(get_replica(1));
+  get_replica(2).crash();
+  cluster_->heal();
+  wait_for_convergence();
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 2);
 }
 
 TEST_P(OldDiskScenario, TwoCopiesDoNotConfirmEachOther) {
@@ -81,7 +154,7 @@ TEST_P(OldDiskScenario, MovedClusterResumesFromTheBestLogWithANewLogId) {
   // A proxy closes its connections when the log_id changes.
   wait_for_convergence();
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 10);
-  EXPECT_EQ(count_probe_hits("protocol.copied_disk_resumed"), 3u);
+  EXPECT_EQ(count_probe_hits("protocol.copied_disk_resumed"), 5u);
   EXPECT_NE(get_replica(0).get_status().lineage.id, first_log_id_);
 }
 

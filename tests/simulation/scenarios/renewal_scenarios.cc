@@ -52,8 +52,7 @@ class RenewalScenario : public Scenario {
     }
   }
 
-  // Restores all disks from snapshots that lack 5 credits. Returns the last disk of replica 0.
-  DiskImage restore_snapshots() {
+  void take_snapshots() {
     start_cluster();
     wait_for_new_log_id();
     commit_credits(0, "alice", 3);
@@ -61,6 +60,11 @@ class RenewalScenario : public Scenario {
     for (ReplicaHost& replica : cluster_->get_replicas()) {
       snapshots_[replica.get_index()] = replica.get_disk().copy_image();
     }
+  }
+
+  // Restores all disks from snapshots that lack 5 credits. Returns the last disk of replica 0.
+  DiskImage restore_snapshots() {
+    take_snapshots();
     commit_credits(0, "alice", 5);
     world_.run_for(300ms);
     DiskImage abandoned_image = get_replica(0).get_disk().copy_image();
@@ -151,6 +155,94 @@ TEST_P(RenewalScenario, DiskWithWritesAfterTheSnapshotsStopsAndKeepsThem) {
   EXPECT_GE(get_replica(0).get_status().commit_point, LogIndex{8});
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 23);
   get_replica(0).wipe_disk();
+}
+
+TEST_P(RenewalScenario, DiskWhoseCommitPointTrailsItsAcknowledgedWritesStopsAndKeepsThem) {
+  take_snapshots();
+  commit_credits(0, "alice", 1);
+  const DiskImage abandoned_image = get_replica(1).get_disk().copy_image();
+  resume_from_snapshots();
+  get_replica(1).restore_disk(abandoned_image);
+  get_replica(1).start();
+  wait_until("replica 1 to stop",
+             [&] { return get_replica(1).get_status().state == ReplicaState::kDiverged; });
+  get_replica(1).wipe_disk();
+}
+
+// Its copy has voted since, and the peers' marks of that copy need not be ahead.
+TEST_P(RenewalScenario, OriginalOfAResumedCopyRecovers) {
+  take_snapshots();
+  get_replica(1).crash();
+  get_replica(1).start();
+  for (int count = 0; count < 30; ++count) {
+    world_.run_for(10ms);
+    get_replica(1).crash();
+    get_replica(1).start();
+  }
+  const DiskImage original_image = get_replica(1).get_disk().copy_image();
+  resume_from_snapshots();
+  commit_credits(0, "alice", 1);
+  get_replica(1).restore_disk(original_image);
+  get_replica(1).start();
+  wait_for_convergence();
+  EXPECT_GT(get_replica(1).get_status().incarnation, 0u);
+}
+
+TEST_P(RenewalScenario, StaggeredSnapshotsResumeFromTheNewest) {
+  take_snapshots();
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    commit_credits(0, "alice", 10);
+    world_.run_for(300ms);
+    snapshots_[replica.get_index()] = replica.get_disk().copy_image();
+  }
+  resume_from_snapshots();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  cluster_->start_all();
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 53);
+}
+
+TEST_P(RenewalScenario, UpgradeDoesNotWaitForAReplicaWithoutAMajority) {
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  // Replica 0 is heard by all, but hears too few to confirm its disk.
+  get_network().add_rule({get_replica_mask(3, 4), get_replica_mask(0)});
+  get_network().add_rule({get_replica_mask(0), get_replica_mask(3, 4)});
+  get_network().isolate_hosts(get_replica_mask(1));
+  cluster_->start_all();
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+}
+
+// Replicas 0 and 1 propose one log_id, and replicas 1 and 2 another. Neither leader is heard.
+TEST_P(RenewalScenario, MajorityFinishesARenewalAfterCompetingLeaders) {
+  options_.replica_count = 3;
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  const DiskImage derived_image = get_replica(1).get_disk().copy_image();
+  get_network().add_rule({.predicate = [](const Message& message) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&message);
+    return heartbeat != nullptr && heartbeat->lineage.renewal_point;
+  }});
+  for (const ReplicaIndex index : {0, 2}) {
+    // Only the outer replica collects logs.
+    const RuleId rule =
+        get_network().add_rule({kAllReplicas, get_mask(1), kMessageTypes<ViewChangeLog>});
+    get_replica(1).restore_disk(derived_image);
+    for (const ReplicaIndex started : {index, ReplicaIndex{1}}) get_replica(started).start();
+    wait_until("a leader", [&] { return get_replica(index).get_status().is_leader; });
+    world_.run_for(2ms);
+    get_replica(index).crash();
+    get_network().remove_rule(rule);
+  }
+  get_replica(1).wipe_disk();
+  get_network().remove_all_rules();
+  cluster_->abandon_served_logs();
+  for (const ReplicaIndex index : {0, 2}) get_replica(index).start();
+  wait_for_new_log_id();
+  ASSERT_TRUE(workload_->require_progress(100, 5s));
 }
 
 TEST_P(RenewalScenario, ArchiveContinuesAfterMoreIdleMovesThanALineageLists) {
