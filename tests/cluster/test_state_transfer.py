@@ -67,6 +67,11 @@ def test_damaged_files_are_repaired_under_load(start_cluster):
     checkpoint_directory = cluster.get_data_directory(name) / "checkpoint"
     damage = b"damaged by the test"
 
+    def is_checkpoint_complete():
+        return (cluster.get_node_status(name)["commit_position"] == len(replies)
+                and cluster.get_metric(name, "checkpoints_pending") == 0
+                and not any(checkpoint_directory.glob("dedup-*.tmp")))
+
     def list_damaged_files():
         try:
             return [path for path in checkpoint_directory.glob("dedup-*")
@@ -74,6 +79,8 @@ def test_damaged_files_are_repaired_under_load(start_cluster):
         except FileNotFoundError:
             return list_damaged_files()
 
+    # A run that is still being written would overwrite the damage, and a merge would be past it.
+    wait_until(is_checkpoint_complete)
     for path in checkpoint_directory.glob("dedup-*"):
         try:
             with path.open("r+b") as file:
@@ -83,7 +90,7 @@ def test_damaged_files_are_repaired_under_load(start_cluster):
             pass  # A merge has replaced it.
     with RetryingTraffic(cluster) as traffic:
         wait_until(lambda: not list_damaged_files())
-        assert "checkpoint_file_damaged" in cluster.read_log(name)
+        wait_until(lambda: "checkpoint_file_damaged" in cluster.read_log(name))
         make_leader(cluster, name)
         traffic.wait_for_replies()
     traffic.check_replies()
