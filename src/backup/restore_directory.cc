@@ -35,7 +35,7 @@ Result<bool> prepare_target(FileSystem& file_system, const RestoreTarget& target
   // A replica writes its founding record before it stores a command.
   if (finished && *finished == description &&
       std::ranges::count(names, kFoundingRecordFileName) == 0) {
-    CIDREL_RETURN_IF_ERROR(claim_data_directory(file_system, directory, target.identity));
+    CIDREL_RETURN_IF_ERROR(write_directory_identity(file_system, directory, target.identity));
     return true;
   }
   CIDREL_RETURN_IF_ERROR(create_empty_directory(file_system, directory, kWalReplayDirectoryName));
@@ -55,7 +55,7 @@ Status finish_target(FileSystem& file_system, const RestoreTarget& target) {
   CIDREL_RETURN_IF_ERROR(file_system.rename_file(join_path(directory, kIncompleteMarkerName),
                                                  join_path(directory, kFinishedMarkerName)));
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(directory));
-  return claim_data_directory(file_system, directory, target.identity);
+  return write_directory_identity(file_system, directory, target.identity);
 }
 
 }  // namespace cidrel

@@ -15,7 +15,8 @@ namespace {
 
 // This version covers the whole directory. Raise it with kOldestBatchFormatVersion: a replay would
 // treat the acknowledged batches of an older write-ahead log as malformed, and skip them.
-constexpr BlockFormat kIdentityFormat{"identity", 2};
+// Releases 0.1.0 and 0.2.0 read only version 2.
+constexpr BlockFormat kIdentityFormat{"identity", 3, 2};
 constexpr std::string_view kIdentityFileName = "identity";
 // The root of a freshly made ext4 file system has it.
 constexpr std::string_view kLostAndFoundName = "lost+found";
@@ -56,11 +57,23 @@ Status create_empty_directory(FileSystem& file_system, const std::string& direct
                ENOTEMPTY};
 }
 
+Status write_directory_identity(FileSystem& file_system, const std::string& directory,
+                                const DirectoryIdentity& identity) {
+  return write_metadata_file(file_system, join_path(directory, kIdentityFileName), kIdentityFormat,
+                             encode_values(identity));
+}
+
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,
                             const DirectoryIdentity& identity) {
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
   const Result<DirectoryIdentity> stored = read_directory_identity(file_system, directory);
-  if (stored && *stored == identity) return {};
+  if (stored && *stored == identity) {
+    const std::string path = join_path(directory, kIdentityFileName);
+    // This is an upgrade's first write. An earlier release would leave the later ones outdated.
+    if (read_metadata_file(file_system, path, {kIdentityFormat.kind, kIdentityFormat.version}))
+      return {};
+    return write_directory_identity(file_system, directory, identity);
+  }
   if (stored) {
     return make_error("{} belongs to {}, but the configuration describes {}", directory,
                       describe_identity(*stored), describe_identity(identity));
@@ -75,8 +88,7 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
   if (std::ranges::count(names, kWalDirectoryName) > 0) {
     log_event(LogLevel::kWarning, "identity_rewritten", "{}", stored.get_error().message);
   }
-  return write_metadata_file(file_system, join_path(directory, kIdentityFileName), kIdentityFormat,
-                             encode_values(identity));
+  return write_directory_identity(file_system, directory, identity);
 }
 
 Status write_founding_log(FileSystem& file_system, const std::string& directory,

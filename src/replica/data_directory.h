@@ -32,6 +32,10 @@ Result<DirectoryIdentity> read_directory_identity(FileSystem& file_system,
 Status create_empty_directory(FileSystem& file_system, const std::string& directory,
                               std::string_view ignored_name = {});
 
+// Replaces any identity that the directory has.
+Status write_directory_identity(FileSystem& file_system, const std::string& directory,
+                                const DirectoryIdentity& identity);
+
 // Refuses a directory of another cluster, replica or format version, and one with foreign content.
 // An empty or missing one gets the identity, and nothing that would let it found a cluster.
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,

@@ -284,6 +284,35 @@ TEST_F(BackupTest, DataDirectoryBelongsToOneReplicaOfOneCluster) {
   }
 }
 
+TEST_F(BackupTest, UpgradeFirstMakesTheEarlierReleasesRefuseTheDirectory) {
+  const DirectoryIdentity identity{"a", 0, 3};
+  constexpr BlockFormat kEarlierFormat{"identity", 2};
+  ASSERT_TRUE(file_system.create_directories("/old"));
+  ASSERT_TRUE(
+      write_metadata_file(file_system, "/old/identity", kEarlierFormat, encode_values(identity)));
+  ASSERT_TRUE(claim_data_directory(file_system, "/old", identity));
+  const Result<Bytes> earlier = read_metadata_file(file_system, "/old/identity", kEarlierFormat);
+  ASSERT_FALSE(earlier);
+  EXPECT_EQ(earlier.get_error().error_number, EPROTO);
+}
+
+TEST_F(BackupTest, OlderBackupCopiedOverANewerOneIsRefused) {
+  commit_writes();
+  back_up_storage();
+  std::map<std::string, Bytes> older_files;
+  for (const std::string& path : file_system.list_files()) {
+    if (path.starts_with("/backup/")) older_files[path] = *read_whole_file(file_system, path);
+  }
+  ASSERT_TRUE(remove_recursively(file_system, "/backup"));
+  commit_writes();
+  back_up_storage();
+  for (const auto& [path, content] : older_files)
+    ASSERT_TRUE(replace_file_atomically(file_system, path, content));
+  const Result<VerificationReport> report = verify_directory("/backup");
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.get_error().message, HasSubstr("mixes two backups"));
+}
+
 TEST_F(BackupTest, DirectoryOfAnOlderFormatIsRefused) {
   const DirectoryIdentity identity{"a", 0, 3};
   ASSERT_TRUE(format_replica_directory(file_system, "/old", identity, options.wal, 1));
