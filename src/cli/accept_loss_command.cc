@@ -52,7 +52,8 @@ Status check_upgraded_logs_agree(const std::vector<nlohmann::json>& statuses) {
                               : get_tag(other) == get_tag(upgraded))
         continue;
       return make_error(
-          "{} and {} hold unrelated logs, with {} and {} writes of release 0.1.0; move away the "
+          "{} and {} hold unrelated logs, with {} and {} writes of an earlier release; move away "
+          "the "
           "data directories of the log to give up",
           upgraded.value("name", ""), other.value("name", ""), get_position(upgraded),
           get_position(other));
@@ -87,6 +88,8 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
   const auto confirm_losses = [&](ReplicaIndex source) {
     Status status = print_losses(config, statuses, damages, source);
+    if (status && !damages[source])
+      status = print_history_losses(*client, config, statuses, source);
     if (status) status = require_confirmation(arguments);
     return status ? give_up_request_ids(*client, config, damages, source) : status;
   };

@@ -4,6 +4,8 @@
 
 #include "cli/cluster_status.h"
 #include "clock/software_clock.h"
+#include "disk/posix_file_system.h"
+#include "history/history_tools.h"
 #include "protocol/quorum.h"
 
 namespace cidrel {
@@ -22,6 +24,30 @@ CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) 
     }
   }
   return damages;
+}
+
+Result<PositionRange> find_archived_range(const Config& config, LogId log_id) {
+  const auto file_system = create_posix_file_system();
+  const auto open_archive = std::bind_front(open_history_archive, std::ref(*file_system),
+                                            config.history.archive, config.cluster_id);
+  Result<HistorySource> archive = open_archive(format_log_id(log_id));
+  // An empty disk names no log, or one that has archived nothing.
+  if (!archive) archive = open_archive(std::nullopt);
+  CIDREL_RETURN_IF_ERROR(archive);
+  return get_history_range(*archive);
+}
+
+void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
+  const Result<PositionRange> archived = find_archived_range(config, kept.lineage.id);
+  if (!archived) {
+    fmt::print("Whether the archive holds later writes is unknown: {}\n",
+               archived.get_error().message);
+  } else if (archived->last > kept.commit_position) {
+    fmt::print(
+        "The archive holds the writes through position {}, and it would give up those that it "
+        "does not keep. `cidrel restore --archive-of` recovers them in a new cluster.\n",
+        archived->last);
+  }
 }
 
 }  // namespace
@@ -83,6 +109,36 @@ Status print_losses(const Config& config, const ReplicaStatuses& statuses,
     }
   }
   fmt::print("It would give up any later write that only a lost disk or damaged record held.\n");
+  return {};
+}
+
+Status print_history_losses(AdminClient& client, const Config& config,
+                            const ReplicaStatuses& statuses, ReplicaIndex source) {
+  const ReplicaStatus& kept = *statuses[source];
+  const std::vector<nlohmann::json> nodes = fetch_node_statuses(client, config.replicas);
+  if (nodes[source].contains("history_gap")) {
+    fmt::print(
+        "The history of {} lacks {}. LOG.READ fails for those that no other replica or archive "
+        "has.\n",
+        config.replicas[source].name, nodes[source].value("history_gap", ""));
+  }
+  if (config.history.archive.is_enabled()) print_archive_losses(config, kept);
+  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
+    const Position position{nodes[index].value("orphaned_position", uint64_t{0})};
+    if (!statuses[index] || position <= kept.commit_position) continue;
+    const std::string& name = config.replicas[index].name;
+    if (statuses[index]->last_index == LogIndex()) {
+      return make_error(
+          "nothing was changed: {} has lost its checkpoint, but its history holds the writes "
+          "through position {}. Use `cidrel restore --from` with its data directory, or move that "
+          "directory aside to give them up",
+          name, position);
+    }
+    fmt::print(
+        "The history of {} holds the writes through position {}, and it would give up those that "
+        "it does not keep.\n",
+        name, position);
+  }
   return {};
 }
 

@@ -27,6 +27,11 @@ std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& sta
 Status print_losses(const Config& config, const ReplicaStatuses& statuses,
                     const CheckpointDamages& damages, ReplicaIndex source);
 
+// Prints what the histories lack of the writes that `source` keeps, and which later writes they or
+// the archive hold. Fails if a replica has lost its checkpoint and log, but still has such writes.
+Status print_history_losses(AdminClient& client, const Config& config,
+                            const ReplicaStatuses& statuses, ReplicaIndex source);
+
 // Makes `source` use its checkpoint without the request IDs that it has lost, if any.
 Status give_up_request_ids(AdminClient& client, const Config& config,
                            const CheckpointDamages& damages, ReplicaIndex source);

@@ -71,6 +71,8 @@ std::string format_nodes(const std::vector<Column>& columns, size_t begin, size_
             ? "ready"
             : fmt::format("{}: {}", is_node_reachable(status) ? "not ready" : "unreachable",
                           get_node_reason(status));
+    if (is_node_ready(status) && !get_node_reason(status).empty())
+      health += "; " + get_node_reason(status);
     for (const char* key : {"state_transfer", "space_warning", "space_shortage"}) {
       if (status.contains(key)) health += "; " + format_field(status, key);
     }

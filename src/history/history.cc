@@ -182,7 +182,13 @@ class OpenHistory final : public History {
   }
 
   bool has_staging_gap() const override { return download_.has_lost_entries(); }
-  void cancel_staging() override { download_.cancel(); }
+  void set_live_peers(const std::vector<ReplicaIndex>& peers) override {
+    repair_.set_live_peers(peers);
+  }
+  void cancel_staging() override {
+    download_.cancel();
+    repair_.set_live_peers({});
+  }
 
   void skip_to(Position position) override {
     CIDREL_ASSERT(position >= get_last_position(), "position {} before {}", position,
@@ -234,7 +240,9 @@ class OpenHistory final : public History {
       archive_reader_->expire_outcomes(now);
     }
     if (is_due(retention_job_)) {
-      retention_job_.start_step([this](TaskRunner& runner) { return retention_.run_step(runner); });
+      retention_job_.start_step([this](TaskRunner& runner) {
+        return retention_.run_step(staging_.get_file_bytes(), runner);
+      });
     }
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
     if (is_due(scrub_job_)) {
@@ -276,6 +284,13 @@ class OpenHistory final : public History {
   uint64_t get_missing_count() const override {
     return catalog_.get_summary().count_missing(get_durable_position());
   }
+
+  std::optional<PositionRange> find_first_gap() const override {
+    const auto missing =
+        catalog_.find_missing(catalog_.get_summary().first_position, get_durable_position());
+    return missing ? std::optional(missing->range) : std::nullopt;
+  }
+  Position get_orphaned_position() const override { return catalog_.get_orphaned_position(); }
 
   void report_metrics(MetricSink& sink) const override {
     const CatalogSummary summary = catalog_.get_summary();
@@ -407,6 +422,13 @@ class OpenHistory final : public History {
         return archived;
       return archive_->make_loss_error(std::max(request.from, first_archived));
     }
+    // A proxy would otherwise ask again until its client's timeout.
+    if (const auto lost = request.can_wait ? std::nullopt : repair_.find_lost_range(request.from);
+        lost && !is_trimmed) {
+      return Error{
+          fmt::format("every replica has lost the positions {} to {}", lost->first, lost->last),
+          kUnavailableObjectError};
+    }
     if (!is_trimmed) return page;
     return HistoryPage{.is_trimmed = true,
                        .oldest_position = summary.first_position,
@@ -416,9 +438,15 @@ class OpenHistory final : public History {
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position));
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
+    CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans());
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
     if (has_repaired && *has_repaired) return true;
+    if (!is_complete) {
+      CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, catalog_.adopt_orphaned_entries(
+                                                          durable_position, options_.block_bytes));
+      if (has_adopted) return true;
+    }
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
       CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_, catalog_.remove_orphans(durable_position));
@@ -443,7 +471,10 @@ class OpenHistory final : public History {
     }
     writer_.finish_discard(
         [this](TaskRunner& /*runner*/) -> Result<bool> {
+          // The next log usually keeps most of these entries, and its copies may be damaged.
+          CIDREL_RETURN_IF_ERROR(catalog_.orphan_full_segments());
           CIDREL_RETURN_IF_ERROR(catalog_.clear());
+          orphan_removal_position_ = Position();
           if (archive_reader_) archive_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear());
           return true;

@@ -85,6 +85,9 @@ class History {
   // gives up this replica's copies in the write-ahead log. An Error ends the attempt, and keeps
   // what has been fetched.
   virtual Result<bool> stage_through(Position position, uint64_t epoch, ReplicaIndex source) = 0;
+  // Names the peers that are known to be alive, until cancel_staging(). If those have trimmed a
+  // position that this replica's limit would trim too, no call waits for the others.
+  virtual void set_live_peers(const std::vector<ReplicaIndex>& peers) = 0;
   // Whether the attempt has skipped entries that are damaged or missing on every peer.
   virtual bool has_staging_gap() const = 0;
   virtual void cancel_staging() = 0;
@@ -92,7 +95,7 @@ class History {
   virtual void skip_to(Position position) = 0;
   // Follows skip_to(), with the checkpoint's request hash.
   virtual void set_checkpoint_hash(Hash128 hash) = 0;
-  // Forgets every entry; the last position becomes 0. No checkpoint, transferred or not, may be
+  // Sets every entry aside; the last position becomes 0. No checkpoint, transferred or not, may be
   // published until `on_durable` has run, as a task completion.
   virtual void discard(std::function<void()> on_durable) = 0;
 
@@ -108,6 +111,10 @@ class History {
   virtual uint64_t get_missing_count() const = 0;
   // How many of those no replica can supply.
   virtual uint64_t get_lost_count() const = 0;
+  // The first range that is known to be missing or damaged locally. Its cost is linear.
+  virtual std::optional<PositionRange> find_first_gap() const = 0;
+  // The last position of the segments that a start has set aside, beyond the checkpoint.
+  virtual Position get_orphaned_position() const = 0;
   virtual void report_metrics(MetricSink& sink) const = 0;
 };
 

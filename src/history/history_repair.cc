@@ -246,6 +246,12 @@ void HistoryRepair::prefer_peer(ReplicaIndex peer) {
   if (found != peers_.end()) preferred_index_ = found - peers_.begin();
 }
 
+void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
+  uint64_t live_mask = 0;
+  for (const ReplicaIndex peer : peers) live_mask |= uint64_t{1} << peer;
+  silent_mask_ = peers.empty() ? 0 : ~live_mask;
+}
+
 std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
   if (peers_.empty()) return {};
   const Result<Bytes> reply =
@@ -268,12 +274,18 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   uint64_t retention_bytes = UINT64_MAX;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
-  const size_t first_index = preferred_index_;
-  for (size_t offset = 0; offset < peers_.size(); ++offset) {
-    const size_t index = (first_index + offset) % peers_.size();
-    auto page = read_history_from_replica(client_, peers_[index], request);
+  const auto is_live = [silent_mask = silent_mask_.load()](ReplicaIndex peer) {
+    return (silent_mask >> peer & 1) == 0;
+  };
+  std::vector<ReplicaIndex> peers = peers_;
+  std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(preferred_index_.load()));
+  std::ranges::stable_partition(peers, is_live);
+  for (const ReplicaIndex peer : peers) {
+    const uint64_t limit = options_.retention_bytes;
+    if (!is_live(peer) && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
+    auto page = read_history_from_replica(client_, peer, request);
     if (page && page->entry_count > 0) {
-      if (offset > 0) preferred_index_ = index;
+      if (peer != peers.front()) prefer_peer(peer);
       return page;
     }
     if (!page) {

@@ -29,6 +29,8 @@ class HistoryRepair {
 
   // The rest is thread-safe. Reads start with `peer`, until another one answers in its place.
   void prefer_peer(ReplicaIndex peer);
+  // See History::set_live_peers(). No peer at all means that nothing is known.
+  void set_live_peers(const std::vector<ReplicaIndex>& peers);
   // The page is trimmed only if enough peers say so for this replica to give the position up.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request);
@@ -69,6 +71,7 @@ class HistoryRepair {
   PeerRpcClient& client_;
   const std::vector<ReplicaIndex> peers_;
   std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
+  std::atomic<uint64_t> silent_mask_ = 0;    // By ReplicaIndex.
   std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;
   const HistorySource archive_source_;

@@ -66,7 +66,7 @@ Status HistoryRetention::trim_segment(const SegmentInfo& oldest) {
   return catalog_.trim_before(oldest.range.last + 1, max_spare_bytes);
 }
 
-Result<bool> HistoryRetention::run_step(TaskRunner& runner) {
+Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runner) {
   const auto oldest = find_oldest_segment();
   if (!oldest) {
     blocked_position_ = Position();
@@ -76,7 +76,8 @@ Result<bool> HistoryRetention::run_step(TaskRunner& runner) {
   const CatalogSummary summary = catalog_.get_summary();
   const uint64_t limit = options_.retention_bytes;
   const bool is_surplus =
-      limit > 0 && count_charged_bytes(catalog_.get_summary_without(*oldest), options_) >= limit;
+      limit > 0 &&
+      count_charged_bytes(catalog_.get_summary_without(*oldest), options_) + staged_bytes >= limit;
   const bool is_far_above_limit = limit > 0 && summary.file_bytes + summary.log_bytes >
                                                    limit + limit / 16 + 2 * options_.segment_bytes;
   const bool is_mostly_padding =

@@ -22,7 +22,8 @@ class HistoryRetention {
   // those is referenced, the step instead replaces the oldest reference segment by a full one.
   //
   // Returns whether it did either. Blocks.
-  Result<bool> run_step(TaskRunner& runner);
+  // `staged_bytes`, of newer entries that a state transfer has fetched, count toward the limit.
+  Result<bool> run_step(uint64_t staged_bytes, TaskRunner& runner);
 
   // These two are thread-safe. A backup needs the entries from the checkpoint's position on.
   void set_checkpoint_position(Position position) { checkpoint_position_ = position; }

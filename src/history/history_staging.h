@@ -38,6 +38,8 @@ class HistoryStaging {
   Result<FetchedBlocks> fetch_blocks(PositionRange range, std::optional<SegmentWriter>& writer);
   // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
   Status drop_trimmed_segments();
+  // Deletes the catalog's orphans whose positions are staged. Both may not fit on the disk.
+  Status remove_staged_orphans() { return catalog_.remove_orphans_stored_in(staged_); }
   // Moves the staged entries that the catalog lacks through `durable_position` into it, and deletes
   // the segments that are then redundant.
   Status promote_segments(Position durable_position);

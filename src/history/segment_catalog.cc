@@ -12,7 +12,6 @@ namespace {
 
 constexpr BlockFormat kBoundsFormat{"bounds", 2, 1};
 constexpr std::string_view kBoundsName = "bounds";
-constexpr std::string_view kOrphanSuffix = ".orphan";
 
 bool is_transient(const Error& error) {
   return is_resource_exhaustion(error) || error.error_number == ECANCELED;
@@ -73,6 +72,10 @@ void SegmentCatalog::add_inherited_range(const InheritedRange& range) {
 InheritedRanges SegmentCatalog::get_inherited_ranges() const {
   const std::scoped_lock lock(mutex_);
   return log_prefix_.inherited_ranges;
+}
+
+bool SegmentCatalog::is_inherited(Position position) const {
+  return !select_inherited_ranges(get_inherited_ranges(), {position, position}).empty();
 }
 
 Status SegmentCatalog::check_branches(const LogBranches& branches, PositionRange range,
@@ -139,7 +142,15 @@ Status SegmentCatalog::load(bool is_strict) {
     log_event(LogLevel::kWarning, "history_damaged", "{}", bounds.get_error().message);
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
-  for (const std::string& name : names) {
+  // A start without a manifest has set every segment aside, and a restore needs them.
+  if (is_strict && log_prefix_.last_position == Position() &&
+      std::ranges::none_of(
+          names, [](const auto& name) { return SegmentInfo::parse_name(name).has_value(); }) &&
+      std::ranges::any_of(names, [](const auto& name) { return name.ends_with(kOrphanSuffix); })) {
+    name_suffix_ = kOrphanSuffix;
+  }
+  for (std::string_view name : names) {
+    if (name.ends_with(name_suffix_)) name.remove_suffix(name_suffix_.size());
     std::optional<SegmentInfo> segment = SegmentInfo::parse_name(name);
     if (!segment || segment->range.first < bounds_.first_position) continue;
     CIDREL_ASSIGN_OR_RETURN(const bool is_usable, resolve_overlap(*segment, is_strict));
@@ -169,7 +180,7 @@ Status SegmentCatalog::check_segment(CatalogEntry& segment) {
   const Position last = segment.range.last;
   const std::optional<Hash128> last_hash = reader.find_request_hash(last);
   segment.is_unlinked =
-      last_hash && !select_inherited_ranges(get_inherited_ranges(), {last, last}).empty() &&
+      last_hash && is_inherited(last) &&
       std::ranges::count(list_expected_hashes(segment), last, &HashPoint::position) == 0;
   if (!segment.is_unlinked) {
     segment.previous_hash = reader.find_request_hash(segment.range.first - 1);
@@ -324,50 +335,11 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   return encode_values(bounds_) == old_bounds ? Status{} : store_bounds();
 }
 
-Result<std::vector<SegmentInfo>> SegmentCatalog::list_orphans() const {
-  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
-  std::vector<SegmentInfo> orphans;
-  for (std::string_view name : names) {
-    if (!name.ends_with(kOrphanSuffix)) continue;
-    name.remove_suffix(kOrphanSuffix.size());
-    if (const auto orphan = SegmentInfo::parse_name(name)) orphans.push_back(*orphan);
-  }
-  return orphans;
-}
-
-Status SegmentCatalog::retain_log_of_orphans() {
-  CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
-  const std::scoped_lock lock(mutex_);
-  first_orphan_index_ = StoredLog::kRetainNothing;
-  for (const SegmentInfo& orphan : orphans) {
-    if (orphan.referenced_log)
-      first_orphan_index_ = std::min(first_orphan_index_, orphan.referenced_log->first_index);
-  }
-  update_retained_index();
-  return {};
-}
-
 void SegmentCatalog::update_retained_index() {
   if (log_ == nullptr) return;
   log_->retain_from(first_indexes_.empty()
                         ? first_orphan_index_
                         : std::min(first_orphan_index_, first_indexes_.begin()->second));
-}
-
-Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position) {
-  CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
-  std::optional<Position> next_position;
-  for (const SegmentInfo& orphan : orphans) {
-    const auto [first, last] = orphan.range;
-    if (last <= position && !find_missing(std::max(first, get_summary().first_position), last)) {
-      CIDREL_RETURN_IF_ERROR(
-          remove_file_gradually(file_system_, get_path(orphan).append(kOrphanSuffix)));
-    } else if (!next_position) {
-      next_position = std::max(last, position + 1);
-    }
-  }
-  CIDREL_RETURN_IF_ERROR(retain_log_of_orphans());
-  return next_position;
 }
 
 Status SegmentCatalog::clear() {
@@ -380,7 +352,10 @@ Status SegmentCatalog::clear() {
   CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus());
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
-    if (name == kArchiveMarkerName || name == kOwnerFileName) continue;
+    const bool is_full_orphan =
+        name.ends_with(kOrphanSuffix) &&
+        parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size()));
+    if (name == kArchiveMarkerName || name == kOwnerFileName || is_full_orphan) continue;
     CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, join_path(directory_, name)));
   }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
@@ -388,7 +363,7 @@ Status SegmentCatalog::clear() {
 }
 
 std::string SegmentCatalog::get_path(const SegmentInfo& segment) const {
-  return join_path(directory_, segment.format_name());
+  return join_path(directory_, segment.format_name().append(name_suffix_));
 }
 
 std::optional<CatalogEntry> SegmentCatalog::find_oldest_reference_segment() const {

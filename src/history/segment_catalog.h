@@ -14,6 +14,7 @@ namespace cidrel {
 
 // GuardedStore writes it once, so SegmentCatalog::clear() keeps it.
 inline constexpr std::string_view kArchiveMarkerName = "archive-directory";
+inline constexpr std::string_view kOrphanSuffix = ".orphan";
 
 // The durable part of a history directory besides its segments.
 struct HistoryBounds {
@@ -93,6 +94,7 @@ class SegmentCatalog {
                         std::string_view name) const;
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
+  // With `is_strict` and no log prefix, a directory with nothing but orphans yields those.
   // Without `is_strict`, it then calls check_next_trailers() once, unless there are reference
   // segments, whose check takes longer.
   Status load(bool is_strict);
@@ -106,9 +108,17 @@ class SegmentCatalog {
   // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
   // Returns the `position` at which to call again, unless no orphan remains.
   Result<std::optional<Position>> remove_orphans(Position position);
+  // Deletes what truncate() has set aside, as far as `other` has all of its positions.
+  Status remove_orphans_stored_in(const SegmentCatalog& other);
+  Position get_orphaned_position() const;  // The last position of any orphan.
+  // Copies one missing range through `last_position` from an orphan, if the request hashes or the
+  // branches prove that those entries are this log's. Returns whether it did.
+  Result<bool> adopt_orphaned_entries(Position last_position, uint64_t block_bytes);
+  // Precedes clear(). A reference segment is of no use without its log.
+  Status orphan_full_segments();
   // While set, a failed read is not damage, because the log has given up its entries.
   void set_discarding(bool is_discarding) { is_discarding_ = is_discarding; }
-  // Deletes every segment, and resets the bounds.
+  // Deletes every segment but the full orphans, and resets the bounds.
   Status clear();
 
   FileSystem& get_file_system() const { return file_system_; }
@@ -181,6 +191,9 @@ class SegmentCatalog {
   void erase_entry(Position last_position);
   Result<std::vector<SegmentInfo>> list_orphans() const;
   Status retain_log_of_orphans();
+  Result<SegmentInfo> copy_orphaned_entries(const SegmentInfo& orphan, PositionRange range,
+                                            uint64_t block_bytes);
+  bool is_inherited(Position position) const;
   // Requires `mutex_`. A call releases log segments, so it follows the durable removal of their
   // users.
   void update_retained_index();
@@ -202,6 +215,8 @@ class SegmentCatalog {
   Position last_unchecked_position_;            // No later segment is unchecked.
   std::map<Position, LogIndex> first_indexes_;  // Of the reference segments, by last position.
   LogIndex first_orphan_index_{UINT64_MAX};
+  Position orphaned_position_;
+  std::string_view name_suffix_;  // Of the segments' files. Only load() sets it.
   uint64_t referenced_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;

@@ -13,6 +13,19 @@ uint64_t count_entries_to_copy(const History& history) {
   return missing_count == history.get_lost_count() ? 0 : missing_count;
 }
 
+void add_history_fields(const History& history, nlohmann::json& status) {
+  status["orphaned_position"] = history.get_orphaned_position().value;
+  const uint64_t missing_count = history.get_missing_count();
+  const std::optional<PositionRange> gap =
+      missing_count > 0 ? history.find_first_gap() : std::nullopt;
+  if (!gap) return;
+  const std::string description = fmt::format("{} entries, beginning with the positions {} to {}",
+                                              missing_count, gap->first, gap->last);
+  status["history_gap"] = description;
+  if (count_entries_to_copy(history) == 0 && status.value("reason", "").empty())
+    status["reason"] = "every replica's log lacks " + description;
+}
+
 }  // namespace
 
 std::string format_state_hash(const StateSummary& summary) {
@@ -25,6 +38,7 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
   // Scripts wait for "normal" before they replace the next disk, which may hold the last copy of
   // the missing entries.
   if (count_entries_to_copy(node_.get_history()) > 0) status["state"] = "recovering";
+  add_history_fields(node_.get_history(), status);
   status["checkpoint_index"] = storage.get_checkpoint().point.index.value;
   status["digest_index"] = digest.index.value;
   status["digest"] = format_hash(digest.hash);

@@ -168,6 +168,7 @@ void StateTransfer::start_round() {
 }
 
 MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
+  history_.set_live_peers(request_->sources);
   Result<bool> has_history = history_.stage_through(
       plan_->manifest->summary.position, get_epoch(plan_->manifest->view), plan_->source);
   if (!request_->allows_history_gap && history_.has_staging_gap()) {

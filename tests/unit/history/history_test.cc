@@ -155,6 +155,59 @@ TEST_F(HistoryTest, StagedEntriesOfAnotherEpochAreNotUsed) {
   EXPECT_TRUE(check_entries(get_source(2), {{1}, {600}}, /*log_id=*/1));
 }
 
+TEST_F(HistoryTest, StagedEntriesOfAnotherLogOfTheSameEpochAreNotUsed) {
+  start_cluster(500);
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2) && stage_through(*this, 2, 500));
+  stop_replica(1);
+  replicas[0].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 600, /*log_id=*/1));
+  replicas[2].log.id = 1;
+  ASSERT_TRUE(open_replica(2) && stage_through(*this, 2, 600));
+  transfer_state(2, 600);
+  ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(2), {{1}, {600}}, /*log_id=*/1));
+}
+
+TEST_F(HistoryTest, OrphansAreDeletedOnceTheirEntriesAreStaged) {
+  start_cluster(2000);
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2));
+  EXPECT_EQ(get_history(2).get_orphaned_position(), Position{2000});
+  ASSERT_TRUE(stage_through(*this, 2, 2000));
+  EXPECT_TRUE(wait_until([&] { return get_history(2).get_orphaned_position() == Position(); }));
+}
+
+TEST_F(HistoryTest, StagedEntriesCountTowardTheRetentionLimit) {
+  options.retention_bytes = 40 << 10;
+  start_cluster(2000);
+  for (const ReplicaIndex index : {0, 1}) ASSERT_TRUE(commit_checkpoint(index, 4000));
+  run_for(1s);
+  ASSERT_TRUE(stage_through(*this, 2, 4000));
+  run_for(1s);
+  uint64_t byte_count = 0;
+  for (const std::string& path : list_segments(replicas[2].disk))
+    byte_count += read_whole_file(replicas[2].disk, path)->size();
+  EXPECT_LT(byte_count, options.retention_bytes * 7 / 4);
+}
+
+TEST_F(HistoryTest, StagingAsksNoSilentPeerForWhatTheLiveOnesHaveTrimmed) {
+  options.retention_bytes = 40 << 10;
+  start_cluster(4000);
+  run_for(1s);
+  stop_replica(1);
+  int call_count = 0;
+  servers.get_server(1).register_method(kHistoryReadMethod, [&](ByteView) -> Result<Bytes> {
+    ++call_count;
+    return make_system_error(ETIMEDOUT, "the peer is paused");
+  });
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2));
+  get_history(2).set_live_peers({0});
+  ASSERT_TRUE(stage_through(*this, 2, 4000));
+  EXPECT_EQ(call_count, 0);
+}
+
 TEST_F(HistoryTest, StagingGivesUpOnlyWhenEveryPeerLacksTheEntries) {
   start_cluster(500);
   for (ReplicaIndex index = 0; index < 3; ++index) {

@@ -90,6 +90,67 @@ TEST_F(RequestHashChainTest, OwnSegmentBeforeAGapIsServedOnceTheGapIsFilled) {
   EXPECT_EQ(get_hit_count("history.damage_found"), damage_count);
 }
 
+TEST_F(RequestHashChainTest, TransferFindsADifferenceBehindEqualEntriesAndBranches) {
+  write_logs({});
+  get_peer(2).commit_line("LOG.APPEND later x");
+  get_peer(2).write_checkpoint();
+  connect_peer(2);
+  local.storage->request_state_transfer({5}, {2});
+  run_for(1s);
+  ASSERT_FALSE(local.fatal_status);
+  EXPECT_THAT(local.fatal_status.get_error().message, HasSubstr("differs from that of replica 2"));
+}
+
+// Entries without a key begin no branch, like those of an earlier release.
+TEST_F(RequestHashChainTest, TransferRefusesAnUntaggedPrefixThatThePeersHaveTrimmed) {
+  local.log_identity.id = 1;
+  local.commit_line("LOG.APPEND foreign x");
+  local.write_checkpoint();
+  local.log_identity.id = 2;
+  get_peer(1).options.history.retention_bytes = 1;
+  ASSERT_TRUE(get_peer(1).open_storage());
+  connect_peer(1);
+  extend_log(600);
+  checkpoint_peers();
+  run_for(200ms);
+  EXPECT_FALSE(transfer_state(2s, {1}));
+  ASSERT_FALSE(local.fatal_status);
+  EXPECT_THAT(local.fatal_status.get_error().message, HasSubstr("does not continue"));
+}
+
+class DiscardedHistoryTest : public RequestHashChainTest {
+ protected:
+  // The only peer has lost position 2. Returns what the local replica then serves there.
+  std::string discard_and_transfer(ReplicaIndex source) {
+    write_logs({});
+    EXPECT_TRUE(get_peer(source).file_system.remove_file(get_path({2})));
+    EXPECT_TRUE(get_peer(source).open_storage());
+    connect_peer(source);
+    local.servers.get_server(3 - source).register_method(kHistoryReadMethod, [](ByteView) {
+      return make_system_error(ENOENT, "the entry is missing");
+    });
+    local.storage->discard_state();
+    run_for(100ms);
+    for (int poll_count = 0; poll_count < 5000 && !adopt_checkpoint(); ++poll_count) {
+      local.storage->request_state_transfer({4}, {source});
+      run_for(1ms);
+    }
+    run_for(1s);
+    EXPECT_THAT(read_entry({4}), HasSubstr("last"));
+    return read_entry({2});
+  }
+};
+
+TEST_F(DiscardedHistoryTest, SuppliesTheEntriesThatTheNextLogKeeps) {
+  EXPECT_THAT(discard_and_transfer(1), HasSubstr("own"));
+  EXPECT_EQ(local.storage->get_history().get_orphaned_position(), Position());
+}
+
+TEST_F(DiscardedHistoryTest, SuppliesNoAbandonedEntry) {
+  EXPECT_THAT(discard_and_transfer(2), HasSubstr("missing"));
+  EXPECT_TRUE(read_whole_file(local.file_system, get_path({2}) + ".orphan"));
+}
+
 TEST_F(RequestHashChainTest, EveryPositionHasTheExecutorsHash) {
   std::vector<Hash128> expected_hashes;
   for (int number = 1; number <= 20; ++number) {

@@ -17,18 +17,19 @@ struct StorageHarness {
     close_storage();
     file_system.restart();
     fatal_status = {};
-    CIDREL_ASSIGN_OR_RETURN(storage,
-                            StorageEngine::open({.file_system = file_system,
-                                                 .runner_factory = runner_factory,
-                                                 .peers = peers,
-                                                 .state_machine = ledger,
-                                                 .directory = directory,
-                                                 .cluster_id = own_cluster_id,
-                                                 .request_id_key = Bytes(request_id_key),
-                                                 .replica_count = replica_count,
-                                                 .boot_nonce = scheduler.get_random().draw_bits(),
-                                                 .probe_memory = [this] { return memory; }},
-                                                options.storage, options.dedup, options.history));
+    CIDREL_ASSIGN_OR_RETURN(
+        storage, StorageEngine::open({.file_system = file_system,
+                                      .runner_factory = runner_factory,
+                                      .peers = peers,
+                                      .state_machine = ledger,
+                                      .directory = directory,
+                                      .cluster_id = own_cluster_id,
+                                      .request_id_key = Bytes(request_id_key),
+                                      .replica_count = replica_count,
+                                      .boot_nonce = scheduler.get_random().draw_bits(),
+                                      .probe_memory = [this] { return memory; },
+                                      .get_log_identity = [this] { return log_identity; }},
+                                     options.storage, options.dedup, options.history));
     storage->register_methods(servers.get_server(0));
     executed_index = storage->get_checkpoint().point.index;
     return {};
@@ -117,6 +118,7 @@ struct StorageHarness {
   std::string directory = "/data";
   uint32_t replica_count = 3;
   MemorySpace memory;
+  LogIdentity log_identity;
   OrderKey order_key;  // Of every entry, as is `log_hash`.
   Hash128 log_hash;
   View commit_view;

@@ -1,0 +1,69 @@
+"""`cidrel status` and `cidrel accept-loss` report what the histories and the archive hold."""
+
+import shutil
+
+import pytest
+import redis
+
+from harness import wait_until
+from test_backup import copy_key, create_restore_target, restore_replicas
+from test_salvage import (CREDIT_COUNT, SHAPE, SMALL_CHECKPOINTS, SURVIVOR, accept_loss,
+                          check_credits, commit_and_stop, start_nodes, start_with_last_disk)
+
+pytestmark = pytest.mark.release_only
+
+
+def remove_first_segment(cluster, name):
+    """Returns the segment's positions, as a status words them."""
+    path = min(cluster.get_data_directory(name).glob("history/*.segment"))
+    path.unlink()
+    return f"the positions 1 to {int(path.name[:20])}"
+
+
+def test_accept_loss_refuses_to_give_up_a_history_without_manifests(start_cluster):
+    cluster = start_cluster(*SHAPE, "--set=storage.checkpoint_interval_bytes=5000000")
+    replies = commit_and_stop(cluster, releases_log=True)
+    directory = cluster.get_data_directory(SURVIVOR)
+    for name in ("checkpoint/manifest", "manifest-copy"):
+        (directory / name).unlink()
+    start_with_last_disk(cluster)
+    refusal = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert refusal.returncode == 1 and "cidrel restore --from" in refusal.stderr
+    cluster.stop()
+
+    target = create_restore_target(start_cluster)
+    copy_key(cluster.directory / "secrets/request-id.key", target)
+    restore_replicas(target, "--from", directory, "--position", CREDIT_COUNT)
+    target.start()
+    check_credits(target, replies)
+
+
+def test_plan_names_the_entries_that_the_kept_history_lacks(start_cluster):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
+    commit_and_stop(cluster)
+    positions = remove_first_segment(cluster, SURVIVOR)
+    start_with_last_disk(cluster)
+    assert positions in accept_loss(cluster)
+
+
+def test_plan_names_the_later_writes_of_the_archive(start_cluster, tmp_path):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, f"--set=log.archive_dir={tmp_path}")
+    cluster.connect_client().execute_command("LOG.APPEND", "large", bytes(60_000))
+    cluster.connect_client().execute_command("LOG.APPEND", "checkpointed", bytes(60_000))
+    wait_until(lambda: any(tmp_path.rglob(f"{2:020}-*.segment")))
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    start_nodes(cluster)
+    plan = cluster.run_with_config("accept-loss", check=False)
+    assert "The archive holds the writes through position 2" in plan.stdout
+
+
+def test_status_names_the_entries_that_no_replica_has(start_cluster):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
+    commit_and_stop(cluster)
+    positions, = {remove_first_segment(cluster, name)
+                  for name in cluster.list_node_names("replicas")}
+    cluster.start()
+    wait_until(lambda: cluster.run_with_config("status").stdout.count(positions) == 3)
+    with pytest.raises(redis.ResponseError, match=f"every replica has lost {positions}"):
+        cluster.connect_client().execute_command("LOG.READ", 1, 1)
