@@ -160,9 +160,8 @@ it, and branches refuse another log's history without it.
 
 ## What remains
 
-- Two successors of one log can have equal epochs, or the lost one a higher epoch. A segment copied between them passes the
-  check of inherited ranges. Only an overlapping local segment that reaches the new log's branch exposes it.
-- A segment that is copied into a backup or an archive is compared by its branches alone.
+- The [chain of request hashes](bugs/foreign_segments_are_served.md) has since closed the cases of two successors, and of a
+  segment that is copied into a backup. Entries of 0.2.0 are in the same position as those of 0.1.0.
 - Files of 0.1.0 that were mixed before the upgrade, or inside its archives, are served. So are a backup's entries after its
   checkpoint, if their replies match, and those of a trimmed backup whose request IDs have expired. A run of request IDs is
   rebuilt from them only if its digest or the checkpoint's hash matches, unless the history is trimmed.
