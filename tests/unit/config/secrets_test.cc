@@ -18,6 +18,7 @@ class SecretsTest : public testing::Test {
   ~SecretsTest() override { std::filesystem::remove_all(directory_); }
 
   std::string get_load_error(std::string_view text, mode_t mode = 0600) {
+    std::filesystem::remove(config_.key_ring_file);  // A replaced file would keep its mode.
     EXPECT_TRUE(write_text_file(config_.key_ring_file, text, mode).is_ok());
     const auto keys = load_key_ring(config_);
     return keys ? "" : keys.get_error().message;
