@@ -303,7 +303,8 @@ void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetch
     prefetcher.prefetch_pinned_and_key(arguments[0].bytes, Hold::kAccountNameOffset);
   } else if (opcode == kGetHold) {
     prefetcher.prefetch_pinned(arguments[0].bytes);
-  } else {
+  } else if (!command.spec->arguments.empty()) {
+    // For an extension command without arguments, `arguments[0]` is left from an earlier payload.
     prefetcher.prefetch_key(arguments[0].bytes);
   }
   if (opcode == kHold) prefetcher.prefetch_pinned(command.request_id);
