@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "clock/software_clock.h"
+#include "node/agreement_gate.h"
 
 namespace cidrel {
 namespace {
@@ -47,6 +48,12 @@ bool is_same_process(const json& listed, const json& unlisted) {
          listed.value("instance_id", "") == unlisted.value("instance_id", "");
 }
 
+// The result is preliminary: ClusterSurvey::check_activity() may still find a sign of the node.
+Refusal classify_refusal(const Result<json>& result) {
+  return !result && result.get_error().error_number == ECONNREFUSED ? Refusal::kStopped
+                                                                    : Refusal::kNone;
+}
+
 class ClusterSurvey {
  public:
   ClusterSurvey(AdminClient& client, const Config& config) : client_(client) {
@@ -63,33 +70,64 @@ class ClusterSurvey {
     for (SurveyedNode& node : listed_nodes_) threads.emplace_back([&] { fetch_listed_node(node); });
     threads.clear();
 
+    for (size_t index = 0; index < listed_nodes_.size(); ++index) {
+      SurveyedNode& node = listed_nodes_[index];
+      check_activity(
+          node, active_replicas_.contains(index) || active_proxies_.contains(node.config.address));
+    }
     std::vector<SurveyedNode> nodes = listed_nodes_;
-    for (const auto& entry : unlisted_proxies_) {
+    for (auto& entry : unlisted_proxies_) {
+      check_activity(entry.second, active_proxies_.contains(entry.first));
+      // Such a proxy has exited, and nothing says that it will start again.
+      if (entry.second.refusal == Refusal::kStopped) continue;
       const auto is_duplicate = [&](const SurveyedNode& listed) {
         return is_same_process(listed.status, entry.second.status);
       };
-      if (std::ranges::none_of(listed_nodes_, is_duplicate)) nodes.push_back(entry.second);
+      if (entry.second.refusal == Refusal::kActive ||
+          std::ranges::none_of(listed_nodes_, is_duplicate)) {
+        nodes.push_back(entry.second);
+      }
     }
     return nodes;
   }
 
  private:
+  static void check_activity(SurveyedNode& node, bool is_active) {
+    if (node.refusal == Refusal::kNone || !is_active) return;
+    node.refusal = Refusal::kActive;
+    node.status["reason"] = fmt::format(
+        "{}, but another node has received from it in the last {} s: a firewall may reject TCP to "
+        "{}",
+        get_node_reason(node.status), AgreementGate::kActivityTimeout / 1s, node.config.address);
+  }
+
   void fetch_listed_node(SurveyedNode& node) {
-    node.status = convert_to_status(
-        client_, node.config, client_.call(node.config, "status", json::object(), kStatusTimeout));
+    Result<json> result = client_.call(node.config, "status", json::object(), kStatusTimeout);
+    node.refusal = classify_refusal(result);
+    node.status = convert_to_status(client_, node.config, std::move(result));
+    take_active_peers(node.status);
     const std::vector<NodeConfig> proxies = take_uncalled_proxies(node.status);
     auto results =
         client_.call_all(proxies, "status", json::object(), deadline_ - read_monotonic_time());
     const std::lock_guard lock(mutex_);
     for (size_t index = 0; index < proxies.size(); ++index) {
-      // Such a proxy has exited, and nothing says that it will start again.
-      if (!results[index] && results[index].get_error().error_number == ECONNREFUSED) continue;
-      SurveyedNode proxy{proxies[index], convert_to_status(client_, proxies[index],
-                                                           std::move(results[index]), false)};
+      const Refusal refusal = classify_refusal(results[index]);
+      SurveyedNode proxy{
+          proxies[index],
+          convert_to_status(client_, proxies[index], std::move(results[index]), false), refusal};
       proxy.config.name = proxy.status.value("name", "");
       proxy.status["unlisted_address"] = proxy.config.address;
+      proxy.status.erase("active_replicas");
       unlisted_proxies_.emplace(proxies[index].address, std::move(proxy));
     }
+  }
+
+  void take_active_peers(json& status) {
+    const std::lock_guard lock(mutex_);
+    active_replicas_.merge(status.value("active_replicas", std::set<size_t>()));
+    active_proxies_.merge(status.value("active_proxies", std::set<std::string>()));
+    status.erase("active_replicas");
+    status.erase("active_proxies");
   }
 
   std::vector<NodeConfig> take_uncalled_proxies(json& status) {
@@ -110,6 +148,8 @@ class ClusterSurvey {
   std::vector<SurveyedNode> listed_nodes_;
   std::mutex mutex_;
   std::set<std::string> called_addresses_;
+  std::set<size_t> active_replicas_;  // Indexes of `listed_nodes_`, which begins with the replicas.
+  std::set<std::string> active_proxies_;                  // Addresses.
   std::map<std::string, SurveyedNode> unlisted_proxies_;  // By address.
 };
 
@@ -126,6 +166,15 @@ std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<Nod
 
 std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config) {
   return ClusterSurvey(client, config).fetch_nodes();
+}
+
+std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client,
+                                                             const Config& config) {
+  std::vector<SurveyedNode> nodes = survey_cluster(client, config);
+  if (std::ranges::count(nodes, Refusal::kActive, &SurveyedNode::refusal) == 0) return nodes;
+  // The margin is for the last messages of a stopped node, which may still be queued.
+  std::this_thread::sleep_for(AgreementGate::kActivityTimeout * 3 / 2);
+  return survey_cluster(client, config);
 }
 
 bool is_node_reachable(const json& status) { return status.value("reachable", false); }

@@ -14,14 +14,25 @@ namespace cidrel {
 std::vector<nlohmann::json> fetch_node_statuses(AdminClient& client,
                                                 const std::vector<NodeConfig>& nodes);
 
+// A refused connection does not prove that a node has stopped: a firewall may reject it.
+enum class Refusal : uint8_t {
+  kNone,
+  kStopped,  // No node has received from it within AgreementGate::kActivityTimeout.
+  kActive,   // It is running, or has only just stopped.
+};
+
 struct SurveyedNode {
   NodeConfig config;
   nlohmann::json status;
+  Refusal refusal = Refusal::kNone;
 };
 
 // Like fetch_node_statuses() for Config::list_nodes(), followed by the proxies that a replica knows
 // and `config` lacks. The status of such a proxy has its address under "unlisted_address".
 std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config);
+// The same, but waits to survey again after a Refusal::kActive, which then means a running node.
+std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client,
+                                                             const Config& config);
 
 bool is_node_reachable(const nlohmann::json& status);
 bool is_node_ready(const nlohmann::json& status);

@@ -31,7 +31,7 @@ struct KeyFile {
   }
   Result<std::vector<SurveyedNode>> survey_nodes() const {
     CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-    return survey_cluster(*client, config);
+    return survey_cluster_confirming_refusals(*client, config);
   }
 };
 
@@ -57,7 +57,7 @@ Result<std::vector<Bytes>::iterator> find_key(KeyFile& file, const std::string& 
 Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto nodes, file.survey_nodes());
   const Fingerprints planned = file.list_fingerprints();
-  for (const auto& [node, status] : nodes) {
+  for (const auto& [node, status, refusal] : nodes) {
     const std::string name = status.contains("unlisted_address")
                                  ? fmt::format("{} at {}", node.name, node.address)
                                  : node.name;
@@ -85,7 +85,9 @@ Status list_keys(KeyFile& file, const KeyArguments&) {
                      fmt::to_string(fmt::join(fingerprints, " "))});
   };
   add_row("(file)", file.list_fingerprints());
-  for (const auto& [node, status] : nodes) add_row(node.name, get_node_fingerprints(status));
+  for (const SurveyedNode& node : nodes) {
+    add_row(node.config.name, get_node_fingerprints(node.status));
+  }
   fmt::print("{}", format_text_table(table));
   return {};
 }

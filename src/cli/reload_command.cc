@@ -14,14 +14,15 @@ struct ReloadArguments {
   std::vector<std::string> node_names;
 };
 
-Result<std::vector<NodeConfig>> select_nodes(AdminClient& client, const Config& config,
-                                             const std::vector<std::string>& names) {
-  std::vector<NodeConfig> nodes;
-  for (const auto& [node, status] : survey_cluster(client, config)) {
-    if (names.empty() || std::ranges::count(names, node.name) > 0) nodes.push_back(node);
-  }
+Result<std::vector<SurveyedNode>> select_nodes(AdminClient& client, const Config& config,
+                                               const std::vector<std::string>& names) {
+  if (names.empty()) return survey_cluster_confirming_refusals(client, config);
+  std::vector<SurveyedNode> nodes = survey_cluster(client, config);
+  std::erase_if(nodes, [&](const SurveyedNode& node) {
+    return std::ranges::count(names, node.config.name) == 0;
+  });
   for (const std::string& name : names) {
-    if (std::ranges::count(nodes, name, &NodeConfig::name) == 0) {
+    if (std::ranges::none_of(nodes, [&](const auto& node) { return node.config.name == name; })) {
       return config.find_node(name).get_error();
     }
   }
@@ -72,7 +73,9 @@ Status reload_nodes(const ReloadArguments& arguments) {
   const KeyScope scope = get_required_scope(config, arguments.node_names);
   CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config, scope));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config, scope));
-  CIDREL_ASSIGN_OR_RETURN(const auto nodes, select_nodes(*client, config, arguments.node_names));
+  CIDREL_ASSIGN_OR_RETURN(const auto survey, select_nodes(*client, config, arguments.node_names));
+  std::vector<NodeConfig> nodes(survey.size());
+  std::ranges::transform(survey, nodes.begin(), &SurveyedNode::config);
   const auto results = client->call_all(nodes, "reload", nlohmann::json::object(), kReloadTimeout);
   const bool is_for_all_nodes = arguments.node_names.empty();
   std::string failures;
@@ -82,7 +85,10 @@ Status reload_nodes(const ReloadArguments& arguments) {
         results[index] ? check_reload(config, key_ring.list_fingerprints(), node, *results[index])
                        : results[index].get_error();
     if (status) continue;
-    if (status.get_error().error_number == ECONNREFUSED && is_for_all_nodes) {
+    const bool is_refused = status.get_error().error_number == ECONNREFUSED;
+    if (is_refused && survey[index].refusal == Refusal::kActive) {
+      failures += fmt::format("\n  {}: {}", node.name, get_node_reason(survey[index].status));
+    } else if (is_refused && survey[index].refusal == Refusal::kStopped && is_for_all_nodes) {
       fmt::print("{}: down; it reads its files when it starts\n", node.name);
     } else {
       failures += fmt::format("\n  {}: {}", node.name, status.get_error().message);

@@ -151,10 +151,22 @@ std::vector<std::string> AgreementGate::list_mismatches(MonotonicTime now,
   return mismatches;
 }
 
-std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime now) const {
+std::vector<ReplicaIndex> AgreementGate::list_active_replicas(MonotonicTime now) const {
+  std::vector<ReplicaIndex> replicas;
+  for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
+    const auto entry = peers_.find(replica);
+    if (entry != peers_.end() && now - entry->second.last_receive_time <= kActivityTimeout) {
+      replicas.push_back(replica);
+    }
+  }
+  return replicas;
+}
+
+std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime now,
+                                                                   Duration max_silence) const {
   std::map<std::string_view, const Peer*> by_address;
   for (const auto& [id, peer] : peers_) {
-    if (!is_proxy(PeerId{id}) || now - peer.last_receive_time > kProxyRetention) continue;
+    if (!is_proxy(PeerId{id}) || now - peer.last_receive_time > max_silence) continue;
     if (!peer.name.empty() && peer.zone.empty()) continue;
     const Peer*& newest = by_address[peer.address];
     if (newest == nullptr || peer.last_receive_time > newest->last_receive_time) newest = &peer;

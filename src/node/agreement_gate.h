@@ -22,6 +22,8 @@ class AgreementGate final : public MessageSender {
   static constexpr size_t kFingerprintBytes = sizeof(uint64_t);
   // A proxy that is paused or partitioned is listed for this long.
   static constexpr Duration kProxyRetention = 10min;
+  // A running node sends several messages in this time, even when idle.
+  static constexpr Duration kActivityTimeout = 2s;
 
   struct Parameters {
     std::string name;
@@ -52,8 +54,12 @@ class AgreementGate final : public MessageSender {
 
   // Describes each peer that currently disagrees: replicas, then proxies if `includes_proxies`.
   std::vector<std::string> list_mismatches(MonotonicTime now, bool includes_proxies) const;
-  // The newest process at each address that has sent to this replica, whatever its settings.
-  std::vector<KnownProxy> list_proxies(MonotonicTime now) const;
+  // The newest process at each address that has sent to this replica within `max_silence`,
+  // whatever its settings.
+  std::vector<KnownProxy> list_proxies(MonotonicTime now,
+                                       Duration max_silence = kProxyRetention) const;
+  // The replicas that have sent to this node within kActivityTimeout, whatever their settings.
+  std::vector<ReplicaIndex> list_active_replicas(MonotonicTime now) const;
 
   static bool is_announcement(ByteView bytes);
 

@@ -263,7 +263,11 @@ class NodeRuntime::Implementation {
     for (const ClusterSetting& setting : settings_)
       status["settings"][setting.name] = setting.value;
     status["mismatches"] = list_mismatches(now, true);
+    status["active_replicas"] = gate_->list_active_replicas(now);
     if (proxy_registry_) {
+      for (const auto& proxy : gate_->list_proxies(now, AgreementGate::kActivityTimeout)) {
+        status["active_proxies"].push_back(proxy.address);
+      }
       for (const auto& [address, name, zone] : proxy_registry_->list_proxies(now)) {
         status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
       }
