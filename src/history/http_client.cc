@@ -23,6 +23,7 @@ constexpr Duration kCancellationInterval = 50ms;
 constexpr Duration kMaxIdleDuration = 15s;
 constexpr uint64_t kMaxBodyBytes = uint64_t{1} << 30;
 constexpr size_t kReadBufferBytes = size_t{64} << 10;
+constexpr int kMaxInterimResponseCount = 16;
 
 // Asio has timeouts only for asynchronous operations, so each one is started and then awaited.
 class HttpConnection {
@@ -77,18 +78,25 @@ class HttpConnection {
     }
     boost::beast::flat_buffer buffer;
     buffer.reserve(kReadBufferBytes);
-    http::response_parser<http::string_body> parser;
-    parser.body_limit(kMaxBodyBytes);
+    std::optional<http::response_parser<http::string_body>> parser;
     try {
-      while (!parser.is_done()) {
-        await_operation(
-            [&](auto handler) { http::async_read_some(stream, buffer, parser, handler); });
+      // A server may send interim (1xx) responses before the final one, even unsolicited.
+      for (int count = 0; !parser || parser->get().result_int() < 200; ++count) {
+        if (count > kMaxInterimResponseCount) {
+          throw boost::system::system_error(http::error::bad_status);
+        }
+        parser.emplace().body_limit(kMaxBodyBytes);
+        while (!parser->is_done()) {
+          await_operation(
+              [&](auto handler) { http::async_read_some(stream, buffer, *parser, handler); });
+        }
       }
     } catch (const boost::system::system_error&) {
       std::rethrow_exception(write_failure ? write_failure : std::current_exception());
     }
-    if (write_failure || !parser.keep_alive()) socket_.close();
-    auto& response = parser.get();
+    // Bytes beyond the response show that the stream is out of step with the requests.
+    if (write_failure || !parser->keep_alive() || buffer.size() > 0) socket_.close();
+    auto& response = parser->get();
     return {response.result_int(), std::string(response[http::field::content_range]),
             std::move(response.body())};
   }
