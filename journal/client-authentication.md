@@ -12,8 +12,8 @@ connections authenticated in 0.28 s, the one slow hash and the Python client inc
 (`benchmarks/proxy/measure_connections.py`, on a busy machine).
 
 Wrong passwords take the slow path, and user names take turns there, so guesses at one name cannot
-starve another's first login. This does not bound the rate of guessing: once a password is cached, the
-lack of an immediate `OK` tells a client that its guess was wrong, for the price of a new connection.
+starve another's first login. The cache at first allowed guesses at the price of a new connection
+([the fix](bugs/cached_password_bypasses_slow_hash.md)).
 
 While a check runs, the command stays unparsed in the connection's input, and is simply parsed again
 afterwards. That avoided a second code path for `HELLO ... AUTH` and for pipelined commands.

@@ -6,7 +6,7 @@ Each case was a shared queue or a blocking call without a deadline.
 joined the end of the queue again. Attempts are now grouped by name and password, and the groups are served
 round-robin. Refusing a whole group with one hash, or caching the refusal, was rejected: the hash is what limits the
 rate at which those clients reconnect, each with a TLS handshake. Hundreds of different wrong passwords for one name
-still delay that name's first login.
+still delayed that name's first login ([the fix](bugs/distinct_wrong_passwords_starve_login.md)).
 
 **DNS.** Datagrams used the last resolved address, but each new TCP connection resolved the name again. With a silent
 name server and a resolver timeout of 30 s, a running proxy's first `LOG.READ` had no answer after 60 s. Calls now use

@@ -1,12 +1,15 @@
 #include "proxy/client_server.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/background_task.h"
 #include "base/logging.h"
 #include "base/prefetch.h"
 #include "os/threads.h"
+#include "proxy/peer_host.h"
 
 namespace cidrel {
 namespace {
@@ -32,6 +35,9 @@ constexpr size_t kMinHandshakeCount = 64;
 // New handshakes wait beyond this, so that those that have begun finish first.
 constexpr size_t kMaxHandshakeTaskCount = 16;
 constexpr Duration kLingerTimeout = 1s;
+// The timeout repeats up to this often while the client has not acknowledged all replies.
+constexpr uint8_t kMaxLingerExtensionCount = 30;
+constexpr uint32_t kPeerCloseEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For the node's own sockets and files, so that status and LOG.READ work at the client limit.
 constexpr uint64_t kReservedDescriptors = 128;
@@ -51,6 +57,11 @@ constexpr SocketOption kListenerOptions[] = {{IPPROTO_TCP, TCP_NODELAY, 1},
 
 size_t compute_max_client_count(uint64_t open_file_limit) {
   return open_file_limit - std::min(kReservedDescriptors, open_file_limit / 2);
+}
+
+bool has_unacknowledged_output(int descriptor) {
+  int size = 0;
+  return ::ioctl(descriptor, SIOCOUTQ, &size) == 0 && size > 0;
 }
 
 }  // namespace
@@ -116,7 +127,7 @@ MonotonicTime ClientServer::poll(ClockReading now) {
   for (size_t count = 0; count < kMaxSocketChangesPerPoll; ++count) {
     if (accept_time_ <= now_.monotonic) accept_client();
     if (!close_times_.empty() && close_times_.begin()->first <= now_.monotonic) {
-      close_client(*clients_[close_times_.begin()->second]);
+      handle_close_time(*clients_[close_times_.begin()->second]);
     }
   }
   if (!read_queue_.empty() || !write_queue_.empty()) return now_.monotonic;
@@ -186,13 +197,17 @@ void ClientServer::handle_events(Client& client, uint32_t events) {
     if (client.has_task) return;
     if (client.handshake_number != 0) return start_handshake_task(client);
     if (client.deferred_events != EPOLLOUT && !std::exchange(client.is_handshake_queued, true)) {
-      handshake_queue_.push_back(client.descriptor);
+      handshake_queues_[std::string(get_peer_host(client.address.to_string()))].push_back(
+          client.descriptor);
       start_queued_handshakes();
     }
     return;
   }
   if ((events & EPOLLERR) != 0) return close_client(client);
   client.stream.record_events(events);
+  if ((events & kPeerCloseEvents) != 0 && client.phase == Phase::kOpen) {
+    core_.handle_peer_close(runtime_.read_clock(), client.connection);
+  }
   queue_read(client);
   if ((events & EPOLLOUT) != 0 && std::exchange(client.is_write_blocked, false)) {
     queue_write(client);
@@ -200,10 +215,20 @@ void ClientServer::handle_events(Client& client, uint32_t events) {
 }
 
 void ClientServer::start_queued_handshakes() {
-  while (!handshake_queue_.empty() && handshake_task_count_ < kMaxHandshakeTaskCount) {
-    Client* client = clients_[handshake_queue_.front()].get();
-    handshake_queue_.pop_front();
+  while (!handshake_queues_.empty() && handshake_task_count_ < kMaxHandshakeTaskCount) {
+    auto queue = handshake_queues_.upper_bound(last_handshake_host_);
+    if (queue == handshake_queues_.end()) queue = handshake_queues_.begin();
+    last_handshake_host_ = queue->first;
+    Client* client = clients_[queue->second.front()].get();
+    queue->second.pop_front();
+    if (queue->second.empty()) handshake_queues_.erase(queue);
     if (client == nullptr || !std::exchange(client->is_handshake_queued, false)) continue;
+    // It cannot complete the handshake, whose first step costs a signature.
+    if ((client->deferred_events & kPeerCloseEvents) != 0) {
+      ++failed_handshake_count_;
+      close_client(*client);
+      continue;
+    }
     if (handshakes_.size() >= max_handshake_count_) {
       ++evicted_handshake_count_;
       if (should_log_refusal()) {
@@ -409,6 +434,15 @@ void ClientServer::set_close_time(Client& client, MonotonicTime time) {
   close_times_.erase({client.close_time, client.descriptor});
   client.close_time = time;
   if (time != kNever) close_times_.emplace(time, client.descriptor);
+}
+
+void ClientServer::handle_close_time(Client& client) {
+  if (client.phase == Phase::kLinger && client.linger_extension_count < kMaxLingerExtensionCount &&
+      has_unacknowledged_output(client.descriptor)) {
+    ++client.linger_extension_count;
+    return set_close_time(client, now_.monotonic + kLingerTimeout);
+  }
+  close_client(client);
 }
 
 void ClientServer::close_client(Client& client) {

@@ -65,6 +65,7 @@ class ClientServer {
     bool has_task = false;
     bool has_deferred_write = false;
     bool is_handshake_queued = false;
+    uint8_t linger_extension_count = 0;
     uint64_t handshake_number = 0;  // Its key in `handshakes_`, or 0 before its first step.
     uint32_t deferred_events = 0;
     MonotonicTime close_time = kNever;
@@ -97,6 +98,7 @@ class ClientServer {
 
   void start_lingering(Client& client);
   void set_close_time(Client& client, MonotonicTime time);
+  void handle_close_time(Client& client);
   void close_client(Client& client);
   bool should_log_refusal() { return refusal_log_limiter_.admit_event(now_.monotonic); }
 
@@ -115,7 +117,9 @@ class ClientServer {
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.
   std::deque<int> read_queue_;
   std::deque<int> write_queue_;
-  std::deque<int> handshake_queue_;  // Clients whose first input has arrived.
+  // Clients whose first input has arrived, by host. The hosts are served round-robin.
+  std::map<std::string, std::deque<int>> handshake_queues_;
+  std::string last_handshake_host_;
   // The descriptors of the clients for which OpenSSL holds the buffers of a handshake, oldest
   // first.
   std::map<uint64_t, int> handshakes_;

@@ -60,7 +60,7 @@ size_t CommandDispatcher::dispatch_commands(MonotonicTime now, Connection& conne
     } else {
       const Status status = dispatch_command(now, connection, input[offset] != '*', writer);
       if (!status) writer.write_error("ERR", status.get_error().message);
-      if (connection.password_check == PasswordCheck::kRunning) break;
+      if (connection.is_command_deferred()) break;
       offset += *size;
     }
     if (!immediate_reply_.empty()) connections_.add_reply(connection, immediate_reply_);
@@ -130,6 +130,7 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
                                         RespWriter& writer) {
   Request& request = connections_.allocate_request();
   Status status = commands_.encode_command(spec, words, request.bytes);
+  if (status) status = check_batch_capacity(spec, request.bytes.size());
   if (status && !spec.operations.empty() &&
       !authorize_operations(connection, request.bytes, writer)) {
     connections_.release_request(request);
@@ -149,6 +150,16 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
                            std::max(request.bytes.size(), get_max_result_bytes(spec)));
   batcher_.enqueue_request(now, request);
   return {};
+}
+
+Status CommandDispatcher::check_batch_capacity(const CommandSpec& spec,
+                                               size_t command_bytes) const {
+  if (empty_batch_.has_capacity_for(spec, command_bytes, kMaxPayloadBytes, kMaxResultBytes))
+    return {};
+  return make_error(
+      "{} is too large: it encodes to {} bytes and its reply to at most {}, but a batch holds {} "
+      "and {} bytes, headers included",
+      spec.name, command_bytes, get_max_result_bytes(spec), kMaxPayloadBytes, kMaxResultBytes);
 }
 
 bool CommandDispatcher::authorize_operations(const Connection& connection, ByteView canonical,

@@ -29,6 +29,8 @@ class CommandDispatcher {
                                 RespWriter& writer);
   Status queue_request(MonotonicTime now, Connection& connection, const CommandSpec& spec,
                        std::span<const ByteView> words, RespWriter& writer);
+  // A command that does not fit an empty batch would block the queue until its timeout.
+  Status check_batch_capacity(const CommandSpec& spec, size_t command_bytes) const;
   // Returns false, after writing NOPERM, unless the user may run every operation of `canonical`.
   bool authorize_operations(const Connection& connection, ByteView canonical,
                             RespWriter& writer) const;
@@ -39,6 +41,7 @@ class CommandDispatcher {
   ConnectionCommands& connection_commands_;
   Batcher& batcher_;
   LogReader& log_reader_;
+  const BatchBuilder empty_batch_;
   std::vector<ByteView> arguments_;
   Bytes immediate_reply_;
 };

@@ -64,14 +64,21 @@ struct Request {
 
 using RequestQueue = IntrusiveList<Request, &Request::batch_hook>;
 
-enum class PasswordCheck : uint8_t { kNone, kRunning, kRejected };
+enum class PasswordCheck : uint8_t { kNone, kRunning, kAccepted, kRejected };
 
 struct Connection {
+  // The first command of `input` waits for a password check or a scan turn.
+  bool is_command_deferred() const {
+    return password_check == PasswordCheck::kRunning || scan_hook.is_linked();
+  }
+
   ConnectionId id;
   RespFormat format;
   // While it runs, the AUTH or HELLO command stays in `input`; afterwards it is parsed again.
   PasswordCheck password_check = PasswordCheck::kNone;
   bool has_input_ended = false;
+  bool has_peer_closed = false;    // It sends no more, but some of its input may still be unread.
+  bool has_scan_turn = false;      // See ConnectionTable::acquire_scan_turn().
   bool is_closing = false;         // No further command is accepted.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
   RespParser parser;
@@ -98,6 +105,7 @@ struct Connection {
   ListHook ready_hook;
   ListHook changed_hook;
   ListHook resumable_hook;
+  ListHook scan_hook;
   ListHook authentication_hook;
   MonotonicTime authentication_deadline;
   // Linked while its first queued request, which was deferred, waits for `backoff_end_time`.

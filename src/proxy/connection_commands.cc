@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "proxy/password_hash.h"
+#include "proxy/peer_host.h"
 #include "state/client_words.h"
 
 namespace cidrel {
@@ -113,16 +114,20 @@ Status ConnectionCommands::run_command(LocalCommand command, Connection& connect
 
 bool ConnectionCommands::authenticate(Connection& connection, ByteView name, ByteView password,
                                       RespWriter& writer) {
-  const bool is_rejected =
-      std::exchange(connection.password_check, PasswordCheck::kNone) == PasswordCheck::kRejected;
+  const PasswordCheck check = std::exchange(connection.password_check, PasswordCheck::kNone);
+  const ByteView host = get_peer_host(connection.peer_address);
   if (!authenticator_.has_users()) {
     if (name == kDefaultUser) return true;
-  } else if (auto user = authenticator_.find_verified_user(name, password)) {
+  } else if (check == PasswordCheck::kRejected || password.size() > kMaxPasswordBytes) {
+    // No lookup is needed.
+  } else if (auto user = check == PasswordCheck::kAccepted
+                             ? authenticator_.find_verified_user(name, password)
+                             : authenticator_.look_up_password(name, password, host)) {
     connection.user = std::move(user);
     return true;
-  } else if (!is_rejected && password.size() <= kMaxPasswordBytes) {
+  } else {
     connection.password_check = PasswordCheck::kRunning;
-    authenticator_.start_attempt(connection.id, name, password);
+    authenticator_.start_attempt(connection.id, name, password, host);
     return false;
   }
   writer.write_error("WRONGPASS", "invalid username-password pair or user is disabled.");
@@ -201,9 +206,13 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
   } else if (is_subcommand("ID", 0)) {
     writer.write_integer(static_cast<int64_t>(connection.client_id));
   } else if (is_subcommand("LIST", 0)) {
-    if (authorize(connection, UserRole::kAdmin, "CLIENT LIST", writer)) write_client_list(writer);
+    if (authorize(connection, UserRole::kAdmin, "CLIENT LIST", writer) &&
+        connections_.acquire_scan_turn(connection)) {
+      write_client_list(writer);
+    }
   } else if (is_subcommand("KILL", 2) && matches_keyword(words[1], "ID")) {
-    if (authorize(connection, UserRole::kAdmin, "CLIENT KILL", writer)) {
+    if (authorize(connection, UserRole::kAdmin, "CLIENT KILL", writer) &&
+        connections_.acquire_scan_turn(connection)) {
       return kill_client(connection, words[2], writer);
     }
   } else {

@@ -22,8 +22,8 @@ class ConnectionCommands {
                  RespWriter& writer) const;
 
   // `words` follow the name, and their number has been checked. An Error is to be sent as ERR. If
-  // the connection's password check is running afterwards, nothing was written, and the command
-  // must be run again when the check ends.
+  // the connection is_command_deferred() afterwards, nothing was written, and the command must be
+  // run again when that ends.
   Status run_command(LocalCommand command, Connection& connection, std::span<const ByteView> words,
                      RespWriter& writer);
 

@@ -71,6 +71,7 @@ void ConnectionTable::abort_connection(Connection& connection) {
 
 void ConnectionTable::stop_accepting(Connection& connection) {
   connection.is_closing = true;
+  connection.scan_hook.unlink();
   // A caller that is parsing `input` still has views into it, so it is freed on resumption.
   mark_resumable(connection);
   mark_changed(connection);
@@ -84,8 +85,7 @@ void ConnectionTable::visit_connections(const std::function<void(Connection&)>& 
 }
 
 bool ConnectionTable::accepts_command(const Connection& connection) const {
-  if (connection.is_closing || connection.log_read != nullptr ||
-      connection.password_check == PasswordCheck::kRunning) {
+  if (connection.is_closing || connection.log_read != nullptr || connection.is_command_deferred()) {
     return false;
   }
   // Many clients send a whole pipeline before they read, and pausing one would deadlock it. So a
@@ -280,6 +280,16 @@ void ConnectionTable::mark_resumable(Connection& connection) {
 
 Connection* ConnectionTable::take_resumable_connection() {
   return take_first(resumable_connections_);
+}
+
+bool ConnectionTable::acquire_scan_turn(Connection& connection) {
+  if (std::exchange(connection.has_scan_turn, false)) return true;
+  scanning_connections_.push_back(connection);
+  return false;
+}
+
+Connection* ConnectionTable::take_scanning_connection() {
+  return take_first(scanning_connections_);
 }
 
 void ConnectionTable::report_metrics(MetricSink& sink) const {

@@ -68,6 +68,12 @@ class ConnectionTable {
   Connection* take_resumable_connection();
   bool has_resumable_connection() const { return !resumable_connections_.empty(); }
 
+  // A command that visits every connection needs a turn, of which each poll grants one. Without it,
+  // this returns false, and the connection waits for take_scanning_connection().
+  bool acquire_scan_turn(Connection& connection);
+  Connection* take_scanning_connection();
+  bool has_scanning_connection() const { return !scanning_connections_.empty(); }
+
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -86,6 +92,7 @@ class ConnectionTable {
   std::vector<ConnectionId> free_ids_;
   IntrusiveList<Connection, &Connection::changed_hook> changed_connections_;
   IntrusiveList<Connection, &Connection::resumable_hook> resumable_connections_;
+  IntrusiveList<Connection, &Connection::scan_hook> scanning_connections_;
   MonotonicTime now_;
   MonotonicTime next_stall_check_time_;
   ErrorCounts error_counts_;

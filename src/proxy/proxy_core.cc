@@ -50,7 +50,10 @@ class ProxyCore::Implementation {
     set_time(now);
     dispatcher.process_input(now, connection, input);
     // A client that has gone looks like one that has half-closed, so its BLOCK must end.
-    if (connection.has_input_ended) log_reader.limit_blocking(connection, now + request_timeout);
+    if (connection.has_peer_closed) {
+      log_reader.limit_blocking(connection, now + request_timeout);
+      authenticator.demote_attempt(connection.id);
+    }
     connections.enforce_buffer_limit();
   }
 
@@ -100,6 +103,12 @@ class ProxyCore::Implementation {
       process_input(now.monotonic, *connection, {});
       connections.mark_changed(*connection);
     }
+    if (Connection* connection = connections.take_scanning_connection()) {
+      connection->has_scan_turn = true;
+      process_input(now.monotonic, *connection, {});
+      connection->has_scan_turn = false;
+      connections.mark_changed(*connection);
+    }
     submitter.set_position_watched(log_reader.has_blocked_readers());
     MonotonicTime next_time = submitter.poll(now);
     // A new batch has resend times of its own.
@@ -108,7 +117,9 @@ class ProxyCore::Implementation {
         std::min({next_time, log_reader.poll(now.monotonic, submitter),
                   batcher.get_next_poll_time(submitter), abort_unauthenticated_connections()});
     connections.enforce_buffer_limit();
-    return connections.has_resumable_connection() ? now.monotonic : next_time;
+    return connections.has_resumable_connection() || connections.has_scanning_connection()
+               ? now.monotonic
+               : next_time;
   }
 
   ProxyStatus get_status() const {
@@ -158,7 +169,7 @@ class ProxyCore::Implementation {
 
   void end_password_check(ConnectionId id, bool is_match) {
     Connection& connection = connections.get_connection(id);
-    connection.password_check = is_match ? PasswordCheck::kNone : PasswordCheck::kRejected;
+    connection.password_check = is_match ? PasswordCheck::kAccepted : PasswordCheck::kRejected;
     connections.mark_resumable(connection);
   }
 
@@ -214,6 +225,11 @@ void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {
   implementation_->set_time(now.monotonic);
   implementation_->batcher.note_input_end(get_connection(id));
   get_connection(id).has_input_ended = true;
+  handle_peer_close(now, id);
+}
+
+void ProxyCore::handle_peer_close(ClockReading now, ConnectionId id) {
+  get_connection(id).has_peer_closed = true;
   implementation_->process_input(now.monotonic, get_connection(id), {});
 }
 

@@ -62,6 +62,8 @@ class ProxyCore {
   void handle_input(ClockReading now, ConnectionId id, ByteView input);
   // The client has closed its sending side. Its complete commands are still answered.
   void handle_input_end(ClockReading now, ConnectionId id);
+  // The same, reported ahead of the remaining input, which backpressure may keep unread.
+  void handle_peer_close(ClockReading now, ConnectionId id);
 
   // A prefix of the unsent replies, valid until the next non-const call.
   ByteView get_output(ConnectionId id) const;

@@ -1,0 +1,57 @@
+"""What a proxy does for a client connection that one side has closed."""
+
+import signal
+import socket
+import ssl
+import time
+
+import pytest
+
+from harness import wait_until
+from resp_client import RespClient, encode_command
+from test_client_security import create_client_context, start_tls_cluster
+
+pytestmark = pytest.mark.release_only
+
+SMALL_CLUSTER = ("--replicas", 1, "--proxies", 1)
+
+
+def test_blocked_read_ends_after_a_half_close_behind_unread_commands(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", "proxy.request_timeout_ms=3000")
+    with RespClient(cluster.get_client_port()) as client:
+        client.send_command("LOG.READ", 1, 1, "BLOCK", 0)
+        wait_until(lambda: cluster.get_metric("proxy-0", "proxy_queued_bytes") > 0)
+        client.send_bytes(encode_command("ECHO", "x" * 100) * 100)
+        client.socket.shutdown(socket.SHUT_WR)
+        assert [client.read_reply() for _ in range(101)] == [[]] + [b"x" * 100] * 100
+        assert client.has_ended()
+
+
+def test_shutdown_delivers_the_replies_that_a_client_has_not_received(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", "proxy.request_timeout_ms=60000")
+    # Their replies exceed the client's receive buffer, but fit the proxy's send buffer.
+    message, reply_count = b"x" * 1000, 400
+    with RespClient(cluster.get_client_port()) as client:
+        client.send_bytes(encode_command("ECHO", message) * reply_count
+                          + encode_command("LOG.APPEND", "id", "payload"))
+        wait_until(lambda: cluster.connect_client().execute_command("LOG.TAIL") == 1)
+        cluster.signal_node("proxy-0", signal.SIGTERM)
+        wait_until(lambda: "proxy_draining" in cluster.read_log("proxy-0"))
+        time.sleep(2.5)  # Beyond the linger timeout of 1 s.
+        client.send_command("PING")
+        assert [client.read_reply() for _ in range(reply_count)] == [message] * reply_count
+        assert client.read_reply() == [1, b"ok"]
+
+
+def test_client_that_has_closed_gets_no_tls_handshake(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        create_client_context(tmp_path).wrap_bio(
+            ssl.MemoryBIO(), output, server_hostname="localhost").do_handshake()
+    with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 60) as client:
+        # One segment carries the ClientHello and the FIN.
+        client.send(output.read(), socket.MSG_MORE)
+        client.shutdown(socket.SHUT_WR)
+        with pytest.raises(ConnectionResetError):
+            client.recv(1)

@@ -1,0 +1,137 @@
+// One client must not delay the others without a bound.
+
+#include <gmock/gmock.h>
+
+#include "proxy/password_hash.h"
+#include "unit/proxy/proxy_fixture.h"
+
+namespace cidrel {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+using ClientIsolationTest = ProxyFixture;
+
+TEST_F(ClientIsolationTest, EachPollRunsOneCommandThatVisitsAllConnections) {
+  start_proxy();
+  const std::vector<ConnectionId> ids{connect_client(), connect_client(), connect_client()};
+  const Bytes pipeline = encode_resp_command({"CLIENT", "KILL", "ID", "99"}) +
+                         encode_resp_command({"CLIENT", "LIST"}) + encode_resp_command({"PING"});
+  for (const ConnectionId id : ids) proxy_->handle_input(scheduler_.read_clock(), id, pipeline);
+  EXPECT_LE(proxy_->poll(scheduler_.read_clock()), scheduler_.get_time());
+  EXPECT_EQ(proxy_->get_output(ids[0]), ":0\r\n");
+  EXPECT_EQ(proxy_->get_output(ids[1]), "");
+  close_client(ids[1]);
+  for (const ConnectionId id : {ids[0], ids[2]}) {
+    EXPECT_THAT(receive_bytes(id), testing::AllOf(StartsWith(":0\r\n$"), HasSubstr("id=3 "),
+                                                  testing::EndsWith("+PONG\r\n")));
+  }
+}
+
+struct LargeCommandLedger : Ledger {
+  std::vector<CommandSpec> list_commands() const override {
+    std::vector<CommandSpec> commands = Ledger::list_commands();
+    commands.push_back({kFirstExtensionOpcode,
+                        "LARGE.WRITE",
+                        CommandKind::kWrite,
+                        "",
+                        {{"first", ArgumentType::kBytes, 0, 128 << 10},
+                         {"second", ArgumentType::kBytes, 0, 128 << 10}}});
+    commands.push_back(
+        {kFirstExtensionOpcode + 1, "LARGE.READ", CommandKind::kRead, "", {}, kMaxResultBytes});
+    return commands;
+  }
+};
+
+struct DiscardingSender : MessageSender {
+  void send(PeerId /*destination*/, ByteView /*message*/) override {}
+  void multicast(ReplicaMask /*destinations*/, ByteView /*message*/) override {}
+};
+
+TEST(OversizedCommandTest, CommandOrReplyThatExceedsAnEmptyBatchGetsAnError) {
+  simulation::Scheduler scheduler;
+  simulation::SimulatedRpcServers servers;
+  simulation::SimulatedRpcClient rpc_client(scheduler, servers);
+  simulation::SimulatedTaskRunnerFactory runner_factory(scheduler);
+  const LargeCommandLedger ledger;
+  DiscardingSender sender;
+  ProxyCore proxy({"proxy-0", "cluster", 3, 7}, {}, {}, ledger, sender, rpc_client, runner_factory,
+                  scheduler.read_clock());
+  const auto get_immediate_reply = [&](const std::vector<Bytes>& words) {
+    const ConnectionId id = proxy.open_connection();
+    proxy.handle_input(scheduler.read_clock(), id, encode_resp_command(words));
+    return Bytes(proxy.get_output(id));
+  };
+  const Bytes value(128 << 10, 'x');
+  EXPECT_THAT(get_immediate_reply({"LARGE.WRITE", "id", value, value}),
+              StartsWith("-ERR LARGE.WRITE is too large"));
+  EXPECT_THAT(get_immediate_reply({"LARGE.READ"}), StartsWith("-ERR LARGE.READ is too large"));
+  EXPECT_EQ(get_immediate_reply({"LARGE.WRITE", "id", value, value.substr(1024)}), "");
+}
+
+class LoginIsolationTest : public ProxyFixture {
+ protected:
+  void SetUp() override {
+    start_proxy();
+    proxy_->replace_users({{"alice", *hash_password("right")}});
+  }
+
+  ConnectionId start_login(const std::string& host, const Bytes& password) {
+    const ConnectionId id = proxy_->open_connection(fmt::format("{}:{}", host, ++last_port_));
+    clients_[id] = {};
+    send_command(id, {"AUTH", "alice", password});
+    return id;
+  }
+  bool has_reply(ConnectionId id) {
+    return !clients_[id].received.empty() || !proxy_->get_output(id).empty();
+  }
+  // Returns the number of other clients that have a reply when `id` gets its own.
+  size_t count_earlier_replies(ConnectionId id) {
+    EXPECT_TRUE(scheduler_.run_until([&] { return has_reply(id); }));
+    return std::ranges::count_if(
+        clients_, [&](const auto& entry) { return entry.first != id && has_reply(entry.first); });
+  }
+
+  int last_port_ = 0;
+};
+
+TEST_F(LoginIsolationTest, WrongPasswordsOfAnotherHostDelayALoginByOneHash) {
+  for (int index = 0; index < 20; ++index) start_login("other", fmt::format("wrong-{}", index));
+  const ConnectionId id = start_login("own", "right");
+  EXPECT_EQ(count_earlier_replies(id), 1u);
+  EXPECT_EQ(receive_bytes(id, 0ns), "+OK\r\n");
+}
+
+TEST_F(LoginIsolationTest, ClosedClientsShareOneTurnAndAreStillAnswered) {
+  for (int index = 0; index < 6; ++index) {
+    proxy_->handle_input_end(scheduler_.read_clock(),
+                             start_login("own", fmt::format("wrong-{}", index)));
+  }
+  EXPECT_LE(count_earlier_replies(start_login("own", "right")), 2u);
+  EXPECT_THAT(receive_bytes({5}, 1s), StartsWith("-WRONGPASS"));
+}
+
+TEST_F(LoginIsolationTest, CacheMissSuspendsTheLookupsOfItsHostForOneHash) {
+  ASSERT_EQ(receive_bytes(start_login("own", "right")), "+OK\r\n");
+  close_client(start_login("own", "wrong"));
+  EXPECT_TRUE(has_reply(start_login("other", "right")));
+  const ConnectionId id = start_login("own", "right");
+  EXPECT_FALSE(has_reply(id));
+  EXPECT_EQ(receive_bytes(id), "+OK\r\n");
+  EXPECT_TRUE(has_reply(start_login("own", "right")));
+  // A password that is known to be wrong is no new guess.
+  start_login("own", "wrong");
+  EXPECT_TRUE(has_reply(start_login("own", "right")));
+}
+
+TEST_F(LoginIsolationTest, SuspensionsEndWithoutFurtherAttempts) {
+  ASSERT_EQ(receive_bytes(start_login("own", "right")), "+OK\r\n");
+  for (const std::string host : {"first", "second", "third"}) close_client(start_login(host, host));
+  EXPECT_FALSE(has_reply(start_login("first", "right")));
+  scheduler_.run_for(1s);
+  EXPECT_TRUE(has_reply(start_login("third", "right")));
+}
+
+}  // namespace
+}  // namespace cidrel
