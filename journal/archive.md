@@ -109,3 +109,22 @@ mount point accepts the uploads, and the real archive later hides them. So trimm
 
 The first version uploaded to an emptied archive under a second fork. That fork hid the lost objects when they were copied
 back. A fork now needs the entry before it.
+
+## Proof in place of trust
+
+Testers lost or mixed entries in eleven ways, with two causes: trimming trusted a stored position, and a log guessed its parent.
+Each earlier guard had closed one case. Two rules replace them.
+
+**An entry is deleted only after a reader's lookup has found it, and its download is equal.** A listing alone misses a truncated or
+damaged object. The cost is a second download by each replica, on one connection; I have not measured it at peak.
+
+**A log inherits only with proof.** `history/bounds` records the archived log that the replica has compared, and a fork states just
+that. Every fork is then true, so forks can add up, and their order does not matter. The log's own directory comes first, so nothing hides
+it. Where the record is missing, as after an upgrade, an equal entry is the proof, together with the request hash if both have one.
+
+| Option | Verdict |
+|---|---|
+| List the forks again after an upload | Still races |
+| Record the kept position in the lineage | Covers only `accept-loss`, and only 16 predecessors |
+| Compare at each change of the log, without a record | Fails when the replica has trimmed all that the parent holds |
+| **The record, with a comparison where it is missing** | Chosen |

@@ -1,0 +1,10 @@
+# An outdated archive served the replaced log
+
+Found by a tester model. Replicas accepted a copy from before an `accept-loss`, because the replaced log reached their
+position.
+
+Cause: neither the check at a move nor the lookup knew which archived log the replica had compared.
+
+Fix: `history/bounds` records that log, and both use it. The replicas now refuse the copy.
+
+Test: `MoveToACopyWithOnlyTheReplacedLogIsRefused`.
