@@ -25,10 +25,8 @@ Result<HistoryBounds> read_bounds(FileSystem& file_system, const std::string& pa
   if (!bounds) {
     bounds = decode_value<HistoryBounds>(
         *metadata + encode_values(Position(), LogBranches(), std::optional<uint64_t>()));
-    if (bounds && bounds->archive_location.empty()) {
+    if (bounds && bounds->archive_location.empty())
       bounds->dropped_position = bounds->first_position - 1;
-      bounds->archived_log_id = 0;
-    }
   }
   if (!bounds || bounds->first_position.value == 0) return Error{path + " is malformed", EBADMSG};
   return *bounds;
@@ -614,12 +612,13 @@ Status SegmentCatalog::set_archived_position(Position position) {
   return store_bounds();
 }
 
-Status SegmentCatalog::set_archived_log_id(uint64_t log_id, Position dropped_position) {
+Status SegmentCatalog::set_archived_log_id(uint64_t log_id,
+                                           std::optional<Position> dropped_position) {
   {
     const std::scoped_lock lock(mutex_);
     bounds_.archived_log_id = log_id;
-    bounds_.dropped_position =
-        std::max(bounds_.dropped_position, std::min(dropped_position, bounds_.first_position - 1));
+    if (dropped_position)
+      bounds_.dropped_position = std::min(*dropped_position, bounds_.first_position - 1);
   }
   return store_bounds();
 }

@@ -160,8 +160,9 @@ class SegmentCatalog {
     return spare_files_.take_path(expected_bytes);
   }
   Status set_archived_position(Position position);
-  // Also raises `dropped_position`, at most to the newest trimmed position.
-  Status set_archived_log_id(uint64_t log_id, Position dropped_position = {});
+  // Also sets any `dropped_position`, at most to the newest trimmed position.
+  Status set_archived_log_id(uint64_t log_id,
+                             std::optional<Position> dropped_position = std::nullopt);
   // Makes every stored entry count as unarchived.
   Status reset_archived_position();
 

@@ -38,7 +38,9 @@ def test_archived_entries_are_not_reported_trimmed_during_an_outage(start_cluste
                             "--set", "storage.checkpoint_interval_bytes=65536",
                             "--set", "protocol.log_memory_bytes=1048576",
                             "--set", "proxy.request_timeout_ms=3000")
-    append_entries(cluster, 1, 1500)
+    # One pipeline would have to complete 46 checkpoints within that timeout.
+    for first in range(1, 1500, 100):
+        append_entries(cluster, first, first + 99)
     wait_for_trim(cluster, 1500)
     archive.rename(tmp_path / "unmounted")
     cluster.kill_nodes("replica-0")

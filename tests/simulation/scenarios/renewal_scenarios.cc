@@ -126,6 +126,21 @@ TEST_P(RenewalScenario, UpgradeNeedsOnlyAMajority) {
   EXPECT_EQ(count_probe_hits("protocol.recovered"), 1u);
 }
 
+// Alone, the replica cannot know whether an accepted loss has replaced its entries.
+TEST_P(RenewalScenario, UnconfirmedUpgradeUploadsNothing) {
+  options_.has_archive = true;
+  start_cluster();
+  wait_for_new_log_id();
+  start_load_without_log_reads(3);
+  crash_with_derived_lineage();
+  get_replica(0).start();
+  world_.run_for(2s);
+  EXPECT_EQ(get_replica(0).collect_metrics().at("history_uploaded_bytes_total"), 0);
+  cluster_->start_all();
+  wait_for_new_log_id();
+  ASSERT_TRUE(workload_->require_progress(100, 5s));
+}
+
 TEST_P(RenewalScenario, CrashesDuringAnUpgradeLoseNothing) {
   options_.replica_count = GetParam() % 4 == 1 ? 3 : 5;
   start_cluster();

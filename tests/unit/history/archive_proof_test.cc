@@ -216,6 +216,18 @@ TEST_F(ArchiveProofTest, UpgradeExposesTheObjectsThatAnEarlyForkHid) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {4100}}));
 }
 
+TEST_F(ArchiveProofTest, FirstStartAfterAnEarlierReleasesRestoreFindsItsObjects) {
+  replicas[1].log.id = 0;
+  ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 2000));
+  stop_replica(1);
+  ASSERT_TRUE(replicas[0].disk.create_directories("/history"));
+  ASSERT_TRUE(write_metadata_file(replicas[0].disk, "/history/bounds", {"bounds", 1},
+                                  encode_values(Position{2001}, Position{2000}, std::string())));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2100}}));
+}
+
 TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2500) && wait_for_trim(0, 2000));
   replicas[1].log = {.id = 8, .replaced_ids = {7}};
