@@ -53,7 +53,8 @@ Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecord
   const Position position = manifest ? manifest->summary.position : Position();
   // With a window, a later checkpoint may have dropped records that the caller's replay needs.
   if (!manifest || position < request.positions.last ||
-      (position > request.checkpoint_position && !manifest->dedup_window.empty())) {
+      (position > request.checkpoint_position &&
+       (!manifest->dedup_window.empty() || manifest->summary.dedup_floor != Position()))) {
     return make_error("the checkpoint at position {} may lack records of the positions {} to {}",
                       position, request.positions.first, request.positions.last);
   }

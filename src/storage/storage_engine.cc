@@ -112,14 +112,20 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
   auto store = std::make_unique<CheckpointStore>(
       environment.file_system, directory, environment.boot_nonce,
       environment.keeps_manifest_copy ? environment.directory : "");
-  CIDREL_ASSIGN_OR_RETURN(const CheckpointPin stored, find_stored_checkpoint(environment, *store));
-  const Manifest manifest = stored ? *stored : Manifest();
+  CIDREL_ASSIGN_OR_RETURN(CheckpointPin stored, find_stored_checkpoint(environment, *store));
+  Manifest manifest = stored ? *stored : Manifest();
   if (stored) {
     CIDREL_RETURN_IF_ERROR(
         check_history_origin(environment.file_system, environment.directory, manifest));
   }
   CIDREL_ASSIGN_OR_RETURN(InspectedCheckpoint checkpoint,
                           inspect_checkpoint(environment, directory, manifest));
+  // A manifest of release 0.1.0 lacks the window, without which no state file can be rebuilt.
+  if (const auto window = checkpoint.table->find(kDedupWindowKey);
+      window && manifest.dedup_window.empty()) {
+    manifest.dedup_window = *window;
+    stored = store->pin_manifest(manifest);
+  }
   CIDREL_RETURN_IF_ERROR(store->remove_all_except(stored));
   CIDREL_RETURN_IF_ERROR(
       remove_recursively(environment.file_system, get_rebuild_directory(environment)));

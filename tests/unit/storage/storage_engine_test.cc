@@ -91,6 +91,26 @@ TEST_F(StorageEngineTest, AnyDamagedFileIsRebuiltFromTheHistory) {
   }
 }
 
+TEST_F(StorageEngineTest, UpgradeRecordsTheWindowThatARebuildNeeds) {
+  options.storage.dedup_retention.window_commands = 5000;
+  ASSERT_TRUE(open_storage());
+  commit_payload(std::make_shared<const Bytes>(storage->propose_control_payload().value()));
+  const std::string reply = commit_line("LEDGER.CREDIT id a 5");
+  write_checkpoint();
+  Manifest manifest = *storage->get_checkpoint_store().pin_published();
+  close_storage();
+  manifest.dedup_window.clear();
+  ASSERT_TRUE(write_manifest(file_system, "/data/checkpoint", manifest));
+  ASSERT_TRUE(write_manifest(file_system, "/data", manifest, kManifestCopyName));
+  replica_count = 1;
+  ASSERT_TRUE(open_storage());
+  file_system.flip_bit("/data/checkpoint/" + manifest.state_files.front().name, 100);
+  ASSERT_TRUE(open_storage());
+  run_for(1s);
+  ASSERT_EQ(storage->describe_damage(), "");
+  EXPECT_EQ(commit_line("LEDGER.CREDIT id a 5"), reply);
+}
+
 TEST_F(StorageEngineTest, PowerLossAtAnyOperationOfARebuildLosesNothing) {
   commit_checkpointed_log(60);
   const std::string name = storage->get_checkpoint_store().pin_published()->state_files[0].name;
