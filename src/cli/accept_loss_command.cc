@@ -62,6 +62,25 @@ Status check_upgraded_logs_agree(const std::vector<nlohmann::json>& statuses) {
   return {};
 }
 
+// A replica reports no status while it loads its disk, which may hold the best log.
+Status check_unreported_replicas(AdminClient& client, const Config& config,
+                                 const ReplicaStatuses& statuses) {
+  std::vector<NodeConfig> replicas;
+  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
+    if (!statuses[index]) replicas.push_back(config.replicas[index]);
+  }
+  const auto results = client.call_all(replicas, "status", nlohmann::json::object(), 5s);
+  for (size_t index = 0; index < replicas.size(); ++index) {
+    const int error_number = results[index] ? 0 : results[index].get_error().error_number;
+    if (error_number != 0 && error_number != EBUSY) continue;
+    return make_error(
+        "nothing was changed: {} is running, but has not reported its log; repeat the command once "
+        "`cidrel status` shows it, or stop it",
+        replicas[index].name);
+  }
+  return {};
+}
+
 Status require_confirmation(const AcceptLossArguments& arguments) {
   if (arguments.is_confirmed) return {};
   return make_error(
@@ -86,6 +105,7 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const CheckpointDamages damages = fetch_checkpoint_damages(*client, config);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
+  CIDREL_RETURN_IF_ERROR(check_unreported_replicas(*client, config, statuses));
   const auto confirm_losses = [&](ReplicaIndex source) {
     Status status = print_losses(config, statuses, damages, source);
     if (status && !damages[source])

@@ -1,5 +1,6 @@
 """`cidrel status` and `cidrel accept-loss` report what the histories and the archive hold."""
 
+import os
 import shutil
 
 import pytest
@@ -36,6 +37,25 @@ def test_accept_loss_refuses_to_give_up_a_history_without_manifests(start_cluste
     restore_replicas(target, "--from", directory, "--position", CREDIT_COUNT)
     target.start()
     check_credits(target, replies)
+
+
+def test_accept_loss_waits_for_a_replica_that_is_loading_its_disk(start_cluster):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
+    commit_and_stop(cluster)
+    manifest_path = cluster.get_data_directory(SURVIVOR) / "checkpoint/manifest"
+    manifest_path.unlink()
+    os.mkfifo(manifest_path)  # Opening it blocks.
+    cluster.start_node(SURVIVOR)
+    try:
+        for name in ("replica-0", "replica-2"):
+            shutil.rmtree(cluster.get_data_directory(name))
+            cluster.start_node(name)
+            cluster.get_node_status(name)
+        wait_until(lambda: "starting" in cluster.get_status()[SURVIVOR]["reason"])
+        refusal = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    finally:
+        cluster.kill_nodes(SURVIVOR)
+    assert refusal.returncode == 1 and f"{SURVIVOR} is running" in refusal.stderr
 
 
 def test_plan_names_the_entries_that_the_kept_history_lacks(start_cluster):
