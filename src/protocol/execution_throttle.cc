@@ -3,36 +3,53 @@
 namespace cidrel {
 namespace {
 
-// By how much the most advanced follower may trail the leader, besides two round trips.
-constexpr Duration kMaxExecutionLag = 250ms;
+// A replica executes this much log in about 200 ms.
+constexpr uint64_t kWindowBytes = 16 << 20;
 // 2 MB/s, which is far below the rate at which a follower executes.
 constexpr Duration kThrottledTimePerByte = 500ns;
+// For a log without any entry in memory.
+constexpr uint64_t kAssumedEntryBytes = 4 << 10;
 
 }  // namespace
 
-void ExecutionThrottle::update(LogIndex final_index) {
-  const MonotonicTime now = context_.now.monotonic;
-  if (final_index > (samples_.empty() ? due_index_ : samples_.back().final_index)) {
-    samples_.push_back({now, final_index});
-  }
-  const Duration round_trip =
-      context_.peers.get_nearest_round_trip(now, context_.quorums.get_fault_limit());
-  while (!samples_.empty() && now - samples_.front().time > kMaxExecutionLag + 2 * round_trip) {
-    due_index_ = samples_.front().final_index;
-    samples_.pop_front();
-  }
-  const ReplicaMask followers = context_.peers.select(
-      [&](const Peer& peer) { return peer.is_alive(now) && peer.is_participating(); });
-  const ReplicaMask current_followers = context_.peers.select(
-      [&](const Peer& peer) { return peer.heartbeat.execution.final_index >= due_index_; });
-  // Fewer than a majority of followers cannot replace the leader, whatever they have executed.
-  is_active_ = count_replicas(followers) >= context_.quorums.get_majority() &&
-               (followers & current_followers) == 0;
+uint64_t estimate_range_bytes(const ReplicaLog& log, LogIndex previous_index, LogIndex last_index) {
+  if (previous_index >= last_index) return 0;
+  const LogIndex base_index = log.get_base_index();
+  const auto count_memory_bytes = [&](LogIndex previous, LogIndex last) {
+    return log.count_bytes_after(std::max(previous, base_index)) -
+           log.count_bytes_after(std::max(last, base_index));
+  };
+  const uint64_t memory_bytes = count_memory_bytes(previous_index, last_index);
+  if (previous_index >= base_index) return memory_bytes;
+  const uint64_t entry_count = log.get_sync_point() - base_index;
+  const uint64_t mean_bytes =
+      entry_count == 0 ? kAssumedEntryBytes
+                       : count_memory_bytes(base_index, log.get_sync_point()) / entry_count;
+  return memory_bytes + (std::min(last_index, base_index) - previous_index) * mean_bytes;
+}
+
+void ExecutionThrottle::update() {
+  const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && peer.is_participating();
+  });
+  follower_index_.reset();
+  if (count_replicas(followers) < context_.quorums.get_majority()) return;
+  for_each_replica(followers, [&](ReplicaIndex replica) {
+    follower_index_ = std::max(follower_index_.value_or(LogIndex{}),
+                               context_.peers[replica].heartbeat.execution.final_index);
+  });
+}
+
+MonotonicTime ExecutionThrottle::get_release_time() const {
+  const ReplicaLog& log = context_.log;
+  const bool is_window_full =
+      follower_index_ &&
+      estimate_range_bytes(log, *follower_index_, log.get_sync_point()) > kWindowBytes;
+  return is_window_full ? throttled_release_time_ : MonotonicTime{};
 }
 
 void ExecutionThrottle::note_release(uint64_t payload_bytes) {
-  if (!is_active_) return;
-  release_time_ =
+  throttled_release_time_ =
       context_.now.monotonic + static_cast<int64_t>(payload_bytes) * kThrottledTimePerByte;
 }
 

@@ -1,36 +1,33 @@
 #pragma once
 
-#include <deque>
-
 #include "protocol/replica_context.h"
 
 namespace cidrel {
 
-// Slows the leader down while every follower's execution lags, because its successor would have to
-// execute that backlog before its first reply. Batches wait in the early buffer, so the proxies'
-// windows fill, and nothing is resent. Commits never stop: the followers may be stalled for good.
+// The size of the entries after `previous_index` through `last_index`, which is at most the sync
+// point. Those that have left memory count with the mean size of the others.
+uint64_t estimate_range_bytes(const ReplicaLog& log, LogIndex previous_index, LogIndex last_index);
+
+// Keeps the leader's log within a window of the most advanced follower's execution, because a
+// successor must execute that backlog before its first reply. Batches wait in the early buffer, so
+// the proxies' windows fill, and nothing is resent. Beyond the window the log still grows slowly:
+// the followers may be stalled for good.
 class ExecutionThrottle {
  public:
   explicit ExecutionThrottle(const ReplicaContext& context) : context_(context) {}
 
-  // Call every few milliseconds, with the leader's own final index.
-  void update(LogIndex final_index);
+  // Call every few milliseconds.
+  void update();
 
   // The earliest time at which the next batch may be appended to the log.
-  MonotonicTime get_release_time() const { return is_active_ ? release_time_ : MonotonicTime{}; }
+  MonotonicTime get_release_time() const;
   void note_release(uint64_t payload_bytes);
 
  private:
-  struct Sample {
-    MonotonicTime time;
-    LogIndex final_index;
-  };
-
   const ReplicaContext& context_;
-  std::deque<Sample> samples_;  // Of the leader, oldest first. None is due yet.
-  LogIndex due_index_;          // Some follower should have executed the log through it.
-  bool is_active_ = false;
-  MonotonicTime release_time_;
+  // The highest final index of a follower. Empty while the followers cannot replace the leader.
+  std::optional<LogIndex> follower_index_;
+  MonotonicTime throttled_release_time_;
 };
 
 }  // namespace cidrel

@@ -240,7 +240,7 @@ void Leader::check_follower_lag() {
 void Leader::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= next_lag_check_time_) check_follower_lag();
-  throttle_.update(executor_.get_final_index());
+  throttle_.update();
   if (!has_better_designated_quorum(context_)) best_quorum_time_ = now;
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;

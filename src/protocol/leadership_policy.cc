@@ -1,7 +1,10 @@
 #include "protocol/leadership_policy.h"
 
+#include <functional>
+
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/execution_throttle.h"
 
 namespace cidrel {
 namespace {
@@ -22,10 +25,12 @@ constexpr Duration kMinRoundTripGain = 1ms;
 constexpr uint64_t kMaxMissingEntries = 4096;
 // A leader whose execution backlog ends within this time keeps its view.
 constexpr Duration kExecutionBacklogTimeout = 200ms;
-// A replica executes this much log in about 200 ms.
-constexpr uint64_t kMaxUnexecutedBytes = 16 << 20;
+// A replica executes this much log in about 100 ms.
+constexpr uint64_t kMaxUnexecutedBytes = 8 << 20;
 // Queues and scheduling explain a round trip that exceeds the others by less than this.
 constexpr Duration kRoundTripTolerance = 50ms;
+// A burst that overflows a socket buffer is shorter.
+constexpr Duration kLossTimeout = 1s;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
 
@@ -65,6 +70,7 @@ void LeadershipPolicy::note_role_end() {
   last_commit_time_ = context_.now.monotonic;
   majority_since_.reset();
   execution_backlog_since_.reset();
+  role_start_index_ = context_.log.get_sync_point();
   suspects_leader_ = false;
 }
 
@@ -79,6 +85,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   leader_timer_.update();
   update_backoff(is_normal);
   has_current_log_ = has_current_log();
+  update_loss_timer();
   const bool was_suspecting = suspects_leader_;
   suspects_leader_ =
       context_.get_leader() == context_.self ? should_resign(activity) : has_lost_leader();
@@ -251,13 +258,46 @@ bool LeadershipPolicy::has_current_log() const {
   return trimmed_peers == 0 && get_epoch(context_.metadata.get().last_normal_view) == epoch;
 }
 
+bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
+  const auto get_reliable_senders = [&](ReplicaIndex receiver) {
+    return receiver == context_.self ? context_.peers.get_reliable_senders(context_.now.monotonic)
+                                     : context_.peers[receiver].heartbeat.reliable_senders;
+  };
+  const ReplicaMask participants =
+      context_.peers.select(std::mem_fn(&Peer::is_participating)) | get_mask(context_.self);
+  uint32_t link_count = 0;
+  for_each_replica(get_reliable_senders(replica) & participants, [&](ReplicaIndex other) {
+    link_count += contains_replica(get_reliable_senders(other), replica);
+  });
+  return link_count >= context_.quorums.get_fault_limit();
+}
+
+// A leader whose links lose most packets is never silent for a timeout, but a batch of several
+// datagrams rarely arrives.
+void LeadershipPolicy::update_loss_timer() {
+  if (has_reliable_majority(context_.self)) return lossy_since_.reset();
+  bool has_better_peer = false;
+  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
+    has_better_peer |= has_reliable_majority(replica);
+  });
+  if (has_better_peer) {
+    lossy_since_ = lossy_since_.value_or(context_.now.monotonic);
+  } else {
+    lossy_since_.reset();
+  }
+}
+
+bool LeadershipPolicy::has_lossy_links() const {
+  return lossy_since_ && context_.now.monotonic - *lossy_since_ > kLossTimeout;
+}
+
 bool LeadershipPolicy::should_resign(const Activity& activity) {
   // A majority is to the leader what the leader is to a follower, with the same timeouts.
   if (count_replicas(get_connected_peers()) >= context_.quorums.get_fault_limit()) {
     leader_timer_.note_message();
   }
   // A leader that has restarted follows its own view.
-  if (activity.is_following || !has_current_log_) return true;
+  if (activity.is_following || !has_current_log_ || has_lossy_links()) return true;
 
   const Duration timeout = leader_timer_.get_timeout();
   if (leader_timer_.get_silence() > timeout &&
@@ -273,7 +313,9 @@ bool LeadershipPolicy::should_resign(const Activity& activity) {
   const ReplicaMask unaffected_peers = context_.peers.select([&](const Peer& peer) {
     return avoids_outage(peer.heartbeat.delays, stall_meter_.get_outage_duration());
   });
-  if (!choose_successor(unaffected_peers)) return false;
+  // A follower that lags avoids a stall of shared hardware only because it does less work.
+  const std::optional<ReplicaIndex> successor = choose_successor(unaffected_peers);
+  if (!successor || get_rank(*successor).has_execution_backlog) return false;
   CIDREL_PROBE("leadership.stalled_leader_resigned");
   return true;
 }
@@ -322,9 +364,18 @@ bool LeadershipPolicy::is_leader_unable_to_commit() {
 std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
   if (!is_leading) return std::nullopt;
   const Position own_position = context_.execution.get_commit_position();
+  // This leader's first reply waits for the entries of earlier views, and a successor's would wait
+  // for those of this view too.
+  const ReplicaLog& log = context_.log;
+  const auto is_sooner = [&](LogIndex successor_index) {
+    return execution_.final_index >= role_start_index_ ||
+           estimate_range_bytes(log, successor_index, log.get_sync_point()) <
+               estimate_range_bytes(log, execution_.final_index, role_start_index_);
+  };
   const std::optional<ReplicaIndex> successor =
       choose_successor(context_.peers.select([&](const Peer& peer) {
         return peer.heartbeat.state == ReplicaState::kNormal &&
+               is_sooner(peer.heartbeat.execution.final_index) &&
                has_executed_much_less(own_position, execution_, peer.heartbeat.commit_position,
                                       peer.heartbeat.execution);
       }));

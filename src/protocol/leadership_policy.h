@@ -44,7 +44,9 @@ class LeadershipPolicy {
 
   // For heartbeats.
   bool suspects_leader() const { return suspects_leader_; }
-  bool can_lead() const { return has_current_log_ && stall_meter_.get_outage_duration() == 0ns; }
+  bool can_lead() const {
+    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_lossy_links();
+  }
   MachineDelays get_own_delays() const;
 
  private:
@@ -71,6 +73,10 @@ class LeadershipPolicy {
   Duration extend_view_change_timeout(Duration timeout) const;
 
   bool has_current_log() const;
+  void update_loss_timer();
+  bool has_lossy_links() const;
+  // Whether `replica` has links without heavy loss to enough replicas for a majority.
+  bool has_reliable_majority(ReplicaIndex replica) const;
   bool should_resign(const Activity& activity);
   bool has_lost_leader();
   bool is_leader_unable_to_commit();
@@ -85,9 +91,11 @@ class LeadershipPolicy {
   bool suspects_leader_ = false;
   bool has_current_log_ = false;
   ExecutionProgress execution_;
+  LogIndex role_start_index_;  // The sync point when the current role began.
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
+  std::optional<MonotonicTime> lossy_since_;  // Only other replicas have had a reliable majority.
   std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;

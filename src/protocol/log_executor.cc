@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/execution_throttle.h"
 
 namespace cidrel {
 namespace {
@@ -12,8 +13,6 @@ namespace {
 constexpr uint64_t kLongSuffixDivisor = 128;
 // Bounds the memory of the entries that have been read from disk and not yet executed.
 constexpr uint64_t kMaxPendingPages = 4;
-// The size of an entry that has left memory is unknown.
-constexpr uint64_t kAssumedStoredEntryBytes = 4 << 10;
 
 // The end of the longest log that a fast quorum has, judging by the followers' lengths. A view
 // change may drop what follows it, and the new leader would then begin with a rollback.
@@ -138,10 +137,7 @@ void LogExecutor::note_own_stall(Duration lateness) {
 ExecutionProgress LogExecutor::get_progress() const {
   const ReplicaLog& log = context_.log;
   const LogIndex final_index = get_final_index();
-  const LogIndex index = std::clamp(final_index, log.get_base_index(), log.get_commit_point());
-  const uint64_t stored_count = index - std::min(final_index, index);
-  return {final_index,
-          log.count_committed_bytes_after(index) + stored_count * kAssumedStoredEntryBytes};
+  return {final_index, estimate_range_bytes(log, final_index, log.get_commit_point())};
 }
 
 }  // namespace cidrel

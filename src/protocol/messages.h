@@ -136,6 +136,7 @@ struct Heartbeat {
   bool is_far_behind = false;  // As in Reply.
   bool needs_heartbeat = false;
   ReplicaMask reachable_replicas = 0;
+  ReplicaMask reliable_senders = 0;  // See PeerTable::get_reliable_senders().
   PerReplica<uint32_t> round_trips_us{};
   LogIndex base_index;  // Entries through this index are no longer in memory.
   Hash128 base_hash;
@@ -157,14 +158,16 @@ struct Heartbeat {
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
   // The following fields are about the receiver.
+  uint64_t sequence = 0;  // Counts the heartbeats to it, from 1.
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
-                needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas, base_index,
-                base_hash, commit_view, checkpoint_index, stored_index, commit_position, execution,
-                sync_point, last_index, view_start_index, policy, delays, incarnations, digest,
-                own_mark, has_copied_disk, is_role_durable, recorded_marks, echoed_boot_nonce, echo)
+                needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas,
+                reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
+                stored_index, commit_position, execution, sync_point, last_index, view_start_index,
+                policy, delays, incarnations, digest, own_mark, has_copied_disk, is_role_durable,
+                recorded_marks, sequence, echoed_boot_nonce, echo)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

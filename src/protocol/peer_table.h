@@ -21,6 +21,20 @@ struct Peer {
   // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
   bool lacks_log = false;
   DelayEstimator round_trip;
+  uint64_t sent_heartbeat_count = 0;  // To the peer.
+  double loss_share = 0;              // A moving average over the peer's heartbeats.
+
+  // Call it before `heartbeat` is replaced by one of the same process with `sequence`.
+  void update_loss_share(uint64_t sequence) {
+    constexpr double kWeight = 1.0 / 32;
+    constexpr uint64_t kMaxLostCount = 8;  // A longer gap is an outage, which has ended.
+    if (sequence <= heartbeat.sequence) return;
+    for (uint64_t count = std::min(sequence - heartbeat.sequence - 1, kMaxLostCount); count > 0;
+         --count) {
+      loss_share += (1 - loss_share) * kWeight;
+    }
+    loss_share -= loss_share * kWeight;
+  }
 
   bool is_alive(MonotonicTime now) const {
     return last_receive_time && now - *last_receive_time < kPeerTimeout;
@@ -60,6 +74,13 @@ class PeerTable {
       if (predicate(peers_[replica])) selected |= get_mask(replica);
     });
     return selected;
+  }
+
+  // The live peers of whose heartbeats few are lost.
+  ReplicaMask get_reliable_senders(MonotonicTime now) const {
+    constexpr double kMaxLossShare = 0.35;
+    return select(
+        [&](const Peer& peer) { return peer.is_alive(now) && peer.loss_share < kMaxLossShare; });
   }
 
   // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer live.

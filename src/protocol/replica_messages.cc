@@ -140,6 +140,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
                        heartbeat.state != peer.heartbeat.state;
   if (is_news) next_tick_time_ = now;
   if (heartbeat.needs_heartbeat || !is_same_process) heartbeat_requesters_ |= get_mask(source);
+  if (is_same_process) peer.update_loss_share(heartbeat.sequence);
   peer.heartbeat = heartbeat;
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
@@ -187,6 +188,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .needs_heartbeat = needs_answer,
                       .reachable_replicas = context_.peers.select(
                           [&](const Peer& peer) { return peer.is_alive(now); }),
+                      .reliable_senders = context_.peers.get_reliable_senders(now),
                       .base_index = context_.log.get_base_index(),
                       .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
                       .commit_view = context_.get_commit_view(),
@@ -210,6 +212,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   });
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
+    heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.echo.reset();
     if (peer.last_receive_time) {

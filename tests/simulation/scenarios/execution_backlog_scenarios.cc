@@ -40,7 +40,7 @@ INSTANTIATE_TEST_SUITE_P(, ExecutionBacklogScenario, testing::Values(1),
 
 TEST_P(ExecutionBacklogScenario, LeaderSlowsDownOnlyWhileNoFollowerExecutes) {
   for (const ReplicaIndex index : {1, 2}) stall_execution(index, 10s);
-  append_entries_for(300ms);
+  EXPECT_LT(append_entries_for(1s), 19'000'000u);
   EXPECT_THAT(append_entries_for(500ms),
               testing::AllOf(testing::Gt(500'000u), testing::Lt(1'500'000u)));
   EXPECT_EQ(get_replica(0).collect_metrics().at("replica_refused_batches_total"), 0);
@@ -52,7 +52,7 @@ TEST_P(ExecutionBacklogScenario, LeaderSlowsDownOnlyWhileNoFollowerExecutes) {
 TEST_P(ExecutionBacklogScenario, LeaderThatCannotBeReplacedDoesNotSlowDown) {
   get_replica(1).crash();
   stall_execution(2, 10s);
-  append_entries_for(350ms);
+  append_entries_for(1s);
   EXPECT_GT(append_entries_for(200ms), 3'000'000u);
 }
 

@@ -196,14 +196,16 @@ TEST_P(LogStreamScenario, SourceThatDropsCallsDoesNotDelayTheStream) {
   EXPECT_LT(world_.get_time() - start_time, 1s);
 }
 
-TEST_P(LogStreamScenario, SourceThatDropsOnlyCallsDoesNotDelayAShortStream) {
-  start_cluster_for_appends(256 << 10);
+// Too few pages follow the dropped calls to overtake them.
+TEST_P(LogStreamScenario, SourcesThatDropOnlyCallsDoNotDelayTheLastPages) {
+  start_cluster_for_appends();
   get_replica(4).crash();
-  append_entries_for(300ms);
-  get_network().add_rule({.sources = get_replica_mask(1), .types = 0, .drops_calls = true});
+  append_entries_for(2s);
+  const LogIndex missed_index = get_log(0).get_commit_point();
   get_replica(4).start();
-  wait_until("replica 4 to be ready", [&] { return is_ready(4); }, 1s);
-  EXPECT_GT(count_probe_hits("protocol.log_page_streamed"), 0);
+  wait_until("most pages", [&] { return get_log(4).get_commit_point() + 600 > missed_index; });
+  get_network().add_rule({.sources = get_replica_mask(1, 2), .types = 0, .drops_calls = true});
+  wait_until("the last pages", [&] { return get_log(4).get_commit_point() >= missed_index; }, 1s);
 }
 
 TEST_P(LogStreamScenario, BatchAfterAPartitionDoesNotPinTheWriteAheadLog) {

@@ -15,6 +15,13 @@ class PartialFailureScenario : public Scenario {
                                    .delay = delay,
                                    .is_bidirectional = is_bidirectional});
   }
+  // A replica that remembers shorter round trips takes the delay for a queue, and reports a lag.
+  void restart_on_slow_links(ReplicaIndex index, Duration delay) {
+    get_replica(index).crash();
+    delay_links(get_mask(index), kAllHosts, delay);
+    get_replica(index).start();
+    world_.run_for(2s + 10 * delay);
+  }
   void stall_execution(ReplicaIndex index, Duration duration) {
     get_replica(index).delay_storage_queue(ReplicaHost::kRequests, duration);
   }
@@ -83,17 +90,24 @@ TEST_P(PartialFailureScenario, ProxyKeepsARelayThatIsFarFromTheLeader) {
 
 TEST_P(PartialFailureScenario, ElectionDoesNotWaitForASlowFollower) {
   start_cluster();
-  delay_links(get_replica_mask(1), kAllHosts, 3s);
-  world_.run_for(12s);
+  restart_on_slow_links(1, 3s);
   commit_credits(0, "alice", 5);
   get_replica(0).crash();
   EXPECT_LT(measure_commit_latency(), 400ms);
 }
 
+TEST_P(PartialFailureScenario, LeaderWithLossyLinksIsReplacedOnce) {
+  start_cluster();
+  start_load_without_log_reads(2);
+  get_network().add_rule({.destinations = get_replica_mask(0), .probability = 0.7});
+  wait_until("a new leader", [&] { return cluster_->get_view_count() > 1; }, 2s);
+  world_.run_for(2s);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
 TEST_P(PartialFailureScenario, HandoverAvoidsASlowFollower) {
   start_cluster();
-  delay_links(get_replica_mask(1), kAllHosts, 300ms);
-  world_.run_for(4s);
+  restart_on_slow_links(1, 300ms);
   ASSERT_TRUE(get_replica(0).transfer_leadership(std::nullopt));
   EXPECT_LT(measure_commit_latency(), 100ms);
 }
