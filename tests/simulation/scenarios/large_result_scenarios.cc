@@ -26,6 +26,14 @@ class LargeResultScenario : public Scenario {
     return cluster_->send_command(proxy, *connection, command);
   }
 
+  RuleId drop_large_results() {
+    return get_network().add_rule(
+        {.types = kMessageTypes<Reply>, .predicate = [](const Message& message) {
+           const auto& results = std::get<Reply>(message).results;
+           return !results.empty() && results.front().results.size() > 4096;
+         }});
+  }
+
   double count_executed_reads() { return get_replica(0).collect_metrics().at("state_reads_total"); }
 
   std::vector<std::shared_ptr<Connection>> connections_;
@@ -40,16 +48,25 @@ TEST_P(LargeResultScenario, ResendRepeatsTheFirstResultAfterManyCommits) {
   options_.replica.protocol.max_uncommitted_bytes = 1 << 20;
   start_cluster_with_hold();
   const double first_count = count_executed_reads();
-  const RuleId rule = get_network().add_rule(
-      {.types = kMessageTypes<Reply>, .predicate = [](const Message& message) {
-         const auto& results = std::get<Reply>(message).results;
-         return !results.empty() && results.front().results.size() > 4096;
-       }});
+  const RuleId rule = drop_large_results();
   const Attempt& last_read = send_reads(100);
   commit_credits(1, "other", 300);
   get_network().remove_rule(rule);
   EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
   EXPECT_EQ(count_executed_reads() - first_count, 100);
+}
+
+TEST_P(LargeResultScenario, CommittedResultBeyondTheBoundIsNotKept) {
+  options_.replica.protocol.max_uncommitted_bytes = 8 << 10;
+  // The first seed forwards batches, whose results are kept with their group.
+  if (GetParam() == 1) options_.replica.protocol.forwarding_datagram_rate = 0;
+  start_cluster_with_hold();
+  const double first_count = count_executed_reads();
+  const RuleId rule = drop_large_results();
+  const Attempt& last_read = send_reads(100);
+  wait_until("a second execution", [&] { return count_executed_reads() - first_count >= 200; }, 1s);
+  get_network().remove_rule(rule);
+  EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
 }
 
 TEST_P(LargeResultScenario, ExecutionPausesAtTheBoundOnUncommittedResults) {
