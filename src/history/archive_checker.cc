@@ -6,8 +6,7 @@ namespace cidrel {
 
 Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
   const std::optional<LogIdentity> log = get_log_identity_();
-  if (!log) return make_error("the history is not known to belong to a log");
-  if (catalog_.get_summary().archived_log_id != log->id) {
+  if (!log || catalog_.get_summary().archived_log_id != log->id) {
     return Error{fmt::format("this replica has yet to record its fork in the archive {}",
                              archive_.get_location()),
                  EINPROGRESS};
@@ -44,8 +43,12 @@ Result<Position> ArchiveChecker::verify_next_object(const ArchiveForks& forks, P
     if (range.first < oldest.value_or(kMaxPosition))
       return std::min(gap.last, catalog_.get_summary().archived_position);
   }
+  // The archive may have been replaced since the trim began, or be replaced during the upload.
+  const CatalogSummary summary = catalog_.get_summary();
+  CIDREL_RETURN_IF_ERROR(check_newest_trimmed_entry(forks, summary, runner));
   CIDREL_RETURN_IF_ERROR(archive_.upload_range(forks, local_source_, gap, options_.block_bytes,
                                                options_.archive_object_bytes, &runner));
+  CIDREL_RETURN_IF_ERROR(check_newest_trimmed_entry(forks, summary, runner));
   return gap.last;
 }
 

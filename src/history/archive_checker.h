@@ -8,7 +8,8 @@
 namespace cidrel {
 
 // Decides which entries a replica may give up: those that a reader's lookup finds in the archive
-// now, through the listed forks. Calls block and are thread-safe.
+// now, through the listed forks. Calls block and are thread-safe. They fail with EINPROGRESS
+// until the archiver has recorded the fork of the current log.
 class ArchiveChecker {
  public:
   // `local_source` is thread-safe, and never reads the archive.

@@ -181,7 +181,10 @@ def test_trim_is_attempted_and_refused_while_uploads_continue(start_archiving_cl
     names = cluster.list_node_names("replicas")
     append_entries(cluster, 1, 600)
     wait_for_trim(cluster, 200)
-    wait_until(lambda: find_keys(store, 500))
+    # A replica that has yet to compare the objects would upload them again.
+    wait_until(lambda: all(cluster.get_node_status(name)["commit_position"] == 600 and
+                           cluster.get_metric(name, "history_unarchived_entries") <= 100
+                           for name in names))
     # The newest objects remain, so later entries are archived and a trim becomes due.
     for key in list(store.objects):
         if key.endswith(".segment") and parse_range(key).stop <= 500:

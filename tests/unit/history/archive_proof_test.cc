@@ -82,6 +82,32 @@ class ArchiveProofTest : public testing::Test, protected HistoryHarness {
   }
 };
 
+// Runs `before_upload` once, in the next put_object().
+class InterruptedStore final : public ObjectStore {
+ public:
+  explicit InterruptedStore(std::shared_ptr<ObjectStore> store) : store_(std::move(store)) {}
+
+  std::string get_location() const override { return store_->get_location(); }
+  Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
+    if (before_upload) std::exchange(before_upload, nullptr)();
+    return store_->put_object(key, content, runner);
+  }
+  Result<ObjectPart> get_object(const std::string& key, ByteRange range,
+                                TaskRunner* runner) override {
+    return store_->get_object(key, range, runner);
+  }
+  Result<std::vector<std::string>> list_keys(const std::string& prefix,
+                                             const std::string& start_after, size_t max_count,
+                                             TaskRunner* runner) override {
+    return store_->list_keys(prefix, start_after, max_count, runner);
+  }
+
+  std::function<void()> before_upload;
+
+ private:
+  std::shared_ptr<ObjectStore> store_;
+};
+
 class SingleReplicaProofTest : public ArchiveProofTest {
  protected:
   SingleReplicaProofTest() : ArchiveProofTest(1) {}
@@ -105,6 +131,24 @@ TEST_F(ArchiveProofTest, OutdatedCopyAtTheSamePathIsCompletedBeforeTrim) {
   archive_disk.restart();
   ASSERT_TRUE(commit_checkpoint(0, 3000) && wait_for_trim(0, 2000));
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {3000}}));
+}
+
+TEST_F(ArchiveProofTest, UploadToAnArchiveThatIsReplacedDuringATrimJustifiesNoTrim) {
+  options.retention_bytes = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000));
+  archive_disk.flip_bit(list_segments(archive_disk)[4], 999);
+  const auto store = std::make_shared<InterruptedStore>(archive_store);
+  uint64_t first_position = 0;
+  store->before_upload = [&] {
+    first_position = static_cast<uint64_t>(get_metric(0, "history_first_position"));
+    remove_objects(".segment");
+  };
+  archive_store = store;
+  options.retention_bytes = kRetentionBytes;
+  ASSERT_TRUE(open_replica(0));
+  run_for(200ms);
+  EXPECT_GT(first_position, 1);
+  EXPECT_EQ(get_first_local_position(0), first_position);
 }
 
 TEST_F(ArchiveProofTest, MovedReplicaCopiesWhatItsPeersTrimmedToTheOldArchive) {
