@@ -50,8 +50,10 @@ def test_client_that_has_closed_gets_no_tls_handshake(start_cluster, tmp_path):
         create_client_context(tmp_path).wrap_bio(
             ssl.MemoryBIO(), output, server_hostname="localhost").do_handshake()
     with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 60) as client:
-        # One segment carries the ClientHello and the FIN.
+        # The ClientHello and the FIN arrive together: in one segment, at a paused proxy.
+        cluster.signal_node("proxy-0", signal.SIGSTOP)
         client.send(output.read(), socket.MSG_MORE)
         client.shutdown(socket.SHUT_WR)
+        cluster.signal_node("proxy-0", signal.SIGCONT)
         with pytest.raises(ConnectionResetError):
             client.recv(1)
