@@ -5,6 +5,7 @@
 #include "disk/io_scheduler.h"
 #include "history/archive_checker.h"
 #include "history/history_repair.h"
+#include "protocol/stored_log.h"
 
 namespace cidrel {
 namespace {
@@ -80,6 +81,7 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
       count_charged_bytes(catalog_.get_summary_without(*oldest), options_) + staged_bytes >= limit;
   const bool is_far_above_limit = limit > 0 && summary.file_bytes + summary.log_bytes >
                                                    limit + limit / 16 + 2 * options_.segment_bytes;
+  const bool is_space_low = catalog_.get_log() != nullptr && catalog_.get_log()->is_space_low();
   const bool is_mostly_padding =
       count_charged_bytes(summary, options_) < summary.file_bytes + summary.log_bytes;
   // Damaged references that no peer can repair would retain the log forever.
@@ -103,7 +105,8 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
     }
   }
   if (references && !is_conversion_blocked &&
-      (!options_.allows_references() || is_mostly_padding || (is_far_above_limit && !is_surplus))) {
+      (!options_.allows_references() || is_mostly_padding || is_space_low ||
+       (is_far_above_limit && !is_surplus))) {
     CIDREL_RETURN_IF_ERROR(convert_segment(catalog_, references->range, options_));
     return true;
   }

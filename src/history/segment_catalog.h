@@ -82,6 +82,8 @@ class SegmentCatalog {
         hasher_(std::move(hasher)),
         spare_files_(file_system, directory_) {}
 
+  const StoredLog* get_log() const { return log_; }  // May be null.
+
   // A segment or a bounds file that contradicts `prefix` counts as damaged.
   void set_log_prefix(LogPrefix prefix);
   void append_branches(const LogBranches& branches);

@@ -42,6 +42,11 @@ class StoredLog {
   void retain_from(LogIndex index) { retained_index_ = index; }
   LogIndex get_retained_index() const { return retained_index_; }
 
+  // Every read adds a record to the log, and a retained entry retains all later records. So while
+  // this is set, the history must copy its entries instead, or reads alone could fill the disk.
+  bool is_space_low() const { return is_space_low_; }
+  void set_space_low(bool is_space_low) { is_space_low_ = is_space_low; }
+
   // The disk space of the sealed segments that retain_from(`index`) keeps, padding included. A
   // segment is sealed once a checkpoint covers all its entries.
   virtual uint64_t count_sealed_bytes_from(LogIndex index) const = 0;
@@ -51,6 +56,7 @@ class StoredLog {
 
  private:
   std::atomic<bool> is_discarding_ = false;
+  std::atomic<bool> is_space_low_ = false;
   std::atomic<LogIndex> durable_index_;
   std::atomic<LogIndex> retained_index_ = kRetainNothing;
 };

@@ -241,6 +241,8 @@ SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segmen
     result.files.push_back(*std::move(file));
   }
   const Result<uint64_t> available_bytes = store_.get_available_bytes();
+  // Below two reserves of the disk.
+  log_.set_space_low(available_bytes && *available_bytes < 4 * limits_.min_free_bytes);
   result.has_ample_space =
       available_bytes && *available_bytes > 2 * limits_.min_free_bytes +
                                                 kMaxSpareSegments * store_.get_segment_bytes();

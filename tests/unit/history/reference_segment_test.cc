@@ -131,6 +131,13 @@ TEST_F(ReferenceSegmentTest, PaddingAfterABurstIsReleased) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {1000}}));
 }
 
+TEST_F(ReferenceSegmentTest, LowDiskSpaceConvertsEverySegment) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  ASSERT_GT(count_files(".references"), 0);
+  log.set_space_low(true);
+  EXPECT_TRUE(wait_until([&] { return log.get_retained_index() == StoredLog::kRetainNothing; }));
+}
+
 TEST_F(ReferenceSegmentTest, RemovingTheLimitConvertsEverySegment) {
   ASSERT_TRUE(open_replica(0) && commit_through(500));
   options.retention_bytes = 0;

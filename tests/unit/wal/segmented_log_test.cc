@@ -308,6 +308,15 @@ TEST_F(SegmentedLogTest, ReadsLineageAndUncompressedPageOfEarlierRelease) {
   EXPECT_EQ(handler.finish()->lineage, LogLineage{.id = {7}});
 }
 
+TEST_F(SegmentedLogTest, ReportsLowDiskSpace) {
+  min_free_bytes = 1 << 20;
+  for (const uint64_t capacity : {8 << 20, 4 << 20}) {
+    disk.set_capacity(capacity);
+    restart_replica();
+    EXPECT_EQ(stored_->is_space_low(), capacity == 4 << 20);
+  }
+}
+
 TEST(BookmarkTest, RepeatedChunksDoNotInvalidateEarlierOnes) {
   Bookmark bookmark{.index = {2}};
   for (int round = 0; round < 1000; ++round) bookmark.add_chunk({1}, {2});
