@@ -175,12 +175,15 @@ TEST_P(RenewalScenario, DiskWithWritesAfterTheSnapshotsStopsAndKeepsThem) {
 TEST_P(RenewalScenario, DiskWhoseCommitPointTrailsItsAcknowledgedWritesStopsAndKeepsThem) {
   take_snapshots();
   commit_credits(0, "alice", 1);
+  // The fast quorum need not include this replica.
+  world_.run_for(2ms);
   const DiskImage abandoned_image = get_replica(1).get_disk().copy_image();
   resume_from_snapshots();
   get_replica(1).restore_disk(abandoned_image);
   get_replica(1).start();
   wait_until("replica 1 to stop",
              [&] { return get_replica(1).get_status().state == ReplicaState::kDiverged; });
+  EXPECT_LT(get_replica(1).get_status().commit_point, get_replica(1).get_status().last_index);
   get_replica(1).wipe_disk();
 }
 
