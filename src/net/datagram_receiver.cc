@@ -3,12 +3,21 @@
 #include <algorithm>
 
 #include "clock/software_clock.h"
+#include "net/framing.h"
 #include "net/record_buffer.h"
 
 namespace cidrel {
 namespace {
 
 constexpr size_t kMaxCipherCount = 4096;
+
+// Every message of release 0.1.0 begins with its version. Returns 0 for a fragment.
+uint8_t read_old_message_version(std::span<char> decrypted_datagram) {
+  const ByteView message = peek_first_message({&decrypted_datagram[sizeof(DatagramHeader)],
+                                               decrypted_datagram.size() - kDatagramOverheadBytes});
+  if (message.empty()) return 0;
+  return message.front() == 4 ? 4 : 5;
+}
 
 }  // namespace
 
@@ -36,8 +45,9 @@ ReceivedDatagram DatagramReceiver::open_datagram(std::span<char> datagram) {
   if (!record.rejection && !decrypt_datagram(key_ring, record.header, datagram)) {
     record.rejection = Rejection::kNotAuthentic;
   }
-  record.is_authentic = !record.rejection;
   if (record.header.version == 1 && key_ring.find_key(record.header.key_id) != nullptr) {
+    // Release 0.1.0 derives other keys for proxies.
+    record.old_message_version = record.rejection ? 4 : read_old_message_version(datagram);
     record.rejection = Rejection::kOldRelease;
   }
   return record;

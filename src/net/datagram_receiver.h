@@ -36,7 +36,7 @@ struct ReceivedDatagram {
   SocketAddress source;
   uint32_t size = 0;
   std::optional<Rejection> rejection;  // With one, the body is empty.
-  bool is_authentic = false;
+  uint8_t old_message_version = 0;     // With kOldRelease, unless the datagram does not tell it.
 };
 
 // Reads, authenticates and decrypts datagrams. Each thread has its own. It keeps only a cache of

@@ -58,6 +58,14 @@ void FramePacker::pad_unless_fitting(size_t frame_size, Bytes& output) const {
   if (frame_size > free_size) output.append(free_size, static_cast<char>(FrameType::kPadding));
 }
 
+ByteView peek_first_message(ByteView frames) {
+  ByteReader reader(frames);
+  FrameType type{};
+  uint16_t size = 0;
+  return reader.read(type, size) && type == FrameType::kMessage ? reader.read_raw(size)
+                                                                : ByteView();
+}
+
 bool FrameParser::parse_frames(PeerId source, ByteView frames, const MessageHandler& handler) {
   ByteReader reader(frames);
   FrameType type{};

@@ -37,6 +37,9 @@ class FramePacker {
   size_t large_message_count_ = 0;
 };
 
+// Returns the first frame's message, or nothing unless that frame holds a whole one.
+ByteView peek_first_message(ByteView frames);
+
 // Splits plaintexts into messages, and reassembles fragments. A fragment names its message by a
 // hash of the content, so a resend fills the holes of earlier attempts. Beyond `max_bytes` of
 // partial messages, the one that was least recently added to is dropped.

@@ -11,10 +11,10 @@ inline std::string describe_old_release(std::string_view node) {
   return fmt::format("{} runs release 0.1.0, with message version 4", node);
 }
 
-// Both earlier releases send datagram version 1, but only 0.2.0 derives its keys like this one.
-inline std::string describe_old_sender(std::string_view node, bool is_authentic) {
-  return is_authentic ? fmt::format("{} runs release 0.2.0, with message version 5", node)
-                      : describe_old_release(node);
+// Both earlier releases send datagram version 1.
+inline std::string describe_old_sender(std::string_view node, uint8_t message_version) {
+  return message_version == 4 ? describe_old_release(node)
+                              : fmt::format("{} runs release 0.2.0, with message version 5", node);
 }
 
 }  // namespace cidrel

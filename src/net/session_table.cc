@@ -39,7 +39,7 @@ const SessionTable::Session* SessionTable::accept_datagram(MonotonicTime now,
     record_rejection(now, datagram.source, rejection, header);
     return nullptr;
   };
-  if (datagram.rejection == Rejection::kOldRelease) record_old_sender(now, datagram);
+  if (datagram.old_message_version != 0) record_old_sender(now, datagram);
   if (datagram.rejection) return reject_datagram(*datagram.rejection);
   const auto entry = sessions_.find(header.session);
   Session* session = entry == sessions_.end() ? add_session(header) : entry->second.get();
@@ -101,7 +101,7 @@ void SessionTable::record_old_sender(MonotonicTime now, const ReceivedDatagram& 
   entry.description = describe_old_sender(
       fmt::format("{} at {}", sender < kProxyBit ? fmt::format("replica {}", sender) : "the proxy",
                   datagram.source.to_string()),
-      datagram.is_authentic);
+      datagram.old_message_version);
   log_event(LogLevel::kError, "settings_mismatch", "{}; its messages are refused",
             entry.description);
 }

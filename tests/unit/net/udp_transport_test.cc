@@ -386,10 +386,11 @@ TEST(SessionTableTest, NamesTheReleaseOfAnOldSender) {
                                 .key_id = key_ring.get_sending_key().id,
                                 .sender = sender,
                                 .destination = 1};
-    Bytes datagram(kDatagramOverheadBytes, '\0');
+    Bytes frames;
+    FramePacker(1000, 0).append_message(sender == 1 ? "\4" : "\5", frames);
+    Bytes datagram(kDatagramOverheadBytes + frames.size(), '\0');
     DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
-        .encrypt_datagram(header, {}, datagram.data());
-    if (sender == 1) datagram.back() ^= 1;  // Release 0.1.0 derives another key.
+        .encrypt_datagram(header, frames, datagram.data());
     EXPECT_EQ(table.accept_datagram({}, receiver.open_datagram(datagram)), nullptr);
   }
   EXPECT_THAT(table.list_old_senders({}, false), ElementsAre(testing::HasSubstr("release 0.1.0"),
