@@ -19,6 +19,12 @@ LogId parse_log_id(std::string_view text) {
   return format_log_id(id) == text ? id : LogId{};
 }
 
+bool LogLineage::continues_ancestor(LogId ancestor, LogIndex last_index) const {
+  const size_t offset = std::ranges::find(replaced_ids, ancestor) - replaced_ids.begin();
+  return offset > 0 && offset < replaced_ids.size() && offset <= earlier_renewal_indexes.size() &&
+         last_index <= earlier_renewal_indexes[offset - 1];
+}
+
 bool LogLineage::replaces_log(LogId other) const {
   return std::ranges::count(replaced_ids, other) > 0;
 }
@@ -58,6 +64,9 @@ LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {
   if (!lineage.is_renewal_pending()) {
     lineage.replaced_ids.insert(lineage.replaced_ids.begin(), lineage.id);
     if (lineage.replaced_ids.size() > kMaxReplacedLogs) lineage.replaced_ids.pop_back();
+    std::vector<LogIndex>& indexes = lineage.earlier_renewal_indexes;
+    if (lineage.renewal_point) indexes.insert(indexes.begin(), lineage.renewal_point->index);
+    if (indexes.size() == kMaxReplacedLogs) indexes.pop_back();
   }
   lineage.id = make_log_id(compute_checksum(encode_values(lineage.id, random_bits)));
   lineage.is_derived = false;

@@ -130,6 +130,16 @@ def test_majority_without_its_memory_tails_refuses_service(start_cluster):
     wait_until(lambda: not cluster.get_node_status("proxy-0")["ready"])
 
 
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the reachable replicas cannot tell this rollback from a reboot")
+def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True)
+    cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
+    assert read_balance(cluster) == 10
+
+
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):
     """Nothing can tell this rollback from a restart."""
     cluster = start_cluster("--replicas", 3, "--proxies", 1)

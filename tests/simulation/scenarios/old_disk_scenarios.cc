@@ -134,6 +134,27 @@ TEST_P(OldDiskScenario, OldCopyDoesNotOutvoteAFastCommit) {
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 2);
 }
 
+// Either write may have committed, if the copies of two other voters are old.
+TEST_P(OldDiskScenario, ContradictoryCopiesNeedAnAcceptedLoss) {
+  start_cluster();
+  commit_credits(0, "bob", 20);
+  commit_credits(1, "bob", 20);
+  wait_for_convergence();
+  get_network().add_rule({get_proxy_mask(0), get_replica_mask(0, 1, 2)});
+  get_network().add_rule({get_proxy_mask(1), get_replica_mask(0, 3, 4)});
+  send_command(0, {"LEDGER.CREDIT", "x", "alice", "1"});
+  send_command(1, {"LEDGER.CREDIT", "y", "alice", "1"});
+  world_.run_for(2ms);
+  for (ReplicaHost& replica : cluster_->get_replicas()) move_disk(replica);
+  cluster_->heal();
+  world_.run_for(2s);
+  ASSERT_EQ(cluster_->find_leader(), nullptr);
+  EXPECT_THAT(get_replica(0).get_status().reason, testing::HasSubstr("copies_ambiguous"));
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "bob"}).balance, 40);
+}
+
 TEST_P(OldDiskScenario, TwoCopiesDoNotConfirmEachOther) {
   commit_after_copying_disks();
   for (const ReplicaIndex index : {1, 2}) {

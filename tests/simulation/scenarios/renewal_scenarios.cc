@@ -206,6 +206,22 @@ TEST_P(RenewalScenario, OriginalOfAResumedCopyRecovers) {
   EXPECT_GT(get_replica(1).get_status().incarnation, 0u);
 }
 
+TEST_P(RenewalScenario, DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites) {
+  const DiskImage abandoned_image = restore_snapshots();
+  commit_credits(0, "alice", 20);
+  for (ReplicaHost& replica : cluster_->get_replicas()) move_disk(replica);
+  cluster_->start_all();
+  wait_for_complete_disks();
+  get_replica(0).restore_disk(snapshots_[0], RestoreEvidence::kInodeNumbers);
+  get_replica(0).start();
+  wait_for_convergence();
+  get_replica(0).restore_disk(abandoned_image);
+  get_replica(0).start();
+  wait_until("replica 0 to stop",
+             [&] { return get_replica(0).get_status().state == ReplicaState::kDiverged; });
+  get_replica(0).wipe_disk();
+}
+
 TEST_P(RenewalScenario, StaggeredSnapshotsResumeFromTheNewest) {
   take_snapshots();
   for (ReplicaHost& replica : cluster_->get_replicas()) {
