@@ -1,0 +1,14 @@
+# A rollback in place across a reboot can go undetected
+
+- **Found by:** A tester model, on a204583.
+- **Symptom:** With f replicas unreachable and the other f lagging, an acknowledged write is lost.
+- **Cause:** The three remaining replicas cannot tell this from a plain reboot, after which they must commit. [The
+  protocol](../../docs/protocol.md#restart-and-recovery) has the argument.
+- **Fix:** None is possible for that case. Three cases outside the argument are fixed: a reachable peer that answers
+  after the first f, a copy without `identity.origin`, and a directory of 0.1.0 that was copied with its file times. One
+  that was copied without them has no evidence.
+- **Cost:** A restart waits 100 ms longer while a peer is down. An upgrade from copied directories of 0.1.0 needs all
+  replicas.
+- **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
+  `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` is the expected failure of the open case.
+- **Tried without success:** Nothing.

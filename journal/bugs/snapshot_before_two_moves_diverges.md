@@ -1,0 +1,10 @@
+# A snapshot from before two moves stopped as `diverged`
+
+- **Found by:** A tester model, on bdd580a.
+- **Symptom:** The restored replica did not recover, although its log was a prefix of the served one.
+- **Cause:** A lineage kept only its newest renewal point.
+- **Fix:** It keeps the index of each listed renewal. A disk of an earlier log recovers if it ends at or before that
+  index, and otherwise stops.
+- **Cost:** Up to 120 bytes in a heartbeat.
+- **Test:** `RenewalScenario.DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites`.
+- **Tried without success:** Nothing.

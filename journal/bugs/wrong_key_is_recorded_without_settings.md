@@ -1,0 +1,12 @@
+# A wrong request ID key was recorded for good
+
+- **Found by:** A tester model, on a204583.
+- **Symptom:** After one start with a wrong key, the replicas refused the right one.
+- **Cause:** A directory without `settings` recorded any key that a majority had. Without a checkpoint, nothing could
+  contradict it.
+- **Fix:** A directory with entries records the key only at a start that finds a checkpoint, whose manifest has verified
+  it. Without one, the state is rebuilt from the log under either key.
+- **Cost:** None. A wrong key that stays until the first checkpoint still becomes the cluster's: 0.1.0 stored nothing to
+  compare it with.
+- **Test:** `test_agreement.py::test_wrong_key_is_not_recorded_beside_entries_without_a_checkpoint`.
+- **Tried without success:** Nothing.
