@@ -8,7 +8,7 @@ Fix: the parent is the log that `history/bounds` records. Bounds of an earlier r
 compares its oldest entry with each candidate. The same record ends the limit of 16 predecessors.
 
 Not repaired: a wrong fork that 0.2.0 has already written. Its objects have no hashes, and the entries to compare them
-with are trimmed.
+with are trimmed. `WrongForkOfAnEarlierReleaseIsNotFollowed` shows it as an expected failure.
 
 Tests: `ParentIsTheComparedLogAndNotTheNewestReplacedOne`, `UpgradeChoosesTheParentByComparison`,
 `ParentThatTheLineageNoLongerListsIsFound`.

@@ -54,7 +54,7 @@ Status HistoryRetention::trim_segment(const SegmentInfo& oldest) {
        skipped = catalog_.find_at_or_after(Position{1})) {
     if (!skipped->is_damaged) return {};  // It has been repaired meanwhile.
     const std::string path = catalog_.get_path(*skipped);
-    const Status renamed =
+    Status renamed =
         catalog_.get_file_system().rename_file(path, path + std::string(kDamagedSuffix));
     if (!renamed && renamed.get_error().error_number != ENOENT) return renamed;
     log_event(LogLevel::kWarning, "history_lost", "keeping the unarchived file {}{}", path,
@@ -110,7 +110,9 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
     CIDREL_RETURN_IF_ERROR(convert_segment(catalog_, references->range, options_));
     return true;
   }
-  CIDREL_RETURN_IF_ERROR(archive_status);
+  // A job logs only its first failure, so the wait after a start must not count as one.
+  if (!archive_status && archive_status.get_error().error_number != EINPROGRESS)
+    return archive_status.get_error();
   return false;
 }
 

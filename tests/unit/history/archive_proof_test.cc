@@ -1,6 +1,7 @@
 // A replica deletes only what a reader finds in the archive, and inherits only what it has proven.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/block_file.h"
 #include "support/metric_table.h"
@@ -284,6 +285,20 @@ TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
   replicas[0].log = {.id = 9, .replaced_ids = {8, 7}};
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4000));
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+}
+
+// Expected to fail: the entries that could refute the fork are trimmed.
+TEST_F(ArchiveProofTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  write_bounds_of_earlier_release(0, 2100);
+  replicas[1].log.id = 6;
+  ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 2500, /*log_id=*/1));
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 2001, 6);
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
+  EXPECT_NONFATAL_FAILURE(std::ignore = check_entries(get_source(0), {{1000}, {1000}}), "1000");
 }
 
 TEST_F(SingleReplicaProofTest, LostForkIsWrittenAgainAfterAComparison) {
