@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import secrets
 import shutil
 
 import pytest
@@ -39,9 +40,14 @@ def manage_cluster(directory):
 
 @pytest.fixture
 def create_cluster(tmp_path_factory):
-    """A function that returns a Cluster that has not been started."""
+    """A function that returns a Cluster that has not been started.
+
+    Its path is unique across runs. Otherwise stored data of an earlier release, whose cluster ID is
+    fixed, would count as rolled back in a second run on the same host.
+    """
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(manage_cluster(tmp_path_factory.mktemp("cluster")))
+        yield lambda: stack.enter_context(manage_cluster(
+            tmp_path_factory.mktemp(f"cluster-{secrets.token_hex(4)}-")))
 
 
 @pytest.fixture

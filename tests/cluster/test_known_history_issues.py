@@ -1,0 +1,57 @@
+"""Open bugs of the history and of salvage. journal/bugs/ describes each."""
+
+import shutil
+
+import pytest
+
+from harness import run_cidrel, wait_until
+from resp_client import RespClient
+from test_backup import restore_replicas
+from test_release_data import create_empty_cluster, extract_release
+from test_salvage import SMALL_CHECKPOINTS, flip_bit, list_credits, start_nodes
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="the history lacks a pinned record's superseded_position")
+def test_state_is_rebuilt_after_a_hold_has_reused_an_expired_id(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS,
+                            "--set=dedup.retention_commands=100")
+    credits = list_credits(2000)
+    with RespClient(cluster.get_client_port()) as client:
+        client.call_pipeline(credits)
+        client.call_command("LEDGER.HOLD", credits[1000][1], "account", 1)
+    cluster.stop()
+    cluster.start("--set=dedup.retention_commands=100000")
+    with RespClient(cluster.get_client_port()) as client:
+        for number in range(4):
+            client.call_command("LOG.APPEND", f"padding-{number}", bytes(60_000))
+    wait_until(lambda: cluster.get_metric("replica-0", "replica_commit_position") == 2005 and
+               cluster.get_metric("replica-0", "checkpoints_pending") == 0)
+    cluster.stop()
+    for path in cluster.get_data_directory("replica-0").glob("checkpoint/state-*"):
+        flip_bit(path, 20)
+    start_nodes(cluster)
+
+    def fetch_final_status():
+        status = cluster.get_node_status("replica-0")
+        return status if status["ready"] or "checkpoint_lacks" in status else None
+
+    status = wait_until(fetch_final_status)
+    assert status["ready"], status["reason"]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="copies of an earlier release's entries have no request hashes")
+def test_copied_entries_of_an_earlier_release_are_tied_to_their_log(start_cluster, tmp_path):
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    backup = (tmp_path / "own-1").rename(tmp_path / "backup")
+    target = create_empty_cluster(start_cluster, tmp_path)
+    directory = target.get_data_directory("replica-0")
+    restore_replicas(target, "--from", tmp_path / "other-1")
+    directory.rename(tmp_path / "other")
+    restore_replicas(target, "--from", backup)
+    for path in (tmp_path / "other/history").glob("*.segment"):
+        shutil.copy(path, directory / "history")
+    assert run_cidrel("verify", directory, check=False).returncode == 1
