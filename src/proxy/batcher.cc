@@ -28,6 +28,9 @@ constexpr Duration kMaxDeferralDelay = 500ms;
 constexpr Duration kSeparationPeriod = 250ms;
 constexpr uint32_t kMaxSeparatedRequestCount = 32;
 
+// The proxy reads the rest of a paused pipeline within this time.
+constexpr Duration kBacklogRefusalPeriod = 500ms;
+
 constexpr std::string_view kUnknownOutcome =
     "the outcome is unknown, so retry with the same request ID";
 
@@ -81,6 +84,7 @@ void Batcher::note_timeout(const Request& request) {
 
 void Batcher::detach_connection(Connection& connection) {
   if (!connection.has_input_ended) note_input_end(connection);
+  backlogs_.erase(connection.client_id);
   connection.queued_requests.clear();
   connection.backoff_hook.unlink();
   update_readiness(connection);
@@ -113,6 +117,7 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
   }
+  if (!backlogs_.empty()) refuse_backlogs(submitter);
   while (!backoff_connections_.empty() && backoff_connections_.begin()->backoff_end_time <= now_) {
     Connection& connection = *backoff_connections_.begin();
     connection.backoff_hook.unlink();
@@ -372,6 +377,11 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
   const bool has_quorum = submitter.has_quorum();
   if (!is_submitted && has_quorum) return refuse_request(request);
   CIDREL_PROBE("proxy.request_timeout");
+  if (Connection* connection = request.connection;
+      !has_quorum && connection != nullptr && !connections_.accepts_command(*connection) &&
+      (connection->log_read == nullptr || !connection->input.empty())) {
+    backlogs_[connection->client_id] = {connection, now_ + kBacklogRefusalPeriod};
+  }
   if (is_submitted) note_timeout(request);
   unlink_request(request);
   if (is_submitted && find_batch(request.batch_sequence)->requests.empty()) {
@@ -398,6 +408,25 @@ void Batcher::refuse_request(Request& request) {
       request, "OVERLOADED",
       fmt::format("this attempt was refused after {} ms in the proxy's queue; {}",
                   convert_to_milliseconds(now_ - request.arrival_time), kOverloadAdvice));
+}
+
+void Batcher::refuse_backlogs(const Submitter& submitter) {
+  if (submitter.has_quorum()) return backlogs_.clear();
+  std::erase_if(backlogs_, [&](const auto& entry) { return entry.second.end_time < now_; });
+  for (const auto& [client_id, backlog] : backlogs_) {
+    // The commands that were parsed before the pause keep their own timeouts.
+    const MonotonicTime resume_time = backlog.end_time - kBacklogRefusalPeriod;
+    RequestQueue& queue = backlog.connection->queued_requests;
+    while (!queue.empty() && queue.back().arrival_time >= resume_time &&
+           !queue.back().was_requeued) {
+      Request& request = queue.back();
+      unlink_request(request);
+      connections_.fail_request(
+          request, "OVERLOADED",
+          fmt::format("this attempt was refused behind a command that timed out ({}); {}",
+                      submitter.describe_unavailability(), kOverloadAdvice));
+    }
+  }
 }
 
 void Batcher::unlink_request(Request& request) {

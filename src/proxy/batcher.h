@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "base/histogram.h"
 #include "protocol/submitter.h"
@@ -94,6 +95,7 @@ class Batcher : private CommitListener {
   void expire_request(Request& request, Submitter& submitter);
   void note_timeout(const Request& request);
   void refuse_request(Request& request);
+  void refuse_backlogs(const Submitter& submitter);
 
   // Removes `request` from its queue or batch.
   void unlink_request(Request& request);
@@ -123,6 +125,13 @@ class Batcher : private CommitListener {
                                     &Connection::backoff_hook>,
       boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
       backoff_connections_;
+  // The connections that were paused when one of their requests timed out without a quorum, by
+  // client ID. Each of their further commands would otherwise start a timeout of its own.
+  struct Backlog {
+    Connection* connection;
+    MonotonicTime end_time;
+  };
+  std::map<uint64_t, Backlog> backlogs_;
   MonotonicTime separation_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
