@@ -30,7 +30,9 @@ constexpr uint64_t kMaxUnexecutedBytes = 8 << 20;
 // Queues and scheduling explain a round trip that exceeds the others by less than this.
 constexpr Duration kRoundTripTolerance = 50ms;
 // A burst that overflows a socket buffer is shorter.
-constexpr Duration kLossTimeout = 1s;
+constexpr Duration kPoorLinkTimeout = 1s;
+// The queues of an overloaded leader are shorter.
+constexpr Duration kPoorRoundTrip = 250ms;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
 
@@ -85,7 +87,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   leader_timer_.update();
   update_backoff(is_normal);
   has_current_log_ = has_current_log();
-  update_loss_timer();
+  update_link_timer();
   const bool was_suspecting = suspects_leader_;
   suspects_leader_ =
       context_.get_leader() == context_.self ? should_resign(activity) : has_lost_leader();
@@ -272,23 +274,27 @@ bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
   return link_count >= context_.quorums.get_fault_limit();
 }
 
-// A leader whose links lose most packets is never silent for a timeout, but a batch of several
-// datagrams rarely arrives.
-void LeadershipPolicy::update_loss_timer() {
-  if (has_reliable_majority(context_.self)) return lossy_since_.reset();
+// A leader whose links lose most packets, or whose delay grows gradually, is never silent for a
+// timeout. But its batches rarely arrive, or commit only after their clients' timeouts.
+void LeadershipPolicy::update_link_timer() {
+  const bool is_lossy = !has_reliable_majority(context_.self);
+  const Duration round_trip = get_own_delays().majority_round_trip;
+  if (!is_lossy && round_trip <= kPoorRoundTrip) return poor_links_since_.reset();
   bool has_better_peer = false;
   for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
-    has_better_peer |= has_reliable_majority(replica);
+    const Duration other = context_.peers[replica].heartbeat.delays.majority_round_trip;
+    has_better_peer |= has_reliable_majority(replica) &&
+                       (is_lossy || add_round_trip_tolerance(other) < round_trip);
   });
   if (has_better_peer) {
-    lossy_since_ = lossy_since_.value_or(context_.now.monotonic);
+    poor_links_since_ = poor_links_since_.value_or(context_.now.monotonic);
   } else {
-    lossy_since_.reset();
+    poor_links_since_.reset();
   }
 }
 
-bool LeadershipPolicy::has_lossy_links() const {
-  return lossy_since_ && context_.now.monotonic - *lossy_since_ > kLossTimeout;
+bool LeadershipPolicy::has_poor_links() const {
+  return poor_links_since_ && context_.now.monotonic - *poor_links_since_ > kPoorLinkTimeout;
 }
 
 bool LeadershipPolicy::should_resign(const Activity& activity) {
@@ -297,7 +303,7 @@ bool LeadershipPolicy::should_resign(const Activity& activity) {
     leader_timer_.note_message();
   }
   // A leader that has restarted follows its own view.
-  if (activity.is_following || !has_current_log_ || has_lossy_links()) return true;
+  if (activity.is_following || !has_current_log_ || has_poor_links()) return true;
 
   const Duration timeout = leader_timer_.get_timeout();
   if (leader_timer_.get_silence() > timeout &&

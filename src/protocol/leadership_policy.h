@@ -45,7 +45,7 @@ class LeadershipPolicy {
   // For heartbeats.
   bool suspects_leader() const { return suspects_leader_; }
   bool can_lead() const {
-    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_lossy_links();
+    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_poor_links();
   }
   MachineDelays get_own_delays() const;
 
@@ -73,8 +73,8 @@ class LeadershipPolicy {
   Duration extend_view_change_timeout(Duration timeout) const;
 
   bool has_current_log() const;
-  void update_loss_timer();
-  bool has_lossy_links() const;
+  void update_link_timer();
+  bool has_poor_links() const;
   // Whether `replica` has links without heavy loss to enough replicas for a majority.
   bool has_reliable_majority(ReplicaIndex replica) const;
   bool should_resign(const Activity& activity);
@@ -95,7 +95,8 @@ class LeadershipPolicy {
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
-  std::optional<MonotonicTime> lossy_since_;  // Only other replicas have had a reliable majority.
+  // Since then another replica has had much better links to a majority.
+  std::optional<MonotonicTime> poor_links_since_;
   std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;

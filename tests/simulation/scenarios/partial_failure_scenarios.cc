@@ -1,5 +1,6 @@
 // A connected majority commits beside a node that is slow, stalled or partly cut off.
 
+#include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -103,6 +104,35 @@ TEST_P(PartialFailureScenario, LeaderWithLossyLinksIsReplacedOnce) {
   wait_until("a new leader", [&] { return cluster_->get_view_count() > 1; }, 2s);
   world_.run_for(2s);
   EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(PartialFailureScenario, LeaderWhoseDelayGrowsGraduallyIsReplacedOnce) {
+  start_cluster();
+  for (int count = 0; count < 20; ++count) {
+    delay_links(kAllHosts, get_replica_mask(0), 100ms, false);
+    world_.run_for(300ms);
+  }
+  EXPECT_LT(measure_commit_latency(), 50ms);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(PartialFailureScenario, LongPipelineWithoutAMajorityFailsWithinOneRequestTimeout) {
+  options_.proxy.request_timeout = 2s;
+  options_.proxy.max_pipelined_commands = 8;
+  start_cluster();
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).crash();
+  ProxyHost& proxy = cluster_->get_proxy(0);
+  const std::shared_ptr<Connection> connection = cluster_->open_connection(proxy);
+  std::vector<const Attempt*> attempts;
+  attempts.reserve(30);
+  for (int count = 0; count < 30; ++count) {
+    attempts.push_back(&cluster_->send_command(
+        proxy, *connection,
+        check::encode_command({"LEDGER.CREDIT", std::to_string(count), "alice", "1"})));
+  }
+  wait_until("all replies", [&] { return attempts.back()->is_finished; }, 2100ms);
+  EXPECT_THAT(attempts.front()->reply, testing::StartsWith("-TIMEOUT"));
+  EXPECT_THAT(attempts.back()->reply, testing::StartsWith("-OVERLOADED"));
 }
 
 TEST_P(PartialFailureScenario, HandoverAvoidsASlowFollower) {
