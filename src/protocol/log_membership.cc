@@ -268,12 +268,15 @@ bool LogMembership::confirm_renewal(bool is_role_durable) {
 
 void LogMembership::join_log(const LogLineage& lineage) {
   join_time_ = context_.now.monotonic;
+  // Earlier copies of the peers' disks may resume, and would never reach the recorded marks.
+  const LogLineage& own = context_.metadata.get_lineage();
+  const bool is_copy =
+      context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
+  const bool may_be_upgrade =
+      (own.is_derived || own.is_renewal_pending()) &&
+      !(lineage.renewal_point && lineage.renewal_point->is_from_copies && own.is_derived);
+  if (lineage.is_renewed && (is_copy || !may_be_upgrade)) context_.metadata.clear_peer_marks();
   context_.metadata.set_lineage(lineage);
-  // Earlier copies of the peers' disks may resume, and would never reach these marks.
-  if (lineage.is_renewal_pending() && context_.state == ReplicaState::kRestarting &&
-      context_.disk_trust == DiskTrust::kCopied) {
-    context_.metadata.clear_peer_marks();
-  }
   context_.outbox.set_log_id(lineage.id);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     Peer& peer = peers_[replica];

@@ -206,6 +206,27 @@ TEST_P(RenewalScenario, OriginalOfAResumedCopyRecovers) {
   EXPECT_GT(get_replica(1).get_status().incarnation, 0u);
 }
 
+TEST_P(RenewalScenario, MarksOfAReturningOriginalDoNotMakeTheCopiesOld) {
+  take_snapshots();
+  for (int count = 0; count < 40; ++count) {
+    for (const ReplicaIndex index : {2, 3, 4}) {
+      get_replica(index).crash();
+      get_replica(index).start();
+      world_.run_for(50ms);
+    }
+  }
+  const DiskImage original_image = get_replica(1).get_disk().copy_image();
+  resume_from_snapshots();
+  get_replica(1).restore_disk(original_image);
+  get_replica(1).start();
+  wait_for_convergence();
+  world_.run_for(300ms);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  cluster_->start_all();
+  wait_for_convergence();
+  EXPECT_EQ(get_replica(2).get_status().incarnation, 0u);
+}
+
 TEST_P(RenewalScenario, DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites) {
   const DiskImage abandoned_image = restore_snapshots();
   commit_credits(0, "alice", 20);
