@@ -135,6 +135,23 @@ Status DirectoryOrigin::check_wal_files(FileSystem& file_system, const std::stri
   return file_system.sync_directory(directory);
 }
 
+std::optional<std::string> DirectoryOrigin::find_previous_wal_path(FileSystem& file_system,
+                                                                   const std::string& directory) {
+  const Result<Bytes> encoded =
+      read_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat);
+  OriginRecord record;
+  if (encoded) ByteReader(*encoded).read(record);
+  const Result<bool> is_copied = is_anchor_changed(file_system, directory, record);
+  const Result<std::string> path = file_system.get_canonical_path(directory);
+  if (!is_copied || *is_copied || !path) return std::nullopt;
+  // A clone of the device keeps the anchor, and its original may still run.
+  if (!record.path.empty() && record.path != *path &&
+      file_system.get_file_origin(join_path(record.path, kAnchorFileName))) {
+    return std::nullopt;
+  }
+  return join_path(record.path.empty() ? *path : record.path, kWalDirectoryName);
+}
+
 Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std::string& directory,
                                               WalSequence last_sequence,
                                               const RestoredReplica& restored,

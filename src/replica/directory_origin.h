@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "disk/file_system.h"
@@ -20,6 +21,10 @@ class DirectoryOrigin {
  public:
   // Blocks. Call it before opening the write-ahead log, which erases the evidence of a copy.
   static Status check_wal_files(FileSystem& file_system, const std::string& directory);
+  // Blocks. Returns the canonical path that the write-ahead log had at the previous start, unless
+  // the directory may be a copy. Call it after check_wal_files().
+  static std::optional<std::string> find_previous_wal_path(FileSystem& file_system,
+                                                           const std::string& directory);
   // Blocks. `last_sequence` is that of the write-ahead log, which has just been opened. The trust
   // is recorded, and holds for later starts until the log has another record: a replica appends
   // none before it has acted on it. `boot_nonce` is random. `restored` is what the log held.

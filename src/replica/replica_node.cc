@@ -65,7 +65,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           .boot_nonce = storage.boot_nonce,
                           .wake_owner = environment.wake_owner,
                           .min_free_bytes = node->storage_->get_disk_reserve_bytes() / 2,
-                          .stored_log = node->stored_log_},
+                          .stored_log = node->stored_log_,
+                          .previous_directory = DirectoryOrigin::find_previous_wal_path(
+                              storage.file_system, storage.directory)},
                          options.wal, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   CIDREL_RETURN_IF_ERROR(node->log_origin_.check_replica(

@@ -17,11 +17,10 @@ namespace {
 constexpr uint64_t kMaxOverflowBytes = uint64_t{256} << 20;
 
 // With the directory in the name, no other log of the machine shares the tail.
-Result<std::string> get_tail_name(const WalEnvironment& environment) {
-  CIDREL_ASSIGN_OR_RETURN(const std::string directory,
-                          environment.file_system.get_canonical_path(environment.directory));
-  return fmt::format("cidrel-wal-{:016x}",
-                     compute_checksum(encode_values(environment.instance_name, directory)));
+std::string get_tail_name(const WalEnvironment& environment,
+                          const std::string& canonical_directory) {
+  return fmt::format("cidrel-wal-{:016x}", compute_checksum(encode_values(environment.instance_name,
+                                                                          canonical_directory)));
 }
 
 // The name that releases 0.1.0 and 0.2.0 used. It may belong to another directory.
@@ -60,7 +59,10 @@ Status recover_memory_tail(const WalEnvironment& environment, const std::string&
   FileSystem& file_system = environment.file_system;
   const uint64_t token = store.get_manifest().tail_token;
   if (token == 0) return retire_memory_tail(file_system, tail_name, store);
-  for (const std::string& name : {tail_name, get_legacy_tail_name(environment)}) {
+  const std::optional<std::string>& previous_directory = environment.previous_directory;
+  for (const std::string& name :
+       {tail_name, previous_directory ? get_tail_name(environment, *previous_directory) : tail_name,
+        get_legacy_tail_name(environment)}) {
     std::vector<Bytes> records;
     CIDREL_ASSIGN_OR_RETURN(
         const bool is_complete,
@@ -71,7 +73,8 @@ Status recover_memory_tail(const WalEnvironment& environment, const std::string&
       decoder.deliver_record(record);
     }
     CIDREL_RETURN_IF_ERROR(drain_encoder(store, encoder));
-    return retire_memory_tail(file_system, name, store);
+    // A copy has the token of its original, which may still use the tail.
+    return retire_memory_tail(file_system, previous_directory ? name : tail_name, store);
   }
   CIDREL_PROBE("wal.memory_tail_lost");
   log_event(LogLevel::kWarning, "wal_tail_lost",
@@ -352,7 +355,9 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
   }
   WalEncoder encoder(scan.end_block, decoder.get_last_sequence(), decoder.get_bookmark(),
                      blocks_per_segment, options.flush_bytes);
-  CIDREL_ASSIGN_OR_RETURN(const std::string tail_name, get_tail_name(environment));
+  CIDREL_ASSIGN_OR_RETURN(const std::string path,
+                          file_system.get_canonical_path(environment.directory));
+  const std::string tail_name = get_tail_name(environment, path);
   CIDREL_RETURN_IF_ERROR(recover_memory_tail(environment, tail_name, store, decoder, encoder));
   environment.stored_log->attach_writer(blocks_per_segment, encoder.get_append_block());
 

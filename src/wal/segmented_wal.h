@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/metrics.h"
@@ -28,6 +29,8 @@ struct WalEnvironment {
   uint64_t min_free_bytes = 0;
   // The reader of `directory`, which the log keeps up to date. Null if nobody reads.
   std::shared_ptr<SegmentedLog> stored_log = nullptr;
+  // Set only if `directory` is known to be no copy: its canonical path at the previous start.
+  std::optional<std::string> previous_directory = std::nullopt;
 };
 
 // The write-ahead log on disk; see docs/write-ahead-log.md. One iteration of the owner is

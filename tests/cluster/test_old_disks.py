@@ -114,6 +114,22 @@ def test_file_times_do_not_make_a_directory_a_copy(start_cluster):
 
 
 @pytest.mark.release_only
+def test_renamed_directory_keeps_its_memory_tail(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "durability=memory")
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
+    cluster.kill_nodes(HOLDER)
+    directory = cluster.get_data_directory(HOLDER)
+    directory.rename(directory.with_name("renamed"))
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(f'data/{HOLDER}"', 'data/renamed"'))
+    cluster.start_node(HOLDER)
+    cluster.get_node_status(HOLDER)
+    assert "wal_tail_lost" not in cluster.read_log(HOLDER)
+    cluster.wait_until_ready()
+    assert read_balance(cluster) == 10
+
+
+@pytest.mark.release_only
 def test_majority_without_its_memory_tails_refuses_service(start_cluster):
     cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set", "durability=memory")
     cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)

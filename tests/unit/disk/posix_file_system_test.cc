@@ -72,6 +72,8 @@ TEST(DiskQuotaTest, LowestLimitBoundsTheSpace) {
   EXPECT_EQ(compute_space({.dqb_bhardlimit = 10, .dqb_curspace = 240}), std::pair(10'000, 10'240));
   EXPECT_EQ(compute_space({.dqb_bhardlimit = 10, .dqb_bsoftlimit = 1, .dqb_curspace = 2000}),
             std::pair(0, 1024));
+  EXPECT_EQ(limit_space_to_quota({}, {.dqb_ihardlimit = 100, .dqb_curinodes = 60}).available_inodes,
+            40u);
 }
 
 TEST_P(PosixFileSystemTest, GradualRemovalShortensOpenFile) {

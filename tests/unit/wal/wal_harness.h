@@ -33,7 +33,8 @@ class WalHarness {
     replay = {};
     CIDREL_ASSIGN_OR_RETURN(
         wal, SegmentedWal::open({disk, runners, directory, durability, "replica",
-                                 scheduler.get_random().draw_bits(), [] {}, min_free_bytes},
+                                 scheduler.get_random().draw_bits(), [] {}, min_free_bytes, nullptr,
+                                 previous_directory},
                                 options, replay));
     return {};
   }
@@ -111,6 +112,7 @@ class WalHarness {
                      .flush_bytes = 12 << 10,
                      .lazy_flush_delay = 300us};
   std::string directory = "/wal";
+  std::optional<std::string> previous_directory;
   uint64_t min_free_bytes = 0;
   std::unique_ptr<SegmentedWal> wal;
   RecordedReplay replay;

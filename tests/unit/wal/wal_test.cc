@@ -231,9 +231,14 @@ TEST_F(WalTest, RestoresMemoryTailOfEarlierRelease) {
   directory = "/other";
   EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
   directory = "/wal";
-  EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
-  EXPECT_EQ(replay.records, appended);
-  EXPECT_FALSE(disk.map_shared_memory(name, std::nullopt));
+  const simulation::DiskImage image = disk.copy_image();
+  for (const bool may_be_copy : {true, false}) {
+    restore_disk(image);
+    if (!may_be_copy) previous_directory = directory;
+    EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
+    EXPECT_EQ(replay.records, appended);
+    EXPECT_EQ(disk.map_shared_memory(name, std::nullopt).is_ok(), may_be_copy);
+  }
 }
 
 TEST_F(WalTest, MemoryModeWithholdsRecordsThatOverflowTail) {
