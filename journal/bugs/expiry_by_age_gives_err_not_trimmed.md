@@ -7,3 +7,5 @@ objects expire too.
 It is open. Once an object is gone, nothing tells its expiry from its loss, and `TRIMMED` for every gap would let
 consumers skip lost entries that are promised an `ERR`. Limiting that to the oldest 64 objects has the same fault for a
 small archive. Uploading in order would end the parallel uploads. I implemented none of these.
+
+`ObjectThatExpiresBeforeAnEarlierOneIsTrimmed` shows it as an expected failure.

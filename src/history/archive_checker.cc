@@ -24,6 +24,11 @@ Status ArchiveChecker::prepare_trim(PositionRange range, TaskRunner& runner) {
   return {};
 }
 
+void ArchiveChecker::forget_comparison() {
+  const std::scoped_lock lock(mutex_);
+  compared_object_ = {};
+}
+
 Result<Position> ArchiveChecker::verify_next_object(const ArchiveForks& forks, PositionRange range,
                                                     TaskRunner& runner) {
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, range.first, &runner));

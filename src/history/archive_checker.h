@@ -24,6 +24,8 @@ class ArchiveChecker {
   // Succeeds once it has downloaded the stored entries of `range` and found them equal. It uploads
   // those that are missing or damaged in the archive.
   Status prepare_trim(PositionRange range, TaskRunner& runner);
+  // Consecutive trims download an object once. This must precede any pause between two of them.
+  void forget_comparison();
   // For a `range` that this replica lacks: returns its first position after `dropped_position` that
   // is not archived, or the position after it.
   Result<Position> find_archived_end(PositionRange range, Position dropped_position,

@@ -177,6 +177,8 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
       // It may have expired, or have been superseded.
       const std::scoped_lock lock(mutex_);
       objects_.remove_if([&](const ListedObject& listed) { return listed.key == object.key; });
+      // The next attempt would otherwise wait for this loader's own reservation.
+      if (loader != nullptr) loader->range = {};
     }
     return status;
   };

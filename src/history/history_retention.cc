@@ -96,14 +96,13 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
   const bool is_due = (is_surplus || (is_conversion_blocked && is_far_above_limit)) &&
                       (checker_ == nullptr || summary.archived_position >= last);
   blocked_position_ = is_due ? last + 1 : Position();
-  Status archive_status;
+  Status trim_status;
   if (is_due && last < checkpoint_position_.load()) {
-    if (checker_ != nullptr) archive_status = checker_->prepare_trim(oldest->range, runner);
-    if (archive_status) {
-      CIDREL_RETURN_IF_ERROR(trim_segment(*oldest));
-      return true;
-    }
+    if (checker_ != nullptr) trim_status = checker_->prepare_trim(oldest->range, runner);
+    if (trim_status) trim_status = trim_segment(*oldest);
+    if (trim_status) return true;
   }
+  if (checker_ != nullptr) checker_->forget_comparison();
   if (references && !is_conversion_blocked &&
       (!options_.allows_references() || is_mostly_padding || is_space_low ||
        (is_far_above_limit && !is_surplus))) {
@@ -111,8 +110,8 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
     return true;
   }
   // A job logs only its first failure, so the wait after a start must not count as one.
-  if (!archive_status && archive_status.get_error().error_number != EINPROGRESS)
-    return archive_status.get_error();
+  if (!trim_status && trim_status.get_error().error_number != EINPROGRESS)
+    return trim_status.get_error();
   return false;
 }
 

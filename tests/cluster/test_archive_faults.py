@@ -102,9 +102,11 @@ def test_invalid_listing_with_status_200_is_retried(start_archiving_cluster, sto
 def test_three_readers_download_at_most_twice_what_they_read(start_archiving_cluster, store):
     cluster = start_archiving_cluster("--replicas", 3, "--proxies", 1,
                                       "--set", "log.retention_bytes=16000000")
-    for first in range(1, 26000, 2000):
+    for first in range(1, 28000, 2000):
         append_entries(cluster, first, first + 1999)
     wait_for_trim(cluster, 14000)
+    # A trim downloads its objects too.
+    wait_for_trim(cluster, max(parse_range(key)[-1] for key in find_keys(store, 14000)))
     store.latency_s = 0.03
     store.downloads.clear()
 

@@ -124,6 +124,60 @@ TEST_F(ArchiveProofTest, ObjectThatIsDamagedAfterItsComparisonIsReplacedBeforeTr
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {2000}}));
 }
 
+TEST_F(ArchiveProofTest, PartlyTrimmedObjectIsComparedAgainAtALaterTrim) {
+  options.retention_bytes = 0;
+  options.segment_bytes = 1 << 20;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 600));
+  const std::string path = list_segments(archive_disk).front();
+  stop_replica(0);
+  options.retention_bytes = kRetentionBytes;
+  ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 600) && wait_for_trim(1, 100));
+  run_for(100ms);
+  ASSERT_LT(get_first_local_position(1), 400);
+  archive_disk.flip_bit(path, 8 * 55000);
+  ASSERT_TRUE(commit_checkpoint(1, 2000) && wait_for_trim(1, 1000));
+  EXPECT_TRUE(check_entries(get_source(1), {{1}, {2000}}));
+}
+
+TEST_F(ArchiveProofTest, ReadThatCannotWaitReportsADamagedBlockOfAListedObject) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  archive_disk.flip_bit(list_segments(archive_disk).front(), 8 * 5000);
+  Result<HistoryPage> page;
+  for (Position from{1}; page && from < Position{200};
+       from = from + (page ? page->entry_count : 0)) {
+    page = HistoryPage{.is_loading = true};
+    ASSERT_TRUE(wait_until([&] {
+      if (page && page->is_loading)
+        page = get_source(0)({.from = from, .max_count = 1, .can_wait = false});
+      return !page || !page->is_loading;
+    }));
+  }
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
+}
+
+// Expected to fail: an expired object after a surviving one cannot be told from a lost one.
+TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeAnEarlierOneIsTrimmed) {
+  options.archive.has_expiry = true;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[2]));
+  const PositionRange expired = *parse_segment_name(paths[2].substr(paths[2].rfind('/') + 1));
+  const Result<HistoryPage> page = get_source(0)({expired.first + 1, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+}
+
+TEST_F(ArchiveProofTest, ToolsDoNotTakeTheReplacedLogForAnIdleSuccessor) {
+  abandon_archived_entries();
+  ASSERT_TRUE(open_replica(0));
+  run_for(50ms);
+  const auto unnamed = open_history_archive(archive_disk, {"/archive"}, "cluster");
+  ASSERT_FALSE(unnamed);
+  EXPECT_THAT(unnamed.get_error().message, HasSubstr("holds several logs"));
+  EXPECT_EQ(*verify_history(*open_history_archive(archive_disk, {"/archive"}, "cluster", "8")),
+            (PositionRange{{1}, {500}}));
+}
+
 TEST_F(ArchiveProofTest, OutdatedCopyAtTheSamePathIsCompletedBeforeTrim) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 1000));
   const simulation::DiskImage copy = archive_disk.copy_image();
