@@ -106,6 +106,8 @@ Status run_backup(const BackupArguments& arguments) {
                         .cluster_id = config.cluster_id,
                         .unique_seed = generate_random_integer()};
   if (arguments.history_from) request.history_from = Position{*arguments.history_from};
+  // This names a replica of release 0.1.0, which the wait would take for an unreachable one.
+  CIDREL_RETURN_IF_ERROR(fetch_replica_statuses(*client, config));
   CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(config, *client, request));
 
   const auto file_system = create_posix_file_system();

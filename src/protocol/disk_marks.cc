@@ -49,12 +49,13 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
   const bool is_new = context_.metadata.get().is_newly_formatted;
   const ReplicaMask ahead = context_.peers.select([&](const Peer& peer) {
     // A new disk of the first leader is also old if that leader has already synced entries.
+    // A restored disk begins with one.
     const Heartbeat& heartbeat = peer.heartbeat;
     // Snapshots are never simultaneous, and a renewal reads the later one too.
     if (is_unverified_copy() && heartbeat.has_copied_disk) return false;
     return heartbeat.recorded_marks[context_.self] > start_mark_ ||
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
-            heartbeat.sync_point.value > 0);
+            heartbeat.sync_point > context_.log.get_sync_point());
   });
   if (ahead != 0 || context_.metadata.is_incarnation_superseded() ||
       context_.disk_trust == DiskTrust::kRolledBack) {

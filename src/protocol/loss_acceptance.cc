@@ -80,7 +80,8 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   }
   if (complete_count >= quorums.get_majority()) {
     return make_error(
-        "{} of {} replicas have complete disks, so the cluster recovers without a loss",
+        "{} of {} replicas have complete disks, so the cluster can serve without a loss; if it "
+        "does not, `cidrel status` shows what it waits for",
         complete_count, statuses.size());
   }
 
