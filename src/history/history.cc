@@ -290,6 +290,9 @@ class OpenHistory final : public History {
         catalog_.find_missing(catalog_.get_summary().first_position, get_durable_position());
     return missing ? std::optional(missing->range) : std::nullopt;
   }
+  bool is_lost(Position position) const override {
+    return repair_.find_lost_range(position).has_value();
+  }
   Position get_orphaned_position() const override { return catalog_.get_orphaned_position(); }
 
   void report_metrics(MetricSink& sink) const override {

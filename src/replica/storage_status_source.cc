@@ -22,8 +22,10 @@ void add_history_fields(const History& history, nlohmann::json& status) {
   const std::string description = fmt::format("{} entries, beginning with the positions {} to {}",
                                               missing_count, gap->first, gap->last);
   status["history_gap"] = description;
-  if (count_entries_to_copy(history) == 0 && status.value("reason", "").empty())
-    status["reason"] = "every replica's log lacks " + description;
+  if (count_entries_to_copy(history) > 0 || !status.value("reason", "").empty()) return;
+  status["reason"] = history.is_lost(gap->first)
+                         ? "every replica's log lacks " + description
+                         : "the replica has yet to check the archive for " + description;
 }
 
 }  // namespace

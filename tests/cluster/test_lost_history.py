@@ -78,6 +78,31 @@ def test_plan_names_the_later_writes_of_the_archive(start_cluster, tmp_path):
     assert "The archive holds the writes through position 2" in plan.stdout
 
 
+@pytest.mark.slow
+def test_status_reports_no_loss_during_an_archive_outage(start_cluster, tmp_path):
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, "--set=log.retention_bytes=200000",
+                            "--set=protocol.log_memory_bytes=262144",
+                            f"--set=log.archive_dir={archive}")
+    client = cluster.connect_client()
+    for number in range(400):
+        client.execute_command("LOG.APPEND", number, os.urandom(60_000))
+    for name in cluster.list_node_names("replicas"):
+        wait_until(lambda: cluster.get_metric(name, "history_first_position") > 1 and
+                   not any(cluster.get_data_directory(name).glob("wal/segment-*001")))
+    cluster.stop_node(SURVIVOR)
+    archive.rename(tmp_path / "unmounted")
+    shutil.rmtree(cluster.get_data_directory(SURVIVOR))
+    cluster.start_node(SURVIVOR)
+
+    def fetch_gap_reason():
+        reason = cluster.get_node_status(SURVIVOR)["reason"]
+        return reason if "beginning with the positions" in reason else None
+
+    assert "has yet to check the archive" in wait_until(fetch_gap_reason)
+
+
 def test_status_names_the_entries_that_no_replica_has(start_cluster):
     cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
     commit_and_stop(cluster)
