@@ -1,5 +1,7 @@
 // A replica with an intact disk catches up from the logs on its peers' disks.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -230,6 +232,22 @@ TEST_P(LogStreamScenario, SmallestLogMemoryStillYieldsPagesOfManyEntries) {
   append_entries_for(1s);
   EXPECT_TRUE(is_ready(2));
   EXPECT_LT(count_probe_hits("protocol.log_page_streamed"), 200);
+}
+
+// An expected failure: journal/bugs/majority_with_lagging_replica_stops_commits.md is open.
+TEST_P(LogStreamScenario, KnownIssueMajorityThatNeedsALaggingReplicaCommitsOnlyAfterItsFetch) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  get_replica(2).crash();
+  append_entries_for(2s);
+  get_replica(0).get_disk().set_read_time_per_byte(300ns);
+  get_replica(1).crash();
+  get_replica(2).start();
+  const MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "alice", 1);
+  const Duration commit_latency = world_.get_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 500ms), "commit_latency");
+  get_replica(0).get_disk().set_read_time_per_byte({});
 }
 
 TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
