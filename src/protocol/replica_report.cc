@@ -38,6 +38,7 @@ ReplicaStatus Replica::get_status() const {
     status.state = ReplicaState::kRecovering;
     status.reason = disk_marks_.describe_wait();
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
+    status.is_recovery_durable = false;
     status.reason = "the log has been copied from the other replicas, and is not yet durable";
   } else if (view_change_ || leadership_.suspects_leader()) {
     const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {

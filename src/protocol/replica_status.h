@@ -18,6 +18,7 @@ enum class ReplicaState : uint8_t {
 struct ReplicaStatus {
   ReplicaState state = ReplicaState::kRestarting;
   bool is_leader = false;
+  bool is_recovery_durable = true;  // Otherwise a restart would recover again.
   View view;
   View last_normal_view;
   uint64_t incarnation = 0;

@@ -64,7 +64,7 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   const bool is_participating =
       status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange;
   output["role"] = status.is_leader ? "leader" : "follower";
-  output["state"] = is_participating ? state_name : "recovering";
+  output["state"] = is_participating && status.is_recovery_durable ? state_name : "recovering";
   output["protocol_state"] = state_name;
   add_lineage_fields(status.lineage, output);
   visit_integer_fields(status, [&](const char* name, uint64_t value) { output[name] = value; });

@@ -1,8 +1,10 @@
 // Clocks, partial partitions, stalled disks and dead replicas under load.
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <set>
 
+#include "replica/replica_status_json.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -154,7 +156,14 @@ TEST_P(Scenario, RecoveredReplicaIsNotReadyBeforeItsLogIsDurable) {
   replica.start();
   wait_until("the replica to be normal", [&] { return replica.is_normal(); });
   EXPECT_THAT(replica.get_status().reason, testing::HasSubstr("not yet durable"));
+  const auto get_reported_state = [&] {
+    nlohmann::json fields;
+    add_replica_status_fields(replica.get_status(), fields);
+    return fields.at("state").get<std::string>();
+  };
+  EXPECT_EQ(get_reported_state(), "recovering");
   wait_until("the replica to be ready", [&] { return replica.get_status().reason.empty(); });
+  EXPECT_EQ(get_reported_state(), "normal");
 }
 
 TEST_P(Scenario, S16_RateAndLatencyHoldWhileFollowersAreDeadAndCatchUp) {
