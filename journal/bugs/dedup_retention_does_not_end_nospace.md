@@ -9,3 +9,5 @@ continued.
 position, so a higher floor would void them all, reads included. Also, the index does not record which holds closed in
 the last W writes before a first window, so dropping any old ID at once could let such a hold execute twice. The runbook
 now says how early the window must be set.
+
+**Test.** `test_window_that_is_set_during_nospace_expires_old_request_ids` is expected to fail.

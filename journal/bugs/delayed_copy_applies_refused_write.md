@@ -9,3 +9,8 @@ threshold, under which its ID no longer collided.
 Judging each member by its own threshold was not tried: the index prepares an entry's lookups for one threshold.
 
 **Test.** `BatchingTest.DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute`.
+
+**Sibling.** A tester model found by reading that a resubmission takes the lowest known position of its commands. It
+could then get `IDCONFLICT` from a record that had expired for its first batch, whose delayed copy would execute. The
+batch's trailer now names the highest known position of those first batches, and such a conflict gets `TIMEOUT`. It was
+shown only in `DedupWindowTest.ResubmissionGetsNoConflictIfItsFirstBatchCouldExecuteIt`.

@@ -210,6 +210,10 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
       // Against a later window, the command's own earlier execution could have expired.
       header_.known_position = std::min(header_.known_position, request.first_known_position);
       trailer_.known_index = std::min(trailer_.known_index, request.first_known_index);
+      if (request.may_execute_later) {
+        trailer_.deferred_position =
+            std::max(trailer_.deferred_position, request.first_known_position);
+      }
     } else {
       queue_latency_.record(now_ - request.arrival_time);
     }

@@ -41,7 +41,8 @@ void BatchBuilder::end_segment() {
 }
 
 void BatchBuilder::add_trailer(const BatchTrailer& trailer) {
-  if (segment_end_offset_ != 0) ByteWriter(payload_).write(kBatchTrailerBytes, trailer);
+  if (segment_end_offset_ == 0 && trailer.deferred_position == Position()) return;
+  ByteWriter(payload_).write(kBatchTrailerBytes, trailer);
 }
 
 ByteView BatchBuilder::finish(const BatchHeader& header) {

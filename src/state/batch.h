@@ -58,14 +58,17 @@ struct StreamSegment {
 };
 inline constexpr uint8_t kStreamSegmentBytes = 26;
 
-// It affects only the replies of reads in segments, and never the state.
+// It affects only replies, and never the state.
 struct BatchTrailer {
   char marker = kSegmentMarker;
   // This index had committed before any command of the batch was first submitted.
   LogIndex known_index;
-  CIDREL_FIELDS(marker, known_index)
+  // The highest known position of an earlier batch that may still execute one of the commands, or
+  // 0.
+  Position deferred_position;
+  CIDREL_FIELDS(marker, known_index, deferred_position)
 };
-inline constexpr uint8_t kBatchTrailerBytes = 9;
+inline constexpr uint8_t kBatchTrailerBytes = 17;
 
 enum class BatchKind : uint8_t {
   kNormal,
@@ -99,7 +102,7 @@ class BatchBuilder {
   void end_segment();
   // For the last command, which has a request ID.
   void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
-  // Follows the last command. It does nothing in a batch without a segment.
+  // Follows the last command. It does nothing if the trailer could affect no reply.
   void add_trailer(const BatchTrailer& trailer);
   size_t get_command_count() const { return command_count_; }
   size_t get_payload_size() const { return payload_.size(); }

@@ -314,18 +314,29 @@ void Executor::execute_read(const ParsedCommand& command) {
   check_reply_size(*command.spec);
 }
 
+// A resubmission has the lowest known position of its commands. A command's first batch may have a
+// higher threshold, and a delayed copy of it would then execute the command.
+bool Executor::has_expired_for_deferred_copy(const RequestRecord& record) const {
+  const Position threshold = window_.get_threshold(member_->trailer.deferred_position);
+  return record.position <= threshold &&
+         threshold > window_.get_threshold(member_->header.known_position);
+}
+
 void Executor::answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
                                   const RequestRecord& record) {
   ReplyWriter reply(results_);
+  const bool is_conflict =
+      fingerprint != record.fingerprint && fingerprint != 0 && record.fingerprint != 0;
   // For this batch the ID has not expired, but a batch with a later known position has reused it.
   // The true reply is that of the replaced record, which an earlier copy of this batch may have
   // written or answered from. IDCONFLICT, which promises no effect, could be false too.
-  if (command.spec->is_write() && transaction_.hides_visible_record(record)) {
+  if (command.spec->is_write() && (transaction_.hides_visible_record(record) ||
+                                   (is_conflict && has_expired_for_deferred_copy(record)))) {
     CIDREL_PROBE("state.ambiguous_record");
     reply.write_error(kReusedIdError);
     return;
   }
-  if (fingerprint != record.fingerprint && fingerprint != 0 && record.fingerprint != 0) {
+  if (is_conflict) {
     ++conflict_count_;
     reply.write_error(
         fmt::format("IDCONFLICT the request ID belongs to a different command, at position {}",

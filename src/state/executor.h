@@ -98,6 +98,7 @@ class Executor {
   bool execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                        Deduplication deduplication);
   void execute_read(const ParsedCommand& command);
+  bool has_expired_for_deferred_copy(const RequestRecord& record) const;
   void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
                           const RequestRecord& record);
   void execute_write(const PreparedBatch& batch, const PreparedCommand& command);

@@ -201,6 +201,21 @@ TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
   EXPECT_EQ(get_application().batches.end()[-2].header.known_position, Position{0});
 }
 
+TEST_F(BatchingTest, ResubmissionNamesWhatItsFirstBatchKnew) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  send_command(id, {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(id), ":1\r\n");
+  get_application().deferral = Deferral::kReading;
+  send_command(id, {"LOG.APPEND", "old", ""});
+  EXPECT_EQ(receive_bytes(id), "");
+  get_application().deferral.reset();
+  EXPECT_EQ(receive_bytes(id), ":2\r\n");
+  const BatchTrailer& trailer = get_application().batches.back().trailer;
+  EXPECT_EQ(trailer.deferred_position, Position{1});
+  EXPECT_EQ(trailer.known_index, LogIndex{1});
+}
+
 TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareASegment) {
   start_proxy();
   const ConnectionId id = connect_client();

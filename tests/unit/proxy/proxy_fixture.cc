@@ -32,7 +32,10 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   StreamSegment segment;  // What remains of the current one.
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
     if (canonical.starts_with(kSegmentMarker)) {
-      if (canonical.size() == kBatchTrailerBytes) break;
+      if (canonical.size() == kBatchTrailerBytes) {
+        batch.trailer = decode_value<BatchTrailer>(canonical).value();
+        break;
+      }
       segment = decode_value<StreamSegment>(canonical).value();
       batch.segments.push_back(segment);
       continue;

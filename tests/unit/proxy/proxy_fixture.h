@@ -21,6 +21,7 @@ Bytes encode_resp_command(const std::vector<Bytes>& words);
 struct ExecutedBatch {
   BatchHeader header;
   size_t payload_size = 0;
+  BatchTrailer trailer;
   std::vector<std::string> commands;  // The request ID of a write, or the name of a read.
   std::vector<StreamSegment> segments;
 };

@@ -92,6 +92,24 @@ TEST_F(DedupWindowTest, DelayedRetryOfAConcurrentFirstAttemptGetsItsReply) {
   EXPECT_THAT(execute_payload(batch), ElementsAre("21 ok"));
 }
 
+TEST_F(DedupWindowTest, ResubmissionGetsNoConflictIfItsFirstBatchCouldExecuteIt) {
+  set_retention(5, 1000);
+  execute_line("LOG.APPEND old x");
+  execute_line("LOG.APPEND recent x");
+  append_entries(4);
+  const Lines lines{"LOG.APPEND old y", "LOG.APPEND recent y"};
+  const SharedBytes first_batch = build_batch(lines);
+  BatchBuilder builder;
+  for (const std::string& line : lines) {
+    builder.add_command(*commands.find_command("LOG.APPEND"), *encode_line(commands, line));
+  }
+  builder.add_trailer({.deferred_position = get_tail()});
+  const auto resubmission =
+      std::make_shared<const Bytes>(builder.finish({.known_position = get_tail() - 1}));
+  EXPECT_THAT(execute_payload(resubmission), ElementsAre("TIMEOUT", "IDCONFLICT"));
+  EXPECT_THAT(execute_payload(first_batch), ElementsAre("7 ok", "IDCONFLICT"));
+}
+
 TEST_F(DedupWindowTest, LargerWindowDoesNotBringAnIdBack) {
   set_retention(5, 1000);
   execute_line("LOG.APPEND first x");
