@@ -56,6 +56,16 @@ Status execute_synced_entries(const RestoredReplica& restored, const StoredLog& 
 
 }  // namespace
 
+Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const HistorySource& history,
+                                           const Manifest& manifest, const std::string& directory,
+                                           const RestoreTarget& target) {
+  CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
+  CheckpointStore store(file_system, directory, target.unique_seed);
+  OfflineStorage::Parameters parameters = make_parameters(file_system, target, 0);
+  parameters.directory = join_path(directory, "replay");
+  return rebuild_checkpoint(std::move(parameters), history, manifest, store);
+}
+
 Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
                                              const Manifest& manifest,
                                              const RestoreTarget& target) {

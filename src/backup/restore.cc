@@ -13,6 +13,8 @@ namespace {
 
 // Of the entries that only the source's archive has, a target with an archive keeps these on disk.
 constexpr uint64_t kLocalEntryCount = 256;
+// Nothing reads that history, but a smaller limit makes smaller segments and more flushes.
+constexpr uint64_t kTemporaryHistoryBytes = uint64_t{16} << 20;
 
 // A checkpoint from which a replay starts.
 struct ReplayBase {
@@ -26,7 +28,9 @@ HistorySource chain_sources(HistorySource primary, HistorySource secondary) {
   return [primary = std::move(primary),
           secondary = std::move(secondary)](const HistoryReadRequest& request) {
     Result<HistoryPage> page = primary(request);
-    return page && page->entry_count > 0 ? page : secondary(request);
+    if (page && page->entry_count > 0) return page;
+    Result<HistoryPage> other_page = secondary(request);
+    return !page && other_page && other_page->entry_count == 0 ? page : other_page;
   };
 }
 
@@ -215,13 +219,27 @@ Result<RestoreTarget> create_temporary_storage(FileSystem& file_system, RestoreT
   return target;
 }
 
-// Returns the writes after the checkpoint of a data directory. Its history may lack the newest.
+// Returns the writes after the checkpoint of a data directory. `history` may lack the newest.
 Result<HistorySource> recover_logged_writes(FileSystem& file_system, const RestoreSource& source,
+                                            const HistorySource& history,
                                             const RestoreTarget& target) {
-  CIDREL_ASSIGN_OR_RETURN(const auto base,
-                          choose_checkpoint(file_system, source, target, kMaxPosition));
-  CIDREL_RETURN_IF_ERROR(
-      remove_recursively(file_system, join_path(target.directory, kWalReplayDirectoryName)));
+  CIDREL_ASSIGN_OR_RETURN(auto base, choose_checkpoint(file_system, source, target, kMaxPosition));
+  const std::string directory = join_path(target.directory, kWalReplayDirectoryName);
+  CIDREL_RETURN_IF_ERROR(remove_recursively(file_system, directory));
+  Result<Manifest> manifest = read_manifest(file_system, source.stored->get_checkpoint_directory());
+  if (!manifest) manifest = read_manifest(file_system, source.stored->directory, kManifestCopyName);
+  if (!base && manifest) {
+    const std::string rebuild_directory = join_path(directory, "rebuilt");
+    manifest =
+        rebuild_source_checkpoint(file_system, history, *manifest, rebuild_directory, target);
+    if (manifest) {
+      base = {rebuild_directory, *manifest};
+    } else {
+      log_event(LogLevel::kWarning, "checkpoint_damaged",
+                "cannot rebuild the checkpoint that the write-ahead log continues: {}",
+                manifest.get_error().message);
+    }
+  }
   CIDREL_ASSIGN_OR_RETURN(
       const RestoreTarget temporary,
       create_temporary_storage(file_system, target, kWalReplayDirectoryName, base));
@@ -237,7 +255,7 @@ Result<ReplayBase> advance_base(FileSystem& file_system, const HistorySource& hi
       const RestoreTarget temporary,
       create_temporary_storage(file_system, target, kBaseReplayDirectoryName, base));
   CIDREL_RETURN_IF_ERROR(
-      replay_history(file_system, history, position, temporary, /*retention_bytes=*/1));
+      replay_history(file_system, history, position, temporary, kTemporaryHistoryBytes));
   const std::string directory = join_path(temporary.directory, kCheckpointDirectoryName);
   CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
   // The entries through `position` are copied with the source's hashes.
@@ -291,8 +309,10 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   const Position position = source.position.value_or(kMaxPosition);
   Position& stored_last = joined.stored_range.last;
   if (source.stored && !source.stored->backup && position > std::max(stored_last, archived.last)) {
-    CIDREL_ASSIGN_OR_RETURN(const HistorySource logged,
-                            recover_logged_writes(file_system, source, target));
+    CIDREL_ASSIGN_OR_RETURN(
+        const HistorySource logged,
+        recover_logged_writes(file_system, source, chain_sources(joined.source, source.archive),
+                              target));
     CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range, find_range(logged, kMaxPosition));
     stored_last = std::max(stored_last, logged_range.last);
     joined.source = chain_sources(joined.source, logged);
@@ -352,12 +372,15 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
     CIDREL_RETURN_IF_ERROR(
         check_old_entries(file_system, *source.stored, base->manifest, history, first, target));
   }
+  const ArchiveOptions& archive = target.options.history.archive;
   CIDREL_ASSIGN_OR_RETURN(
       const bool is_finished,
       prepare_target(
           file_system, target,
           encode_values(target.identity, source.cluster_id, position, source.history_from,
-                        base ? base->manifest.summary : StateSummary(), last_entry)));
+                        base ? base->manifest.summary : StateSummary(), last_entry,
+                        compute_checksum(target.request_id_key), archive.directory,
+                        archive.s3_url)));
   if (is_finished) {
     CIDREL_ASSIGN_OR_RETURN(const Manifest manifest,
                             read_manifest(file_system, checkpoint_directory));
@@ -365,7 +388,7 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
   }
   const HistoryOptions& options = target.options.history;
   const Position first_local_position =
-      options.archive.is_enabled()
+      archive.is_enabled()
           ? std::max(first,
                      std::min(position, choose_first_local_position(joined, position, options)))
           : first;

@@ -80,13 +80,13 @@ class ClusterSurvey {
       check_activity(entry.second, active_proxies_.contains(entry.first));
       // Such a proxy has exited, and nothing says that it will start again.
       if (entry.second.refusal == Refusal::kStopped) continue;
+      // Replicas may see a listed proxy under a translated address, which refuses connections.
+      if (entry.second.refusal == Refusal::kActive)
+        entry.second.status["instance_id"] = active_proxies_.at(entry.first);
       const auto is_duplicate = [&](const SurveyedNode& listed) {
         return is_same_process(listed.status, entry.second.status);
       };
-      if (entry.second.refusal == Refusal::kActive ||
-          std::ranges::none_of(listed_nodes_, is_duplicate)) {
-        nodes.push_back(entry.second);
-      }
+      if (std::ranges::none_of(listed_nodes_, is_duplicate)) nodes.push_back(entry.second);
     }
     return nodes;
   }
@@ -125,7 +125,7 @@ class ClusterSurvey {
   void take_active_peers(json& status) {
     const std::lock_guard lock(mutex_);
     active_replicas_.merge(status.value("active_replicas", std::set<size_t>()));
-    active_proxies_.merge(status.value("active_proxies", std::set<std::string>()));
+    active_proxies_.merge(status.value("active_proxies", std::map<std::string, std::string>()));
     status.erase("active_replicas");
     status.erase("active_proxies");
   }
@@ -149,7 +149,7 @@ class ClusterSurvey {
   std::mutex mutex_;
   std::set<std::string> called_addresses_;
   std::set<size_t> active_replicas_;  // Indexes of `listed_nodes_`, which begins with the replicas.
-  std::set<std::string> active_proxies_;                  // Addresses.
+  std::map<std::string, std::string> active_proxies_;     // Instance IDs by address.
   std::map<std::string, SurveyedNode> unlisted_proxies_;  // By address.
 };
 

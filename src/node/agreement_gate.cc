@@ -100,13 +100,17 @@ void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
   transport_.send(destination, encode_values(Announcement{.needs_answer = needs_answer,
                                                           .name = parameters_.name,
                                                           .zone = parameters_.zone,
-                                                          .settings = parameters_.settings}));
+                                                          .settings = parameters_.settings},
+                                             parameters_.instance_id));
 }
 
 void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& peer,
                                         ByteView bytes) {
   Announcement announcement;
-  if (!ByteReader(bytes).read(announcement)) return;
+  ByteReader reader(bytes);
+  if (!reader.read(announcement)) return;
+  // It follows the announcement, except in that of an exit or of an earlier release.
+  if (!reader.read(peer.instance_id)) peer.instance_id.clear();
   peer.name = std::move(announcement.name);
   peer.zone = std::move(announcement.zone);
   compare_settings(now, source, peer, announcement.settings);
@@ -174,7 +178,7 @@ std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime
   std::vector<KnownProxy> proxies;
   proxies.reserve(by_address.size());
   for (const auto& [address, peer] : by_address) {
-    proxies.push_back({peer->name, peer->zone, peer->address});
+    proxies.push_back({peer->name, peer->zone, peer->address, peer->instance_id});
   }
   return proxies;
 }

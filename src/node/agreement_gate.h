@@ -33,12 +33,14 @@ class AgreementGate final : public MessageSender {
     ClusterSettings settings;
     // Returns "host:port" of the source of the current message.
     std::function<std::string(PeerId)> get_peer_address;
+    std::string instance_id;  // Of this process.
   };
 
   struct KnownProxy {
     std::string name;  // Empty until its announcement arrives.
     std::string zone;
     std::string address;
+    std::string instance_id;
   };
 
   AgreementGate(Parameters parameters, MessageSender& transport);
@@ -68,6 +70,7 @@ class AgreementGate final : public MessageSender {
     std::string name;
     std::string zone;
     std::string address;
+    std::string instance_id;
     MonotonicTime last_receive_time;
     MonotonicTime next_announcement_time;
     std::string mismatch;

@@ -106,7 +106,8 @@ class NodeRuntime::Implementation {
                                             parameters.replica_count, settings_,
                                             [this](PeerId peer) {
                                               return transport_->get_peer_address(peer).to_string();
-                                            }},
+                                            },
+                                            instance_id_},
                   *transport_);
     // A proxy's clients leave it 128 descriptors, and only tools connect to this port.
     constexpr uint64_t kMaxProxyHandshakeCount = 32;
@@ -266,7 +267,7 @@ class NodeRuntime::Implementation {
     status["active_replicas"] = gate_->list_active_replicas(now);
     if (proxy_registry_) {
       for (const auto& proxy : gate_->list_proxies(now, AgreementGate::kActivityTimeout)) {
-        status["active_proxies"].push_back(proxy.address);
+        status["active_proxies"][proxy.address] = proxy.instance_id;
       }
       for (const auto& [address, name, zone] : proxy_registry_->list_proxies(now)) {
         status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});

@@ -148,3 +148,40 @@ def test_backup_beside_a_lagging_replica(start_cluster, tmp_path):
     output = cluster.run_with_config("backup", "--to", tmp_path / "backup").stdout
     assert "through position 900" in output
     run_cidrel("verify", tmp_path / "backup")
+
+
+def test_restore_rebuilds_the_checkpoint_that_the_write_ahead_log_continues(start_cluster):
+    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000")
+    directory = source.get_data_directory("replica-0")
+    client = source.connect_client()
+    credit_account(client, 1)
+    first_segment = min(directory.glob("wal/segment-*"))
+
+    def is_log_trimmed_after_writes():
+        for _ in range(50):
+            client.execute_command("LOG.APPEND", os.urandom(16), os.urandom(60000))
+        return not any(directory.glob(f"wal/{first_segment.name}*"))
+
+    wait_until(is_log_trimmed_after_writes)
+    send_credits(source, 1, 20)
+    tail = client.execute_command("LOG.TAIL")
+    source.stop()
+    for path in (state_paths := list(directory.glob("checkpoint/state-*"))):
+        path.write_bytes(b"damaged")
+    assert state_paths
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", directory, "--position", tail)
+    target.start()
+    assert credit_account(target.connect_client(), 20) == [tail, b"ok", 20, 0]
+
+
+def test_repeated_restore_with_another_key_is_refused(start_cluster):
+    source = start_cluster(*SINGLE_NODE)
+    send_credits(source, 1, 10)
+    source.stop()
+    target = create_target(start_cluster, source)
+    arguments = ("--from", source.get_data_directory("replica-0"), "--position", 10)
+    (target.directory / "secrets/request-id.key").write_text("0" * 32)
+    restore_replicas(target, *arguments)
+    copy_key(source.directory / "secrets/request-id.key", target)
+    assert "is not empty" in restore_replicas(target, *arguments, check=False).stderr

@@ -50,7 +50,7 @@ TEST(AgreementGateTest, ReplicaListsTheNewestProxyAtAnAddressUntilTheRetentionEn
   EXPECT_THAT(replica.gate.list_mismatches(now, true), IsEmpty());
   now += AgreementGate::kProxyRetention;
   EXPECT_THAT(replica.gate.list_proxies(now),
-              ElementsAre(testing::FieldsAre("proxy-1", "a", "127.0.0.1:1")));
+              ElementsAre(testing::FieldsAre("proxy-1", "a", "127.0.0.1:1", "")));
   EXPECT_THAT(replica.gate.list_proxies(now + 1s), IsEmpty());
 }
 
