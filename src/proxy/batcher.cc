@@ -384,7 +384,8 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
   if (Connection* connection = request.connection;
       !has_quorum && connection != nullptr && !connections_.accepts_command(*connection) &&
       (connection->log_read == nullptr || !connection->input.empty())) {
-    backlogs_[connection->client_id] = {connection, now_ + kBacklogRefusalPeriod};
+    backlogs_[connection->client_id] = {connection, now_ + kBacklogRefusalPeriod,
+                                        connection->log_read != nullptr};
   }
   if (is_submitted) note_timeout(request);
   unlink_request(request);
@@ -431,6 +432,9 @@ void Batcher::refuse_backlogs(const Submitter& submitter) {
                       submitter.describe_unavailability(), kOverloadAdvice));
     }
   }
+  std::erase_if(backlogs_, [](const auto& entry) {
+    return entry.second.ends_with_input && entry.second.connection->input.empty();
+  });
 }
 
 void Batcher::unlink_request(Request& request) {

@@ -130,6 +130,7 @@ class Batcher : private CommitListener {
   struct Backlog {
     Connection* connection;
     MonotonicTime end_time;
+    bool ends_with_input;  // The pause was for a LOG.READ, and not for a full pipeline.
   };
   std::map<uint64_t, Backlog> backlogs_;
   MonotonicTime separation_end_time_;
