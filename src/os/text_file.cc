@@ -1,6 +1,7 @@
 #include "os/text_file.h"
 
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,6 +15,15 @@ namespace {
 constexpr size_t kMaxTextFileBytes = size_t{16} << 20;
 
 using Stream = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+// With an access control list, the group's mode bits are its mask, not the group's rights.
+bool copy_access_control_list(const std::string& path, int descriptor) {
+  constexpr const char* kName = "system.posix_acl_access";
+  std::array<char, 4096> list{};
+  const ssize_t size = getxattr(path.c_str(), kName, list.data(), list.size());
+  if (size < 0) return errno == ENODATA || errno == ENOTSUP;
+  return fsetxattr(descriptor, kName, list.data(), size, 0) == 0;
+}
 
 }  // namespace
 
@@ -55,6 +65,7 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
   const bool keeps_group = is_replacement && (is_root || (mode & (S_IRGRP | S_IROTH)) == S_IRGRP);
   const uid_t owner = is_root ? previous.st_uid : geteuid();
   if (!stream || (keeps_group && fchown(descriptor, owner, previous.st_gid) != 0) ||
+      (is_replacement && !copy_access_control_list(path, descriptor)) ||
       fchmod(descriptor, mode) != 0 ||
       std::fwrite(text.data(), 1, text.size(), stream.get()) != text.size() ||
       std::fflush(stream.get()) != 0 || fsync(descriptor) != 0 ||

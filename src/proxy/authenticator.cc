@@ -120,7 +120,8 @@ uint64_t Authenticator::compute_round(const AttemptQueueId& queue_id,
   const auto first = queue_.lower_bound({queue_id, 0, 0});
   if (first == queue_.end() || first->second.first != queue_id) return 0;
   const auto count = group_counts_.find({queue_id, host});
-  return std::get<1>(first->first) + (count == group_counts_.end() ? 0 : count->second);
+  // Nothing joins the current round, so it ends.
+  return std::get<1>(first->first) + 1 + (count == group_counts_.end() ? 0 : count->second);
 }
 
 void Authenticator::enqueue_group(const Credentials& credentials, AttemptGroup& group,

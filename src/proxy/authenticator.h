@@ -84,7 +84,7 @@ class Authenticator {
 
   void add_attempt(ConnectionId connection, const Credentials& credentials, ByteView password,
                    const std::string& host);
-  // Follows the current round by the number of groups that `host` has in the queue.
+  // Follows the next round by the number of groups that `host` has in the queue.
   uint64_t compute_round(const AttemptQueueId& queue_id, const std::string& host) const;
   void enqueue_group(const Credentials& credentials, AttemptGroup& group, uint64_t round);
   void dequeue_group(const AttemptGroup& group);

@@ -1,6 +1,7 @@
 """Commands neither expose a secret nor change its readers, and report what they could not do."""
 
 import os
+import struct
 import subprocess
 import sys
 
@@ -62,6 +63,20 @@ def test_rewritten_files_keep_their_readers(start_cluster):
     cluster.start("--set", "proxy.request_timeout_ms=4000")
     assert all(path.read_text() != old for path, old in zip(modes, old_contents))
     assert {path: get_mode(path) for path in modes} == modes
+
+
+def test_rewritten_key_ring_keeps_its_access_control_list(tmp_path):
+    config_path = initialize_config(tmp_path)
+    # That of `setfacl -m u:7400:r`: the owner, that user, the group, the mask, and others.
+    entries = [(1, 6, -1), (2, 4, 7400), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    path = tmp_path / "secrets/cluster.keys"
+    try:
+        os.setxattr(path, "system.posix_acl_access", acl)
+    except OSError as error:
+        pytest.skip(f"the file system has no access control lists: {error}")
+    run_cidrel("key", "add", "--config", config_path)
+    assert os.getxattr(path, "system.posix_acl_access") == acl
 
 
 def test_archive_url_with_credentials_is_refused_without_quoting_it(tmp_path):

@@ -103,6 +103,20 @@ TEST_F(LoginIsolationTest, WrongPasswordsOfAnotherHostDelayALoginByOneHash) {
   EXPECT_EQ(receive_bytes(id, 0ns), "+OK\r\n");
 }
 
+TEST_F(LoginIsolationTest, HostsThatRetryDoNotKeepARoundOpen) {
+  std::map<std::string, ConnectionId> logins;
+  for (const std::string host : {"first", "second"}) logins[host] = start_login(host, host);
+  start_login("own", "wrong");
+  const ConnectionId id = start_login("own", "right");
+  for (int refusal_count = 0; !has_reply(id); scheduler_.run_for(10us)) {
+    for (auto& [host, login] : logins) {
+      if (!has_reply(login)) continue;
+      ASSERT_LT(++refusal_count, 10);
+      login = start_login(host, host);
+    }
+  }
+}
+
 TEST_F(LoginIsolationTest, ClosedClientsShareOneTurnAndAreStillAnswered) {
   for (int index = 0; index < 6; ++index) {
     proxy_->handle_input_end(scheduler_.read_clock(),
