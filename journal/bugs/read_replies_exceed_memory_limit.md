@@ -8,7 +8,7 @@ afterwards. Freed memory stayed resident.
 
 **Fix.** Results are bounded in bytes wherever they are held, and the budget includes them. Execution pauses while the
 results and undo logs of uncommitted entries exceed four times `protocol.max_uncommitted_bytes`. An entry becomes final
-only after the ordering thread has taken its results, so that bound covers the queue. Committed results have twice that
+only after the ordering thread has taken its results, so that bound covers the queue. Committed results have three times that
 setting. The executor no longer keeps read replies. The heap is trimmed before memory counts as exhausted. Cost: under a
 small limit, the other buffers shrink by about a sixth.
 

@@ -90,12 +90,15 @@ void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView
 }
 
 bool ProxyTable::resend_retained_result(BatchId batch_id) {
-  const BatchResult* result = retained_results_.find_result(batch_id);
+  const BatchResult* result = resent_results_.find_result(batch_id);
+  if (result == nullptr) result = retained_results_.find_result(batch_id);
   if (result == nullptr || result->index > context_.log.get_commit_point()) return false;
   CIDREL_PROBE("protocol.retained_result_resent");
   if (const Session* session = find_and_queue(batch_id.proxy_incarnation)) {
     send_result_alone(*session, *result);
   }
+  resent_results_.insert_result(batch_id, *result, context_.now.monotonic,
+                                context_.options.max_uncommitted_bytes);
   return true;
 }
 
@@ -105,8 +108,9 @@ void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
   const size_t size = result.results.size() + sizeof(BatchResult);
   if (size > kMaxSharedResultBytes) {
     send_result_alone(*session, result);
-    retained_results_.insert_result({incarnation, result.sequence}, result, context_.now.monotonic,
-                                    context_.options.max_uncommitted_bytes);
+    const BatchId id{incarnation, result.sequence};
+    (retained_results_.find_result(id) == nullptr ? retained_results_ : resent_results_)
+        .insert_result(id, result, context_.now.monotonic, context_.options.max_uncommitted_bytes);
   } else {
     if (session->result_bytes + size > kMaxQueuedResultBytes) send_reply(*session);
     session->result_bytes += size;
@@ -174,12 +178,14 @@ void ProxyTable::reset_view() {
   }
   durable_sync_point_ = known_commit_point_ = {};
   retained_results_.drop_results_before(kNever);
+  resent_results_.drop_results_before(kNever);
   is_far_behind_ = false;
   policy_.reset();
 }
 
 void ProxyTable::remove_inactive_proxies() {
   retained_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
+  resent_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
   absl::erase_if(sessions_, [&](const auto& item) {
     const Session& session = *item.second;
     return !session.is_queued &&

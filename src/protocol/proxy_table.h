@@ -79,6 +79,8 @@ class ProxyTable {
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
   RetainedResults retained_results_;
+  // Those that a proxy has asked for again. Results that arrive at once cannot displace them.
+  RetainedResults resent_results_;
   LogIndex durable_sync_point_;
   LogIndex known_commit_point_;
   bool is_far_behind_ = false;

@@ -31,7 +31,8 @@ void render_reply(const DecodedReply& reply, RespWriter& writer) {
     }
     case ReplyShape::kLost:
       return writer.write_error(
-          "TIMEOUT", "the reply to this pipelined read was lost in a failover; send it again");
+          "TIMEOUT",
+          "the reply to this pipelined read was lost in the network or a failover; send it again");
     case ReplyShape::kArray:
       writer.write_array_header(1 + reply.element_count);
       writer.write_integer(static_cast<int64_t>(reply.position.value));

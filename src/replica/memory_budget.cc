@@ -60,10 +60,10 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
   const std::initializer_list<Buffer> buffers = {
       // The log, and the batches that a follower receives while it is behind.
       {options.protocol.log_memory_bytes, defaults.protocol.log_memory_bytes, 8 * kMebibyte, 2},
-      // The log, the late buffer, twice for committed results, and the effects of uncommitted
+      // The log, the late buffer, 3 for committed results, and the effects of uncommitted
       // entries.
       {options.protocol.max_uncommitted_bytes, defaults.protocol.max_uncommitted_bytes,
-       4 * kMebibyte, 4 + kSpeculativeBytesPerPayloadByte},
+       4 * kMebibyte, 5 + kSpeculativeBytesPerPayloadByte},
       {options.wal.buffer_bytes, defaults.wal.buffer_bytes, 8 * kMebibyte, 1},
       {options.storage.checkpoint_memory_bytes, checkpoint_bytes, 8 * kMebibyte,
        options.storage.max_pending_checkpoints + 1},

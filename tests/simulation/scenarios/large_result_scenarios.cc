@@ -56,6 +56,20 @@ TEST_P(LargeResultScenario, ResendRepeatsTheFirstResultAfterManyCommits) {
   EXPECT_EQ(count_executed_reads() - first_count, 100);
 }
 
+TEST_P(LargeResultScenario, DeliveredResultsDoNotDisplaceOneThatWasResent) {
+  options_.replica.protocol.max_uncommitted_bytes = 64 << 10;
+  start_cluster_with_hold();
+  const double first_count = count_executed_reads();
+  const RuleId rule = drop_large_results();
+  const Attempt& last_read = send_reads(100);
+  world_.run_for(200ms);
+  // Each of these results has about 2,800 bytes, and is not dropped.
+  for (int count = 0; count < 50; ++count) wait_for_reply(send_reads(20));
+  get_network().remove_rule(rule);
+  EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
+  EXPECT_EQ(count_executed_reads() - first_count, 100 + 50 * 20);
+}
+
 TEST_P(LargeResultScenario, CommittedResultBeyondTheBoundIsNotKept) {
   options_.replica.protocol.max_uncommitted_bytes = 8 << 10;
   // The first seed forwards batches, whose results are kept with their group.
