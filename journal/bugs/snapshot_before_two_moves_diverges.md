@@ -3,8 +3,8 @@
 - **Found by:** A tester model, on bdd580a.
 - **Symptom:** The restored replica did not recover, although its log was a prefix of the served one.
 - **Cause:** A lineage kept only its newest renewal point.
-- **Fix:** It keeps the index of each listed renewal. A disk of an earlier log recovers if it ends at or before that
-  index, and otherwise stops.
-- **Cost:** Up to 120 bytes in a heartbeat.
+- **Fix:** It keeps the last eight. A disk of an earlier log recovers if it ends at or before its log's point, and
+  otherwise stops. An older disk still stops.
+- **Cost:** Up to 350 bytes in a heartbeat.
 - **Test:** `RenewalScenario.DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites`.
 - **Tried without success:** Nothing.

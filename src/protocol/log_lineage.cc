@@ -19,10 +19,11 @@ LogId parse_log_id(std::string_view text) {
   return format_log_id(id) == text ? id : LogId{};
 }
 
-bool LogLineage::continues_ancestor(LogId ancestor, LogIndex last_index) const {
+bool LogLineage::continues_ancestor(LogId ancestor, const LogPoint& last) const {
   const size_t offset = std::ranges::find(replaced_ids, ancestor) - replaced_ids.begin();
-  return offset > 0 && offset < replaced_ids.size() && offset <= earlier_renewal_indexes.size() &&
-         last_index <= earlier_renewal_indexes[offset - 1];
+  return offset > 0 && offset < replaced_ids.size() && offset <= earlier_renewals.size() &&
+         last.index <= earlier_renewals[offset - 1].index &&
+         last.key <= earlier_renewals[offset - 1].key;
 }
 
 bool LogLineage::replaces_log(LogId other) const {
@@ -64,9 +65,10 @@ LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {
   if (!lineage.is_renewal_pending()) {
     lineage.replaced_ids.insert(lineage.replaced_ids.begin(), lineage.id);
     if (lineage.replaced_ids.size() > kMaxReplacedLogs) lineage.replaced_ids.pop_back();
-    std::vector<LogIndex>& indexes = lineage.earlier_renewal_indexes;
-    if (lineage.renewal_point) indexes.insert(indexes.begin(), lineage.renewal_point->index);
-    if (indexes.size() == kMaxReplacedLogs) indexes.pop_back();
+    std::vector<RenewalPoint>& points = lineage.earlier_renewals;
+    if (lineage.renewal_point) points.insert(points.begin(), *lineage.renewal_point);
+    // A heartbeat must fit in a datagram.
+    if (points.size() == kMaxReplacedLogs / 2) points.pop_back();
   }
   lineage.id = make_log_id(compute_checksum(encode_values(lineage.id, random_bits)));
   lineage.is_derived = false;

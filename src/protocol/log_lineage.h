@@ -46,10 +46,10 @@ struct LogLineage {
   // It continues the first of `replaced_ids` in the same epoch, from disks that may be snapshots.
   bool is_renewed = false;
   std::optional<RenewalPoint> renewal_point;
-  // Where renewals continued the second and later of `replaced_ids`, back to the epoch's first log.
-  std::vector<LogIndex> earlier_renewal_indexes;
+  // Where renewals continued the second and later of `replaced_ids`, as far as known.
+  std::vector<RenewalPoint> earlier_renewals;
   CIDREL_FIELDS(id, origin_hash, replaced_ids, is_established, is_derived, is_renewed,
-                renewal_point, earlier_renewal_indexes)
+                renewal_point, earlier_renewals)
   bool operator==(const LogLineage&) const = default;
 
   // While this holds, the replica has no entry of `id`, and may take another ID.
@@ -64,8 +64,8 @@ struct LogLineage {
   LogId get_stable_id() const { return is_renewal_pending() ? get_predecessor_id() : id; }
   // Whether a disk of the predecessor, last normal in `view`, has run past `renewal_point`.
   bool is_past_renewal(View view, LogIndex commit_point) const;
-  // Whether this log continues `ancestor` through `last_index`, by two or more renewals.
-  bool continues_ancestor(LogId ancestor, LogIndex last_index) const;
+  // Whether this log continues `ancestor` through `last`, by two or more renewals.
+  bool continues_ancestor(LogId ancestor, const LogPoint& last) const;
   bool replaces_log(LogId other) const;
   // Only the first few are kept, so that a heartbeat fits in a datagram.
   void add_replaced_log(LogId other);

@@ -173,7 +173,8 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
   const bool may_leave =
       own_id == LogId{} || is_empty || gives_up_own_log(majority->lineage, majority->view) ||
-      majority->lineage.continues_ancestor(own.get_stable_id(), context_.log.get_last_index());
+      majority->lineage.continues_ancestor(own.get_stable_id(),
+                                           context_.log.get_point(context_.log.get_last_index()));
   if (!may_leave || own_epoch > get_epoch(majority->view)) {
     majority->conflict = fmt::format(
         "this replica holds log_id {:?} through position {}, but a majority serves log_id {:?}, "

@@ -243,6 +243,15 @@ TEST_P(RenewalScenario, DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites)
   get_replica(0).wipe_disk();
 }
 
+TEST_P(RenewalScenario, AncestorWithALaterKeyAtTheSameIndexIsNotContinued) {
+  const LogPoint end{.index = {5}, .key = {.view = {1}}};
+  LogLineage lineage = renew_lineage({.id = {1}}, GetParam());
+  lineage.renewal_point = {.view = {3}, .index = end.index, .key = end.key, .is_confirmed = true};
+  lineage = renew_lineage(lineage, GetParam());
+  EXPECT_TRUE(lineage.continues_ancestor({1}, end));
+  EXPECT_FALSE(lineage.continues_ancestor({1}, {.index = end.index, .key = {.view = {2}}}));
+}
+
 TEST_P(RenewalScenario, StaggeredSnapshotsResumeFromTheNewest) {
   take_snapshots();
   for (ReplicaHost& replica : cluster_->get_replicas()) {
