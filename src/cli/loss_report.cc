@@ -135,8 +135,8 @@ Status print_history_losses(AdminClient& client, const Config& config,
           name, position);
     }
     fmt::print(
-        "The history of {} holds the writes through position {}, and it would give up those that "
-        "it does not keep.\n",
+        "The history of {} holds the writes through position {}. Those that the kept batches do "
+        "not include would be given up.\n",
         name, position);
   }
   return {};

@@ -428,9 +428,9 @@ class OpenHistory final : public History {
     // A proxy would otherwise ask again until its client's timeout.
     if (const auto lost = request.can_wait ? std::nullopt : repair_.find_lost_range(request.from);
         lost && !is_trimmed) {
-      return Error{
-          fmt::format("every replica has lost the positions {} to {}", lost->first, lost->last),
-          kUnavailableObjectError};
+      return Error{fmt::format("every replica has lost the positions {} to {}: {}", lost->first,
+                               lost->last, page.get_error().message),
+                   kUnavailableObjectError};
     }
     if (!is_trimmed) return page;
     return HistoryPage{.is_trimmed = true,
