@@ -32,8 +32,11 @@ constexpr size_t kPromptLoadingDoublings = 5;
 constexpr size_t kMaxActiveFetchCount = 6;
 // A fetch of this age has stalled if its replica does not answer probes either.
 constexpr Duration kStalledFetchAge = 50ms;
-// Any fetch is overdue after the request timeout divided by this, plus twice the recent duration.
+// A fetch is overdue after the request timeout divided by this, or later if recent ones were slow.
 constexpr int kOverdueTimeoutDivisor = 5;
+constexpr Duration kFetchDurationRetention = 1min;
+// An overdue fetch may only be slow, and its replacement then shares the link with it.
+constexpr uint64_t kMaxOverduePageBytes = kMaxHistoryPageBytes / 8;
 
 Bytes encode_error(std::string_view code, std::string_view message) {
   Bytes reply;
@@ -263,19 +266,24 @@ void LogReader::drop_prefetch(const GroupPointer& group) {
   std::erase(prefetches_, group);
 }
 
+// It leaves time for a replacement.
+Duration LogReader::compute_overdue_age(const Group& group) const {
+  const Duration min_age = options_.request_timeout / kOverdueTimeoutDivisor;
+  const Duration expected_duration = group.is_overdue ? fetch_duration_ / 8 : fetch_duration_;
+  return min_age + std::min(2 * expected_duration, 2 * min_age);
+}
+
 // A call cannot be interrupted, so its readers move to a new group. Lost probes move them only
 // once, because they must not keep a slow fetch, such as one from the archive, from ever
 // completing. An overdue call moves them for as long as another source is responsive.
 void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter) {
   if (active_fetch_count_ == 0) return;
-  const Duration overdue_age =
-      options_.request_timeout / kOverdueTimeoutDivisor + 2 * fetch_duration_;
   const auto is_responsive = [&](ReplicaIndex source) {
     return !contains_replica(unresponsive_sources_, source) && submitter.is_reachable(source);
   };
   for (Worker& worker : workers_) {
     if (!worker.group || now < worker.start_time + kStalledFetchAge) continue;
-    const bool is_overdue = now >= worker.start_time + overdue_age;
+    const bool is_overdue = now >= worker.start_time + compute_overdue_age(*worker.group);
     if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
     if ((worker.group->is_replacement || submitter.is_reachable(worker.source)) &&
         !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_responsive))) {
@@ -288,7 +296,8 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
         std::make_shared<Group>(Group{.range = group->range,
                                       .tail = group->tail,
                                       .readers = std::exchange(group->readers, {}),
-                                      .is_replacement = true});
+                                      .is_replacement = true,
+                                      .is_overdue = is_overdue});
     for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
     scheduled_groups_.emplace(now, replacement);
   }
@@ -342,7 +351,8 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
             : options_.max_client_buffer_bytes / 32 / std::max<size_t>(group->readers.size(), 1);
     group->fetch = std::make_unique<LogFetch>(
         group->range, group->tail,
-        std::clamp<uint64_t>(page_bytes, kMinPageBytes, kMaxHistoryPageBytes));
+        std::clamp<uint64_t>(page_bytes, kMinPageBytes,
+                             group->is_overdue ? kMaxOverduePageBytes : kMaxHistoryPageBytes));
   }
   std::vector<ReplicaIndex> sources = submitter.list_read_sources();
   // The nearest replica changes often, and each would download the same blocks.
@@ -389,7 +399,11 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   LogFetch& fetch = *group->fetch;
   if (group->outcome != LogFetch::Outcome::kFailed) {
     unresponsive_sources_ &= ~get_mask(group->source);
-    fetch_duration_ = std::max(now - group->start_time, fetch_duration_ * 7 / 8);
+    if (now >= fetch_duration_expiry_time_) fetch_duration_ = {};
+    if (const Duration duration = now - group->start_time; duration >= fetch_duration_ / 2) {
+      fetch_duration_ = std::max(duration, fetch_duration_ * 7 / 8);
+      fetch_duration_expiry_time_ = now + kFetchDurationRetention;
+    }
   } else if (group->start_time != kNever && !submitter.is_reachable(group->source)) {
     unresponsive_sources_ |= get_mask(group->source);
   }

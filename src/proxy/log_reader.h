@@ -48,6 +48,7 @@ class LogReader {
     std::string failure = "no replica has answered";
     bool is_prefetch = false;     // No reader has asked for the range yet.
     bool is_replacement = false;  // Of a group whose fetch has stalled.
+    bool is_overdue = false;      // That fetch was overdue, so this one takes a smaller page.
     // The rest is set by the first fetch.
     std::unique_ptr<LogFetch> fetch;
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
@@ -86,6 +87,7 @@ class LogReader {
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
+  Duration compute_overdue_age(const Group& group) const;
   void abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter);
   std::vector<ReplicaIndex> list_required_deniers(const Submitter& submitter) const;
   void detach_group(Worker& worker);
@@ -121,7 +123,8 @@ class LogReader {
   ReplicaIndex archive_source_ = 0;
   // A replica is among them from an overdue call until one that it answers, and is asked last.
   ReplicaMask unresponsive_sources_ = 0;
-  Duration fetch_duration_{};  // A decaying maximum over the answered calls.
+  Duration fetch_duration_{};  // Of the slowest recent calls that were answered.
+  MonotonicTime fetch_duration_expiry_time_;
   MonotonicTime last_quorum_time_;
   uint64_t entry_count_ = 0;
   size_t active_fetch_count_ = 0;   // The workers that have a `group`.

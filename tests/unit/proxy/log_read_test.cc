@@ -100,6 +100,27 @@ TEST_F(LogReadTest, AsksReplicasWithOverdueCallsLast) {
   EXPECT_EQ(receive_bytes(reader_, 4s), format_entries(3, 5));
 }
 
+TEST_F(LogReadTest, ServesLargePagesOverASlowLink) {
+  for (int index = 0; index < 60; ++index) {
+    send_command(writer_, {"LOG.APPEND", "id", Bytes(60'000, 'x')});
+    receive_bytes(writer_);
+  }
+  transfer_time_per_byte_ = 900ns;  // A page takes 3.2 s, and its first entries 0.5 s.
+  send_command(reader_, {"LOG.READ", "6", "60"});
+  EXPECT_THAT(receive_bytes(reader_, 2s), StartsWith("*"));
+  transfer_time_per_byte_ = 600ns;
+  scheduler_.run_for(5s);
+  // Small pages must not make the next large one overdue.
+  for (int index = 0; index < 50; ++index) {
+    send_command(reader_, {"LOG.READ", "1", "1"});
+    ASSERT_EQ(receive_bytes(reader_), format_entries(1, 1));
+  }
+  const size_t read_count = count_history_reads();
+  send_command(reader_, {"LOG.READ", "6", "60"});
+  EXPECT_THAT(receive_bytes(reader_, 2500ms).substr(0, 5), "*60\r\n");
+  EXPECT_EQ(count_history_reads(), read_count + 1);
+}
+
 TEST_F(LogReadTest, BlockedReadersLearnThatTheProxyIsCutOff) {
   send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "0"});
   send_command(writer_, {"LOG.READ", "6", "1", "BLOCK", "3000"});

@@ -142,8 +142,11 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
           if (index != paused_replica_ && !are_calls_dropped_ &&
-              !contains_replica(silent_replicas_, index))
-            return get_application(index).read_history(request.substr(sizeof(LogId)));
+              !contains_replica(silent_replicas_, index)) {
+            Result<Bytes> page = get_application(index).read_history(request.substr(sizeof(LogId)));
+            if (page) scheduler_.add_blocking_time(transfer_time_per_byte_ * page->size());
+            return page;
+          }
           scheduler_.add_blocking_time(3s);
           return make_error("the call timed out");
         });

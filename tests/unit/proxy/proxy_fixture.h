@@ -102,6 +102,7 @@ class ProxyFixture : public testing::Test {
   bool are_calls_dropped_ = false;     // Every call times out in that way.
   ReplicaMask silent_replicas_ = 0;    // Calls to these do.
   ReplicaMask unlinked_replicas_ = 0;  // They exchange no message with the proxy.
+  Duration transfer_time_per_byte_{};  // Of a page of the history.
   std::map<ConnectionId, Client> clients_;
 
  private:
