@@ -68,6 +68,7 @@ class Connection {
       if (!response) io_context_.run_for(kExtraRoundTripCount * get_round_trip());
     }
     if (response) return *std::move(response);
+    is_cancelled_ = true;
     channel_.close_socket();
     io_context_.run();
     is_usable_ = false;
@@ -92,6 +93,8 @@ class Connection {
   asio::awaitable<Result<Bytes>> exchange_frames(const std::string& address,
                                                  std::string_view method, Bytes label,
                                                  ByteView request) {
+    // The deadline may pass before this starts, and connecting would open the closed socket again.
+    if (is_cancelled_) co_return Error{};
     try {
       if (!is_established_) {
         co_await channel_.get_socket().async_connect(endpoint_, asio::use_awaitable);
@@ -137,6 +140,7 @@ class Connection {
   RpcChannel channel_;
   bool is_established_ = false;
   bool is_usable_ = false;
+  bool is_cancelled_ = false;
   MonotonicTime response_time_;
 };
 

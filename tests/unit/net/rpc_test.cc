@@ -109,6 +109,11 @@ TEST_F(RpcTest, DoesNotRepeatASlowCallOnAReusedConnection) {
   EXPECT_LE(read_counter(*server_, "rpc_calls_total"), 2U);
 }
 
+TEST_F(RpcTest, CallWhoseTimeoutHasPassedSendsNothing) {
+  EXPECT_EQ(call_method("echo", "", 0s).get_error().error_number, ETIMEDOUT);
+  EXPECT_EQ(read_counter(*server_, "rpc_calls_total"), 0U);
+}
+
 TEST_F(RpcTest, BacklogOfOneMethodDoesNotDelayAnother) {
   while (read_counter(*server_, "rpc_calls_total") < 12) {
     ASSERT_EQ(call_method("block", "", 30ms).get_error().error_number, ETIMEDOUT);
