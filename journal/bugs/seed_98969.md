@@ -7,3 +7,6 @@ is affected. [Fault testing](../fault-testing.md) has the trace.
 The seed passes now, but I changed nothing on that path, so its schedule has presumably moved. Appending the empty
 `IndexRecord` later would remove the cause, but a crash in between would then leave the old log's index without a
 checkpoint, and a replay would take those entries as committed. I read that path and did not try it.
+
+`LossScenario.KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDamaged` scripts that crash, and expects the
+failure.

@@ -1,5 +1,7 @@
 // The operator's acceptance of a loss.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -163,6 +165,32 @@ TEST_P(LossScenario, PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskC
   // No recovery can end without these two.
   for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
+}
+
+// An expected failure: journal/bugs/seed_98969.md is open.
+TEST_P(LossScenario, KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDamaged) {
+  HistoryOptions& history = options_.replica.history;
+  history.retention_bytes = history.min_retention_for_references;
+  history.max_log_amplification = 1000;
+  history.scrub_interval = 5ms;
+  abandon_credits(400);
+  commit_credits(1, "new", 5);
+  ReplicaHost& replica = get_replica(0);
+  ASSERT_THAT(replica.get_disk().list_files(), testing::Contains(testing::EndsWith(".references")));
+  replica.start();
+  // The write-ahead log records the discard, while the checkpoint and the history remain.
+  replica.delay_storage_queue(ReplicaHost::kRequests, 20s);
+  wait_until("the discard",
+             [&] { return count_probe_hits("protocol.abandoned_state_discarded") > 0; });
+  world_.run_for(20ms);
+  replica.crash();
+  ASSERT_EQ(count_probe_hits("history.damage_found"), 0u);
+  replica.repair_hardware();
+  // The isolation delays the second discard until the segments have been checked.
+  get_network().isolate_hosts(get_replica_mask(0));
+  replica.start();
+  world_.run_for(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_probe_hits("history.damage_found"), 0u), "damage_found");
 }
 
 TEST_P(LossScenario, FlushedCommandsSurvivePowerLossOnAllWithMemoryDurability) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
@@ -181,6 +182,21 @@ TEST_F(ReferenceSegmentTest, EntriesOfADiscardedLogAreNotReportedAsDamaged) {
   log.first_index = 1000;
   EXPECT_FALSE(get_source(0)({{300}}));
   EXPECT_EQ(replicas[0].history->get_missing_count(), 0);
+}
+
+// An expected failure: journal/bugs/discard_deletes_reference_segments.md is open.
+TEST_F(ReferenceSegmentTest, KnownIssueDiscardKeepsOnlyFullSegmentsAsOrphans) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  ASSERT_GT(count_files(".references"), 0);
+  ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 500));
+  int discard_count = 0;
+  for (const ReplicaIndex index : {0, 1})
+    replicas[index].history->discard([&] { ++discard_count; });
+  ASSERT_TRUE(wait_until([&] { return discard_count == 2; }));
+  // Replica 1 has the same entries in full segments.
+  EXPECT_EQ(replicas[1].history->get_orphaned_position(), Position{500});
+  const Position orphaned_position = replicas[0].history->get_orphaned_position();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(orphaned_position, Position{500}), "orphaned_position");
 }
 
 TEST_F(ReferenceSegmentTest, StartFindsMissingLogSegments) {
