@@ -21,8 +21,10 @@ bool copy_access_control_list(const std::string& path, int descriptor) {
   constexpr const char* kName = "system.posix_acl_access";
   std::array<char, 4096> list{};
   const ssize_t size = getxattr(path.c_str(), kName, list.data(), list.size());
-  if (size < 0) return errno == ENODATA || errno == ENOTSUP;
-  return fsetxattr(descriptor, kName, list.data(), size, 0) == 0;
+  if (size >= 0) return fsetxattr(descriptor, kName, list.data(), size, 0) == 0;
+  // The new file may have inherited its directory's default list.
+  return (errno == ENODATA && fremovexattr(descriptor, kName) == 0) || errno == ENODATA ||
+         errno == ENOTSUP;
 }
 
 }  // namespace

@@ -145,7 +145,8 @@ std::optional<std::string> DirectoryOrigin::find_previous_wal_path(FileSystem& f
   const Result<std::string> path = file_system.get_canonical_path(directory);
   if (!is_copied || *is_copied || !path) return std::nullopt;
   // A clone of the device keeps the anchor, and its original may still run.
-  if (!record.path.empty() && record.path != *path &&
+  const Result<std::string> previous_path = file_system.get_canonical_path(record.path);
+  if (!record.path.empty() && previous_path && *previous_path != *path &&
       file_system.get_file_origin(join_path(record.path, kAnchorFileName))) {
     return std::nullopt;
   }

@@ -114,12 +114,15 @@ def test_file_times_do_not_make_a_directory_a_copy(start_cluster):
 
 
 @pytest.mark.release_only
-def test_renamed_directory_keeps_its_memory_tail(start_cluster):
+@pytest.mark.parametrize("has_link", [False, True])
+def test_renamed_directory_keeps_its_memory_tail(start_cluster, has_link):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "durability=memory")
     cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
     cluster.kill_nodes(HOLDER)
     directory = cluster.get_data_directory(HOLDER)
     directory.rename(directory.with_name("renamed"))
+    if has_link:
+        directory.symlink_to("renamed")
     cluster.config_path.write_text(
         cluster.config_path.read_text().replace(f'data/{HOLDER}"', 'data/renamed"'))
     cluster.start_node(HOLDER)

@@ -78,6 +78,11 @@ def test_rewritten_key_ring_keeps_its_access_control_list(tmp_path):
     run_cidrel("key", "add", "--config", config_path)
     assert os.getxattr(path, "system.posix_acl_access") == acl
 
+    os.removexattr(path, "system.posix_acl_access")
+    os.setxattr(path.parent, "system.posix_acl_default", acl)
+    run_cidrel("key", "add", "--config", config_path)
+    assert "system.posix_acl_access" not in os.listxattr(path)
+
 
 def test_archive_url_with_credentials_is_refused_without_quoting_it(tmp_path):
     config_path = initialize_config(tmp_path, "log.archive_s3_url=http://127.0.0.1:1/bucket")
