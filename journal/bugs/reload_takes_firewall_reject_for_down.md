@@ -10,3 +10,5 @@
 - **Cost:** `reload` and `key` take 3 s longer just after a node has stopped. `status` lists a killed unlisted proxy for
   2 s.
 - **Test:** `test_rejecting_firewall.py`. It is skipped without nftables or network namespaces.
+  `test_reload_fails_for_a_running_proxy_that_rejects_tcp_and_reaches_no_node` is the expected failure of the open case,
+  in which `reload` exits with 0 and the removed user keeps writing.

@@ -11,4 +11,5 @@
   replicas.
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
   `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` is the expected failure of the open case.
+  `test_directory_of_0_1_0_copied_without_file_times_is_detected` is that of a copy by `cp -r`, which is open too.
 - **Tried without success:** Nothing.

@@ -9,4 +9,6 @@
 - **Cost:** None. A wrong key that stays until the first checkpoint still becomes the cluster's: 0.1.0 stored nothing to
   compare it with.
 - **Test:** `test_agreement.py::test_wrong_key_is_not_recorded_beside_entries_without_a_checkpoint`.
+  `test_original_key_is_accepted_after_a_checkpoint_under_a_wrong_key` is the expected failure of the open case. Both
+  delete `settings` from a new directory, in place of one of 0.1.0.
 - **Tried without success:** Nothing.

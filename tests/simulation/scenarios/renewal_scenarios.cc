@@ -1,5 +1,7 @@
 // A cluster takes a new log_id without an operator, after an upgrade or a copy of most disks.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "simulation/scenarios/scenario.h"
@@ -185,6 +187,37 @@ TEST_P(RenewalScenario, DiskWhoseCommitPointTrailsItsAcknowledgedWritesStopsAndK
              [&] { return get_replica(1).get_status().state == ReplicaState::kDiverged; });
   EXPECT_LT(get_replica(1).get_status().commit_point, get_replica(1).get_status().last_index);
   get_replica(1).wipe_disk();
+}
+
+// An expected failure: journal/bugs/returning_original_is_not_compared_by_hash.md is open.
+TEST_P(RenewalScenario, KnownIssueOriginalDropsAWriteThatStaggeredSnapshotsLack) {
+  take_snapshots();
+  // Replicas 3 and 4 miss a credit, and append a later batch at its index.
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
+  commit_credits(0, "alice", 1);
+  const DiskImage original_image = get_replica(0).get_disk().copy_image();
+  get_network().remove_rule(isolation);
+  get_network().isolate_hosts(get_replica_mask(0, 1, 2));
+  cluster_->get_proxy(0).crash();
+  send_command(1, {"LEDGER.CREDIT", "later", "bob", "1"});
+  world_.run_for(10ms);
+  for (const ReplicaIndex index : {3, 4}) {
+    snapshots_[index] = get_replica(index).get_disk().copy_image();
+  }
+  get_network().remove_all_rules();
+  resume_from_snapshots();
+  ASSERT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 3);
+
+  ReplicaHost& original = get_replica(0);
+  original.restore_disk(original_image);
+  original.start();
+  const auto is_diverged = [&] { return original.get_status().state == ReplicaState::kDiverged; };
+  wait_until("replica 0 to stop or to recover", [&] {
+    return is_diverged() ||
+           original.get_status().lineage.id == get_replica(1).get_status().lineage.id;
+  });
+  if (!is_diverged()) wait_for_convergence();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_diverged()), "is_diverged");
 }
 
 // Its copy has voted since, and the peers' marks of that copy need not be ahead.
