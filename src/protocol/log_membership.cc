@@ -1,5 +1,7 @@
 #include "protocol/log_membership.h"
 
+#include "protocol/log_description.h"
+
 namespace cidrel {
 namespace {
 
@@ -177,9 +179,10 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
                                            context_.log.get_point(context_.log.get_last_index()));
   if (!may_leave || own_epoch > get_epoch(majority->view)) {
     majority->conflict = fmt::format(
-        "this replica holds log_id {:?} through position {}, but a majority serves log_id {:?}, "
+        "this replica holds {}, but a majority serves log_id {:?}, "
         "which comes from another format, restore, upgrade, copy or accept-loss",
-        format_log_id(own_id), context_.execution.get_commit_position(),
+        describe_stored_log(own_id, context_.log.get_last_index(),
+                            context_.execution.get_commit_position()),
         format_log_id(majority->lineage.id));
   }
   return majority;
@@ -231,9 +234,10 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
                                      : !own.is_renewal_pending() && point && point->is_from_copies;
   if (!is_served && may_hold_unrenewed_writes(best->lineage)) {
     renewed.conflict = fmt::format(
-        "this replica holds log_id {:?} through position {}, but others resumed as log_id {:?} "
+        "this replica holds {}, but others resumed as log_id {:?} "
         "from older copies, so it may have the only copy of acknowledged writes",
-        format_log_id(stable_id), context_.execution.get_commit_position(),
+        describe_stored_log(stable_id, context_.log.get_last_index(),
+                            context_.execution.get_commit_position()),
         format_log_id(best->lineage.id));
   }
   return renewed;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/log_description.h"
 #include "protocol/quorum.h"
 
 namespace cidrel {
@@ -47,10 +48,11 @@ Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex
       continue;
     }
     return make_error(
-        "replica {} holds log_id {:?} through position {}, and replica {} the unrelated log_id "
-        "{:?} through position {}; move away the data directories of the log to give up",
-        replicas.front(), format_log_id(newest.lineage.id), newest.commit_position, replica,
-        format_log_id(other.lineage.id), other.commit_position);
+        "replica {} holds {}, and replica {} the unrelated {}; move away the data directories of "
+        "the log to give up",
+        replicas.front(),
+        describe_stored_log(newest.lineage.id, newest.last_index, newest.commit_position), replica,
+        describe_stored_log(other.lineage.id, other.last_index, other.commit_position));
   }
   return {};
 }

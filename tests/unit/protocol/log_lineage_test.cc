@@ -42,7 +42,7 @@ TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
   EXPECT_THAT(plan_loss_acceptance({make_status(1, derive_lineage("b", 1)), newest, empty}, 8)
                   .get_error()
                   .message,
-              testing::HasSubstr("unrelated log_id"));
+              testing::ContainsRegex("with 10 batches .* unrelated log_id .* with 10 batches"));
 }
 
 TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
