@@ -10,6 +10,7 @@ namespace cidrel::simulation {
 // Counts the history segments that replicas find damaged, except for two consequences of a crash:
 // - A task runs to its end after an armed crash, and its reads fail.
 // - A replica that crashed while it discarded an abandoned log still has that log's segments.
+//   Only the errors of another log's segment are excluded then, not those of corrupt files.
 class HistoryDamageCounter {
  public:
   explicit HistoryDamageCounter(Cluster& cluster) : cluster_(cluster) {
@@ -31,6 +32,12 @@ class HistoryDamageCounter {
 
   static uint64_t count_probe_hits() { return get_probe_hit_counts().at("history.damage_found"); }
 
+  // The discard clears the write-ahead log's index, into which the old log's references point.
+  static bool indicates_foreign_log(std::string_view message) {
+    return message.find(" to another log") != message.npos ||
+           message.find(" does not hold entry ") != message.npos;
+  }
+
   static bool is_interrupted(const Discard& discard) {
     const ReplicaStatus status = discard.replica->get_status();
     return discard.replica->get_start_count() > discard.start_count &&
@@ -45,9 +52,10 @@ class HistoryDamageCounter {
   void handle_event(std::string_view event, std::string_view message) {
     if (event == "history_damaged") {
       excluded_count_ += message.find("after a simulated crash") != message.npos ||
-                         std::ranges::any_of(discards_, [this](const Discard& discard) {
-                           return is_running_host(*discard.replica) && is_interrupted(discard);
-                         });
+                         (indicates_foreign_log(message) &&
+                          std::ranges::any_of(discards_, [this](const Discard& discard) {
+                            return is_running_host(*discard.replica) && is_interrupted(discard);
+                          }));
     } else if (event == "state_discarded") {
       for (const ReplicaHost& replica : cluster_.get_replicas()) {
         if (!is_running_host(replica)) continue;

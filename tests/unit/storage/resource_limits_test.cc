@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/metric_table.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {
@@ -25,6 +26,16 @@ TEST_F(ResourceLimitsTest, FreeBlocksOfOtherSizesCountAsUsedMemory) {
     run_for(20ms);
   }
   EXPECT_FALSE(storage->has_space());
+
+  // A table that is loaded from a checkpoint has the same records, and no free blocks.
+  const StateSummary summary = storage->get_committed_summary();
+  write_checkpoint();
+  ASSERT_TRUE(open_storage());
+  ASSERT_TRUE(storage->get_committed_summary() == summary);
+  run_for(20ms);
+  EXPECT_LT(collect_metric_table(*storage).at("state_memory_bytes"),
+            options.storage.state_memory_bytes);
+  EXPECT_TRUE(storage->has_space());
 }
 
 TEST_F(ResourceLimitsTest, RefusesWritesBeforeAFilterIsFull) {
