@@ -14,6 +14,8 @@ std::string get_directory(const std::string& path) {
   return slash == std::string::npos ? "" : path.substr(0, slash);
 }
 
+std::string get_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
 std::string normalize_directory(const std::string& path) {
   return path == "." ? "" : path.substr(0, path.find_last_not_of('/') + 1);
 }
@@ -336,14 +338,21 @@ Result<std::vector<std::string>> SimulatedFileSystem::list_directory(const std::
   if (files_.contains(path)) return make_system_error(ENOTDIR, "cannot list {}", path);
   CIDREL_RETURN_IF_ERROR(check_directory(directory));
   std::vector<std::string> names;
-  const auto add_if_child = [&](const std::string& entry) {
-    if (entry.starts_with(directory) && get_directory(entry) == directory) {
-      names.push_back(entry.substr(entry.rfind('/') + 1));
+  // An archive has thousands of files, so those of subdirectories are skipped with one lookup.
+  auto file = files_.lower_bound(directory);
+  while (file != files_.end() && file->first.starts_with(directory)) {
+    const std::string& entry = file->first;
+    if (const size_t slash = entry.find('/', directory.size() + 1); slash != std::string::npos) {
+      file = files_.lower_bound(entry.substr(0, slash) + static_cast<char>('/' + 1));
+      continue;
     }
-  };
-  for (const auto& [entry, inode] : files_) add_if_child(entry);
-  for (const std::string& entry : directories_) add_if_child(entry);
-  std::ranges::sort(names);
+    if (directory.empty() || entry[directory.size()] == '/') names.push_back(get_name(entry));
+    ++file;
+  }
+  for (const std::string& entry : directories_) {
+    if (get_directory(entry) == directory) names.push_back(get_name(entry));
+  }
+  if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
   return names;
 }
 

@@ -1,5 +1,6 @@
 // Interrupted and repeated recoveries of a replica that has lost its disk.
 
+#include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -61,6 +62,27 @@ TEST_P(RecoveryScenario, CopiesEntriesThatOnlyAProxyKnowsToBeCommitted) {
   wipe_and_start();
   wait_for_recovery();
   EXPECT_EQ(get_subject().get_status().last_index, leader.last_index);
+}
+
+// A call that starts during the partition ends only with its timeout, long after the partition.
+TEST_P(RecoveryScenario, TransferResumesAfterAFullDiskAndACallTimeout) {
+  start_cluster();
+  commit_credits(0, "alice", 200);
+  wait_for_convergence();
+  wipe_and_start();
+  wait_until("a transfer request",
+             [&] { return count_probe_hits("protocol.state_transfer_requested") > 0; });
+  get_subject().limit_free_space(0);
+  world_.run_for(50ms);
+  const RuleId partition = get_network().isolate_hosts(get_subject().get_host_mask());
+  world_.run_for(20ms);
+  get_network().remove_rule(partition);
+  get_subject().repair_hardware();
+  ASSERT_EQ(get_subject().collect_metrics().at("transfers_total"), 0);
+
+  wait_until(
+      "replica 3 to recover", [&] { return get_subject().is_normal(); }, kPeerCallTimeout + 1s);
+  EXPECT_GE(get_subject().collect_metrics().at("transfers_total"), 1);
 }
 
 TEST_P(RecoveryScenario, OldDiskIsDetectedByReplicasThatWereReplacedWhileItWasDown) {
