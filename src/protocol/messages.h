@@ -28,7 +28,8 @@ struct ProxyHeader {
   MonotonicTime sent;
   // The follower that carries messages between this proxy and the leader, if it needs one.
   std::optional<uint8_t> relay;
-  CIDREL_FIELDS(incarnation, sent, relay)
+  uint64_t first_pending_sequence = 0;  // The proxy needs no result of an earlier batch.
+  CIDREL_FIELDS(incarnation, sent, relay, first_pending_sequence)
 };
 
 struct Submit {
@@ -48,7 +49,9 @@ struct Submit {
 struct Probe {
   ProxyHeader header;
   bool needs_sync = false;  // A batch cannot commit on the fast path.
-  CIDREL_FIELDS(header, needs_sync)
+  // Ascending. Of the batches before the last one, the proxy needs results only for these.
+  std::vector<uint64_t> pending_sequences;
+  CIDREL_FIELDS(header, needs_sync, pending_sequences)
 };
 
 // ---- Replica to proxy

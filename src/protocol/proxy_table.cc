@@ -19,6 +19,7 @@ void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> s
     session->reply.proxy_incarnation = header.incarnation;
   }
   session->last_receive_time = context_.now.monotonic;
+  drop_delivered_results(header.incarnation, {&header.first_pending_sequence, 1});
   if (header.sent >= session->newest_sent) {
     session->newest_sent = header.sent;
     session->relay.reset();
@@ -100,6 +101,12 @@ bool ProxyTable::resend_retained_result(BatchId batch_id) {
   resent_results_.insert_result(batch_id, *result, context_.now.monotonic,
                                 context_.options.max_uncommitted_bytes);
   return true;
+}
+
+void ProxyTable::drop_delivered_results(uint64_t incarnation,
+                                        std::span<const uint64_t> pending_sequences) {
+  retained_results_.drop_delivered_results(incarnation, pending_sequences);
+  resent_results_.drop_delivered_results(incarnation, pending_sequences);
 }
 
 void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {

@@ -39,6 +39,8 @@ class ProxyTable {
   void queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results);
   // Returns false unless the batch has committed in this view, and its large result is retained.
   bool resend_retained_result(BatchId batch_id);
+  // See Probe::pending_sequences.
+  void drop_delivered_results(uint64_t incarnation, std::span<const uint64_t> pending_sequences);
   void flush();
 
   // These go into every Reply. The sync point is 0 unless the replica is normal.

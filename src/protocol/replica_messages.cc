@@ -83,6 +83,7 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& subm
 
 void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe) {
   note_proxy_message(source, probe.header);
+  proxies_.drop_delivered_results(probe.header.incarnation, probe.pending_sequences);
   proxies_.queue_reply(probe.header.incarnation);
   if (probe.needs_sync) note_waiting_batch();
   if (leader_) leader_->handle_probe(probe);

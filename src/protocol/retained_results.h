@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include <deque>
+#include <algorithm>
+#include <list>
+#include <span>
 
 #include "protocol/messages.h"
 
@@ -15,17 +17,32 @@ class RetainedResults {
  public:
   // Drops the oldest results beyond `max_bytes`. It does nothing if `id` is present at that index.
   void insert_result(BatchId id, const BatchResult& result, MonotonicTime now, uint64_t max_bytes) {
-    if (const BatchResult* known = find_result(id); known && known->index == result.index) return;
+    if (const auto found = entries_by_id_.find(id); found != entries_by_id_.end()) {
+      if (found->second->result.index == result.index) return;
+      erase_entry(found);
+    }
     Entry& entry = entries_.emplace_back(Entry{id, now, result, Bytes(result.results)});
     entry.result.results = entry.bytes;
-    results_[id] = &entry.result;
+    entries_by_id_[id] = std::prev(entries_.end());
     for (byte_count_ += entry.bytes.size(); byte_count_ > max_bytes;) drop_oldest_result();
   }
 
   // The result is valid until the next mutation.
   const BatchResult* find_result(BatchId id) const {
-    const auto found = results_.find(id);
-    return found == results_.end() ? nullptr : found->second;
+    const auto found = entries_by_id_.find(id);
+    return found == entries_by_id_.end() ? nullptr : &found->second->result;
+  }
+
+  // Drops one proxy's results before the last of `pending_sequences`, except for those listed.
+  void drop_delivered_results(uint64_t incarnation, std::span<const uint64_t> pending_sequences) {
+    if (pending_sequences.empty()) return;
+    const BatchId end_id{incarnation, pending_sequences.back()};
+    auto entry = entries_by_id_.lower_bound({incarnation, 0});
+    while (entry != entries_by_id_.end() && entry->first < end_id) {
+      entry = std::ranges::binary_search(pending_sequences, entry->first.sequence)
+                  ? std::next(entry)
+                  : erase_entry(entry);
+    }
   }
 
   void drop_results_before(MonotonicTime time) {
@@ -39,16 +56,17 @@ class RetainedResults {
     BatchResult result;  // It refers to `bytes`.
     Bytes bytes;
   };
+  using EntryMap = absl::btree_map<BatchId, std::list<Entry>::iterator>;
 
-  void drop_oldest_result() {
-    const Entry& entry = entries_.front();
-    if (find_result(entry.id) == &entry.result) results_.erase(entry.id);
-    byte_count_ -= entry.bytes.size();
-    entries_.pop_front();
+  EntryMap::iterator erase_entry(EntryMap::iterator entry) {
+    byte_count_ -= entry->second->bytes.size();
+    entries_.erase(entry->second);
+    return entries_by_id_.erase(entry);
   }
+  void drop_oldest_result() { erase_entry(entries_by_id_.find(entries_.front().id)); }
 
-  std::deque<Entry> entries_;
-  absl::btree_map<BatchId, const BatchResult*> results_;
+  std::list<Entry> entries_;  // The oldest first.
+  EntryMap entries_by_id_;
   uint64_t byte_count_ = 0;
 };
 

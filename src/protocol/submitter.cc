@@ -14,6 +14,7 @@ constexpr Duration kIdleProbeInterval = 250ms;
 constexpr Duration kBusyPeriod = 100ms;
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kSyncRequestInterval = 100us;
+constexpr size_t kMaxListedSequences = 16;  // In a Probe.
 // A stalled cluster must not be flooded when it resumes.
 constexpr int kMaxResendsPerRound = 4;
 constexpr Duration kResendRoundInterval = 250us;
@@ -122,7 +123,7 @@ void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask d
   batch.send_time = now_.monotonic;
   destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
-  const ProxyHeader header{incarnation_, batch.stamp_time, relay_};
+  const ProxyHeader header{incarnation_, batch.stamp_time, relay_, pending_.begin()->first};
   outbox_.multicast(destinations,
                     Submit{header, sequence, batch.deadline, batch.skipped_replicas,
                            batch.responder, batch.follows_slow_commit, batch.payload});
@@ -362,7 +363,13 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync) {
     last_sync_request_time_ = now_.monotonic;
   }
   if (relay_) destinations |= get_mask(*relay_);
-  outbox_.multicast(destinations, Probe{{incarnation_, now_.monotonic, relay_}, needs_sync});
+  Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
+  for (const auto& [sequence, batch] : pending_) {
+    if (probe.pending_sequences.size() == kMaxListedSequences) break;
+    probe.pending_sequences.push_back(sequence);
+  }
+  if (pending_.size() < kMaxListedSequences) probe.pending_sequences.push_back(last_sequence_ + 1);
+  outbox_.multicast(destinations, probe);
 }
 
 // The search may have moved on since the message that this reply answers.

@@ -17,8 +17,8 @@ class LargeResultScenario : public Scenario {
   }
 
   // Returns the last one.
-  const Attempt& send_reads(int count) {
-    ProxyHost& proxy = cluster_->get_proxy(0);
+  const Attempt& send_reads(int count, uint32_t proxy_index = 0) {
+    ProxyHost& proxy = cluster_->get_proxy(proxy_index);
     const auto connection = connections_.emplace_back(cluster_->open_connection(proxy));
     connection->may_split_input = false;
     const Bytes command = check::encode_command({"LEDGER.GETHOLD", "h"});
@@ -66,6 +66,19 @@ TEST_P(LargeResultScenario, DeliveredResultsDoNotDisplaceOneThatWasResent) {
   // Each of these results has about 2,800 bytes, and is not dropped.
   for (int count = 0; count < 50; ++count) wait_for_reply(send_reads(20));
   get_network().remove_rule(rule);
+  EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
+  EXPECT_EQ(count_executed_reads() - first_count, 100 + 50 * 20);
+}
+
+// The first proxy resends nothing until the delivered results have exceeded the bound twice.
+TEST_P(LargeResultScenario, DeliveredResultsDoNotDisplaceOneBeforeItsResend) {
+  options_.replica.protocol.max_uncommitted_bytes = 64 << 10;
+  start_cluster_with_hold();
+  const double first_count = count_executed_reads();
+  const RuleId replies = get_network().add_rule({.destinations = get_proxy_mask(0)});
+  const Attempt& last_read = send_reads(100);
+  for (int count = 0; count < 50; ++count) wait_for_reply(send_reads(20, 1));
+  get_network().remove_rule(replies);
   EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
   EXPECT_EQ(count_executed_reads() - first_count, 100 + 50 * 20);
 }
