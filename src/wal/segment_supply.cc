@@ -241,8 +241,11 @@ SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segmen
     result.files.push_back(*std::move(file));
   }
   const Result<uint64_t> available_bytes = store_.get_available_bytes();
-  // Below two reserves of the disk.
-  log_.set_space_low(available_bytes && *available_bytes < 4 * limits_.min_free_bytes);
+  // No newer segment is freed until all retained ones are converted. So the allowance for them
+  // shrinks with the free space, and ends at two reserves of the disk.
+  const uint64_t retained_bytes = log_.count_sealed_bytes_from(log_.get_retained_index());
+  log_.set_space_low(available_bytes &&
+                     *available_bytes < 4 * limits_.min_free_bytes + retained_bytes);
   result.has_ample_space =
       available_bytes && *available_bytes > 2 * limits_.min_free_bytes +
                                                 kMaxSpareSegments * store_.get_segment_bytes();

@@ -317,6 +317,22 @@ TEST_F(SegmentedLogTest, ReportsLowDiskSpace) {
   }
 }
 
+TEST_F(SegmentedLogTest, RetainedEntriesTakeAtMostHalfOfTheSpaceAboveTwoReserves) {
+  retained_index_ = {1};
+  restart_replica();
+  commit_entries(4000);
+  publish_checkpoint();
+  const uint64_t retained_bytes = stored_->count_sealed_bytes_from({1});
+  ASSERT_GT(retained_bytes, 0U);
+  disk.set_capacity(64 << 20);
+  min_free_bytes = (disk.get_space("/wal")->available_bytes - retained_bytes / 2) / 4;
+  restart_replica();
+  EXPECT_TRUE(stored_->is_space_low());
+  retained_index_ = StoredLog::kRetainNothing;
+  restart_replica();
+  EXPECT_FALSE(stored_->is_space_low());
+}
+
 TEST(BookmarkTest, RepeatedChunksDoNotInvalidateEarlierOnes) {
   Bookmark bookmark{.index = {2}};
   for (int round = 0; round < 1000; ++round) bookmark.add_chunk({1}, {2});
