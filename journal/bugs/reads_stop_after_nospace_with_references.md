@@ -10,3 +10,5 @@
   `RetainedEntriesTakeAtMostHalfOfTheSpaceAboveTwoReserves`.
 - **Tried without success:** Starting only at two reserves. On a loaded host the reads used up the reserve before
   600 MiB were converted, in 2 of 3 runs of the script.
+- **Still open:** The script now held in 3 of 3 runs on a loaded host, but with little margin, because its writes
+  outpace the conversion. Nothing slows writes or reads for the conversion, and no test shows that remainder.
