@@ -54,9 +54,10 @@ class CidrelClient:
 
     def __init__(self, retry_timeout_s: float = 60, expected_log_id: str | None = None) -> None:
         urls = os.environ.get("CIDREL_PROXIES", "redis://127.0.0.1:7400").split(",")
+        options: dict[str, Any] = {"socket_timeout": SOCKET_TIMEOUT_S, "socket_connect_timeout": 1,
+                                   "redis_connect_func": self.initialize_connection}
         self.proxies = [
-            redis.Redis.from_url(url, socket_timeout=SOCKET_TIMEOUT_S, socket_connect_timeout=1,
-                                 redis_connect_func=self.initialize_connection,
+            redis.Redis.from_url(url, **options,
                                  **(TLS_OPTIONS if url.startswith("rediss:") else {}))
             for url in urls]
         for proxy in self.proxies:

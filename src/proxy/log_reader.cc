@@ -249,6 +249,8 @@ void LogReader::prefetch_pages(MonotonicTime now, LogRange range, Position tail,
                                ? std::min(kPrefetchDepth, sequential_count / 2)
                                : kPrefetchDepth;
   for (size_t depth = 0; depth < max_depth; ++depth) {
+    // The pages share the link with the one that the reader waits for, and none may become overdue.
+    if ((depth + 2) * fetch_duration_ > options_.request_timeout / kOverdueTimeoutDivisor) return;
     range.from = range.from + range.count;
     if (range.from + (range.count - 1) > tail || prefetches_.size() == kMaxPrefetchCount) return;
     if (open_groups_.contains(range)) continue;

@@ -173,6 +173,7 @@ def test_outage_and_wrong_credentials_stop_only_trimming(new_cluster, s3_server)
     s3_server.write_credentials(SECRET_KEY)
     append_entries(cluster, 1001, 2000)
     check_log(cluster, 1, 2000)
+    wait_until(lambda: min(list_oldest_local_positions(cluster)) > 0)
     assert max(list_oldest_local_positions(cluster)) == 1
 
     s3_server.process.send_signal(signal.SIGCONT)
@@ -184,4 +185,5 @@ def test_untrusted_certificate_is_refused(new_cluster, s3_server):
     new_cluster.start(*RETENTION_OPTIONS, *s3_server.list_options("https", is_trusted=False))
     append_entries(new_cluster, 1, 1000)
     wait_for_log_message(new_cluster, "certificate verify failed")
+    wait_until(lambda: min(list_oldest_local_positions(new_cluster)) > 0)
     assert max(list_oldest_local_positions(new_cluster)) == 1

@@ -109,7 +109,7 @@ def test_stalled_clients_are_evicted_at_the_buffer_limit(start_cluster):
             assert idle.call_command("LOG.APPEND", create_id(), "x" * 65536)[1] == b"ok"
         wait_until(lambda: len(list_clients(cluster)) <= 9)
         assert idle.call_command("PING") == "PONG"
-    assert "clients_evicted" in cluster.read_log("proxy-0")
+    wait_until(lambda: "clients_evicted" in cluster.read_log("proxy-0"))
 
 
 def test_connections_beyond_the_open_file_limit_are_refused(create_cluster):

@@ -175,7 +175,7 @@ def test_tls_carries_pipelines_and_refuses_plaintext(start_cluster, tmp_path):
     output = run_command("redis-cli", "-p", port, "--tls", "--cacert", tmp_path / "ca.crt",
                          "LOG.TAIL").stdout
     assert int(output) == 2 * len(payloads)
-    assert "tls_handshake_failed" in cluster.read_log("proxy-0")
+    wait_until(lambda: "tls_handshake_failed" in cluster.read_log("proxy-0"))
 
 
 def test_client_certificate_must_come_from_the_configured_authority(start_cluster, tmp_path):

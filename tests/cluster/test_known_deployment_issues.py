@@ -69,7 +69,7 @@ def test_original_key_is_accepted_after_a_checkpoint_under_a_wrong_key(start_clu
 
     key_path.write_text(original_key)
     if cluster.start(check=False).returncode != 0:
-        assert "request ID key" in cluster.read_log("replica-0")
+        wait_until(lambda: "request ID key" in cluster.read_log("replica-0"))
         raise KnownIssue("the replica refuses the original request ID key")
 
 

@@ -48,7 +48,7 @@ def test_disk_below_its_reserve_refuses_only_new_writes(start_cluster):
     for _ in range(1000):
         assert try_credit(client, "committed") == original_reply
         assert client.execute_command("LEDGER.BALANCE", "a") == [1, b"ok", 5, 0]
-    assert "space_exhausted" in cluster.read_log("replica-0")
+    wait_until(lambda: "space_exhausted" in cluster.read_log("replica-0"))
 
     client = set_disk_reserve(cluster, 1)
     assert try_credit(client, "refused") == [2, b"ok", 10, 0]
@@ -82,6 +82,7 @@ def test_writes_fill_the_disk_and_resume_when_space_returns(small_disk_cluster):
     with pytest.raises(redis.ResponseError, match="NOSPACE"):
         for number in itertools.count():
             client.execute_command("LOG.APPEND", f"entry-{number}", os.urandom(65536))
+    wait_until(lambda: "space_exhausted" in cluster.read_log("replica-0"))
     log = cluster.read_log("replica-0")
     assert log.index("space_low") < log.index("space_exhausted")
 
@@ -109,7 +110,7 @@ def test_shortage_of_inodes_refuses_only_new_writes(small_disk_cluster):
         path.touch()
     request_ids = itertools.count()
     wait_until(lambda: not try_credit(client, next(request_ids), "b"), timeout=20)
-    assert "inodes available" in cluster.read_log("replica-0")
+    wait_until(lambda: "inodes available" in cluster.read_log("replica-0"))
     assert try_credit(client, "committed") == original_reply
 
     for path in padding_files:

@@ -96,7 +96,7 @@ def test_rollback_is_detected_under_another_path(start_cluster, tmp_path, is_ren
 
     restart_from_old_copy(cluster, tmp_path / "copy", roll_back_and_change_path, is_rebooted=False)
     cluster.get_node_status(COPIED)
-    assert "directory_rolled_back" in cluster.read_log(COPIED)
+    wait_until(lambda: "directory_rolled_back" in cluster.read_log(COPIED))
 
 
 @pytest.mark.release_only
@@ -145,7 +145,7 @@ def test_majority_without_its_memory_tails_refuses_service(start_cluster):
         cluster.start_node(name)
     for name in (COPIED, LAGGING):
         wait_until(lambda: "accept-loss" in cluster.get_node_status(name)["reason"])
-        assert "wal_tail_lost" in cluster.read_log(name)
+        wait_until(lambda: "wal_tail_lost" in cluster.read_log(name))
     wait_until(lambda: not cluster.get_node_status("proxy-0")["ready"])
 
 

@@ -54,7 +54,7 @@ def list_sending_keys(cluster):
 def restart_nodes(cluster, names):
     for name in names:
         cluster.stop_node(name)
-        assert "node_stopped" in cluster.read_log(name)
+        wait_until(lambda: "node_stopped" in cluster.read_log(name))
         cluster.start_node(name)
         cluster.wait_until_ready()
 
@@ -150,6 +150,6 @@ def test_wrong_cluster_key_is_refused(shared_cluster, create_cluster):
     result = run_command("redis-cli", "-p", other.base_port, "LOG.APPEND", "wrong-key", "x")
     assert result.stdout.startswith(("TIMEOUT", "OVERLOADED"))
     assert get_tail(shared_cluster) == tail
-    assert "not in this node's key ring" in shared_cluster.read_log("replica-0")
+    wait_until(lambda: "not in this node's key ring" in shared_cluster.read_log("replica-0"))
     assert [name for name, node in other.get_status().items() if node["reachable"]] == ["proxy-new"]
     assert other.run_with_config("reload", "replica-0", check=False).returncode == 1

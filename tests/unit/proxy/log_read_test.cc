@@ -121,6 +121,17 @@ TEST_F(LogReadTest, ServesLargePagesOverASlowLink) {
   EXPECT_EQ(count_history_reads(), read_count + 1);
 }
 
+TEST_F(LogReadTest, PrefetchesNothingOverASlowLink) {
+  for (int index = 0; index < 3000; ++index) send_command(writer_, {"LOG.APPEND", "id", "x"});
+  receive_bytes(writer_, 1s);
+  transfer_time_per_byte_ = 60us;  // A page takes over 0.5 s.
+  for (const int from : {1, 501}) {
+    send_command(reader_, {"LOG.READ", std::to_string(from), "500"});
+    ASSERT_EQ(receive_bytes(reader_, 2s), format_entries(from, from + 499));
+  }
+  EXPECT_EQ(count_history_reads(), 2U);
+}
+
 TEST_F(LogReadTest, BlockedReadersLearnThatTheProxyIsCutOff) {
   send_command(reader_, {"LOG.READ", "6", "1", "BLOCK", "0"});
   send_command(writer_, {"LOG.READ", "6", "1", "BLOCK", "3000"});
