@@ -1,0 +1,73 @@
+# What the correctness fixes of 0.3.0 cost
+
+## Method
+
+| Commit | Contents |
+|---|---|
+| a204583 | Release 0.2.0 |
+| bdd580a | a204583 plus one large commit with speed work and the first fixes |
+| 50c83b3 | bdd580a plus the correctness fixes up to the measurement. Later commits are not measured |
+
+Each comparison had a fresh virtual machine with 32 AMD EPYC vCPUs that ran nothing else. Both commits were built with
+`scripts/build`, and alternated for three rounds, the older one first. A round ran each row below once, with its
+commit's own generator, at 300,000 commands/s:
+
+```sh
+cidrel bench --profile NAME --durability MODE --warmup 3 --duration 4 --check off --json run.json
+```
+
+The kill rows of `customer` add `--fault kill-leader`. Each cell is the range of three runs. The gap is the longest time
+without a successful reply.
+
+In all 60 runs, no command failed, the achieved rate was 299,600 to 301,000 commands/s, and the fast path's share was
+0.0%. Each run with a killed leader had one view change, and the others had none. Replies were not checked.
+
+## Against release 0.2.0
+
+The host withheld up to 0.30 cores.
+
+| Profile | Durability | Commit | p50, us | p99, ms | Gap, ms |
+|---|---|---|---|---|---|
+| `customer` | `disk` | a204583 | 2,327 to 2,785 | 9.3 to 11.7 | |
+| | | 50c83b3 | 2,048 to 2,261 | 5.8 to 7.5 | |
+| `customer` | `memory` | a204583 | 1,098 to 1,163 | 3.7 to 4.3 | |
+| | | 50c83b3 | 909 to 991 | 1.5 to 2.0 | |
+| `peak` | `disk` | a204583 | 1,065 to 1,294 | 4.1 to 17.0 | |
+| | | 50c83b3 | 1,327 to 1,491 | 4.4 to 6.9 | |
+| `failover` | `disk` | a204583 | 1,163 to 1,327 | 27 to 30 | 21 to 28 |
+| | | 50c83b3 | 1,327 to 1,393 | 15 to 20 | 30 to 36 |
+| `customer`, kill | `memory` | a204583 | 1,065 to 1,098 | 31 to 36 | 36 to 45 |
+| | | 50c83b3 | 926 to 991 | 18 to 33 | 43 to 48 |
+
+`customer` is faster than in 0.2.0. The p50 of `peak` and both gaps are worse. In `peak`, the stage `proxy_queue` grew
+from 8 to 15 us to 100 to 130 us. These differences include the speed work of bdd580a, hence the second comparison.
+
+## Against bdd580a
+
+The host withheld up to 0.13 cores.
+
+| Profile | Durability | Commit | p50, us | p99, ms | Gap, ms |
+|---|---|---|---|---|---|
+| `customer` | `disk` | bdd580a | 1,851 to 2,327 | 4.9 to 8.1 | |
+| | | 50c83b3 | 1,688 to 1,884 | 4.1 to 5.2 | |
+| `customer` | `memory` | bdd580a | 942 to 1,008 | 1.7 to 2.0 | |
+| | | 50c83b3 | 959 to 991 | 1.7 to 2.3 | |
+| `peak` | `disk` | bdd580a | 1,327 to 1,393 | 4.7 to 7.7 | |
+| | | 50c83b3 | 1,098 to 1,196 | 4.1 to 4.8 | |
+| `failover` | `disk` | bdd580a | 1,196 to 1,294 | 17 to 21 | 35 to 42 |
+| | | 50c83b3 | 1,065 to 1,458 | 17 to 21 | 31 to 40 |
+| `customer`, kill | `memory` | bdd580a | 942 to 975 | 24 to 39 | 37 to 49 |
+| | | 50c83b3 | 959 to 1,024 | 32 to 41 | 48 to 51 |
+
+One `peak` run of bdd580a (1,327 us, 4.7 ms) was invalid, because the generator fell behind. It is included above.
+
+## Conclusions
+
+- The fixes after bdd580a show no cost beyond the spread of these runs: each range overlaps that of bdd580a, or is lower.
+  The gap of `customer` overlaps only barely, with a median of 49 ms against 43 ms.
+- bdd580a already has the higher p50 and `proxy_queue` (64 to 99 us) of `peak`, and the longer gap of `failover`. Their
+  cause within that commit was not investigated.
+- The p50 of 50c83b3 with `disk` differed by up to a fifth between the two machines, so compare only within a table.
+  The manual's previous figures (p50 of 1,458 to 1,786 us for `customer` with `disk`, 844 to 876 us with `memory`, and
+  909 to 991 us for `peak`) came from other machines. bdd580a did not reach them here either.
+- Three runs of 4 s cannot show a small cost, nor one in catch-up, restart, archiving or disk faults.
