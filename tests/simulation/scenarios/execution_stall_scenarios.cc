@@ -65,21 +65,21 @@ TEST_P(ExecutionStallScenario, KnownIssueRestartedClusterExecutesNothingUntilIts
 }
 
 TEST_P(ExecutionStallScenario, KnownIssueLeaderThatRepairsARunDelaysNewCommands) {
+  // The merges end, so that the retry is the first to read a damaged block.
+  world_.run_for(500ms);
   ReplicaHost& leader = get_replica(0);
   for (const std::string& path : leader.get_disk().list_files()) {
-    if (path.find("/dedup-") == path.npos || path.ends_with(".tmp")) continue;
+    if (path.find("/dedup-") == path.npos) continue;
     const uint64_t file_size = read_whole_file(leader.get_disk(), path)->size();
     for (uint64_t offset = 100; offset < file_size; offset += options_.replica.dedup.block_bytes) {
       leader.flip_bit(path, 8 * offset);
     }
   }
-  // Only the sources of the repair have slow disks.
-  set_read_time_per_byte(20us);
-  leader.get_disk().set_read_time_per_byte({});
+  // A simulated copy of a peer's file takes effect at once, so dropped calls prolong the repair.
+  get_network().add_rule({.types = 0, .drops_calls = true});
   send_pipeline_with_old_retry();
   const Duration commit_latency = measure_commit_latency();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 50ms), "commit_latency");
-  set_read_time_per_byte({});
 }
 
 }  // namespace
