@@ -1,4 +1,4 @@
-# A returning original disk can drop an acknowledged write (open)
+# A returning original disk can drop an acknowledged write (partly open)
 
 - **Found by:** Reading the code, after [an earlier fix](returning_original_drops_acknowledged_writes.md). A scenario
   confirmed it.
@@ -8,5 +8,11 @@
 - **Cause:** The disk is compared with the renewal point by its last index and last key, not by hash. Neither is higher.
 - **Limits:** Without the later batch, the disk stops. In another trial, in which the disk had stored its commit point
   past the write, the comparison of the histories stopped it.
-- **Why it is open:** There was no time. `RenewalPoint` has no hash, and a shorter log needs the hash at its own end.
-- **Test:** `RenewalScenario.KnownIssueOriginalDropsAWriteThatStaggeredSnapshotsLack` expects the failure.
+- **Fix:** The renewal point has the log's hash, which is compared if the disk ends at that index. No hash covers the end
+  of a shorter log, so an original disk then stops if it has entries past its stored commit point.
+- **Cost:** Such an original also stops if the renewed log has all its entries.
+- **Still open:** A shorter *copy* recovers, as every old snapshot must. That needs the renewed log's hash at the copy's
+  end, from a peer, and was not attempted. The same holds for any shorter disk after two or more renewals.
+- **Tests:** `RenewalScenario.DiskKeepsAWriteThatSnapshotsOfEqualLengthLack` and
+  `OriginalKeepsAWriteThatLongerSnapshotsLack` fail without the fix. `KnownIssueCopyDropsAWriteThatLongerSnapshotsLack`
+  expects the remaining failure.

@@ -22,8 +22,7 @@ LogId parse_log_id(std::string_view text) {
 bool LogLineage::continues_ancestor(LogId ancestor, const LogPoint& last) const {
   const size_t offset = std::ranges::find(replaced_ids, ancestor) - replaced_ids.begin();
   return offset > 0 && offset < replaced_ids.size() && offset <= earlier_renewals.size() &&
-         last.index <= earlier_renewals[offset - 1].index &&
-         last.key <= earlier_renewals[offset - 1].key;
+         !earlier_renewals[offset - 1].lacks_entries(last);
 }
 
 bool LogLineage::replaces_log(LogId other) const {

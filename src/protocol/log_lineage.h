@@ -30,8 +30,15 @@ struct RenewalPoint {
   // The view change had no majority of original disks, so it read the log of every replica.
   bool is_from_copies = false;
   bool is_confirmed = false;  // A majority has durably installed `view`.
-  CIDREL_FIELDS(view, index, key, is_from_copies, is_confirmed)
+  Hash128 hash;               // Of the log through `index`.
+  CIDREL_FIELDS(view, index, key, is_from_copies, is_confirmed, hash)
   bool operator==(const RenewalPoint&) const = default;
+
+  // Whether a log that ends at `last` has an entry that the renewed log lacks. For a shorter log,
+  // false proves nothing.
+  bool lacks_entries(const LogPoint& last) const {
+    return last.index > index || last.key > key || (last.index == index && last.hash != hash);
+  }
 };
 
 // A log's identity, and what it descends from.

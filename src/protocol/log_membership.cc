@@ -200,7 +200,12 @@ bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
   // The stored commit point trails the replies. A renewal from copies has read another disk as this
   // replica's, so any further entry of this one may have been acknowledged.
   const LogPoint last = log.get_point(log.get_last_index());
-  return (point->is_from_copies && (last.index > point->index || last.key > point->key) &&
+  // No hash covers the end of a shorter log. An original stops then, while an old snapshot
+  // recovers.
+  const bool has_unverified_entries = context_.disk_trust == DiskTrust::kOriginal &&
+                                      last.index < point->index &&
+                                      last.index > log.get_commit_point();
+  return (point->is_from_copies && (point->lacks_entries(last) || has_unverified_entries) &&
           get_epoch(context_.metadata.get().last_normal_view) == get_epoch(point->view)) ||
          renewal.is_past_renewal(
              std::max(context_.metadata.get().last_normal_view, context_.get_commit_view()),

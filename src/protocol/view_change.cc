@@ -350,7 +350,8 @@ void ViewChange::propose_renewal() {
         .index = last.index,
         .key = last.key,
         .is_from_copies = rebuild_->doubtful != 0 ||
-                          (lineage.renewal_point && lineage.renewal_point->is_from_copies)};
+                          (lineage.renewal_point && lineage.renewal_point->is_from_copies),
+        .hash = last.hash};
   }
   context_.metadata.set_lineage(std::move(lineage));
   context_.metadata.persist();

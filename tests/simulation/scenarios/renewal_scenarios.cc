@@ -64,6 +64,41 @@ class RenewalScenario : public Scenario {
     }
   }
 
+  // Returns whether a disk of replica 0 stops, which has a write that all snapshots lack.
+  bool is_write_kept_after_staggered_snapshots(int later_batch_count, RestoreEvidence evidence) {
+    take_snapshots();
+    // Replicas 3 and 4 miss a credit, and append later batches from its index on.
+    const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
+    commit_credits(0, "alice", 1);
+    const DiskImage original_image = get_replica(0).get_disk().copy_image();
+    get_network().remove_rule(isolation);
+    get_network().isolate_hosts(get_replica_mask(0, 1, 2));
+    cluster_->get_proxy(0).crash();
+    for (int index = 0; index < later_batch_count; ++index) {
+      send_command(1, {"LEDGER.CREDIT", fmt::format("later-{}", index), "bob", "1"});
+      world_.run_for(10ms);
+    }
+    for (const ReplicaIndex index : {3, 4}) {
+      snapshots_[index] = get_replica(index).get_disk().copy_image();
+    }
+    get_network().remove_all_rules();
+    resume_from_snapshots();
+    EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 3);
+
+    ReplicaHost& original = get_replica(0);
+    original.restore_disk(original_image, evidence);
+    original.start();
+    const auto is_diverged = [&] { return original.get_status().state == ReplicaState::kDiverged; };
+    wait_until("replica 0 to stop or to recover", [&] {
+      return is_diverged() ||
+             original.get_status().lineage.id == get_replica(1).get_status().lineage.id;
+    });
+    if (!is_diverged()) wait_for_convergence();
+    if (!is_diverged()) return false;
+    original.wipe_disk();
+    return true;
+  }
+
   // Restores all disks from snapshots that lack 5 credits. Returns the last disk of replica 0.
   DiskImage restore_snapshots() {
     take_snapshots();
@@ -189,35 +224,18 @@ TEST_P(RenewalScenario, DiskWhoseCommitPointTrailsItsAcknowledgedWritesStopsAndK
   get_replica(1).wipe_disk();
 }
 
-// An expected failure: journal/bugs/returning_original_is_not_compared_by_hash.md is open.
-TEST_P(RenewalScenario, KnownIssueOriginalDropsAWriteThatStaggeredSnapshotsLack) {
-  take_snapshots();
-  // Replicas 3 and 4 miss a credit, and append a later batch at its index.
-  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
-  commit_credits(0, "alice", 1);
-  const DiskImage original_image = get_replica(0).get_disk().copy_image();
-  get_network().remove_rule(isolation);
-  get_network().isolate_hosts(get_replica_mask(0, 1, 2));
-  cluster_->get_proxy(0).crash();
-  send_command(1, {"LEDGER.CREDIT", "later", "bob", "1"});
-  world_.run_for(10ms);
-  for (const ReplicaIndex index : {3, 4}) {
-    snapshots_[index] = get_replica(index).get_disk().copy_image();
-  }
-  get_network().remove_all_rules();
-  resume_from_snapshots();
-  ASSERT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 3);
+TEST_P(RenewalScenario, DiskKeepsAWriteThatSnapshotsOfEqualLengthLack) {
+  EXPECT_TRUE(is_write_kept_after_staggered_snapshots(1, RestoreEvidence::kInodeNumbers));
+}
 
-  ReplicaHost& original = get_replica(0);
-  original.restore_disk(original_image);
-  original.start();
-  const auto is_diverged = [&] { return original.get_status().state == ReplicaState::kDiverged; };
-  wait_until("replica 0 to stop or to recover", [&] {
-    return is_diverged() ||
-           original.get_status().lineage.id == get_replica(1).get_status().lineage.id;
-  });
-  if (!is_diverged()) wait_for_convergence();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_diverged()), "is_diverged");
+TEST_P(RenewalScenario, OriginalKeepsAWriteThatLongerSnapshotsLack) {
+  EXPECT_TRUE(is_write_kept_after_staggered_snapshots(2, RestoreEvidence::kNone));
+}
+
+// An expected failure: see journal/bugs/returning_original_is_not_compared_by_hash.md.
+TEST_P(RenewalScenario, KnownIssueCopyDropsAWriteThatLongerSnapshotsLack) {
+  const bool is_kept = is_write_kept_after_staggered_snapshots(2, RestoreEvidence::kInodeNumbers);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 // Its copy has voted since, and the peers' marks of that copy need not be ahead.
