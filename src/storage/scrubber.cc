@@ -88,6 +88,7 @@ void Scrubber::drop_unpublished_files() {
 }
 
 void Scrubber::recheck_damaged_files() {
+  is_repair_outdated_ = is_repairing_;
   for (auto& [name, record] : files_) {
     if (record.condition != Condition::kUnrepairable) continue;
     record.condition = Condition::kSuspected;
@@ -197,6 +198,8 @@ void Scrubber::start_repair(const FileRecord& record) {
       },
       [this, name = record.file.name](RepairOutcome outcome) {
         is_repairing_ = false;
+        // The file may be intact by now. It remains suspected, and is verified again.
+        if (std::exchange(is_repair_outdated_, false) && outcome == RepairOutcome::kFailed) return;
         if (outcome == RepairOutcome::kRepaired) {
           CIDREL_PROBE("scrubber.file_repaired");
           ++repaired_count_;

@@ -64,6 +64,7 @@ class Scrubber {
   MonotonicTime manifest_due_time_;
   bool is_verifying_ = false;
   bool is_repairing_ = false;
+  bool is_repair_outdated_ = false;  // The running repair began before recheck_damaged_files().
   uint64_t verified_bytes_ = 0;
   uint64_t repaired_count_ = 0;
   // Verifying a large file takes hours, and a repair must not wait for it.

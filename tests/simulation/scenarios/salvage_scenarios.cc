@@ -1,5 +1,6 @@
 // Damaged files on more replicas than the cluster tolerates, or on its last disk.
 
+#include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -85,6 +86,24 @@ TEST_P(SalvageScenario, S24DifferentCheckpointFileIsDamagedOnEveryReplica) {
   flip_random_bit(4, "/data/checkpoint/manifest");
   cluster_->start_all();
   expect_credits(400);
+}
+
+// A repair from the peers starts before the rebuild, and its calls time out after it.
+TEST_P(SalvageScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
+  options_.replica_count = 3;
+  commit_and_stop(400);
+  ReplicaHost& subject = get_replica(2);
+  const std::string run_path = list_checkpoint_files(2).back();
+  ASSERT_THAT(run_path, testing::HasSubstr("/dedup-"));
+  subject.flip_bit(run_path, 8 * 33);
+  get_network().isolate_hosts(subject.get_host_mask());
+  cluster_->start_all();
+  wait_until("a rebuild", [&] { return count_probe_hits("storage.run_salvaged") > 0; });
+  world_.run_for(kPeerCallTimeout + 2s);
+  for (int sample_index = 0; sample_index < 10; ++sample_index) {
+    ASSERT_EQ(subject.collect_metrics().at("scrub_damaged_files"), 0);
+    world_.run_for(100ms);
+  }
 }
 
 TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
