@@ -36,11 +36,15 @@ void Replica::update_membership() {
   }
   log_event(LogLevel::kInfo, "log_joined", "joining log_id {:?}, which a majority has joined",
             format_log_id(majority->lineage.id));
+  const bool is_replaced =
+      majority->lineage.replaces_log(context_.metadata.get_lineage().get_stable_id());
   membership_.join_log(majority->lineage);
   needs_heartbeat_round_ = true;
   const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
   // It has voted for nothing in a later epoch. A restart goes on to check that its disk is not old.
-  if (is_later_epoch && is_participating()) return start_view_change(majority->view);
+  // An empty disk of an unrelated log may have passed that check before a majority served this one,
+  // in which another disk of this replica may have voted. So it recovers.
+  if (is_later_epoch && is_participating() && is_replaced) return start_view_change(majority->view);
   if (is_later_epoch) context_.metadata.set_view(majority->view);
   if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
