@@ -1,12 +1,13 @@
-# A state transfer does not finish in one simulator seed
+# A simulator seed exceeds the limit on real time
 
-**Open.** The simulator found it, as the only failure of the seeds 101 to 2,000. The seed exceeds the limit on real
-time, also one of 280 s.
+Seed 1718 on 984f86e seemed to have a state transfer that never finished after a full disk. It does finish.
 
-An empty replica's transfer is interrupted several times by a full disk. After all faults have ended, the others commit
-under load, but that replica logs nothing more: neither `transfer_finished` nor an error. I followed it for 1.3 s of
-simulated time. Both samples of the stack were in `ArchiveChecker::prepare_trim`, whose listings may be what makes the
-run so slow.
+The replica called a peer during a partition of 6 ms. Since f60ba90, the simulator lets such a call wait for its whole
+timeout of 4 s. The others committed 42,000 batches meanwhile, and archived them in tiny objects. Each trim lists the
+directory of all those objects, so the real time grows quadratically. With a higher `--timeout` the seed passes, in 409 s,
+and the replica adopts its checkpoint 4.2 simulated seconds after the partition.
 
-I did not find the cause, and do not know whether the transfer is stuck or only slower than the log's growth. Any change
-of the schedule moves the seed, so no test shows it.
+`RecoveryScenario.TransferResumesAfterAFullDiskAndACallTimeout` has the same steps without an archive, and bounds the delay.
+
+**The simulator's slowness is open.** Listings of simulated directories now skip subdirectories, but most of the time
+goes to the one large directory, and the 409 s include that change. No test shows it, since it would take minutes.
