@@ -12,7 +12,10 @@
   of a shorter log, so an original disk then stops if it has entries past its stored commit point.
 - **Cost:** Such an original also stops if the renewed log has all its entries.
 - **Still open:** A shorter *copy* recovers, as every old snapshot must. That needs the renewed log's hash at the copy's
-  end, from a peer, and was not attempted. The same holds for any shorter disk after two or more renewals.
+  end, from a peer, and was not attempted. A tester model then showed three cases in which a shorter original recovers
+  too: after a second renewal, with a wholly committed log that the cluster has trimmed, and at the path where its copy
+  ran, where it counts as rolled back. They have the same cause, and no test of their own. The rule for originals is
+  thus a guard for one case; the family needs that hash.
 - **Tests:** `RenewalScenario.DiskKeepsAWriteThatSnapshotsOfEqualLengthLack` and
   `OriginalKeepsAWriteThatLongerSnapshotsLack` fail without the fix. `KnownIssueCopyDropsAWriteThatLongerSnapshotsLack`
   expects the remaining failure.

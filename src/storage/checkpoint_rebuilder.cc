@@ -35,7 +35,7 @@ Result<std::vector<CheckpointFile>> write_whole_table(const StateTable& table,
 CheckpointRebuilder::CheckpointRebuilder(RunSalvageEnvironment environment, History& history,
                                          ReplayFunction replay, Duration retry_delay,
                                          TaskRunnerFactory& runner_factory)
-    : environment_(environment),
+    : environment_(std::move(environment)),
       history_(history),
       replay_(std::move(replay)),
       retry_delay_(retry_delay),
