@@ -9,3 +9,4 @@
   the gap is filled.
 - **Why it is open:** There was no time to test a fix. `HistoryRepair::give_up_range` could return false for an unlinked
   segment, so that the gap is copied from the archive.
+- **Test:** `RequestHashChainTest.KnownIssueTrimmedGapAfterAnUnlinkedSegmentStaysMissing` expects the failure.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "history/segment_name.h"
 #include "protocol/quorum.h"
@@ -88,6 +89,28 @@ TEST_F(RequestHashChainTest, OwnSegmentBeforeAGapIsServedOnceTheGapIsFilled) {
   expect_refusal_and_repair();
   EXPECT_THAT(read_entry({1}), HasSubstr("first"));
   EXPECT_EQ(get_hit_count("history.damage_found"), damage_count);
+}
+
+// An expected failure: journal/bugs/seed_2858.md is open.
+TEST_F(RequestHashChainTest, KnownIssueTrimmedGapAfterAnUnlinkedSegmentStaysMissing) {
+  ASSERT_TRUE(local.file_system.create_directories("/archive/test"));
+  local.options.history.archive.directory = "/archive";
+  local.options.history.archive_delay = 1ms;
+  get_peer(1).options.history.retention_bytes = 1;
+  ASSERT_TRUE(local.open_storage() && get_peer(1).open_storage());
+  write_logs(View{uint64_t{1} << kEpochShift});
+  run_for(1s);
+  ASSERT_TRUE(get_peer(1).storage->get_history().read({{3}, 1})->is_trimmed);
+
+  ASSERT_TRUE(local.file_system.remove_file(get_path({3})));
+  local.options.history.retention_bytes = 1;
+  ASSERT_TRUE(local.open_storage());
+  run_for(100ms);
+  ASSERT_EQ(local.storage->get_history().get_missing_count(), 1);
+  connect_peer(1);
+  run_for(2s);
+  const uint64_t missing_count = local.storage->get_history().get_missing_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
 TEST_F(RequestHashChainTest, TransferFindsADifferenceBehindEqualEntriesAndBranches) {
