@@ -302,7 +302,7 @@ peers' history requests, and the seed passes convergence and history verificatio
 | Build | Seeds | Result |
 |---|---|---|
 | 50c83b3 with the three commits through f2065c7 | 1 to 2,400 | 1309 and 2018 failed, and are fixed: a [rebuilt run](bugs/seed_191.md), and an [empty old disk](bugs/seed_2018.md). 2274 [exceeded the real-time limit](bugs/seed_1718.md), and passes in 190 s |
-| 6084846 without e8babe8 | 1 to 400, and 2,401 to 4,600 | 2858 failed, and is **open**: a [gap after an unlinked segment](bugs/seed_2858.md) |
+| 6084846 without e8babe8 | 1 to 400, and 2,401 to 4,600 | 2858 failed, and is fixed: a [gap after an unlinked segment](bugs/seed_2858.md) |
 
 Seeds 191 and 2018 pass on the builds where they failed, once their fixes are applied. The damage check now excuses only
 the errors of another log's segments after an interrupted discard.

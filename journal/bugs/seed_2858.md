@@ -1,4 +1,4 @@
-# A trimmed gap after an unlinked segment stays missing (open)
+# A trimmed gap after an unlinked segment stays missing
 
 - **Found by:** The simulator, in seed 2858. The request hash chain introduced the unlinked state.
 - **Symptom:** After an accepted loss, with an archive, a replica lacked 63 history entries until the run ended, and
@@ -7,6 +7,7 @@
 - **Cause,** from the trace and the code: The peers have trimmed the gap, so the replica gives it up with the segments
   before it. Those must first be compared with the archive, but an inherited segment before a gap is unreadable until
   the gap is filled.
-- **Why it is open:** There was no time to test a fix. `HistoryRepair::give_up_range` could return false for an unlinked
-  segment, so that the gap is copied from the archive.
-- **Test:** `RequestHashChainTest.KnownIssueTrimmedGapAfterAnUnlinkedSegmentStaysMissing` expects the failure.
+- **Fix:** Such a gap is not given up, but copied from the archive. The segment is then linked, and can be trimmed.
+- **Cost:** The replica downloads entries that its retention then deletes.
+- **Test:** `RequestHashChainTest.GapAfterAnUnlinkedSegmentIsFilledFromTheArchive`. The seed was not run again with its
+  original schedule.

@@ -206,6 +206,8 @@ Result<bool> HistoryRepair::give_up_range(PositionRange range, const HistoryPage
   for (auto segment = catalog_.find_at_or_after(Position{1});
        checker_ != nullptr && segment && segment->range.last < range.first;
        segment = catalog_.find_at_or_after(segment->range.last + 1)) {
+    // It cannot be read for the comparison until `range` has been copied from the archive.
+    if (segment->is_unlinked) return false;
     CIDREL_RETURN_IF_ERROR(checker_->prepare_trim(segment->range, runner));
   }
   CIDREL_PROBE("history.backfill_trimmed");

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "history/segment_name.h"
 #include "protocol/quorum.h"
@@ -91,8 +90,7 @@ TEST_F(RequestHashChainTest, OwnSegmentBeforeAGapIsServedOnceTheGapIsFilled) {
   EXPECT_EQ(get_hit_count("history.damage_found"), damage_count);
 }
 
-// An expected failure: journal/bugs/seed_2858.md is open.
-TEST_F(RequestHashChainTest, KnownIssueTrimmedGapAfterAnUnlinkedSegmentStaysMissing) {
+TEST_F(RequestHashChainTest, GapAfterAnUnlinkedSegmentIsFilledFromTheArchive) {
   ASSERT_TRUE(local.file_system.create_directories("/archive/test"));
   local.options.history.archive.directory = "/archive";
   local.options.history.archive_delay = 1ms;
@@ -109,8 +107,8 @@ TEST_F(RequestHashChainTest, KnownIssueTrimmedGapAfterAnUnlinkedSegmentStaysMiss
   ASSERT_EQ(local.storage->get_history().get_missing_count(), 1);
   connect_peer(1);
   run_for(2s);
-  const uint64_t missing_count = local.storage->get_history().get_missing_count();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(local.storage->get_history().get_missing_count(), 0);
+  EXPECT_THAT(read_entry({2}), HasSubstr("own"));
 }
 
 TEST_F(RequestHashChainTest, TransferFindsADifferenceBehindEqualEntriesAndBranches) {
