@@ -42,9 +42,14 @@ void ExecutionThrottle::update() {
 
 MonotonicTime ExecutionThrottle::get_release_time() const {
   const ReplicaLog& log = context_.log;
+  // No follower can execute an uncommitted entry, so the window covers a raised limit on those.
+  const uint64_t uncommitted_bytes = context_.options.max_uncommitted_bytes;
+  const uint64_t window_bytes =
+      kWindowBytes +
+      (uncommitted_bytes > ProtocolOptions().max_uncommitted_bytes ? uncommitted_bytes : 0);
   const bool is_window_full =
       follower_index_ &&
-      estimate_range_bytes(log, *follower_index_, log.get_sync_point()) > kWindowBytes;
+      estimate_range_bytes(log, *follower_index_, log.get_sync_point()) > window_bytes;
   return is_window_full ? throttled_release_time_ : MonotonicTime{};
 }
 

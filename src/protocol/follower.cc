@@ -70,8 +70,9 @@ bool Follower::trails_majority() const {
 bool Follower::may_follow_gap(const OrderKey& key) const {
   const Peer& leader = context_.peers[context_.get_leader()];
   const LogPoint last = context_.log.get_point(context_.log.get_last_index());
-  const bool is_recent =
-      last.key.view == key.view && last.key.deadline >= key.deadline - kPeerTimeout;
+  // Within the leader's timeout, fast commits need no message from the leader to the followers.
+  const Duration max_age = std::max(kPeerTimeout, context_.options.leader_timeout);
+  const bool is_recent = last.key.view == key.view && last.key.deadline >= key.deadline - max_age;
   return !is_recent && (!leader.is_alive(context_.now.monotonic) ||
                         last.index < std::max(leader_commit_point_, leader.heartbeat.stored_index));
 }
