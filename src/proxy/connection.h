@@ -53,6 +53,7 @@ struct Request {
   uint64_t batch_sequence = 0;
   uint64_t stream_sequence = 0;
   MonotonicTime arrival_time;
+  Position arrival_position;      // The proxy's known position at `arrival_time`.
   Position first_known_position;  // Once requeued: that of its first batch.
   LogIndex first_known_index;     // Likewise.
   Bytes bytes;
