@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <string>
 #include <vector>
@@ -88,6 +89,10 @@ class SimulatedFileSystem : public FileSystem {
   // The following calls bypass the faults, and their changes are durable.
   // Returns the sorted paths of all files.
   std::vector<std::string> list_files() const;
+  auto view_files_from(const std::string& first_path) const {
+    return std::ranges::subrange(files_.lower_bound(first_path), files_.end()) | std::views::keys;
+  }
+  size_t get_file_count() const { return files_.size(); }
   const Bytes& get_content(const std::string& path) const { return files_.at(path)->get_content(); }
   void flip_bit(const std::string& path, uint64_t bit_index);
   void truncate_file(const std::string& path, uint64_t size);
