@@ -2,13 +2,14 @@
 
 - **Found by:** A tester model, on a204583.
 - **Symptom:** During `NOSPACE`, reads and retries got `TIMEOUT` after about 13,000 reads.
-- **Cause:** A reference segment retains all later segments of the write-ahead log, even those with only reads.
-- **Fix:** Once the retained segments exceed the free space above two reserves, the history converts its references,
-  which lets the log be recycled.
-- **Cost:** A retention above half of the disk writes each entry twice.
-- **Test:** `ReferenceSegmentTest.LowDiskSpaceConvertsEverySegment` and `SegmentedLogTest.ReportsLowDiskSpace`,
-  `RetainedEntriesTakeAtMostHalfOfTheSpaceAboveTwoReserves`.
-- **Tried without success:** Starting only at two reserves. On a loaded host the reads used up the reserve before
-  600 MiB were converted, in 2 of 3 runs of the script.
-- **Still open:** The script now held in 3 of 3 runs on a loaded host, but with little margin, because its writes
-  outpace the conversion. Nothing slows writes or reads for the conversion, and no test shows that remainder.
+- **Cause:** A reference segment retained all later segments of the write-ahead log, even those with only reads.
+- **Fix:** The history tells the log its last referenced index. While space is low, the log recycles each later segment
+  as soon as it is sealed, and its searches skip the gap. No write commits during `NOSPACE`, so that index stays, and
+  reads take no more than the unsealed segments, at any speed of conversion. A conversion, whose copies could also fill
+  the disk, leaves half of the reserve free.
+- **Cost:** A retention above half of the disk writes each entry twice. Near the reserve, a peer that lags by more than
+  a checkpoint needs a state transfer, as without references.
+- **Test:** `SegmentedLogTest.EntriesAfterTheLastRetainedOneTakeNoSpaceOnANearlyFullDisk`, in which nothing is
+  converted, and `ReferenceSegmentTest.ConversionLeavesFreeSpaceToTheLog`.
+- **Tried without success:** Only converting the references when space is low. That is a race, which writes or reads won
+  on a loaded host. Slowing the log to the speed of the conversion was not built: reads would wait for the whole copy.

@@ -20,6 +20,14 @@ uint64_t count_charged_bytes(const CatalogSummary& summary, const HistoryOptions
          std::min(summary.log_bytes, options.max_log_amplification * summary.referenced_bytes);
 }
 
+// The log frees its segments only later, many at a time, so the copies could fill the disk.
+bool has_space_for_conversion(SegmentCatalog& catalog, const ReferencedLog& referenced_log) {
+  const Result<DiskSpace> space = catalog.get_file_system().get_space(catalog.get_directory());
+  return !space || catalog.get_log() == nullptr ||
+         space->available_bytes >=
+             referenced_log.entry_bytes + catalog.get_log()->get_min_free_bytes();
+}
+
 Status convert_segment(SegmentCatalog& catalog, PositionRange range,
                        const HistoryOptions& options) {
   FileSystem& file_system = catalog.get_file_system();
@@ -105,7 +113,8 @@ Result<bool> HistoryRetention::run_step(uint64_t staged_bytes, TaskRunner& runne
   if (checker_ != nullptr) checker_->forget_comparison();
   if (references && !is_conversion_blocked &&
       (!options_.allows_references() || is_mostly_padding || is_space_low ||
-       (is_far_above_limit && !is_surplus))) {
+       (is_far_above_limit && !is_surplus)) &&
+      has_space_for_conversion(catalog_, *references->referenced_log)) {
     CIDREL_RETURN_IF_ERROR(convert_segment(catalog_, references->range, options_));
     return true;
   }

@@ -648,6 +648,7 @@ void SegmentCatalog::insert_entry(const CatalogEntry& entry) {
   intact_entry_count_ += entry.count_intact_entries();
   if (!entry.referenced_log) return;
   first_indexes_[entry.range.last] = entry.referenced_log->first_index;
+  if (log_ != nullptr) log_->retain_through(entry.referenced_log->last_index);
   referenced_bytes_ += entry.referenced_log->entry_bytes;
 }
 

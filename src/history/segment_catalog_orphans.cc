@@ -26,8 +26,9 @@ Status SegmentCatalog::retain_log_of_orphans() {
   orphaned_position_ = {};
   for (const SegmentInfo& orphan : orphans) {
     orphaned_position_ = std::max(orphaned_position_, orphan.range.last);
-    if (orphan.referenced_log)
-      first_orphan_index_ = std::min(first_orphan_index_, orphan.referenced_log->first_index);
+    if (!orphan.referenced_log) continue;
+    first_orphan_index_ = std::min(first_orphan_index_, orphan.referenced_log->first_index);
+    if (log_ != nullptr) log_->retain_through(orphan.referenced_log->last_index);
   }
   update_retained_index();
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "base/result.h"
@@ -39,13 +40,26 @@ class StoredLog {
 
   // Keeps the entries from `index` on, however large they are. Entries after the published
   // checkpoint are kept anyway. It is not durable: call it before the write-ahead log is opened.
-  void retain_from(LogIndex index) { retained_index_ = index; }
+  void retain_from(LogIndex index) {
+    retained_index_ = index;
+    if (index == kRetainNothing) last_retained_index_ = LogIndex();
+  }
   LogIndex get_retained_index() const { return retained_index_; }
+  // Raises the last index that retain_from() must keep. While that is 0, there is no such bound.
+  // Calls of both functions must not overlap.
+  void retain_through(LogIndex index) {
+    last_retained_index_ = std::max(last_retained_index_.load(), index);
+  }
+  LogIndex get_last_retained_index() const { return last_retained_index_; }
 
-  // Every read adds a record to the log, and a retained entry retains all later records. So while
-  // this is set, the history must copy its entries instead, or reads alone could fill the disk.
+  // While this is set, the history copies its entries, and the log recycles the sealed segments
+  // after the last retained index. Every read adds a record, so reads could otherwise fill the
+  // disk.
   bool is_space_low() const { return is_space_low_; }
   void set_space_low(bool is_space_low) { is_space_low_ = is_space_low; }
+  // The free disk space that copies of entries must leave to the log and the checkpoints.
+  uint64_t get_min_free_bytes() const { return min_free_bytes_; }
+  void set_min_free_bytes(uint64_t byte_count) { min_free_bytes_ = byte_count; }
 
   // The disk space of the sealed segments that retain_from(`index`) keeps, padding included. A
   // segment is sealed once a checkpoint covers all its entries.
@@ -59,6 +73,8 @@ class StoredLog {
   std::atomic<bool> is_space_low_ = false;
   std::atomic<LogIndex> durable_index_;
   std::atomic<LogIndex> retained_index_ = kRetainNothing;
+  std::atomic<LogIndex> last_retained_index_;
+  std::atomic<uint64_t> min_free_bytes_ = 0;
 };
 
 }  // namespace cidrel

@@ -80,6 +80,23 @@ SealedSegment SealedSegments::take_oldest() {
   return segment;
 }
 
+std::vector<SealedSegment> SealedSegments::take_segments_after(uint64_t segment,
+                                                               uint64_t kept_count) {
+  const std::lock_guard lock(mutex_);
+  const auto begin = std::ranges::upper_bound(segments_, segment, {}, &SealedSegment::number);
+  const auto end =
+      segments_.end() - std::min(static_cast<ptrdiff_t>(kept_count), segments_.end() - begin);
+  std::vector<SealedSegment> taken(begin, end);
+  segments_.erase(begin, end);
+  return taken;
+}
+
+std::optional<uint64_t> SealedSegments::find_number_from(uint64_t segment) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::lower_bound(segments_, segment, {}, &SealedSegment::number);
+  return found == segments_.end() ? std::nullopt : std::optional(found->number);
+}
+
 std::optional<SealedSegment> SealedSegments::get_oldest() const {
   const std::lock_guard lock(mutex_);
   return segments_.empty() ? std::nullopt : std::optional(segments_.front());

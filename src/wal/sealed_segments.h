@@ -35,9 +35,13 @@ class SealedSegments {
                      uint64_t first_intact_segment);
   // The caller takes over the file.
   SealedSegment take_oldest();
+  // Likewise for all segments after the number `segment`, except the newest `kept_count`.
+  std::vector<SealedSegment> take_segments_after(uint64_t segment, uint64_t kept_count);
 
   std::optional<SealedSegment> get_oldest() const;
   std::vector<uint64_t> list_numbers() const;
+  // Returns the lowest number of a sealed segment that is at least `segment`.
+  std::optional<uint64_t> find_number_from(uint64_t segment) const;
   // The number of segments that the entries from `index` on may need. They are the newest.
   uint64_t count_needed_from(LogIndex index) const;
   // Whether `segment` is sealed, is not known to be damaged, and has a file of `expected_bytes`.

@@ -40,7 +40,9 @@ SegmentSupply::SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimit
                                                        : 0),
       first_segment_(store_.get_manifest().first_segment),
       segment_starts_(scan.segment_starts),
-      runner_(std::move(runner)) {}
+      runner_(std::move(runner)) {
+  log_.set_min_free_bytes(limits_.min_free_bytes);
+}
 
 Result<std::unique_ptr<SegmentSupply>> SegmentSupply::open(SegmentStore store, const WalScan& scan,
                                                            BlockNumber end_block,
@@ -128,9 +130,11 @@ void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
       append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block() &&
       get_end_block() < (first_segment_ + max_segment_count_) * blocks_per_segment_ &&
       content_.empty();
-  if (oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index() &&
-      (now >= next_trim_time_ ||
-       (needs_segment && *oldest_sealed_index_ < progress.first_peer_index))) {
+  const bool is_oldest_released =
+      oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index();
+  const bool may_trim = is_oldest_released || (oldest_sealed_index_ && log_.is_space_low());
+  if ((may_trim && now >= next_trim_time_) ||
+      (is_oldest_released && needs_segment && *oldest_sealed_index_ < progress.first_peer_index)) {
     next_trim_time_ = now + kTrimInterval;
     const bool is_removal_due = now >= next_removal_time_;
     if (is_removal_due) next_removal_time_ = now + kRemovalInterval;
@@ -197,9 +201,9 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
       segment_bytes;
   SealedSegments& sealed = log_.get_sealed_segments();
   const uint64_t history_count = sealed.count_needed_from(log_.get_retained_index());
-  const uint64_t kept_count =
-      std::max(history_count, std::min({sealed.count_needed_from(progress.first_peer_index),
-                                        affordable_count, limits_.catch_up_bytes / segment_bytes}));
+  const uint64_t peer_count = std::min({sealed.count_needed_from(progress.first_peer_index),
+                                        affordable_count, limits_.catch_up_bytes / segment_bytes});
+  const uint64_t kept_count = std::max(history_count, peer_count);
 
   const WalManifest& manifest = store_.get_manifest();
   const uint64_t max_count =
@@ -217,6 +221,15 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
   while (sealed.count_needed_from({}) > kept_count &&
          trimmed.size() < reused_count + removed_count) {
     trimmed.push_back(sealed.take_oldest());
+  }
+  // A trim follows each sealing, before any creation. So reads, which the history does not retain,
+  // take no more space than the unsealed segments, however slowly the history copies its entries.
+  if (const LogIndex last_index = log_.get_last_retained_index();
+      log_.is_space_low() && last_index != LogIndex()) {
+    if (const std::optional<uint64_t> last_segment = log_.find_last_segment_through(last_index)) {
+      std::ranges::move(sealed.take_segments_after(*last_segment, peer_count),
+                        std::back_inserter(trimmed));
+    }
   }
   return trimmed.empty() ? Status() : store_.recycle_segments(trimmed, listed_count + reused_count);
 }
@@ -241,8 +254,7 @@ SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segmen
     result.files.push_back(*std::move(file));
   }
   const Result<uint64_t> available_bytes = store_.get_available_bytes();
-  // No newer segment is freed until all retained ones are converted. So the allowance for them
-  // shrinks with the free space, and ends at two reserves of the disk.
+  // The allowance for retained segments shrinks with the free space, and ends at two reserves.
   const uint64_t retained_bytes = log_.count_sealed_bytes_from(log_.get_retained_index());
   log_.set_space_low(available_bytes &&
                      *available_bytes < 4 * limits_.min_free_bytes + retained_bytes);

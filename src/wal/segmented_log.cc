@@ -80,6 +80,15 @@ BlockNumber SegmentedLog::get_first_block() const {
   return (oldest ? oldest->number : first_unsealed_segment_.load()) * blocks_per_segment_;
 }
 
+BlockNumber SegmentedLog::skip_removed_segments(BlockNumber number) const {
+  const uint64_t segment = number / blocks_per_segment_;
+  const uint64_t first_unsealed_segment = first_unsealed_segment_;
+  if (segment >= first_unsealed_segment) return number;
+  const uint64_t next_segment = std::min(
+      sealed_segments_.find_number_from(segment).value_or(UINT64_MAX), first_unsealed_segment);
+  return std::max(number, next_segment * blocks_per_segment_);
+}
+
 WalBlockReader SegmentedLog::create_reader(uint64_t blocks_per_read) const {
   return {[this](uint64_t segment) { return sealed_segments_.open_segment(segment); },
           blocks_per_segment_, blocks_per_read};
@@ -93,7 +102,8 @@ Result<std::optional<SegmentedLog::LocatedHeader>> SegmentedLog::probe_blocks(
     if (cached != probe_cache_.end() && cached->second.number < end_block) return cached->second;
   }
   const BlockNumber immutable_end_block = immutable_end_block_;
-  for (BlockNumber number = first_block; number < end_block; ++number) {
+  for (BlockNumber number = skip_removed_segments(first_block); number < end_block;
+       number = skip_removed_segments(number + 1)) {
     CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));
     const BlockInspection inspection = inspect_block(block, number);
     if (inspection.has_stale_sector && number >= immutable_end_block) break;
@@ -147,6 +157,7 @@ Status SegmentedLog::scan_blocks(BlockNumber first_block, uint64_t blocks_per_re
       decoder.decode_block(read_block_payload(block));
     } else {
       decoder.report_gap();
+      number = skip_removed_segments(number + 1) - 1;
     }
     if (is_finished(decoder.get_bookmark())) break;
   }
@@ -181,15 +192,31 @@ Result<Bookmark> SegmentedLog::find_bookmark_before(Bookmark end) const {
   return last ? last->header.bookmark : Bookmark{};
 }
 
-Result<ChunkRecord> SegmentedLog::find_chunk(LogIndex index, uint64_t tolerance) const {
-  Bookmark last;
+Result<Bookmark> SegmentedLog::find_last_bookmark() const {
   {
     const std::lock_guard lock(bookmark_mutex_);
-    last = flushed_bookmark_;
+    if (flushed_bookmark_ != Bookmark{}) return flushed_bookmark_;
   }
-  if (last == Bookmark{}) {
-    CIDREL_ASSIGN_OR_RETURN(last, find_bookmark_before({.restart_count = UINT32_MAX}));
-  }
+  return find_bookmark_before({.restart_count = UINT32_MAX});
+}
+
+std::optional<uint64_t> SegmentedLog::find_last_segment_through(LogIndex index) const {
+  const Result<Bookmark> last = find_last_bookmark();
+  if (!last) return std::nullopt;
+  // The newest generation may have repeated the entry.
+  const Bookmark end = last->replace_index(index);
+  const auto previous =
+      find_last_block([&](const WalBlockHeader& header) { return header.bookmark < end; }, 0);
+  if (!previous) return std::nullopt;
+  WalBlockReader reader = create_reader(1);
+  const auto next =
+      probe_blocks(reader, *previous ? (*previous)->number + 1 : get_first_block(), end_block_);
+  if (!next || !*next || (*next)->header.bookmark < end) return std::nullopt;
+  return (*next)->number / blocks_per_segment_;
+}
+
+Result<ChunkRecord> SegmentedLog::find_chunk(LogIndex index, uint64_t tolerance) const {
+  CIDREL_ASSIGN_OR_RETURN(Bookmark last, find_last_bookmark());
   Error error = make_system_error(ENOENT, "{} does not hold entry {}", directory_, index);
   for (const Bookmark log_start = last.get_log_start(); last > log_start;) {
     if (index <= last.get_index()) {

@@ -36,6 +36,8 @@ class SegmentedLog final : public StoredLog {
   void record_flush(BlockNumber end_block, Bookmark bookmark);
   // Returns the header of the newest intact block, sealed or not.
   Result<std::optional<WalBlockHeader>> find_last_header() const;
+  // Blocks. Returns a segment after which no record belongs to an entry through `index`.
+  std::optional<uint64_t> find_last_segment_through(LogIndex index) const;
   void set_first_unsealed_segment(uint64_t segment) { first_unsealed_segment_ = segment; }
 
  private:
@@ -48,6 +50,8 @@ class SegmentedLog final : public StoredLog {
       : directory_(directory), sealed_segments_(file_system, directory) {}
 
   BlockNumber get_first_block() const;
+  // Returns `number`, or the next block that exists if its segment has been removed.
+  BlockNumber skip_removed_segments(BlockNumber number) const;
   WalBlockReader create_reader(uint64_t blocks_per_read) const;
   // Returns the first intact block in the range, unless the log ends before it.
   Result<std::optional<LocatedHeader>> probe_blocks(WalBlockReader& reader, BlockNumber first_block,
@@ -60,6 +64,7 @@ class SegmentedLog final : public StoredLog {
   Result<std::optional<LocatedHeader>> find_record(WalSequence sequence, uint64_t tolerance) const;
   // Returns the greatest bookmark before `end`, or 0.
   Result<Bookmark> find_bookmark_before(Bookmark end) const;
+  Result<Bookmark> find_last_bookmark() const;
   Result<ChunkRecord> find_chunk(LogIndex index, uint64_t tolerance) const;
   Result<std::optional<ChunkRecord>> find_chunk_at(Bookmark bookmark, uint64_t tolerance) const;
   // Returns the segment in which the chunk of the entry starts, if the entry is readable.

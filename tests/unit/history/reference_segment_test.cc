@@ -139,6 +139,27 @@ TEST_F(ReferenceSegmentTest, LowDiskSpaceConvertsEverySegment) {
   EXPECT_TRUE(wait_until([&] { return log.get_retained_index() == StoredLog::kRetainNothing; }));
 }
 
+TEST_F(ReferenceSegmentTest, ConversionLeavesFreeSpaceToTheLog) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  const size_t reference_count = count_files(".references");
+  ASSERT_GT(reference_count, 0);
+  replicas[0].disk.set_capacity(replicas[0].disk.get_used_bytes() + (1 << 20));
+  log.set_min_free_bytes(1 << 20);
+  log.set_space_low(true);
+  run_for(5s);
+  EXPECT_EQ(count_files(".references"), reference_count);
+  replicas[0].disk.set_capacity(replicas[0].disk.get_used_bytes() + (2 << 20));
+  EXPECT_TRUE(wait_until([&] { return count_files(".references") == 0; }));
+}
+
+TEST_F(ReferenceSegmentTest, LastReferencedIndexIsRetainedAlsoAfterARestart) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  EXPECT_EQ(log.get_last_retained_index(), LogIndex{250});
+  log.retain_from(StoredLog::kRetainNothing);
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_EQ(log.get_last_retained_index(), LogIndex{250});
+}
+
 TEST_F(ReferenceSegmentTest, RemovingTheLimitConvertsEverySegment) {
   ASSERT_TRUE(open_replica(0) && commit_through(500));
   options.retention_bytes = 0;

@@ -333,6 +333,55 @@ TEST_F(SegmentedLogTest, RetainedEntriesTakeAtMostHalfOfTheSpaceAboveTwoReserves
   EXPECT_FALSE(stored_->is_space_low());
 }
 
+// The retained index never advances, as if the history converted nothing.
+TEST_F(SegmentedLogTest, EntriesAfterTheLastRetainedOneTakeNoSpaceOnANearlyFullDisk) {
+  commit_entries(1000);
+  publish_checkpoint();
+  min_free_bytes = 512 << 10;
+  disk.set_capacity(disk.get_used_bytes() + 2 * min_free_bytes);
+  restart_replica();
+  stored_->retain_through({990});
+  for (int round = 0; round < 50; ++round) {
+    commit_entries(400);
+    ASSERT_FALSE(HasFatalFailure()) << round;
+    publish_checkpoint();
+    ASSERT_GE(disk.get_space("/wal")->available_bytes, 3 * min_free_bytes / 2) << round;
+  }
+  EXPECT_EQ(read_entries(1, 990), 0);
+  EXPECT_NE(read_entries(5000, 5000), 0);
+
+  // A later range is retained beyond the removed segments.
+  stored_->retain_through({21'400});
+  for (int round = 0; round < 5; ++round) {
+    commit_entries(400);
+    publish_checkpoint();
+  }
+  for (const bool is_restarted : {false, true}) {
+    if (is_restarted) restart_replica();
+    for (const size_t max_bytes : {1, 20'000, 1 << 20}) {
+      EXPECT_EQ(read_entries(1, 990, max_bytes), 0);
+      EXPECT_EQ(read_entries(21'001, 21'400, max_bytes), 0);
+    }
+    EXPECT_NE(read_entries(22'000, 22'000), 0);
+  }
+}
+
+TEST_F(SegmentedLogTest, EntriesAfterTheLastRetainedOneAreKeptForAPeerAboveTheReserve) {
+  min_free_bytes = 4 << 20;
+  disk.set_capacity(14 << 20);
+  restart_replica();
+  ASSERT_TRUE(stored_->is_space_low());
+  stored_->retain_through({100});
+  wal->retain_for_peers({1500});
+  for (int round = 0; round < 6; ++round) {
+    commit_entries(400);
+    publish_checkpoint();
+  }
+  EXPECT_EQ(read_entries(1, 100), 0);
+  EXPECT_NE(read_entries(700, 700), 0);
+  EXPECT_EQ(read_entries(1500, 2400), 0);
+}
+
 TEST(BookmarkTest, RepeatedChunksDoNotInvalidateEarlierOnes) {
   Bookmark bookmark{.index = {2}};
   for (int round = 0; round < 1000; ++round) bookmark.add_chunk({1}, {2});
