@@ -11,6 +11,8 @@ from typing import Any, Callable
 from .connection import Address, Connection, parse_address
 
 NodeStatus = dict[str, Any]
+# A host's scheduler can delay a healthy node beyond the 1.2 s that `cidrel status` waits.
+STATUS_ATTEMPT_COUNT = 5
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 60) -> None:
@@ -21,11 +23,14 @@ def wait_until(condition: Callable[[], object], description: str, timeout_s: flo
         time.sleep(0.02)
 
 
+def read_process_state(pid: int) -> str:
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
 def is_running(pid: int) -> bool:
     """A killed process keeps its sockets and file locks until its last thread has exited."""
     try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+        return read_process_state(pid) != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
@@ -72,10 +77,21 @@ class Cluster:
         self.run_command("fault", "--config", self.config_file, *arguments)
 
     def get_status(self) -> dict[str, NodeStatus]:
-        output = self.run_command("status", "--config", self.config_file, "--json")
-        status = {node["name"]: node for node in json.loads(output)["nodes"]}
+        for _ in range(STATUS_ATTEMPT_COUNT):
+            output = self.run_command("status", "--config", self.config_file, "--json")
+            status = {node["name"]: node for node in json.loads(output)["nodes"]}
+            if not any(map(self.has_missed_status_timeout, status.values())):
+                break
         self.nodes.update({name: node for name, node in status.items() if node["reachable"]})
         return status
+
+    def has_missed_status_timeout(self, status: NodeStatus) -> bool:
+        """Whether the call timed out although the node's process is neither paused nor dead."""
+        try:
+            return (not status["reachable"] and "Connection timed out" in status["reason"]
+                    and read_process_state(self.get_pid(status["name"])) not in "TZ")
+        except (FileNotFoundError, ProcessLookupError):
+            return False
 
     def get_names(self, kind: str) -> list[str]:
         return sorted(name for name in self.nodes if name.startswith(kind))

@@ -28,25 +28,13 @@ def is_refused(cluster: Cluster, proxy_index: int = 0) -> bool:
     return isinstance(reply, ErrorReply) and reply.code in ("TIMEOUT", "OVERLOADED")
 
 
-def fetch_proxy_status(cluster: Cluster) -> dict:
-    """On a loaded host, proxy-0 may miss the timeout of one `cidrel status`."""
-    status: dict = {}
-
-    def is_proxy_reachable() -> bool:
-        status.update(cluster.get_status()["proxy-0"])
-        return status["reachable"]
-
-    wait_until(is_proxy_reachable, "the status of proxy-0")
-    return status
-
-
 def count_commits(cluster: Cluster, command_count: int = 100) -> tuple[int, int]:
     """Returns the fast and slow commits of sequential commands through proxy-0."""
-    before = fetch_proxy_status(cluster)
+    before = cluster.get_status()["proxy-0"]
     with cluster.connect_to_proxy() as connection:
         for _ in range(command_count):
             connection.execute_command("LOG.APPEND", secrets.token_hex(8), "")
-    after = fetch_proxy_status(cluster)
+    after = cluster.get_status()["proxy-0"]
     return (after["fast_commits"] - before["fast_commits"],
             after["slow_commits"] - before["slow_commits"])
 

@@ -13,6 +13,7 @@ import socket
 import subprocess
 import time
 import tomllib
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -22,6 +23,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("CIDREL_BINARY", REPOSITORY / "build/release/cidrel")).resolve()
 IS_SANITIZED = BINARY.parent.name in ("asan", "tsan")
 PORT_RANGE_SIZE = 1000
+# A host's scheduler can delay a healthy node beyond the 1.2 s that `cidrel status` waits.
+STATUS_ATTEMPT_COUNT = 5
 
 
 def run_command(*arguments, check=True, timeout=300, **options):
@@ -46,11 +49,14 @@ def wait_until(condition, timeout=60):
     return result
 
 
+def read_process_state(pid):
+    return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+
+
 def is_process_running(pid):
     """A zombie counts as ended once its other threads have ended too."""
     try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+        return read_process_state(pid) != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
@@ -159,8 +165,19 @@ class Cluster:
 
     def get_status(self):
         """Returns each node's status object by name."""
-        nodes = json.loads(self.run_with_config("status", "--json").stdout)["nodes"]
+        for _ in range(STATUS_ATTEMPT_COUNT):
+            nodes = json.loads(self.run_with_config("status", "--json").stdout)["nodes"]
+            if not any(map(self.has_missed_status_timeout, nodes)):
+                break
         return {node["name"]: node for node in nodes}
+
+    def has_missed_status_timeout(self, status):
+        """Whether the call timed out although the node's process is neither paused nor dead."""
+        try:
+            return (not status["reachable"] and "Connection timed out" in status["reason"]
+                    and read_process_state(self.get_pid(status["name"])) not in "TZ")
+        except (FileNotFoundError, ProcessLookupError):
+            return False
 
     def get_node_status(self, name):
         """Waits until the node answers."""
@@ -176,12 +193,25 @@ class Cluster:
 
     def get_metrics(self, name):
         """Returns the first sample of each metric of the node, by its name without `cidrel_`."""
+        samples = re.findall(r"^cidrel_(\w+)\S* (\S+)", self.fetch_metrics_page(name), re.M)
+        return {metric: float(value) for metric, value in reversed(samples)}
+
+    def fetch_metrics_page(self, name):
+        """Waits while the node answers 503, which it does if its event loop is 1 s behind."""
         config = self.read_config()
         address, = (node["metrics_address"] for node in config["replicas"] + config["proxies"]
                     if node["name"] == name)
-        with urllib.request.urlopen(f"http://{address}/metrics") as page:
-            samples = re.findall(r"^cidrel_(\w+)\S* (\S+)", page.read().decode(), re.M)
-        return {metric: float(value) for metric, value in reversed(samples)}
+
+        def fetch_page():
+            try:
+                with urllib.request.urlopen(f"http://{address}/metrics") as page:
+                    return page.read().decode()
+            except urllib.error.HTTPError as error:
+                if error.code != 503:
+                    raise
+                return None
+
+        return wait_until(fetch_page)
 
     def wait_until_ready(self, *names):
         """The default is every node."""
