@@ -1,4 +1,4 @@
-# A returning original disk can drop an acknowledged write (partly open)
+# A returning original disk could drop an acknowledged write
 
 - **Found by:** Reading the code, after [an earlier fix](returning_original_drops_acknowledged_writes.md). A scenario
   confirmed it.
@@ -8,14 +8,17 @@
 - **Cause:** The disk is compared with the renewal point by its last index and last key, not by hash. Neither is higher.
 - **Limits:** Without the later batch, the disk stops. In another trial, in which the disk had stored its commit point
   past the write, the comparison of the histories stopped it.
-- **Fix:** The renewal point has the log's hash, which is compared if the disk ends at that index. No hash covers the end
-  of a shorter log, so an original disk then stops if it has entries past its stored commit point.
-- **Cost:** Such an original also stops if the renewed log has all its entries.
-- **Still open:** A shorter *copy* recovers, as every old snapshot must. That needs the renewed log's hash at the copy's
-  end, from a peer, and was not attempted. A tester model then showed three cases in which a shorter original recovers
-  too: after a second renewal, with a wholly committed log that the cluster has trimmed, and at the path where its copy
-  ran, where it counts as rolled back. They have the same cause, and no test of their own. The rule for originals is
-  thus a guard for one case; the family needs that hash.
-- **Tests:** `RenewalScenario.DiskKeepsAWriteThatSnapshotsOfEqualLengthLack` and
-  `OriginalKeepsAWriteThatLongerSnapshotsLack` fail without the fix. `KnownIssueCopyDropsAWriteThatLongerSnapshotsLack`
-  expects the remaining failure.
+- **Fix:** One rule for every later disk, whatever its trust and however many renewals ago: it stops unless it has a
+  proof. The renewal point holds the last key that the best copy knew to be committed. Committed entries are unique and
+  keys ascend, so the renewed log has every entry that was ever committed under a key up to that one. This proof needs
+  no peer, and covers every ordinary old snapshot. A disk that ends later needs an equal hash: the renewed log's, that of
+  a log which the view change has read, or the one at its own last index, which peers send in their heartbeats.
+- **Siblings:** A disk with another pending ID was compared only by its commit point. An incomplete disk joined the
+  renewal before its point existed, and was never compared. Both follow the rule now; only the second has a test.
+- **Cost:** A disk that ends within the snapshots' uncommitted entries stops once the peers have dropped that index from
+  memory, even if the renewed log has all its entries. A heartbeat grows by up to 150 bytes.
+- **Tests:** In `RenewalScenario`: `CopyKeepsAWriteThatLongerSnapshotsLack`,
+  `IncompleteDiskKeepsAWriteThatTheSnapshotsLack`, `OriginalKeepsAWriteThatSnapshotsOfEqualLengthLackAfterASecondRenewal`,
+  and those of the `shorter_original_*` entries. `OlderSnapshotRecovers*`, `ShorterDiskWithUncommittedEntries*` and
+  `SnapshotThatTheRenewalHasRead*` cover the three proofs.
+- **Tried without success:** Stopping only originals with uncommitted entries left four variants.

@@ -19,10 +19,16 @@ LogId parse_log_id(std::string_view text) {
   return format_log_id(id) == text ? id : LogId{};
 }
 
-bool LogLineage::continues_ancestor(LogId ancestor, const LogPoint& last) const {
+bool RenewalPoint::covers_log(const LogPoint& last) const {
+  return last.key <= settled_key || last.hash == hash ||
+         std::ranges::count(source_hashes, last.hash.low) > 0;
+}
+
+const RenewalPoint* LogLineage::find_renewal_point(LogId ancestor) const {
   const size_t offset = std::ranges::find(replaced_ids, ancestor) - replaced_ids.begin();
-  return offset > 0 && offset < replaced_ids.size() && offset <= earlier_renewals.size() &&
-         !earlier_renewals[offset - 1].lacks_entries(last);
+  if (offset == replaced_ids.size() || offset > earlier_renewals.size()) return nullptr;
+  if (offset > 0) return &earlier_renewals[offset - 1];
+  return renewal_point ? &*renewal_point : nullptr;
 }
 
 bool LogLineage::replaces_log(LogId other) const {
@@ -68,6 +74,7 @@ LogLineage renew_lineage(LogLineage lineage, uint64_t random_bits) {
     if (lineage.renewal_point) points.insert(points.begin(), *lineage.renewal_point);
     // A heartbeat must fit in a datagram.
     if (points.size() == kMaxReplacedLogs / 2) points.pop_back();
+    for (RenewalPoint& point : points) point.source_hashes.clear();
   }
   lineage.id = make_log_id(compute_checksum(encode_values(lineage.id, random_bits)));
   lineage.is_derived = false;

@@ -26,19 +26,20 @@ LogId parse_log_id(std::string_view text);
 struct RenewalPoint {
   View view;
   LogIndex index;
-  OrderKey key;  // Of the entry at `index`.
+  // The renewed log has every entry that its predecessor ever committed under a key up to this one.
+  OrderKey settled_key;
   // The view change had no majority of original disks, so it read the log of every replica.
   bool is_from_copies = false;
   bool is_confirmed = false;  // A majority has durably installed `view`.
   Hash128 hash;               // Of the log through `index`.
-  CIDREL_FIELDS(view, index, key, is_from_copies, is_confirmed, hash)
+  // The low halves of the hashes of the logs that a view change from copies has read.
+  std::vector<uint64_t> source_hashes;
+  CIDREL_FIELDS(view, index, settled_key, is_from_copies, is_confirmed, hash, source_hashes)
   bool operator==(const RenewalPoint&) const = default;
 
-  // Whether a log that ends at `last` has an entry that the renewed log lacks. For a shorter log,
-  // false proves nothing.
-  bool lacks_entries(const LogPoint& last) const {
-    return last.index > index || last.key > key || (last.index == index && last.hash != hash);
-  }
+  // Whether this point proves that a log of the predecessor that ends at `last` has no committed
+  // entry that the renewed log lacks.
+  bool covers_log(const LogPoint& last) const;
 };
 
 // A log's identity, and what it descends from.
@@ -71,8 +72,8 @@ struct LogLineage {
   LogId get_stable_id() const { return is_renewal_pending() ? get_predecessor_id() : id; }
   // Whether a disk of the predecessor, last normal in `view`, has run past `renewal_point`.
   bool is_past_renewal(View view, LogIndex commit_point) const;
-  // Whether this log continues `ancestor` through `last`, by two or more renewals.
-  bool continues_ancestor(LogId ancestor, const LogPoint& last) const;
+  // Returns the point at which a renewal continued `ancestor`, or null if none is known.
+  const RenewalPoint* find_renewal_point(LogId ancestor) const;
   bool replaces_log(LogId other) const;
   // Only the first few are kept, so that a heartbeat fits in a datagram.
   void add_replaced_log(LogId other);

@@ -35,14 +35,14 @@ LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
 
 bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   const bool has_changed = peer_logs_[source].lineage.id != heartbeat.lineage.id;
-  peer_logs_[source] = {heartbeat.lineage, heartbeat.is_newly_formatted, heartbeat.state,
-                        heartbeat.view};
+  peer_logs_[source] = {
+      heartbeat.lineage,    heartbeat.is_newly_formatted, heartbeat.state,           heartbeat.view,
+      heartbeat.base_index, heartbeat.last_index,         heartbeat.comparison_point};
   const LogLineage& own = context_.metadata.get_lineage();
   const bool is_same_log = heartbeat.lineage.id == own.id;
   peers_[source].lacks_log =
-      heartbeat.state == ReplicaState::kDiverged ||
-      (is_same_log ? heartbeat.state == ReplicaState::kRecovering
-                   : heartbeat.lineage.get_stable_id() != own.get_stable_id());
+      heartbeat.state == ReplicaState::kDiverged || heartbeat.state == ReplicaState::kRecovering ||
+      (!is_same_log && heartbeat.lineage.get_stable_id() != own.get_stable_id());
   // A follower installs a view only after its leader's heartbeat, so it stores this first.
   if (own.is_renewal_pending() && is_same_log &&
       get_renewal_rank(heartbeat.lineage) > get_renewal_rank(own)) {
@@ -61,6 +61,17 @@ Heartbeat LogMembership::redact_heartbeat(const Heartbeat& heartbeat) const {
           .needs_heartbeat = heartbeat.needs_heartbeat,
           .echoed_boot_nonce = heartbeat.echoed_boot_nonce,
           .echo = heartbeat.echo};
+}
+
+std::optional<LogPoint> LogMembership::find_comparison_point(ReplicaIndex peer) const {
+  const PeerLog& peer_log = peer_logs_[peer];
+  const LogLineage& own = context_.metadata.get_lineage();
+  const ReplicaLog& log = context_.log;
+  if (peer_log.lineage.id == own.id || !own.replaces_log(peer_log.lineage.get_stable_id()) ||
+      peer_log.last_index < log.get_base_index() || peer_log.last_index > log.get_commit_point()) {
+    return std::nullopt;
+  }
+  return log.get_point(peer_log.last_index);
 }
 
 ReplicaMask LogMembership::get_identified_peers() const {
@@ -174,10 +185,14 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
 
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
   const bool may_leave =
-      own_id == LogId{} || is_empty || gives_up_own_log(majority->lineage, majority->view) ||
-      majority->lineage.continues_ancestor(own.get_stable_id(),
-                                           context_.log.get_point(context_.log.get_last_index()));
-  if (!may_leave || own_epoch > get_epoch(majority->view)) {
+      own_id == LogId{} || is_empty || gives_up_own_log(majority->lineage, majority->view);
+  const RenewalPoint* point = majority->lineage.find_renewal_point(own.get_stable_id());
+  if (!may_leave && point != nullptr && own_epoch == get_epoch(majority->view)) {
+    const Coverage coverage = check_coverage(majority->lineage, *point);
+    if (coverage == Coverage::kPending) return std::nullopt;
+    if (coverage == Coverage::kUnproven)
+      majority->conflict = describe_unrenewed_writes(majority->lineage);
+  } else if (!may_leave || own_epoch > get_epoch(majority->view)) {
     majority->conflict = fmt::format(
         "this replica holds {}, but a majority serves log_id {:?}, "
         "which comes from another format, restore, upgrade, copy or accept-loss",
@@ -186,6 +201,24 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
         format_log_id(majority->lineage.id));
   }
   return majority;
+}
+
+LogMembership::Coverage LogMembership::check_coverage(const LogLineage& renewal,
+                                                      const RenewalPoint& point) const {
+  const LogPoint last = context_.log.get_point(context_.log.get_last_index());
+  if (point.covers_log(last)) return Coverage::kProven;
+  if (last.index >= point.index) return Coverage::kUnproven;
+  std::optional<LogPoint> peer_point;
+  bool may_peer_answer = false;
+  for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
+    const PeerLog& peer = peer_logs_[replica];
+    if (peer.lineage.id != renewal.id || peer.state == ReplicaState::kDiverged) return;
+    may_peer_answer |= peer.base_index <= last.index;
+    if (peer.comparison_point && peer.comparison_point->index == last.index)
+      peer_point = peer.comparison_point;
+  });
+  if (peer_point) return *peer_point == last ? Coverage::kProven : Coverage::kUnproven;
+  return may_peer_answer ? Coverage::kPending : Coverage::kUnproven;
 }
 
 bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
@@ -197,19 +230,18 @@ bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
     return get_epoch(context_.get_commit_view()) == get_epoch(point->view) &&
            log.get_commit_point() > point->index;
   }
-  // The stored commit point trails the replies. A renewal from copies has read another disk as this
-  // replica's, so any further entry of this one may have been acknowledged.
-  const LogPoint last = log.get_point(log.get_last_index());
-  // No hash covers the end of a shorter log. An original stops then, while an old snapshot
-  // recovers.
-  const bool has_unverified_entries = context_.disk_trust == DiskTrust::kOriginal &&
-                                      last.index < point->index &&
-                                      last.index > log.get_commit_point();
-  return (point->is_from_copies && (point->lacks_entries(last) || has_unverified_entries) &&
-          get_epoch(context_.metadata.get().last_normal_view) == get_epoch(point->view)) ||
-         renewal.is_past_renewal(
-             std::max(context_.metadata.get().last_normal_view, context_.get_commit_view()),
-             log.get_commit_point());
+  return renewal.is_past_renewal(
+      std::max(context_.metadata.get().last_normal_view, context_.get_commit_view()),
+      log.get_commit_point());
+}
+
+std::string LogMembership::describe_unrenewed_writes(const LogLineage& renewal) const {
+  return fmt::format(
+      "this replica holds {}, but others resumed as log_id {:?} from older copies, which are not "
+      "known to have all its entries, so it may have the only copy of acknowledged writes",
+      describe_stored_log(context_.metadata.get_lineage().get_stable_id(),
+                          context_.log.get_last_index(), context_.execution.get_commit_position()),
+      format_log_id(renewal.id));
 }
 
 std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() const {
@@ -226,6 +258,9 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
         (is_served ? peer.lineage.id : peer.lineage.get_predecessor_id()) != stable_id) {
       return;
     }
+    // No view change reads an incomplete disk, so it must be compared with the renewal point.
+    if (context_.state == ReplicaState::kRecovering && !is_served && !peer.lineage.renewal_point)
+      return;
     if (best == nullptr || get_renewal_rank(peer.lineage) > get_renewal_rank(best->lineage))
       best = &peer;
   });
@@ -237,13 +272,16 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
   const std::optional<RenewalPoint>& point = best->lineage.renewal_point;
   renewed.needs_recovery = is_served ? metadata.is_resumed_copy
                                      : !own.is_renewal_pending() && point && point->is_from_copies;
-  if (!is_served && may_hold_unrenewed_writes(best->lineage)) {
-    renewed.conflict = fmt::format(
-        "this replica holds {}, but others resumed as log_id {:?} "
-        "from older copies, so it may have the only copy of acknowledged writes",
-        describe_stored_log(stable_id, context_.log.get_last_index(),
-                            context_.execution.get_commit_position()),
-        format_log_id(best->lineage.id));
+  if (is_served) return renewed;
+  // The stored commit point trails the replies, and copies may lack a write that only this disk
+  // has. The entries of an earlier epoch are compared by hash before any use.
+  const bool needs_proof = point && point->is_from_copies &&
+                           get_epoch(metadata.last_normal_view) == get_epoch(point->view);
+  const Coverage coverage = needs_proof ? check_coverage(best->lineage, *point) : Coverage::kProven;
+  if (coverage == Coverage::kUnproven || may_hold_unrenewed_writes(best->lineage)) {
+    renewed.conflict = describe_unrenewed_writes(best->lineage);
+  } else if (coverage == Coverage::kPending) {
+    return std::nullopt;
   }
   return renewed;
 }
@@ -254,6 +292,7 @@ bool LogMembership::has_peer_awaiting_renewal() const {
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
     has_peer |= peer.lineage.id != own.id && peer.state != ReplicaState::kDiverged &&
+                peer.state != ReplicaState::kRecovering &&
                 peer.lineage.get_stable_id() == own.get_predecessor_id();
   });
   return has_peer;

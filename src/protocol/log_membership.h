@@ -30,6 +30,10 @@ class LogMembership {
   // Returns the part of another log's heartbeat that is of use here: that of an empty disk.
   Heartbeat redact_heartbeat(const Heartbeat& heartbeat) const;
 
+  // For a peer whose log this one replaces: the committed prefix that is as long as the peer's log,
+  // if its hash is still in memory.
+  std::optional<LogPoint> find_comparison_point(ReplicaIndex peer) const;
+
   // For a newly formatted replica: among logs with its origin, takes the ID of the majority, or
   // else of a founded peer, or else the lowest one. Returns whether its ID has changed.
   bool update_founding_id(const std::optional<MajorityLog>& majority);
@@ -60,11 +64,19 @@ class LogMembership {
     bool is_newly_formatted = false;
     ReplicaState state = ReplicaState::kRestarting;
     View view;
+    LogIndex base_index;
+    LogIndex last_index;
+    std::optional<LogPoint> comparison_point;
   };
+  enum class Coverage { kProven, kUnproven, kPending };
 
   // The live peers that have answered this process, and that have a LogId.
   ReplicaMask get_identified_peers() const;
+  // Whether `renewal`, which continued this replica's log at `point`, is known to have every entry
+  // of this disk that may have been committed. kPending waits for a peer's comparison point.
+  Coverage check_coverage(const LogLineage& renewal, const RenewalPoint& point) const;
   bool may_hold_unrenewed_writes(const LogLineage& renewal) const;
+  std::string describe_unrenewed_writes(const LogLineage& renewal) const;
   void store_lineage(LogLineage lineage);
   // Among the identified peers and this replica.
   uint32_t count_participants(LogId id) const;

@@ -164,13 +164,14 @@ struct Heartbeat {
   uint64_t sequence = 0;  // Counts the heartbeats to it, from 1.
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
+  std::optional<LogPoint> comparison_point;  // See LogMembership::find_comparison_point().
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas,
                 reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
                 stored_index, commit_position, execution, sync_point, last_index, view_start_index,
                 policy, delays, incarnations, digest, own_mark, has_copied_disk, is_role_durable,
-                recorded_marks, sequence, echoed_boot_nonce, echo)
+                recorded_marks, sequence, echoed_boot_nonce, echo, comparison_point)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

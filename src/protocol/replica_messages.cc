@@ -215,6 +215,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     const Peer& peer = context_.peers[replica];
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
+    heartbeat.comparison_point = membership_.find_comparison_point(replica);
     heartbeat.echo.reset();
     if (peer.last_receive_time) {
       heartbeat.echo = ReceivedTimestamp{peer.heartbeat.sent, *peer.last_receive_time}.make_echo(

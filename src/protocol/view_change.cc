@@ -345,13 +345,25 @@ void ViewChange::propose_renewal() {
   if (!lineage.is_renewal_pending()) return;
   const LogPoint last = context_.log.get_last_staged_point();
   if (!lineage.confirm_renewal_by_key(last.key)) {
-    lineage.renewal_point = RenewalPoint{
-        .view = context_.get_view(),
-        .index = last.index,
-        .key = last.key,
-        .is_from_copies = rebuild_->doubtful != 0 ||
-                          (lineage.renewal_point && lineage.renewal_point->is_from_copies),
-        .hash = last.hash};
+    RenewalPoint point = lineage.renewal_point.value_or(RenewalPoint{});
+    // Copies may lack any entry after their commit point. After an earlier proposal from copies,
+    // that point may include entries that only the renewed log has committed.
+    if (!point.is_from_copies) {
+      const ReplicaLog& log = context_.log;
+      point.is_from_copies = rebuild_->doubtful != 0;
+      point.settled_key =
+          point.is_from_copies ? log.get_point(log.get_commit_point()).key : last.key;
+    }
+    if (rebuild_->doubtful != 0) {
+      point.source_hashes.clear();
+      for (const std::optional<ViewChangeLog>& log : logs_) {
+        if (log) point.source_hashes.push_back(log->last_hash.low);
+      }
+    }
+    point.view = context_.get_view();
+    point.index = last.index;
+    point.hash = last.hash;
+    lineage.renewal_point = std::move(point);
   }
   context_.metadata.set_lineage(std::move(lineage));
   context_.metadata.persist();

@@ -1,7 +1,5 @@
 // A cluster takes a new log_id without an operator, after an upgrade or a copy of most disks.
 
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "simulation/scenarios/scenario.h"
@@ -66,11 +64,18 @@ class RenewalScenario : public Scenario {
 
   // Returns whether a disk of replica 0 stops, which has a write that all snapshots lack.
   bool is_write_kept_after_staggered_snapshots(int later_batch_count, RestoreEvidence evidence) {
+    return is_disk_refused(restore_staggered_snapshots(later_batch_count), evidence);
+  }
+
+  // Returns a disk of replica 0 that has a write that all snapshots lack. With `commit_delay`, its
+  // stored commit point covers that write.
+  DiskImage restore_staggered_snapshots(int later_batch_count, Duration commit_delay = {}) {
     take_snapshots();
     // Replicas 3 and 4 miss a credit, and append later batches from its index on.
     const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
     commit_credits(0, "alice", 1);
-    const DiskImage original_image = get_replica(0).get_disk().copy_image();
+    if (commit_delay > 0ns) world_.run_for(commit_delay);
+    DiskImage original_image = get_replica(0).get_disk().copy_image();
     get_network().remove_rule(isolation);
     get_network().isolate_hosts(get_replica_mask(0, 1, 2));
     cluster_->get_proxy(0).crash();
@@ -84,9 +89,51 @@ class RenewalScenario : public Scenario {
     get_network().remove_all_rules();
     resume_from_snapshots();
     EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 3);
+    return original_image;
+  }
 
+  void move_all_disks() {
+    for (ReplicaHost& replica : cluster_->get_replicas()) move_disk(replica);
+    cluster_->start_all();
+    wait_for_complete_disks();
+    wait_for_new_log_id();
+  }
+
+  // Makes every replica drop the log through `index` from memory.
+  void trim_logs_through(LogIndex index) {
+    commit_credits(1, "carol", 600);
+    wait_until("trimmed logs", [&] {
+      return std::ranges::all_of(cluster_->get_replicas(), [&](ReplicaHost& replica) {
+        return replica.get_node()->get_replica().get_log().get_base_index() > index;
+      });
+    });
+  }
+
+  // Restores all disks from snapshots that end with three entries of which no replica has stored
+  // the commit. Returns a disk of replica 0 that has only the first of those.
+  DiskImage restore_snapshots_with_uncommitted_entries() {
+    options_.replica.protocol.leader_timeout = 30s;
+    take_snapshots();
+    world_.run_for(300ms);
+    get_network().add_rule({.types = kMessageTypes<SyncAck>});
+    DiskImage shorter_image;
+    for (int index = 0; index < 3; ++index) {
+      send_command(index, {"LEDGER.CREDIT", fmt::format("later-{}", index), "bob", "1"});
+      world_.run_for(20ms);
+      if (index == 0) shorter_image = get_replica(0).get_disk().copy_image();
+    }
+    for (ReplicaHost& replica : cluster_->get_replicas()) {
+      snapshots_[replica.get_index()] = replica.get_disk().copy_image();
+    }
+    get_network().remove_all_rules();
+    resume_from_snapshots();
+    return shorter_image;
+  }
+
+  // Returns whether replica 0 stops with `image` as its disk. Otherwise it has recovered.
+  bool is_disk_refused(const DiskImage& image, RestoreEvidence evidence) {
     ReplicaHost& original = get_replica(0);
-    original.restore_disk(original_image, evidence);
+    original.restore_disk(image, evidence);
     original.start();
     const auto is_diverged = [&] { return original.get_status().state == ReplicaState::kDiverged; };
     wait_until("replica 0 to stop or to recover", [&] {
@@ -95,6 +142,7 @@ class RenewalScenario : public Scenario {
     });
     if (!is_diverged()) wait_for_convergence();
     if (!is_diverged()) return false;
+    EXPECT_THAT(original.get_status().reason, testing::HasSubstr("from older copies"));
     original.wipe_disk();
     return true;
   }
@@ -232,10 +280,89 @@ TEST_P(RenewalScenario, OriginalKeepsAWriteThatLongerSnapshotsLack) {
   EXPECT_TRUE(is_write_kept_after_staggered_snapshots(2, RestoreEvidence::kNone));
 }
 
-// An expected failure: see journal/bugs/returning_original_is_not_compared_by_hash.md.
-TEST_P(RenewalScenario, KnownIssueCopyDropsAWriteThatLongerSnapshotsLack) {
-  const bool is_kept = is_write_kept_after_staggered_snapshots(2, RestoreEvidence::kInodeNumbers);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+TEST_P(RenewalScenario, CopyKeepsAWriteThatLongerSnapshotsLack) {
+  EXPECT_TRUE(is_write_kept_after_staggered_snapshots(2, RestoreEvidence::kInodeNumbers));
+}
+
+TEST_P(RenewalScenario, OriginalAtThePathOfItsCopyKeepsAWriteThatLongerSnapshotsLack) {
+  const DiskImage original_image = restore_staggered_snapshots(2);
+  commit_credits(1, "bob", 20);
+  const uint64_t rollback_count = count_probe_hits("replica.high_water_mark_ahead");
+  EXPECT_TRUE(is_disk_refused(original_image, RestoreEvidence::kHighWaterMark));
+  EXPECT_GT(count_probe_hits("replica.high_water_mark_ahead"), rollback_count);
+}
+
+TEST_P(RenewalScenario, OriginalKeepsAWriteThatLongerSnapshotsLackAfterASecondRenewal) {
+  const DiskImage original_image = restore_staggered_snapshots(2);
+  move_all_disks();
+  EXPECT_TRUE(is_disk_refused(original_image, RestoreEvidence::kNone));
+}
+
+TEST_P(RenewalScenario, OriginalKeepsAWriteThatSnapshotsOfEqualLengthLackAfterASecondRenewal) {
+  const DiskImage original_image = restore_staggered_snapshots(1);
+  move_all_disks();
+  EXPECT_TRUE(is_disk_refused(original_image, RestoreEvidence::kNone));
+}
+
+TEST_P(RenewalScenario, OriginalKeepsACommittedWriteAfterTheRenewedLogIsTrimmed) {
+  const DiskImage original_image = restore_staggered_snapshots(2, 150ms);
+  trim_logs_through({20});
+  EXPECT_TRUE(is_disk_refused(original_image, RestoreEvidence::kNone));
+}
+
+// It is there from the start, but no view change reads the log of a disk that is rolled back.
+TEST_P(RenewalScenario, IncompleteDiskKeepsAWriteThatTheSnapshotsLack) {
+  take_snapshots();
+  world_.run_for(300ms);
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    snapshots_[replica.get_index()] = replica.get_disk().copy_image();
+  }
+  // Replica 0 learns neither the commit of the next write nor the later marks of its peers.
+  get_network().add_rule({kAllReplicas, get_replica_mask(0)});
+  commit_credits(0, "alice", 1);
+  const DiskImage newer_image = get_replica(0).get_disk().copy_image();
+  get_network().remove_all_rules();
+  commit_credits(0, "alice", 5);
+  verifies_history_ = false;
+  get_replica(0).restore_disk(newer_image, RestoreEvidence::kHighWaterMark);
+  for (const ReplicaIndex index : {1, 2, 3, 4}) {
+    get_replica(index).restore_disk(snapshots_[index], RestoreEvidence::kInodeNumbers);
+  }
+  cluster_->abandon_served_logs();
+  cluster_->start_all();
+  wait_for_new_log_id();
+  wait_until("replica 0 to stop",
+             [&] { return get_replica(0).get_status().state == ReplicaState::kDiverged; });
+  get_replica(0).wipe_disk();
+}
+
+TEST_P(RenewalScenario, OlderSnapshotRecoversAfterTheRenewedLogIsTrimmed) {
+  take_snapshots();
+  const DiskImage older_image = snapshots_[0];
+  commit_credits(0, "alice", 5);
+  world_.run_for(300ms);
+  move_all_disks();
+  trim_logs_through({20});
+  EXPECT_FALSE(is_disk_refused(older_image, RestoreEvidence::kInodeNumbers));
+}
+
+TEST_P(RenewalScenario, ShorterDiskWithUncommittedEntriesRecoversIfAPeerHasItsHash) {
+  const DiskImage shorter_image = restore_snapshots_with_uncommitted_entries();
+  EXPECT_FALSE(is_disk_refused(shorter_image, RestoreEvidence::kNone));
+}
+
+TEST_P(RenewalScenario, ShorterDiskWithUncommittedEntriesStopsIfNoPeerHasItsHash) {
+  const DiskImage shorter_image = restore_snapshots_with_uncommitted_entries();
+  trim_logs_through({20});
+  EXPECT_TRUE(is_disk_refused(shorter_image, RestoreEvidence::kInodeNumbers));
+}
+
+TEST_P(RenewalScenario, SnapshotThatTheRenewalHasReadRecoversAfterTheLogIsTrimmed) {
+  const DiskImage shorter_image = restore_snapshots_with_uncommitted_entries();
+  snapshots_[0] = shorter_image;
+  resume_from_snapshots();
+  trim_logs_through({20});
+  EXPECT_FALSE(is_disk_refused(shorter_image, RestoreEvidence::kInodeNumbers));
 }
 
 // Its copy has voted since, and the peers' marks of that copy need not be ahead.
@@ -295,12 +422,15 @@ TEST_P(RenewalScenario, DiskFromBeforeTwoRenewalsRecoversUnlessItHasLaterWrites)
 }
 
 TEST_P(RenewalScenario, AncestorWithALaterKeyAtTheSameIndexIsNotContinued) {
-  const LogPoint end{.index = {5}, .key = {.view = {1}}};
+  const LogPoint end{.index = {5}, .key = {.view = {1}}, .hash = {1}};
   LogLineage lineage = renew_lineage({.id = {1}}, GetParam());
-  lineage.renewal_point = {.view = {3}, .index = end.index, .key = end.key, .is_confirmed = true};
+  lineage.renewal_point = {.view = {3}, .index = end.index, .is_confirmed = true, .hash = end.hash};
   lineage = renew_lineage(lineage, GetParam());
-  EXPECT_TRUE(lineage.continues_ancestor({1}, end));
-  EXPECT_FALSE(lineage.continues_ancestor({1}, {.index = end.index, .key = {.view = {2}}}));
+  const RenewalPoint* point = lineage.find_renewal_point({1});
+  ASSERT_NE(point, nullptr);
+  EXPECT_TRUE(point->covers_log(end));
+  EXPECT_FALSE(point->covers_log({.index = end.index, .key = {.view = {2}}, .hash = {2}}));
+  EXPECT_FALSE(point->covers_log({.index = end.index, .key = end.key, .hash = {2}}));
 }
 
 TEST_P(RenewalScenario, StaggeredSnapshotsResumeFromTheNewest) {
