@@ -12,7 +12,7 @@ segment or the checkpoint. Where the gap reaches beyond the orphan, the branches
 its block from that copy.
 
 **Cost and limits.** Abandoned entries occupy the disk until the new log has passed their positions. Entries of 0.1.0
-and 0.2.0 have no hashes, so their orphans are kept but not used. Reference segments are still deleted, because the
-discard clears the write-ahead log's index of their commands.
+and 0.2.0 have no hashes, so their orphans are kept but not used. Reference segments are
+[converted first](discard_deletes_reference_segments.md).
 
 **Tests.** `DiscardedHistoryTest`.

@@ -1,10 +1,13 @@
-# A discard deletes reference segments (open)
+# A discard deleted reference segments
 
 - **Found by:** Reading the code, during [the fix for full segments](accept_loss_deletes_last_intact_history.md).
-- **Symptom:** After `accept-loss`, a replica that discards its state deletes the entries in its reference segments. If
-  the new log keeps those entries and its other copies are damaged, they are lost.
+- **Symptom:** After `accept-loss`, a replica that discarded its state deleted the entries in its reference segments, and
+  those in no segment yet. If the new log kept those entries and its other copies were damaged, they were lost.
 - **Cause:** A reference segment points into the write-ahead log, whose index the discard clears. Only full segments
   become orphans.
-- **Why it is open:** There was no time. The segments would have to be converted before the discard.
-- **Test:** `ReferenceSegmentTest.KnownIssueDiscardKeepsOnlyFullSegmentsAsOrphans` expects the failure. It shows the
-  deletion, and does not damage the other copies.
+- **Fix:** Before it changes anything, the replica executes its committed entries, writes them to full segments, and
+  converts its reference segments.
+- **Cost:** It joins the new log later by the time of that copy, and waits while the disk has no room for it.
+- **Limits:** A reference segment that is damaged, or that no hash ties to the log, is still deleted.
+- **Tests:** `LossScenario.DiscardKeepsReferencedAndRecentEntriesAsOrphans`,
+  `ReferenceSegmentTest.PreparedDiscardKeepsReferencedEntriesAsOrphans` and `DamagedSegmentDoesNotBlockADiscard`.

@@ -1,12 +1,10 @@
-# A crash during a discard yields a false damage report
+# A crash during a discard yielded a false damage report
 
-**Open.** The simulator found it. A replica that crashes after the write-ahead log has recorded a discard, but before
-its checkpoint is removed, reports its old reference segments as damaged. It then discards them again. No write or reply
-is affected. [Fault testing](../fault-testing.md) has the trace.
+The simulator found it. A replica that crashed after the write-ahead log had recorded a discard, but before its
+checkpoint was removed, reported its old reference segments as damaged. No write or reply was affected.
+[Fault testing](../fault-testing.md) has the trace.
 
-The seed passes now, but I changed nothing on that path, so its schedule has presumably moved. Appending the empty
-`IndexRecord` later would remove the cause, but a crash in between would then leave the old log's index without a
-checkpoint, and a replay would take those entries as committed. I read that path and did not try it.
+**Fix.** The reference segments are [converted](discard_deletes_reference_segments.md) before the write-ahead log records
+anything. The simulator no longer excuses that report.
 
-`LossScenario.KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDamaged` scripts that crash, and expects the
-failure.
+**Test.** `LossScenario.CrashDuringADiscardReportsNoDamage`.

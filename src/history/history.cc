@@ -203,7 +203,19 @@ class OpenHistory final : public History {
     catalog_.add_hash_point({get_last_position(), hash});
   }
 
+  bool prepare_discard() override {
+    if (!preserved_position_) {
+      preserved_position_ = get_last_position();
+      writer_.forbid_references_through(kMaxPosition);
+      request_sync();
+      repair_job_.skip_pause();
+    }
+    return is_discard_prepared_;
+  }
+
   void discard(std::function<void()> on_durable) override {
+    preserved_position_.reset();
+    is_discard_prepared_ = false;
     is_discarding_ = true;
     cancel_staging();
     recent_.set_last_position({});
@@ -229,7 +241,16 @@ class OpenHistory final : public History {
     };
     CIDREL_ASSIGN_OR_RETURN(const MonotonicTime write_time, writer_.poll(now));
     wake_time = std::min(wake_time, write_time);
-    if (is_due(repair_job_)) {
+    // Repairs and trims change the segments too, so they pause.
+    const bool is_converting = preserved_position_ && !is_discard_prepared_;
+    if (is_converting && get_durable_position() >= *preserved_position_ &&
+        !retention_job_.is_running() && is_due(repair_job_)) {
+      repair_job_.start_step([this](TaskRunner& /*runner*/) { return convert_next_segment(); },
+                             [this](const Result<bool>& has_converted) {
+                               is_discard_prepared_ =
+                                   preserved_position_ && has_converted && !*has_converted;
+                             });
+    } else if (!is_converting && is_due(repair_job_)) {
       repair_job_.start_step([this, position = get_durable_position()](TaskRunner& runner) {
         return run_repair_step(position, runner);
       });
@@ -239,7 +260,7 @@ class OpenHistory final : public History {
           std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
       archive_reader_->expire_outcomes(now);
     }
-    if (is_due(retention_job_)) {
+    if (!is_converting && is_due(retention_job_)) {
       retention_job_.start_step([this](TaskRunner& runner) {
         return retention_.run_step(staging_.get_file_bytes(), runner);
       });
@@ -466,6 +487,21 @@ class OpenHistory final : public History {
     return segment.has_value();
   }
 
+  // Replaces the oldest readable reference segment by a full one. Returns false if none is left.
+  Result<bool> convert_next_segment() {
+    std::optional<CatalogEntry> segment = catalog_.find_oldest_reference_segment();
+    while (segment && (!segment->referenced_log || segment->is_damaged || segment->is_unlinked)) {
+      segment = catalog_.find_at_or_after(segment->range.last + 1);
+    }
+    if (!segment) return false;
+    CIDREL_ASSIGN_OR_RETURN(const SegmentInfo copy,
+                            copy_to_segment(std::bind_front(&SegmentCatalog::read, &catalog_),
+                                            segment->range, catalog_.get_file_system(),
+                                            catalog_.get_directory(), {options_.block_bytes}));
+    CIDREL_RETURN_IF_ERROR(catalog_.add_segment(copy));
+    return true;
+  }
+
   // The running steps may still publish entries of the old log, so they must end first.
   void poll_discard() {
     if (writer_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
@@ -505,6 +541,8 @@ class OpenHistory final : public History {
   std::atomic<bool> is_discarding_ = false;
 
   // Used by the owner and the completions only.
+  std::optional<Position> preserved_position_;  // The last one when prepare_discard() began.
+  bool is_discard_prepared_ = false;
   std::vector<std::function<void()>> discard_callbacks_;
   Status status_;
   std::function<std::optional<Bytes>()> find_peer_archive_;  // Until a peer has answered.

@@ -95,6 +95,9 @@ class History {
   virtual void skip_to(Position position) = 0;
   // Follows skip_to(), with the checkpoint's request hash.
   virtual void set_checkpoint_hash(Hash128 hash) = 0;
+  // Starts moving the appended entries into full segments, which a discard keeps as orphans.
+  // Returns whether that is finished. No reference segment is written until discard().
+  virtual bool prepare_discard() = 0;
   // Sets every entry aside; the last position becomes 0. No checkpoint, transferred or not, may be
   // published until `on_durable` has run, as a task completion.
   virtual void discard(std::function<void()> on_durable) = 0;

@@ -70,6 +70,9 @@ class Application {
   // checkpoint's. execute() may return false until the state has been loaded.
   virtual std::optional<CheckpointPoint> take_transferred_checkpoint() = 0;
 
+  // Starts copying what would not survive the loss of the write-ahead log's entries, and returns
+  // whether that is finished. The call is repeated until discard_state().
+  virtual bool prepare_discard() { return true; }
   // Forgets the state, its checkpoints and its history, which belong to a log that the operator has
   // given up. The application is then as if opened on an empty directory.
   virtual void discard_state() = 0;

@@ -309,13 +309,15 @@ void Replica::adopt_trimmed_prefixes() {
   const CheckpointPoint published = context_.execution.get_summary().checkpoint;
   commit_if_held(published.point.index, published.point.hash, published.view);
 
-  if (executor_.get_final_index() < context_.log.get_commit_point() &&
-      executor_.get_blocked_duration() < context_.options.disk_stall_timeout) {
-    return;
-  }
+  if (is_executing_committed_entries()) return;
   if (const auto checkpoint = context_.execution.adopt_transferred_checkpoint()) {
     adopt_checkpoint(*checkpoint);
   }
+}
+
+bool Replica::is_executing_committed_entries() const {
+  return executor_.get_final_index() < context_.log.get_commit_point() &&
+         executor_.get_blocked_duration() < context_.options.disk_stall_timeout;
 }
 
 void Replica::commit_if_held(LogIndex index, Hash128 hash, View commit_view) {
@@ -354,8 +356,9 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
 }
 
 void Replica::poll_catch_up() {
-  std::optional<LogPage> page =
-      catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads());
+  std::optional<LogPage> page;
+  if (!catch_up_.has_contradiction())
+    page = catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads());
   if (catch_up_.has_contradiction()) return discard_abandoned_state();
   if (!page) return;
   const auto append_page = [&] { context_.log.append_page(*std::move(page)); };
@@ -428,6 +431,9 @@ void Replica::discard_abandoned_state() {
         "were started from old disks, and this one may have the only copy of acknowledged writes",
         context_.log.get_commit_point(), context_.get_view()));
   }
+  // The next log may keep entries whose only intact copy is here, so the history must hold them
+  // without the write-ahead log. Until then, each poll finds the contradiction again.
+  if (is_executing_committed_entries() || !context_.execution.prepare_discard()) return;
   CIDREL_PROBE("protocol.abandoned_state_discarded");
   log_event(LogLevel::kWarning, "state_discarded",
             "the committed entries through index {} are not known to be in the log of view {}",

@@ -111,6 +111,8 @@ class Replica {
   // Catches up with committed prefixes that are no longer in the log of the replica that knows
   // them.
   void adopt_trimmed_prefixes();
+  // False once execution has been blocked for long.
+  bool is_executing_committed_entries() const;
   void commit_if_held(LogIndex index, Hash128 hash, View commit_view);
   void adopt_checkpoint(const CheckpointPoint& checkpoint);
   void poll_catch_up();

@@ -24,7 +24,11 @@ ReplicaStatus Replica::get_status() const {
                        .lag_commands = lag_monitor_.count_lag_commands(),
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
-  if (recovery_) {
+  if (context_.execution.is_preparing_discard() && context_.state != ReplicaState::kDiverged) {
+    status.reason =
+        "the history is being copied out of the write-ahead log, which an accepted loss has "
+        "replaced; this needs free disk space";
+  } else if (recovery_) {
     status.reason = recovery_->describe_progress();
   } else if (context_.state == ReplicaState::kRestarting) {
     status.reason = membership_.describe_founding_conflict();

@@ -128,8 +128,17 @@ std::optional<CheckpointPoint> StorageClient::adopt_transferred_checkpoint() {
   return checkpoint;
 }
 
+bool StorageClient::prepare_discard() {
+  if (!std::exchange(is_preparing_discard_, true)) {
+    has_urgent_request_ = true;
+    queues_.requests.get_staged().push_back({generation_, StorageRequest::PrepareDiscard{}});
+  }
+  return progress_.is_discard_prepared;
+}
+
 void StorageClient::discard_state() {
   restart_at({});
+  is_preparing_discard_ = progress_.is_discard_prepared = false;
   progress_.commit_position = {};
   is_discarding_ = true;
   queues_.requests.get_staged().push_back({generation_, StorageRequest::Discard{}});

@@ -20,6 +20,7 @@ struct StorageProgress {
   Position commit_position;
   bool has_space = true;
   std::optional<uint64_t> wait_progress;  // Set while the next entry is blocked.
+  bool is_discard_prepared = false;
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -78,6 +79,11 @@ class StorageClient {
 
   // Continues after the transferred checkpoint, if there is one, and returns it.
   std::optional<CheckpointPoint> adopt_transferred_checkpoint();
+  // See Application::prepare_discard(). The caller repeats it until it returns true.
+  bool prepare_discard();
+  bool is_preparing_discard() const {
+    return is_preparing_discard_ && !progress_.is_discard_prepared;
+  }
   // Continues from the empty state. The old checkpoint is on disk while is_discarding() is true.
   void discard_state();
   bool is_discarding() const { return is_discarding_; }
@@ -111,6 +117,7 @@ class StorageClient {
 
   bool has_urgent_request_ = false;  // Among the staged ones.
   bool is_queue_full_ = false;
+  bool is_preparing_discard_ = false;
   bool is_discarding_ = false;
   bool needs_checkpoint_ = false;
   MonotonicTime next_checkpoint_request_time_;

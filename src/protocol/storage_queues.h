@@ -35,10 +35,12 @@ struct StorageRequest {
   struct Adopt {
     LogIndex index;
   };
+  struct PrepareDiscard {};
   struct Discard {};
 
   uint64_t generation = 0;  // Each RollBack, Adopt and Discard begins a new one.
-  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, Adopt, Discard> content;
+  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, Adopt, PrepareDiscard, Discard>
+      content;
 };
 
 struct StorageEvent {

@@ -108,7 +108,13 @@ class StorageServer::Implementation {
     restart_at(adopt.index);
   }
 
+  void handle_request(const StorageRequest::PrepareDiscard&) {
+    is_preparing_discard_ = true;
+    application_.prepare_discard();
+  }
+
   void handle_request(const StorageRequest::Discard&) {
+    is_preparing_discard_ = false;
     application_.discard_state();
     restart_at({});
   }
@@ -180,10 +186,12 @@ class StorageServer::Implementation {
   bool stage_changes() {
     const StorageProgress progress{
         final_index_, application_.get_commit_position(), application_.has_space(),
-        is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt};
-    const bool has_changed_condition = !sent_progress_ ||
-                                       sent_progress_->has_space != progress.has_space ||
-                                       sent_progress_->wait_progress != progress.wait_progress;
+        is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
+        is_preparing_discard_ && application_.prepare_discard()};
+    const bool has_changed_condition =
+        !sent_progress_ || sent_progress_->has_space != progress.has_space ||
+        sent_progress_->is_discard_prepared != progress.is_discard_prepared ||
+        sent_progress_->wait_progress != progress.wait_progress;
     if (std::exchange(sent_progress_, progress) != progress) stage_event(progress);
 
     StorageSummary summary{application_.get_checkpoint(), application_.get_newest_digest(),
@@ -219,6 +227,7 @@ class StorageServer::Implementation {
   Bytes results_;
   bool is_blocked_ = false;
   bool is_urgent_ = false;  // The last entry needed results.
+  bool is_preparing_discard_ = false;
   bool has_failed_ = false;
 
   std::optional<StorageProgress> sent_progress_;

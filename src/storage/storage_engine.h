@@ -75,6 +75,7 @@ class StorageEngine final : public Application, private CommitObserver {
                               const std::vector<ReplicaIndex>& sources) override;
   std::optional<CheckpointPoint> get_transferred_checkpoint() const override;
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
+  bool prepare_discard() override { return history_->prepare_discard(); }
   void discard_state() override;
 
   // For a restore: see Deduplication::kDisabled.

@@ -32,10 +32,8 @@ class HistoryDamageCounter {
 
   static uint64_t count_probe_hits() { return get_probe_hit_counts().at("history.damage_found"); }
 
-  // The discard clears the write-ahead log's index, into which the old log's references point.
   static bool indicates_foreign_log(std::string_view message) {
-    return message.find(" to another log") != message.npos ||
-           message.find(" does not hold entry ") != message.npos;
+    return message.find(" to another log") != message.npos;
   }
 
   static bool is_interrupted(const Discard& discard) {

@@ -1,7 +1,6 @@
 // The operator's acceptance of a loss.
 
-#include <gtest/gtest-spi.h>
-
+#include "history/segment_catalog.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -167,8 +166,29 @@ TEST_P(LossScenario, PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskC
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
 }
 
-// An expected failure: journal/bugs/seed_98969.md is open.
-TEST_P(LossScenario, KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDamaged) {
+TEST_P(LossScenario, DiscardKeepsReferencedAndRecentEntriesAsOrphans) {
+  HistoryOptions& history = options_.replica.history;
+  history.retention_bytes = history.min_retention_for_references;
+  history.max_log_amplification = 1000;
+  abandon_credits(400);
+  ReplicaHost& replica = get_replica(0);
+  ASSERT_THAT(replica.get_disk().list_files(), testing::Contains(testing::EndsWith(".references")));
+  replica.start();
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  world_.run_for(200ms);
+  std::map<Position, Position> last_positions;
+  for (const std::string& path : replica.get_disk().list_files()) {
+    if (!path.ends_with(kOrphanSuffix)) continue;
+    const size_t offset = path.rfind('/') + 1;
+    const auto range = parse_segment_name(path.substr(offset, path.rfind('.') - offset));
+    if (range) last_positions[range->first] = range->last;
+  }
+  Position next_position{1};
+  while (last_positions.contains(next_position)) next_position = last_positions[next_position] + 1;
+  EXPECT_GE(next_position, Position{410});
+}
+
+TEST_P(LossScenario, CrashDuringADiscardReportsNoDamage) {
   HistoryOptions& history = options_.replica.history;
   history.retention_bytes = history.min_retention_for_references;
   history.max_log_amplification = 1000;
@@ -178,6 +198,11 @@ TEST_P(LossScenario, KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDama
   ReplicaHost& replica = get_replica(0);
   ASSERT_THAT(replica.get_disk().list_files(), testing::Contains(testing::EndsWith(".references")));
   replica.start();
+  wait_until("the preparation of the discard", [&] {
+    return replica.get_status().reason.starts_with("the history is being copied");
+  });
+  replica.delay_storage_queue(ReplicaHost::kEvents, 2s);
+  world_.run_for(1s);
   // The write-ahead log records the discard, while the checkpoint and the history remain.
   replica.delay_storage_queue(ReplicaHost::kRequests, 20s);
   wait_until("the discard",
@@ -190,7 +215,7 @@ TEST_P(LossScenario, KnownIssueCrashDuringADiscardReportsReferenceSegmentsAsDama
   get_network().isolate_hosts(get_replica_mask(0));
   replica.start();
   world_.run_for(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_probe_hits("history.damage_found"), 0u), "damage_found");
+  EXPECT_EQ(count_probe_hits("history.damage_found"), 0u);
 }
 
 TEST_P(LossScenario, FlushedCommandsSurvivePowerLossOnAllWithMemoryDurability) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
@@ -205,19 +204,26 @@ TEST_F(ReferenceSegmentTest, EntriesOfADiscardedLogAreNotReportedAsDamaged) {
   EXPECT_EQ(replicas[0].history->get_missing_count(), 0);
 }
 
-// An expected failure: journal/bugs/discard_deletes_reference_segments.md is open.
-TEST_F(ReferenceSegmentTest, KnownIssueDiscardKeepsOnlyFullSegmentsAsOrphans) {
+TEST_F(ReferenceSegmentTest, PreparedDiscardKeepsReferencedEntriesAsOrphans) {
   ASSERT_TRUE(open_replica(0) && commit_through(500));
   ASSERT_GT(count_files(".references"), 0);
   ASSERT_TRUE(open_replica(1) && commit_checkpoint(1, 500));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->prepare_discard(); }));
+  log.first_index = 1000;
   int discard_count = 0;
   for (const ReplicaIndex index : {0, 1})
     replicas[index].history->discard([&] { ++discard_count; });
   ASSERT_TRUE(wait_until([&] { return discard_count == 2; }));
   // Replica 1 has the same entries in full segments.
   EXPECT_EQ(replicas[1].history->get_orphaned_position(), Position{500});
-  const Position orphaned_position = replicas[0].history->get_orphaned_position();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(orphaned_position, Position{500}), "orphaned_position");
+  EXPECT_EQ(replicas[0].history->get_orphaned_position(), Position{500});
+}
+
+TEST_F(ReferenceSegmentTest, DamagedSegmentDoesNotBlockADiscard) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  log.damaged_index = 100;
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->prepare_discard(); }));
+  EXPECT_EQ(count_files(".references"), 1);
 }
 
 TEST_F(ReferenceSegmentTest, StartFindsMissingLogSegments) {
