@@ -7,7 +7,12 @@
 - **Fix:** None is possible for that case. Three cases outside the argument are fixed: a reachable peer that answers
   after the first f, a copy without `identity.origin`, and a directory of 0.1.0 that was copied with its file times. One
   that was copied without them has no evidence.
-- **Cost:** A restart waits 100 ms longer while a peer is down. An upgrade from copied directories of 0.1.0 needs all
+- **Review:** The argument left out the proxies, which usually outlive the reboot and have seen the later state. Replies
+  now carry the disk's mark, and periodic probes return it. A proxy without a leader probes every 50 ms, so a restart
+  that waits for a missing peer hears it. `OldDiskScenario.ProxyExposesARollbackAcrossAReboot` shows that. The process
+  tests of the open case now restart their proxy. A proxy that still reaches a leader probes every 250 ms when idle, and
+  can come too late.
+- **Cost:** A reply has 12 more bytes. A restart waits 100 ms longer while a peer is down. An upgrade from copied directories of 0.1.0 needs all
   replicas.
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
   `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` is the expected failure of the open case.

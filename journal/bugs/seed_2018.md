@@ -8,4 +8,7 @@
 - **Fix:** A running replica joins as a voter only if the new log replaces its own. Otherwise it recovers.
 - **Cost:** One recovery of a replica whose log was empty.
 - **Test:** `EmptyOldDiskScenario.RecoversBeforeItVotesInAnUnrelatedLog`.
-- **Not examined:** An old disk of a replaced log that only other replicas of that log confirm.
+- **An old disk that only replicas of its replaced log confirm** (by reading): it joins the new log as a voter, although
+  another disk of its replica has voted there. That loses nothing. Its f witnesses had never joined, so each earlier
+  commit of the new log is on all f other members, and only those can lead its next view. If they are unreachable, the
+  f+1 old disks serve the replaced log; see [swapped_volume_escapes_mark](swapped_volume_escapes_mark.md).

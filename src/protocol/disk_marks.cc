@@ -57,24 +57,31 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
             heartbeat.sync_point > context_.log.get_sync_point());
   });
-  if (ahead != 0 || context_.metadata.is_incarnation_superseded() ||
+  // Proxies may outlive a restore of all disks from snapshots, and a copy relies on no mark.
+  const bool is_proxy_ahead = proxy_mark_ > start_mark_ && !is_unverified_copy();
+  if (ahead != 0 || is_proxy_ahead || context_.metadata.is_incarnation_superseded() ||
       context_.disk_trust == DiskTrust::kRolledBack) {
     return Verdict::kOld;
   }
   if (is_unverified_copy()) return classify_copy();
 
-  // Disks that were formatted by mistake must not confirm each other, so a new disk needs either
-  // every peer, or peers that have already run. A recovering peer may have forgotten the mark.
-  const ReplicaMask witnesses = answered & context_.peers.select([&](const Peer& peer) {
-    return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
-  });
   if (answered != context_.peers.get_all()) {
-    if (count_replicas(witnesses) < context_.quorums.get_fault_limit()) return Verdict::kPending;
+    if (count_replicas(get_witnesses()) < context_.quorums.get_fault_limit())
+      return Verdict::kPending;
     // The first f peers to answer may be the ones that have missed the newest writes.
     answer_deadline_ = std::min(answer_deadline_, context_.now.monotonic + kLateAnswerTimeout);
     if (context_.now.monotonic < answer_deadline_) return Verdict::kPending;
   }
   return context_.metadata.get_lineage().is_derived ? Verdict::kNeedsRenewal : Verdict::kCurrent;
+}
+
+// Disks that were formatted by mistake must not confirm each other, so a new disk needs either
+// every peer, or peers that have already run. A recovering peer may have forgotten the mark.
+ReplicaMask DiskMarks::get_witnesses() const {
+  const bool is_new = context_.metadata.get().is_newly_formatted;
+  return get_answered_peers(context_) & context_.peers.select([&](const Peer& peer) {
+    return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
+  });
 }
 
 ReplicaMask DiskMarks::get_live_peers() const {
@@ -161,9 +168,13 @@ std::string DiskMarks::describe_wait() const {
     return fmt::format("a new cluster starts once all {} other replicas answer; {} have",
                        count_replicas(context_.peers.get_all()), answer_count);
   }
+  const uint32_t witness_count = count_replicas(get_witnesses());
+  if (witness_count >= context_.quorums.get_fault_limit())
+    return "waiting briefly for further replicas to confirm that this disk is not an old copy";
   return fmt::format(
-      "{} other replicas must confirm that this disk is not an old copy; {} have answered",
-      context_.quorums.get_fault_limit(), answer_count);
+      "{} other replicas must confirm that this disk is not an old copy; {} have answered with "
+      "complete disks of this log, and {} without",
+      context_.quorums.get_fault_limit(), witness_count, answer_count - witness_count);
 }
 
 }  // namespace cidrel

@@ -25,6 +25,8 @@ class DiskMarks {
   // What heartbeats advertise.
   DiskMark get_own_mark() const { return own_mark_; }
   void record_peer_mark(ReplicaIndex peer, DiskMark mark);
+  // Takes a proxy's record of this replica's mark, which matters only until the disk is judged.
+  void note_proxy_mark(DiskMark mark) { proxy_mark_ = std::max(proxy_mark_, mark); }
   // Call every few milliseconds once the disk has been judged.
   void update();
 
@@ -47,11 +49,14 @@ class DiskMarks {
   };
 
   ReplicaMask get_live_peers() const;
+  // The peers whose answers confirm this disk.
+  ReplicaMask get_witnesses() const;
   Verdict classify_copy() const;
 
   ReplicaContext& context_;
   DiskMark start_mark_;
   DiskMark own_mark_;
+  DiskMark proxy_mark_;
   MonotonicTime answer_deadline_ = kNever;  // Until then, further peers may expose an old disk.
   // Records of peers' marks are not advertised, or an idle cluster would write them forever.
   WalSequence last_significant_sequence_;

@@ -51,7 +51,9 @@ struct Probe {
   bool needs_sync = false;  // A batch cannot commit on the fast path.
   // Ascending. Of the batches before the last one, the proxy needs results only for these.
   std::vector<uint64_t> pending_sequences;
-  CIDREL_FIELDS(header, needs_sync, pending_sequences)
+  // By replica, the highest of Reply::disk_mark in this log. Only periodic probes have them.
+  std::vector<DiskMark> recorded_marks;
+  CIDREL_FIELDS(header, needs_sync, pending_sequences, recorded_marks)
 };
 
 // ---- Replica to proxy
@@ -99,9 +101,10 @@ struct Reply {
   std::optional<SubmitPolicy> policy;  // From the leader only, and not with a large result.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
+  DiskMark disk_mark;  // 0 unless the sender takes part with a complete disk.
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, has_space, is_far_behind, first_buffered_sequence, newest_sent,
-                echo, policy, votes, results)
+                echo, policy, votes, results, disk_mark)
 };
 
 // ---- Replica to replica

@@ -169,6 +169,9 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
                                                                      : context_.state;
   reply.view = context_.get_view();
   reply.has_space = context_.execution.has_space();
+  reply.disk_mark = {};
+  if (reply.state == ReplicaState::kNormal || reply.state == ReplicaState::kViewChange)
+    reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
   if (session.address) context_.outbox.send(*session.address, reply);
   if (session.relay && policy_) {
     const Bytes encoded(context_.outbox.encode(reply));

@@ -155,6 +155,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
     reply->policy.reset();
     return monitor_.note_reply(now, *reply, source.value == reply->replica);
   }
+  disk_marks_[reply->replica] = std::max(disk_marks_[reply->replica], reply->disk_mark);
   const bool is_normal = reply->state == ReplicaState::kNormal;
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
   monitor_.note_reply(now, *reply, source.value == reply->replica);
@@ -181,6 +182,7 @@ void Submitter::enter_log() {
   pending_bytes_ = 0;
   outbox_.set_log_id(get_log_id());
   known_position_ = {};
+  disk_marks_ = {};
   leader_receive_time_.reset();
   enter_view({});
   // The leader may have answered before the majority was complete.
@@ -354,10 +356,10 @@ void Submitter::send_probes() {
   last_probe_time_ = now;
   monitor_.note_probe(now, destinations);
   relay_probe_time_ = relay_probe_time_.value_or(now);
-  send_probe(destinations, false);
+  send_probe(destinations, false, /*includes_marks=*/true);
 }
 
-void Submitter::send_probe(ReplicaMask destinations, bool needs_sync) {
+void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks) {
   if (needs_sync) {
     needs_sync_ = false;
     last_sync_request_time_ = now_.monotonic;
@@ -369,6 +371,9 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync) {
     probe.pending_sequences.push_back(sequence);
   }
   if (pending_.size() < kMaxListedSequences) probe.pending_sequences.push_back(last_sequence_ + 1);
+  if (includes_marks)
+    probe.recorded_marks.assign(disk_marks_.begin(),
+                                disk_marks_.begin() + quorums_.get_replica_count());
   outbox_.multicast(destinations, probe);
 }
 

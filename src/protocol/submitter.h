@@ -110,7 +110,7 @@ class Submitter {
   void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
   void resend_overdue_batches();
   void send_probes();
-  void send_probe(ReplicaMask destinations, bool needs_sync);
+  void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
   void note_relayed_reply(ReplicaIndex relay, const Reply& reply);
   void update_relay();
 
@@ -123,6 +123,7 @@ class Submitter {
   ClockReading now_;
 
   LogSelector log_selector_;
+  PerReplica<DiskMark> disk_marks_{};  // See Probe::recorded_marks.
   View view_;
   PerReplica<LogIndex> sync_points_{};
   LogIndex commit_point_;

@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "replica/data_directory.h"
+#include "replica/founding_record.h"
 #include "storage/state_file.h"
 #include "wal/segment_store.h"
 
@@ -63,6 +64,16 @@ Result<bool> has_backdated_wal_file(FileSystem& file_system, const std::string& 
   });
 }
 
+// For directories of release 0.1.0, whose keys have wall-clock deadlines. It wrote one file only at
+// the first start, so in an original that file predates the entries. A copy that keeps no times
+// dates it after all of them. So does a recovery or a restore that no entry has followed.
+bool is_newer_than_log(FileSystem& file_system, const std::string& directory,
+                       const RestoredLog& log) {
+  const auto file = file_system.get_file_origin(join_path(directory, kStateMachineFileName));
+  const OrderKey& last_key = log.synced.empty() ? log.base.key : log.synced.back().key;
+  return file && file->modification_time > last_key.deadline.time_since_epoch();
+}
+
 Status write_record(FileSystem& file_system, const std::string& directory,
                     const OriginRecord& record) {
   return write_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat,
@@ -80,6 +91,12 @@ Status write_origin(FileSystem& file_system, const std::string& directory, Origi
 
 std::string get_mark_name(const std::string& directory, const OriginRecord& record) {
   return fmt::format("cidrel-mark-{:016x}", compute_checksum(directory, record.mark_id));
+}
+
+// Names a mark that holds a `mark_id` in place of its sequence.
+std::string get_owner_name(const std::string& directory, std::string_view instance_name) {
+  return fmt::format("cidrel-mark-{:016x}",
+                     compute_checksum(encode_values(directory, instance_name)));
 }
 
 std::atomic_ref<uint64_t> get_mark_word(SharedMemory& memory, size_t word) {
@@ -154,6 +171,7 @@ std::optional<std::string> DirectoryOrigin::find_previous_wal_path(FileSystem& f
 }
 
 Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std::string& directory,
+                                              std::string_view instance_name,
                                               WalSequence last_sequence,
                                               const RestoredReplica& restored,
                                               uint64_t boot_nonce) {
@@ -167,6 +185,7 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   const bool has_no_record = !encoded && encoded.get_error().error_number == ENOENT;
   if (has_no_record && restored.lineage->is_derived) {
     CIDREL_ASSIGN_OR_RETURN(is_copied, has_backdated_wal_file(file_system, directory, {}));
+    is_copied |= is_newer_than_log(file_system, directory, restored.log);
   } else if (has_no_record && restored.lineage->id == LogId{}) {
     is_copied = false;  // This is its first start.
   }
@@ -180,6 +199,19 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   DirectoryOrigin origin;
   origin.mark_ = map_mark(file_system, get_mark_name(path, record));
   if (origin.mark_) raise_mark(*origin.mark_, mark);
+
+  // Another directory has a mark of its own. If it has taken part at this one's path since, as
+  // after an accepted loss, this one may lack writes like a copy.
+  const uint64_t owner_id =
+      read_mark(file_system,
+                get_owner_name(record.path.empty() ? path : record.path, instance_name))
+          .second.value;
+  is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete &&
+               !restored.metadata.is_newly_formatted;
+  origin.mark_id_ = record.mark_id;
+  origin.path_owner_ = map_mark(file_system, get_owner_name(path, instance_name));
+  // A renamed directory takes its ownership along.
+  if (owner_id == record.mark_id) origin.claim_path();
 
   DiskTrust found_trust = DiskTrust::kOriginal;
   if (mark > HighWaterMark(record.generation, last_sequence)) {
@@ -217,7 +249,13 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   return origin;
 }
 
+void DirectoryOrigin::claim_path() {
+  if (path_owner_)
+    get_mark_word(*path_owner_, kSequenceWord).store(mark_id_, std::memory_order_release);
+}
+
 void DirectoryOrigin::set_high_water_mark(WalSequence durable_sequence, bool is_participating) {
+  if (is_participating) claim_path();
   if (mark_ && (is_participating || load_mark(*mark_).first == generation_)) {
     raise_mark(*mark_, {generation_, durable_sequence});
   }

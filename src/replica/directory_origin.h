@@ -10,13 +10,14 @@
 namespace cidrel {
 
 // Tells from this machine alone whether a data directory is the one that the replica last used. See
-// journal/old-disks.md. There are two kinds of evidence:
+// journal/old-disks.md. There are three kinds of evidence:
 //
 // - A file in the directory records what a copy does not preserve: the FileOrigin of an empty file.
 //   The manifest of the write-ahead log does the same for its segments.
 // - Shared memory has the high-water mark, the newest durable sequence of the write-ahead log. It
 //   exposes a rollback in place too, but ends with a reboot. It never decreases: a directory that
 //   was rolled back begins a new generation of sequences.
+// - Shared memory also names the directory with which this replica last took part at this path.
 class DirectoryOrigin {
  public:
   // Blocks. Call it before opening the write-ahead log, which erases the evidence of a copy.
@@ -29,8 +30,8 @@ class DirectoryOrigin {
   // is recorded, and holds for later starts until the log has another record: a replica appends
   // none before it has acted on it. `boot_nonce` is random. `restored` is what the log held.
   static Result<DirectoryOrigin> open(FileSystem& file_system, const std::string& directory,
-                                      WalSequence last_sequence, const RestoredReplica& restored,
-                                      uint64_t boot_nonce);
+                                      std::string_view instance_name, WalSequence last_sequence,
+                                      const RestoredReplica& restored, uint64_t boot_nonce);
 
   DiskTrust get_trust() const { return trust_; }
   // Call it before any message that depends on `durable_sequence` leaves. After a rollback, the
@@ -38,9 +39,13 @@ class DirectoryOrigin {
   void set_high_water_mark(WalSequence durable_sequence, bool is_participating);
 
  private:
+  void claim_path();
+
   DiskTrust trust_ = DiskTrust::kOriginal;
   uint64_t generation_ = 0;
   std::unique_ptr<SharedMemory> mark_;
+  uint64_t mark_id_ = 0;
+  std::unique_ptr<SharedMemory> path_owner_;
 };
 
 }  // namespace cidrel

@@ -74,8 +74,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       restored, node->storage_->get_checkpoint_store().pin_published().get(), storage.cluster_id));
   CIDREL_ASSIGN_OR_RETURN(
       node->origin_,
-      DirectoryOrigin::open(storage.file_system, storage.directory, node->wal_->get_last_sequence(),
-                            restored, storage.boot_nonce));
+      DirectoryOrigin::open(storage.file_system, storage.directory, identity.get_instance_name(),
+                            node->wal_->get_last_sequence(), restored, storage.boot_nonce));
   const ReplicaIdentity replica_identity{
       storage.replica_index, storage.replica_count, storage.boot_nonce,
       compute_checksum(encode_values(options.storage.dedup_retention)), node->origin_.get_trust()};

@@ -54,6 +54,9 @@ def restart_from_old_copy(cluster, copy, restore_copy, is_rebooted):
     if is_rebooted:
         for path in re.findall(r"/dev/shm/cidrel-mark-\w+", mappings):
             Path(path).unlink()
+    # The proxy has a record of the disk too.
+    cluster.stop_node("proxy-0")
+    cluster.start_node("proxy-0")
     cluster.start_node(LAGGING)
     cluster.start_node(COPIED)
 

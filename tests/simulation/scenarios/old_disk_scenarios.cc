@@ -87,6 +87,48 @@ TEST_P(OldDiskScenario, SlowerPeerExposesARollbackAcrossAReboot) {
   EXPECT_EQ(get_replica(2).get_status().state, ReplicaState::kRecovering);
 }
 
+TEST_P(OldDiskScenario, ProxyExposesARollbackAcrossAReboot) {
+  commit_after_copying_disks();
+  get_replica(2).restore_disk(images_[2]);
+  world_.run_for(2s);
+  expect_refusal_without_replica_0({2, 3, 4});
+}
+
+// Replicas 3 and 4 know nothing of the accepted loss, and would confirm the original disk.
+TEST_P(OldDiskScenario, OriginalDoesNotReviveAReplacedLogAtThePathOfItsReplacement) {
+  start_cluster();
+  commit_credits(0, "bob", 3);
+  wait_for_convergence();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  const DiskImage original_image = get_replica(2).get_disk().copy_image();
+  get_replica(2).restore_disk({}, RestoreEvidence::kHighWaterMark);
+  for (const ReplicaIndex index : {0, 1, 2}) get_replica(index).start();
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).crash();
+  get_replica(2).restore_disk(original_image, RestoreEvidence::kHighWaterMark);
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  world_.run_for(2s);
+  EXPECT_EQ(cluster_->find_leader(), nullptr);
+  cluster_->start_all();
+  wait_for_convergence();
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 10);
+}
+
+TEST_P(OldDiskScenario, StatusCountsNoEmptyDiskAsAConfirmation) {
+  options_.replica_count = 3;
+  start_cluster();
+  commit_credits(0, "bob", 3);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  get_replica(1).wipe_disk();
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).start();
+  world_.run_for(1s);
+  EXPECT_THAT(get_replica(0).get_status().reason,
+              testing::HasSubstr("0 have answered with complete disks of this log, and 1 without"));
+}
+
 // A follower can pass the leader's syncs to a process that has been replaced.
 TEST_P(OldDiskScenario, SupersededProcessAcknowledgesNoSync) {
   start_cluster();
