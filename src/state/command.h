@@ -61,7 +61,8 @@ struct CommandSpec {
   // A bound on the encoded reply: see kMaxEncodedIntegerBytes in reply.h. For a write it is at
   // most kMaxWriteReplyBytes.
   size_t max_reply_bytes = kMaxWriteReplyBytes;
-  // For an argument of ArgumentType::kOperations. Their kinds and reply bounds are unused.
+  // For an argument of ArgumentType::kOperations. Their reply bounds are unused. Leave their kinds
+  // at kRead, since kWrite gives an operation a request ID as its first argument.
   std::vector<CommandSpec> operations = {};
   // Lets users with the role `transfer` run this write or operation. It must create no money.
   bool allows_transfer_role = false;

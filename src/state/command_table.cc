@@ -275,6 +275,8 @@ Status CommandTable::encode_command(const CommandSpec& spec, std::span<const Byt
   WordParser parser(words);
   CIDREL_RETURN_IF_ERROR(parser.parse_command(spec, command, operations));
   CIDREL_RETURN_IF_ERROR(parser.check_end(spec));
+  // validate_command() must see what it sees in decode_command().
+  if (!spec.operations.empty()) count_operations(command);
   if (spec.opcode >= kFirstApplicationOpcode) {
     CIDREL_RETURN_IF_ERROR(state_machine_.validate_command(command));
   }
