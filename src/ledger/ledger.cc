@@ -79,6 +79,22 @@ class Hold {
   std::array<char, sizeof(uint64_t) + kMaxAccountNameBytes> bytes_;
 };
 
+// An extension's pinned values have the same names as holds, and no tag. So a value counts as a
+// hold only if it keeps the account's invariant, which every real hold does.
+std::optional<std::pair<Hold, Account>> find_hold(StateReader& state, ByteView hold_id) {
+  const auto value = state.find_pinned(hold_id);
+  if (!value || value->size() < Hold::kAccountNameOffset ||
+      value->size() > Hold::kAccountNameOffset + kMaxAccountNameBytes) {
+    return std::nullopt;
+  }
+  const Hold hold(*value);
+  const Account account = load_account(state, hold.get_account_name());
+  if ((hold.get_amount() == 0 || hold.get_amount() > account.held) && !state.is_legacy_command()) {
+    return std::nullopt;
+  }
+  return std::pair(hold, account);
+}
+
 struct Outcome {
   StatusCode status = kStatusOk;
   Account account;
@@ -122,10 +138,9 @@ Outcome open_hold(StateWriter& state, ByteView name, uint64_t amount) {
 }
 
 Outcome adjust_hold(StateWriter& state, ByteView hold_id, uint64_t amount) {
-  const auto value = state.find_pinned(hold_id);
-  if (!value) return {kHoldNotFound, {}};
-  const Hold hold(*value);
-  Account account = load_account(state, hold.get_account_name());
+  auto found = find_hold(state, hold_id);
+  if (!found) return {kHoldNotFound, {}};
+  auto& [hold, account] = *found;
   if (amount > hold.get_amount() && !account.can_spend(amount - hold.get_amount())) {
     return {kInsufficientFunds, account};
   }
@@ -138,10 +153,9 @@ Outcome adjust_hold(StateWriter& state, ByteView hold_id, uint64_t amount) {
 // A release is a capture of 0.
 Outcome capture_hold(StateWriter& state, ByteView hold_id, uint64_t amount,
                      const Argument& destination, bool keeps_remainder) {
-  const auto value = state.find_pinned(hold_id);
-  if (!value) return {kHoldNotFound, {}};
-  const Hold hold(*value);
-  Account account = load_account(state, hold.get_account_name());
+  auto found = find_hold(state, hold_id);
+  if (!found) return {kHoldNotFound, {}};
+  auto& [hold, account] = *found;
   if (amount > hold.get_amount()) return {kExceedsHold, account};
   // A capture to the hold's own account leaves its balance unchanged.
   if (!destination.is_present || destination.bytes != hold.get_account_name()) {
@@ -299,10 +313,9 @@ void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetch
     for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
       Ledger::prefetch_keys(*operation, prefetcher);
     }
-  } else if (opcode == kCapture || opcode == kRelease || opcode == kAdjustHold) {
+  } else if (opcode == kCapture || opcode == kRelease || opcode == kAdjustHold ||
+             opcode == kGetHold) {
     prefetcher.prefetch_pinned_and_key(arguments[0].bytes, Hold::kAccountNameOffset);
-  } else if (opcode == kGetHold) {
-    prefetcher.prefetch_pinned(arguments[0].bytes);
   } else if (!command.spec->arguments.empty()) {
     // For an extension command without arguments, `arguments[0]` is left from an earlier payload.
     prefetcher.prefetch_key(arguments[0].bytes);
@@ -323,8 +336,8 @@ void Ledger::apply_read(const ParsedCommand& command, StateReader& state,
   const ByteView name = command.arguments[0].bytes;
   if (command.spec->opcode == kBalance) {
     write_outcome({kStatusOk, load_account(state, name)}, reply);
-  } else if (const auto value = state.find_pinned(name)) {
-    const Hold hold(*value);
+  } else if (const auto found = find_hold(state, name)) {
+    const Hold& hold = found->first;
     reply.add_status(kStatusOk);
     reply.add_bytes(hold.get_account_name());
     reply.add_integer(static_cast<int64_t>(hold.get_amount()));

@@ -12,6 +12,8 @@ namespace cidrel {
 //
 // An application may derive from it to add commands. It passes the ledger's own commands on to
 // these functions, and gives its keys more than kMaxAccountNameBytes, so that none is an account.
+// A value that it pins is no hold, unless that begins with a little-endian 64-bit amount and
+// continues with the name of an account that has as much on hold.
 class Ledger : public StateMachine {
  public:
   static constexpr size_t kMaxAccountNameBytes = 128;

@@ -23,6 +23,7 @@ class StagedState final : public StateWriter {
     return found != pinned_.end() ? std::optional<ByteView>(found->value)
                                   : state_.find_pinned(request_id);
   }
+  bool is_legacy_command() const override { return state_.is_legacy_command(); }
   void put(ByteView key, ByteView value) override { stage_mutation(keyed_, key, value); }
   void erase(ByteView key) override { stage_mutation(keyed_, key, std::nullopt); }
   void pin(ByteView) override { CIDREL_ASSERT(false, "an operation has no request ID to pin"); }

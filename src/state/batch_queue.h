@@ -30,7 +30,7 @@ class BatchQueue {
              const std::unique_ptr<StateTable>& table, DedupIndex& index)
       : hasher_(hasher), table_(table), index_(index), preparer_(commands, hasher) {}
 
-  // With a deduplication window, every new request ID is also looked up among the pinned values.
+  // Whether every new request ID is also looked up among the pinned values.
   void set_requests_may_be_pinned(bool may_be_pinned) { may_requests_be_pinned_ = may_be_pinned; }
 
   // Drops the oldest entry if the queue is full.

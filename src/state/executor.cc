@@ -138,8 +138,9 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
 void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplication) {
   const BatchOutcome outcome = classify_batch(*member_);
   const Position threshold = window_.get_threshold(member_->header.known_position);
-  transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids());
-  queue_.set_requests_may_be_pinned(window_.may_expire_ids());
+  const bool is_legacy = member_->header.version <= kLastBatchVersionWithoutTrailer;
+  transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids(), is_legacy);
+  queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
   if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
     CIDREL_PROBE("state.retention_changed");

@@ -26,6 +26,8 @@ class StateReader {
   virtual ~StateReader() = default;
   virtual std::optional<ByteView> find(ByteView key) = 0;
   virtual std::optional<ByteView> find_pinned(ByteView request_id) = 0;
+  // Whether release 0.1.0 or 0.2.0 has logged the command, which must keep its effect and reply.
+  virtual bool is_legacy_command() const { return false; }
 };
 
 // Exceeding kMaxKeyBytes or kMaxValueBytes is a bug in the state machine, and aborts.

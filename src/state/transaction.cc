@@ -10,10 +10,12 @@ void Transaction::begin_entry(Position collision_threshold) {
   undo_log_.clear();
 }
 
-void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids) {
+void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids,
+                              bool is_legacy) {
   floor_ = floor;
   threshold_ = threshold;
   may_expire_ids_ = may_expire_ids;
+  is_legacy_ = is_legacy;
 }
 
 std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
@@ -21,8 +23,9 @@ std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
   const auto record = may_collide_ ? index_.find(key) : std::nullopt;
   if (record && record->position > threshold_) return decode_index_record(*record);
   if (record && record->position > floor_) superseded_position_ = record->position;
-  // Under a threshold of 0, the index has every ID.
-  if (threshold_ == Position{}) return std::nullopt;
+  // Even under a threshold of 0, the index lacks the IDs that `accept-loss` has given up. Earlier
+  // releases executed such an ID again.
+  if (is_legacy_ && threshold_ == Position{}) return std::nullopt;
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return std::nullopt;
   CIDREL_PROBE("state.request_found_by_pin");

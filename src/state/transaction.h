@@ -21,8 +21,9 @@ class Transaction final : public StateWriter {
   // Clears both logs. `collision_threshold` is that of the entry's DeferralRule.
   void begin_entry(Position collision_threshold);
   // The batch sees the request IDs after `threshold`, which is at most the collision threshold. The
-  // index of every replica has those after `floor`.
-  void begin_batch(Position threshold, Position floor, bool may_expire_ids);
+  // index of every replica has those after `floor`. It also sees pinned IDs, unless `is_legacy`
+  // and `threshold` is 0.
+  void begin_batch(Position threshold, Position floor, bool may_expire_ids, bool is_legacy);
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
 
@@ -54,6 +55,7 @@ class Transaction final : public StateWriter {
 
   std::optional<ByteView> find(ByteView key) override;
   std::optional<ByteView> find_pinned(ByteView request_id) override;
+  bool is_legacy_command() const override { return is_legacy_; }
   void put(ByteView key, ByteView value) override;
   void erase(ByteView key) override;
   void pin(ByteView value) override;
@@ -72,6 +74,7 @@ class Transaction final : public StateWriter {
   Position threshold_;
   Position floor_;
   bool may_expire_ids_ = false;
+  bool is_legacy_ = false;
   AppendBuffer redo_log_;
   AppendBuffer undo_log_;
 

@@ -111,7 +111,12 @@ Status OfflineStorage::set_dedup_retention(const DedupRetention& retention,
 
 Status OfflineStorage::replay_through(const HistorySource& history, Position last_position) {
   const auto replay_entry = [this](Position position, const HistoryEntry& entry) -> Status {
-    const BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
+    BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
+    // An earlier release has written the positions before the first branch.
+    if (storage_->get_history().get_branches({position, position}).find_branch(position).log_tag ==
+        0) {
+      header.version = kLastBatchVersionWithoutTrailer;
+    }
     CIDREL_RETURN_IF_ERROR(commit_payload(encode_values(header, entry.command)));
     if (results_ == encode_values(BatchOutcome::kExecuted, entry.reply)) return {};
     return make_error(

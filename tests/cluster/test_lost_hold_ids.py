@@ -1,0 +1,56 @@
+"""An open hold keeps its request ID when `accept-loss` gives up the index's record of it."""
+
+import pytest
+
+from harness import wait_until
+from resp_client import RespClient
+from test_salvage import SMALL_CHECKPOINTS, accept_loss, damage_file, start_nodes
+from test_statements import execute_sql, postgres, project_writes, run_example  # noqa: F401
+
+pytestmark = pytest.mark.release_only
+
+HOLDS = [("LEDGER.HOLD", f"hold-{number:0200}", "alice", 1) for number in range(600)]
+
+
+def open_holds(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS,
+                            "--set=proxy.request_timeout_ms=120000")
+    with RespClient(cluster.get_client_port()) as client:
+        client.call_command("LEDGER.CREDIT", "deposit", "alice", 10_000)
+        return cluster, client.call_pipeline(HOLDS)
+
+
+def lose_request_ids(cluster):
+    cluster.stop()
+    cluster.start("--set=log.retention_bytes=1")
+    with RespClient(cluster.get_client_port()) as client:
+        def append_and_check_trimming():
+            client.call_command("LOG.APPEND", client.call_command("LOG.TAIL"), bytes(60_000))
+            return cluster.get_metric("replica-0", "history_first_position") > len(HOLDS) + 1
+
+        wait_until(append_and_check_trimming)
+    cluster.stop()
+    damage_file(cluster, "replica-0", "dedup-*")
+    start_nodes(cluster)
+    assert "some request IDs of the positions 1 to" in accept_loss(cluster)
+
+
+def test_retry_of_an_open_hold_gets_its_reply_and_holds_nothing_more(start_cluster):
+    cluster, replies = open_holds(start_cluster)
+    lose_request_ids(cluster)
+    with RespClient(cluster.get_client_port()) as client:
+        retry_replies = client.call_pipeline(HOLDS)
+        assert client.call_command("LEDGER.BALANCE", "alice")[3] == len(HOLDS)
+        assert retry_replies == replies
+
+
+@pytest.mark.slow
+def test_expiry_releases_holds_whose_ids_were_given_up(postgres, start_cluster):  # noqa: F811
+    cluster, _ = open_holds(start_cluster)
+    run_example(cluster, "init")
+    project_writes(cluster)
+    lose_request_ids(cluster)
+    # It stands for `rewind`, which needs an entry that has been trimmed.
+    execute_sql(f"UPDATE feed_cursor SET log_id = '{cluster.get_node_status('proxy-0')['log_id']}'")
+    assert run_example(cluster, "expire", 0).stdout.count(" ok\n") == len(HOLDS)
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[3] == 0
