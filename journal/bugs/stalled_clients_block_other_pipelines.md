@@ -1,11 +1,15 @@
-# Stalled clients limit other pipelines to 256 KiB (not a bug)
+# Stalled clients blocked other pipelines without a limit
 
 - **Found by:** A tester model, on bdd580a.
 - **Symptom:** Ten clients that had stopped reading held a quarter of `proxy.max_client_buffer_bytes`. Another client,
-  which sent a pipeline with 24 MB of replies before it read, blocked, and nothing was evicted.
-- **Verdict:** This is the documented behavior. A client that does not read while it sends may rely on only 256 KiB of
-  replies, and stalled connections close only above half of the limit. Every client that reads is served.
-  docs/commands.md now says when the 256 KiB apply.
-- **Rejected:** Evicting whenever a connection is paused. That would discard the replies of merely slow clients while
-  three quarters of the memory are free, and the blocked client is stalled by the same measure, so it could be closed
-  too.
+  which sent a pipeline with 24 MB of replies before it read, blocked, and nothing was evicted. It was first taken for
+  the documented behavior.
+- **Cause:** Connections pause at a quarter of the limit, and stalled ones were closed only above a half. Also, only its
+  own output resumed a paused connection, so it stayed blocked after the others had left.
+- **Fix:** Each second, if others' buffers have paused a connection that reads nothing, the connections that have held
+  256 KiB without progress for 10 s are closed, oldest first, until it can continue. The same check resumes paused
+  connections.
+- **Cost:** A client that reads nothing for 10 s can lose its connection at a quarter of the limit. Of two pipelines that
+  block each other, one is closed.
+- **Test:** Both tests of `UnreadRepliesTest`. They fail with the earlier code.
+- **Rejected:** Evicting whenever a connection is paused, which also happens to clients that read.

@@ -84,16 +84,18 @@ void ConnectionTable::visit_connections(const std::function<void(Connection&)>& 
   }
 }
 
+// Many clients send a whole pipeline before they read, and pausing one would deadlock it. So a
+// connection may exceed its guaranteed share while memory is plentiful.
+bool ConnectionTable::exceeds_output_share(const Connection& connection) const {
+  return connection.output_bytes >= kGuaranteedOutputBytes &&
+         connection.output_bytes + buffer_bytes_ >= options_.max_client_buffer_bytes / 4;
+}
+
 bool ConnectionTable::accepts_command(const Connection& connection) const {
   if (connection.is_closing || connection.log_read != nullptr || connection.is_command_deferred()) {
     return false;
   }
-  // Many clients send a whole pipeline before they read, and pausing one would deadlock it. So a
-  // connection may exceed its guaranteed share while memory is plentiful.
-  if (connection.output_bytes >= kGuaranteedOutputBytes &&
-      connection.output_bytes + buffer_bytes_ >= options_.max_client_buffer_bytes / 4) {
-    return false;
-  }
+  if (exceeds_output_share(connection)) return false;
   // A connection without requests is never paused: nothing would resume it.
   return connection.request_count == 0 ||
          (connection.request_count < options_.max_pipelined_commands &&
@@ -203,7 +205,9 @@ void ConnectionTable::release_output(Connection& connection) {
 }
 
 void ConnectionTable::record_input(Connection& connection, bool has_parsed_command) {
-  if (has_parsed_command) connection.progress_time = now_;
+  // Input that only adds to unread replies is no progress.
+  if (has_parsed_command && connection.output_bytes < kGuaranteedOutputBytes)
+    connection.progress_time = now_;
   update_buffer_charge(connection);
 }
 
@@ -233,18 +237,46 @@ void ConnectionTable::enforce_buffer_limit() {
   const size_t limit = options_.max_client_buffer_bytes;
   if (buffer_bytes_ > limit) {
     evict_connections(limit / 4 * 3, kNever);
-  } else if (is_buffer_memory_low() && now_ >= next_stall_check_time_) {
+  } else if (buffer_bytes_ >= kGuaranteedOutputBytes && now_ >= next_stall_check_time_) {
     next_stall_check_time_ = now_ + kStallCheckInterval;
-    evict_connections(limit / 2, now_ - kStallTimeout);
+    if (is_buffer_memory_low()) evict_connections(limit / 2, now_ - kStallTimeout);
+    if (const Connection* blocked = find_blocked_connection()) {
+      evict_connections(limit / 4 - blocked->output_bytes - 1, now_ - kStallTimeout, blocked);
+    }
+    // A connection that others have paused gets no event when they release their buffers.
+    visit_connections([this](Connection& connection) {
+      if (connection.output_bytes >= kGuaranteedOutputBytes && accepts_command(connection)) {
+        mark_resumable(connection);
+      }
+    });
   }
 }
 
-void ConnectionTable::evict_connections(size_t target_bytes, MonotonicTime latest_progress_time) {
-  // The connections below this size together hold at most a quarter of the limit.
-  const size_t minimum_size = options_.max_client_buffer_bytes / 4 / get_connection_count();
+const Connection* ConnectionTable::find_blocked_connection() const {
+  const Connection* blocked = nullptr;
+  visit_connections([&](const Connection& connection) {
+    const bool is_paused_by_others = exceeds_output_share(connection) && !connection.is_closing &&
+                                     !connection.input.empty() &&
+                                     connection.output_bytes + connection.charged_buffer_bytes <
+                                         options_.max_client_buffer_bytes / 4;
+    if (is_paused_by_others && now_ - connection.progress_time >= kStallCheckInterval &&
+        (blocked == nullptr || connection.progress_time > blocked->progress_time)) {
+      blocked = &connection;
+    }
+  });
+  return blocked;
+}
+
+void ConnectionTable::evict_connections(size_t target_bytes, MonotonicTime latest_progress_time,
+                                        const Connection* blocked_connection) {
+  // Without `blocked_connection`, those below this size together hold at most a quarter of the
+  // limit.
+  const size_t minimum_size = blocked_connection != nullptr
+                                  ? kGuaranteedOutputBytes - 1
+                                  : options_.max_client_buffer_bytes / 4 / get_connection_count();
   std::vector<Connection*> candidates;
   visit_connections([&](Connection& connection) {
-    if (connection.charged_buffer_bytes > minimum_size &&
+    if (connection.charged_buffer_bytes > minimum_size && &connection != blocked_connection &&
         connection.progress_time <= latest_progress_time) {
       candidates.push_back(&connection);
     }

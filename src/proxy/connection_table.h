@@ -58,7 +58,7 @@ class ConnectionTable {
   void record_input(Connection& connection, bool has_parsed_command);
   void consume_output(Connection& connection, size_t size);
   // Aborts stalled connections while the buffers exceed their limit, and long-stalled ones while
-  // memory is low.
+  // memory is low or their unread replies block another connection.
   void enforce_buffer_limit();
 
   void mark_changed(Connection& connection);
@@ -77,7 +77,12 @@ class ConnectionTable {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  void evict_connections(size_t target_bytes, MonotonicTime latest_progress_time);
+  bool exceeds_output_share(const Connection& connection) const;
+  // Of the connections that read nothing and that others' buffers have paused, returns the one
+  // that has made progress last, or null.
+  const Connection* find_blocked_connection() const;
+  void evict_connections(size_t target_bytes, MonotonicTime latest_progress_time,
+                         const Connection* blocked_connection = nullptr);
   void emit_replies(Connection& connection);
   void append_output(Connection& connection, Bytes& reply);
   void release_output(Connection& connection);

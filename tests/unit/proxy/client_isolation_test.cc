@@ -29,6 +29,47 @@ TEST_F(ClientIsolationTest, EachPollRunsOneCommandThatVisitsAllConnections) {
   }
 }
 
+class UnreadRepliesTest : public ProxyFixture {
+ protected:
+  UnreadRepliesTest() {
+    options_.max_client_buffer_bytes = 16 << 20;  // One connection may have 2 MiB of replies.
+    start_proxy();
+  }
+
+  ConnectionId send_pipeline_without_reading(size_t command_count) {
+    const ConnectionId id = connect_client();
+    clients_[id].is_reading = false;
+    for (size_t count = 0; count < command_count; ++count)
+      send_command(id, {"ECHO", Bytes(10'000, 'x')});
+    return id;
+  }
+};
+
+TEST_F(UnreadRepliesTest, StalledClientIsClosedOnlyOnceItBlocksAnotherPipeline) {
+  const ConnectionId stalled = send_pipeline_without_reading(400);
+  scheduler_.run_for(20s);
+  ASSERT_FALSE(proxy_->is_finished(stalled));
+  const ConnectionId other = send_pipeline_without_reading(180);
+  ASSERT_FALSE(clients_[other].unsent.empty());
+  scheduler_.run_for(3s);
+  EXPECT_TRUE(proxy_->is_finished(stalled));
+  EXPECT_TRUE(clients_[other].unsent.empty());
+  scheduler_.run_for(20s);
+  clients_[other].is_reading = true;
+  EXPECT_EQ(receive_bytes(other).size(), 180U * 10'010);
+}
+
+TEST_F(UnreadRepliesTest, PausedPipelineResumesWhenAnotherClientLeaves) {
+  const ConnectionId stalled = send_pipeline_without_reading(400);
+  const ConnectionId other = send_pipeline_without_reading(180);
+  scheduler_.run_for(5s);
+  ASSERT_FALSE(clients_[other].unsent.empty());
+  ASSERT_FALSE(proxy_->is_finished(stalled));
+  close_client(stalled);
+  scheduler_.run_for(2s);
+  EXPECT_TRUE(clients_[other].unsent.empty());
+}
+
 struct LargeCommandLedger : Ledger {
   std::vector<CommandSpec> list_commands() const override {
     std::vector<CommandSpec> commands = Ledger::list_commands();
