@@ -41,6 +41,11 @@ constexpr uint32_t kPeerCloseEvents = EPOLLRDHUP | EPOLLHUP | EPOLLERR;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // For the node's own sockets and files, so that status and LOG.READ work at the client limit.
 constexpr uint64_t kReservedDescriptors = 128;
+// Refused TLS clients take at most the reserved descriptors divided by this.
+constexpr uint64_t kRefusalShareDivisor = 8;
+constexpr Duration kRefusalHandshakeTimeout = 5s;
+// redis-py reconnects only after exactly this text.
+constexpr ByteView kRefusalReply = "-ERR max number of clients reached\r\n";
 
 struct SocketOption {
   int level;
@@ -156,7 +161,8 @@ void ClientServer::accept_client() {
     }
     return;
   }
-  if (client_count_ >= max_client_count_) return refuse_client(socket);
+  const bool is_refused = client_count_ - refused_client_count_ >= max_client_count_;
+  if (is_refused && !refuse_client(socket)) return;
 
   auto owner = std::make_unique<Client>(std::move(socket), tls_context_, address);
   Client& client = *owner;
@@ -172,23 +178,30 @@ void ClientServer::accept_client() {
   clients_.resize(std::max(clients_.size(), static_cast<size_t>(client.descriptor) + 1));
   clients_[client.descriptor] = std::move(owner);
   ++client_count_;
-  if (tls_context_) {
+  if (is_refused) {
+    client.is_refused = true;
+    ++refused_client_count_;
+    set_close_time(client, now_.monotonic + kRefusalHandshakeTimeout);
+  } else if (tls_context_) {
     set_close_time(client, now_.monotonic + kHandshakeTimeout);
   } else {
     open_connection(client);
   }
 }
 
-void ClientServer::refuse_client(const Descriptor& socket) {
+bool ClientServer::refuse_client(const Descriptor& socket) {
   ++refused_count_;
   if (should_log_refusal()) {
     log_event(LogLevel::kWarning, "client_refused",
               "max number of clients reached: {} connections, with an open-file limit of {}",
               max_client_count_, runtime_.get_open_file_limit());
   }
-  // redis-py reconnects only after exactly this text.
-  constexpr ByteView kReply = "-ERR max number of clients reached\r\n";
-  ::send(socket.get(), kReply.data(), kReply.size(), MSG_NOSIGNAL);
+  if (tls_context_) {
+    return refused_client_count_ <
+           (runtime_.get_open_file_limit() - max_client_count_) / kRefusalShareDivisor;
+  }
+  ::send(socket.get(), kRefusalReply.data(), kRefusalReply.size(), MSG_NOSIGNAL);
+  return false;
 }
 
 void ClientServer::handle_events(Client& client, uint32_t events) {
@@ -272,6 +285,11 @@ void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_
       log_event(LogLevel::kWarning, "tls_handshake_failed", "client {}: {}",
                 client.address.to_string(), is_complete.get_error().message);
     }
+    client.stream.record_events(client.deferred_events);
+    start_lingering(client);
+  } else if (*is_complete && client.is_refused) {
+    handshakes_.erase(client.handshake_number);
+    client.stream.write(kRefusalReply);
     client.stream.record_events(client.deferred_events);
     start_lingering(client);
   } else if (*is_complete) {
@@ -452,6 +470,7 @@ void ClientServer::close_client(Client& client) {
   if (client.phase == Phase::kOpen) core_.close_connection(client.connection);
   runtime_.get_event_loop().remove_descriptor(client.descriptor);
   --client_count_;
+  if (client.is_refused) --refused_client_count_;
   clients_[client.descriptor].reset();
 }
 

@@ -65,6 +65,7 @@ class ClientServer {
     bool has_task = false;
     bool has_deferred_write = false;
     bool is_handshake_queued = false;
+    bool is_refused = false;  // It exceeds the limit, and gets an error after its handshake.
     uint8_t linger_extension_count = 0;
     uint64_t handshake_number = 0;  // Its key in `handshakes_`, or 0 before its first step.
     uint32_t deferred_events = 0;
@@ -73,7 +74,8 @@ class ClientServer {
   };
 
   void accept_client();
-  void refuse_client(const Descriptor& socket);
+  // Returns whether the error needs a handshake first. Otherwise the caller closes `socket`.
+  bool refuse_client(const Descriptor& socket);
   void handle_events(Client& client, uint32_t events);
   void start_queued_handshakes();
   void start_handshake_task(Client& client);
@@ -114,6 +116,7 @@ class ClientServer {
   std::vector<std::unique_ptr<Client>> clients_;  // Indexed by descriptor.
   std::vector<Client*> open_clients_;             // Indexed by ConnectionId.
   size_t client_count_ = 0;
+  size_t refused_client_count_ = 0;  // Part of `client_count_`.
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.
   std::deque<int> read_queue_;
   std::deque<int> write_queue_;

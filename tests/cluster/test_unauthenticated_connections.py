@@ -33,6 +33,23 @@ def test_stalled_tls_handshakes_stay_within_the_buffer_limit(start_cluster, tmp_
     wait_until(lambda: cluster.get_metric("proxy-0", "proxy_tls_handshakes") == 0)
 
 
+def test_tls_client_beyond_the_connection_limit_gets_its_error_over_tls(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.command = ("prlimit", "--nofile=300:300", BINARY)
+    start_tls_cluster(cluster.start, tmp_path)
+    port, context = cluster.get_client_port(), create_client_context(tmp_path)
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(RespClient(port, context)) for _ in range(300 - 128)]
+        for _ in range(20):  # More than can be refused at once.
+            with RespClient(port, context) as client:
+                assert_error(client.call_command("PING"), "ERR", "max number of clients")
+        idle_sockets = [stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+                        for _ in range(200)]
+        assert idle_sockets[-1].recv(1) == b""
+        reply = clients[-1].call_command("LOG.APPEND", "id", "x")
+        assert clients[-1].call_command("LOG.READ", 1, 1)[0][2] == reply
+
+
 def test_idle_node_connections_leave_the_reserved_descriptors(create_cluster):
     cluster = create_cluster()
     cluster.command = ("prlimit", "--nofile=300:300", BINARY)
