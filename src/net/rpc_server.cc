@@ -208,13 +208,14 @@ class RpcServer::Implementation {
   asio::awaitable<void> serve_bulk_call(RpcChannel& channel, const RpcHandler& handler,
                                         const std::string& method, ByteView request) {
     BulkWorkers& workers = bulk_pools_.at(method);
-    BulkWorkers::Worker* worker = co_await workers.acquire_worker(io_pool_.get_context());
+    const asio::ip::address host = channel.get_socket().remote_endpoint().address();
+    BulkWorkers::Worker* worker = co_await workers.acquire_worker(io_pool_.get_context(), host);
     // No destructor may release the worker: at a stop, the workers are destroyed before this frame.
     try {
       const Result<Bytes> response = co_await asio::co_spawn(
           worker->pool.get_context(), run_handler(handler, method, request), asio::use_awaitable);
       worker->writing_channel = &channel;
-      worker->progress_time = read_monotonic_time();
+      worker->progress_time = worker->write_start_time = read_monotonic_time();
       co_await channel.write_response(response);
     } catch (...) {
       workers.release_worker(*worker);

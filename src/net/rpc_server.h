@@ -23,6 +23,8 @@ class RpcServer final : public RpcRegistry {
   static constexpr size_t kMaxUnauthenticatedConnections = 256;
   static constexpr size_t kMaxAuthenticatedConnections = 512;
   static constexpr size_t kBulkThreadCount = 8;  // For each method.
+  // Of those, for the hosts that take their responses slowly.
+  static constexpr size_t kMaxSlowHostThreadCount = 6;
 
   // Listens at once. Connections wait in the backlog until refuse_calls() or start().
   static Result<std::unique_ptr<RpcServer>> create(

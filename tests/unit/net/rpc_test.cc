@@ -26,6 +26,11 @@ asio::awaitable<void> request_large_response(RpcChannel& channel) {
   co_await channel.write_request("large", "");
 }
 
+asio::awaitable<void> send_request(RpcChannel& channel, ByteView request) {
+  co_await channel.perform_handshake(asio::ssl::stream_base::client);
+  co_await channel.write_request("large_or_block", request);
+}
+
 class RpcTest : public testing::Test {
  protected:
   RpcTest() { start_server(get_ephemeral_address()); }
@@ -45,6 +50,10 @@ class RpcTest : public testing::Test {
     server_->register_method("block", [this](ByteView) {
       released_.wait();
       return Bytes();
+    });
+    server_->register_method("large_or_block", [this](ByteView request) {
+      if (request == "block") released_.wait();
+      return Bytes(request.empty() ? kMaxRpcBytes : 0, 'x');
     });
     server_->start();
     address_ = server_->get_local_address();
@@ -212,6 +221,29 @@ TEST_F(RpcTest, UnreadResponsesAreBoundedAndStopNoOtherCaller) {
   context.restart();
   context.run();
   EXPECT_GE(disconnected_count, kCallerCount + 1 - RpcServer::kBulkThreadCount);
+}
+
+TEST_F(RpcTest, SlowHostLeavesThreadsToOtherHosts) {
+  asio::io_context context;
+  const auto tls_context = create_rpc_tls_context();
+  std::deque<RpcChannel> channels;
+  const auto start_slow_call = [&](ByteView request) {
+    asio::ip::tcp::socket socket(context, {asio::ip::make_address("127.0.0.2"), 0});
+    EXPECT_EQ(connect(socket.native_handle(), address_.get_data(), address_.get_size()), 0);
+    channels.emplace_back(std::move(socket), *tls_context,
+                          std::make_shared<KeyRing>(create_key_ring("a")));
+    asio::co_spawn(context, send_request(channels.back(), request), asio::detached);
+    context.restart();
+    context.run();
+    while (read_counter(*server_, "rpc_calls_total") < channels.size()) std::this_thread::yield();
+  };
+  start_slow_call("");
+  channels.front().get_socket().wait(asio::socket_base::wait_read);
+  std::this_thread::sleep_for(600ms);
+  channels.front().close_socket();
+  // A handler that blocks stands for a response that is read slowly, but without a stall.
+  for (size_t count = 0; count < RpcServer::kBulkThreadCount; ++count) start_slow_call("block");
+  EXPECT_TRUE(call_method("large_or_block", "prompt"));
 }
 
 TEST_F(RpcTest, ServesConcurrentCallers) {
