@@ -1,10 +1,13 @@
-# A memory snapshot that is resumed twice repeats nonces (open)
+# A memory snapshot that is resumed twice repeated nonces (open for TLS connections)
 
 - **Found by:** The documentation of 0.2.0.
-- **Symptom:** Not reproduced. Both processes would encrypt different datagrams under one key and nonce.
-- **Cause:** The nonce is the session's sequence number, which the snapshot includes.
-- **Fix:** None yet. Fresh kernel randomness in each nonce would need a new datagram format, and a kernel that reseeds
-  on resume. There was no time for it.
-- **Cost:** None.
-- **Test:** None.
-- **Tried without success:** Nothing.
+- **Symptom:** Two forks of a sender encrypted different datagrams with one key stream.
+- **Cause:** The nonce was the session's sequence number, which the snapshot includes.
+- **Fix:** The nonce is synthetic: 32 bits of the sequence, and libsodium's SipHash of the header and the plaintext,
+  under a key of the session. Copies repeat a nonce only for an identical datagram, or with probability 2^-64.
+- **Cost:** 8 bytes and one SipHash pass for each datagram.
+- **Test:** `MemorySnapshotTest.CopiesOfADatagramSenderRepeatNoKeyStream`. It fails with the earlier nonce.
+- **Rejected:** Random nonces need a kernel and a hypervisor that reseed on resume. OpenSSL 3.0 has no AES-GCM-SIV.
+- **Open:** A TLS connection that is open in the snapshot, if both copies write to it. TLS derives each nonce from the
+  record's number, and a process cannot tell that it was resumed, so no fix is possible with standard clients.
+  `KnownIssueCopiesOfAnOpenTlsConnectionRepeatAKeyStream` expects the failure.

@@ -11,8 +11,9 @@
 
 struct evp_cipher_ctx_st;
 
-// A datagram is a DatagramHeader, then frames (net/framing.h) encrypted with AES-128-GCM, then the
-// tag. The header is the additional authenticated data. See docs/network.md.
+// A datagram is a DatagramHeader, then frames (net/framing.h) encrypted with AES-128-GCM, then a
+// salt for the nonce, then the tag. The header is the additional authenticated data. See
+// docs/network.md.
 
 namespace cidrel {
 
@@ -40,7 +41,7 @@ struct DatagramHeader {
   NodeId sender = 0;
   uint32_t destination = 0;  // A ReplicaMask, or see get_proxy_destination().
   SessionId session{};
-  uint64_t sequence = 0;  // Counts the session's datagrams, and is the nonce.
+  uint64_t sequence = 0;  // Counts the session's datagrams.
 
   // A session changes its key every 2^32 datagrams, to stay far inside the usage limits of GCM.
   uint32_t get_rekey_count() const { return static_cast<uint32_t>(sequence >> 32); }
@@ -52,7 +53,14 @@ struct DatagramHeader {
 static_assert(sizeof(DatagramHeader) == 40);
 
 inline constexpr size_t kDatagramTagBytes = 16;
-inline constexpr size_t kDatagramOverheadBytes = sizeof(DatagramHeader) + kDatagramTagBytes;
+inline constexpr size_t kDatagramSaltBytes = 8;
+inline constexpr size_t kDatagramOverheadBytes =
+    sizeof(DatagramHeader) + kDatagramSaltBytes + kDatagramTagBytes;
+
+// Version 1 has no salt.
+inline size_t get_overhead_bytes(const DatagramHeader& header) {
+  return kDatagramOverheadBytes - (header.version == 1 ? kDatagramSaltBytes : 0);
+}
 
 std::array<uint8_t, 3> get_short_cluster_tag(const KeyRing& key_ring);
 
@@ -60,20 +68,24 @@ std::array<uint8_t, 3> get_short_cluster_tag(const KeyRing& key_ring);
 DerivedKey derive_session_key(const ClusterKey& cluster_key, const DatagramHeader& header);
 
 // Encrypts and decrypts datagrams under one session key. Not thread-safe.
+//
+// The nonce is synthetic: the lower 32 bits of the sequence, and a salt that is the SipHash of the
+// header and the frames. So copies of a process, which repeat keys and sequences, repeat a nonce
+// only for an identical datagram.
 class DatagramCipher {
  public:
   explicit DatagramCipher(const DerivedKey& key);
 
   const DerivedKey& get_key() const { return key_; }
-  // Writes a datagram of `frames.size()` + kDatagramOverheadBytes to `output`.
+  // Writes a datagram of `frames.size()` + get_overhead_bytes() to `output`.
   void encrypt_datagram(const DatagramHeader& header, ByteView frames, char* output);
   // Decrypts the frames of `datagram` in place. Returns false if it is not authentic. `header` is
-  // a copy of its header, and its size is at least kDatagramOverheadBytes.
+  // a copy of its header, and its size is at least get_overhead_bytes().
   bool decrypt_datagram(const DatagramHeader& header, std::span<char> datagram);
 
  private:
-  void transform_frames(const DatagramHeader& header, ByteView input, char* output,
-                        bool is_encrypting);
+  // In place. The salt follows `frames`.
+  void transform_frames(const DatagramHeader& header, std::span<char> frames, bool is_encrypting);
 
   DerivedKey key_;
   std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;

@@ -55,10 +55,11 @@ DatagramIo::DatagramIo(EventLoop& loop, const NetworkOptions& options,
       handler_(std::move(handler)),
       context_{
           identity, SharedKeyRing(key_ring),
-          FramePacker(options.datagram_bytes - kDatagramOverheadBytes, generate_random_integer())},
+          FramePacker(options.datagram_bytes - kDatagramOverheadBytes, generate_random_integer()),
+          options.datagram_bytes},
       receiver_(identity, context_.key_ring),
       sender_(add_socket(context_.sockets, std::move(socket)), identity.node_id, identity.session,
-              context_.key_ring, context_.packer) {}
+              context_.key_ring, context_.packer, context_.probed_size) {}
 
 DatagramIo::~DatagramIo() {
   loop_.set_urgent_descriptor(-1);

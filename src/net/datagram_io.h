@@ -26,6 +26,12 @@ class DatagramIo {
 
   void queue_message(std::span<const PeerRoute> routes, ByteView message);
   void flush_messages();
+  void send_probe(const PeerRoute& route, const ProbeFrame& probe) {
+    sender_.send_probe(route, probe);
+  }
+  // Both are thread-safe.
+  size_t get_probed_size() const { return context_.probed_size; }
+  void set_probed_size(size_t size) { context_.probed_size = size; }
   // Passes a bounded amount of what the threads have received to the handler.
   void deliver_datagrams();
   // Adapts the threads to the load and to stalls. Returns the latest time for the next iteration.

@@ -12,9 +12,10 @@ namespace {
 constexpr size_t kMaxCipherCount = 4096;
 
 // Every message of release 0.1.0 begins with its version. Returns 0 for a fragment.
-uint8_t read_old_message_version(std::span<char> decrypted_datagram) {
-  const ByteView message = peek_first_message({&decrypted_datagram[sizeof(DatagramHeader)],
-                                               decrypted_datagram.size() - kDatagramOverheadBytes});
+uint8_t read_old_message_version(const DatagramHeader& header, std::span<char> decrypted_datagram) {
+  const ByteView message =
+      peek_first_message({&decrypted_datagram[sizeof(DatagramHeader)],
+                          decrypted_datagram.size() - get_overhead_bytes(header)});
   if (message.empty()) return 0;
   return message.front() == 4 ? 4 : 5;
 }
@@ -47,7 +48,8 @@ ReceivedDatagram DatagramReceiver::open_datagram(std::span<char> datagram) {
   }
   if (record.header.version == 1 && key_ring.find_key(record.header.key_id) != nullptr) {
     // Release 0.1.0 derives other keys for proxies.
-    record.old_message_version = record.rejection ? 4 : read_old_message_version(datagram);
+    record.old_message_version =
+        record.rejection ? 4 : read_old_message_version(record.header, datagram);
     record.rejection = Rejection::kOldRelease;
   }
   return record;
@@ -57,7 +59,7 @@ std::optional<Rejection> DatagramReceiver::check_header(const KeyRing& key_ring,
                                                         const DatagramHeader& header,
                                                         size_t datagram_size) const {
   if (header.version != kDatagramVersion && header.version != 1) return Rejection::kUnknownVersion;
-  if (datagram_size < kDatagramOverheadBytes) return Rejection::kTruncated;
+  if (datagram_size < get_overhead_bytes(header)) return Rejection::kTruncated;
   if (header.cluster_tag != get_short_cluster_tag(key_ring)) return Rejection::kWrongCluster;
   if (key_ring.find_key(header.key_id) == nullptr) return Rejection::kUnknownKey;
   if (header.sender < kProxyBit && header.sender >= identity_.replica_count) {

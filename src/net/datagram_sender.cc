@@ -4,14 +4,13 @@
 
 #include "base/logging.h"
 #include "clock/software_clock.h"
+#include "net/network_options.h"
 
 namespace cidrel {
 namespace {
 
 // An outbox beyond this size is sent without waiting for the flush.
 constexpr size_t kMaxOutboxBytes = size_t{256} << 10;
-// The lower limit of network.datagram_bytes.
-constexpr size_t kMinDatagramBytes = 512;
 constexpr Duration kMtuCheckInterval = 1s;
 
 size_t compute_max_send_frame_bytes(size_t datagram_size) {
@@ -22,7 +21,8 @@ size_t compute_max_send_frame_bytes(size_t datagram_size) {
 }  // namespace
 
 DatagramSender::DatagramSender(UdpSocket& socket, NodeId node_id, const SessionId& session,
-                               const SharedKeyRing& key_ring, const FramePacker& packer)
+                               const SharedKeyRing& key_ring, const FramePacker& packer,
+                               const std::atomic<size_t>& probed_size)
     : socket_(socket),
       key_ring_(key_ring),
       packer_(packer),
@@ -30,7 +30,9 @@ DatagramSender::DatagramSender(UdpSocket& socket, NodeId node_id, const SessionI
       max_send_frame_bytes_(compute_max_send_frame_bytes(datagram_size_)),
       header_{.sender = node_id, .session = session},
       buffer_(UdpSocket::kMaxSendBytes),
-      configured_datagram_size_(datagram_size_) {}
+      configured_datagram_size_(datagram_size_),
+      probed_size_(probed_size),
+      route_size_(datagram_size_) {}
 
 void DatagramSender::set_datagram_size(size_t size) {
   datagram_size_ = size;
@@ -46,12 +48,12 @@ void DatagramSender::apply_route_mtu() {
   if (!route_limit) return;
   const size_t size =
       std::min(std::max(*route_limit, kMinDatagramBytes), configured_datagram_size_);
-  if (size != datagram_size_) {
+  if (size != route_size_) {
     log_event(
         LogLevel::kWarning, "datagram_size_changed",
         "sending datagrams of {} bytes: the route to {} takes {}, and network.datagram_bytes is {}",
         size, limiting_address_->to_string(), *route_limit, configured_datagram_size_);
-    set_datagram_size(size);
+    route_size_ = size;
   }
   if (size == configured_datagram_size_) limiting_address_.reset();
 }
@@ -93,20 +95,34 @@ void DatagramSender::flush_messages() {
       other.frames.clear();
     }
     for (size_t offset = 0; offset < outbox.frames.size(); offset += max_send_frame_bytes_) {
-      send_frames(addresses_, ByteView(outbox.frames).substr(offset, max_send_frame_bytes_));
+      send_frames(addresses_, ByteView(outbox.frames).substr(offset, max_send_frame_bytes_),
+                  datagram_size_);
     }
     outbox.frames.clear();
   }
   outbox_count_ = 0;
   apply_route_mtu();
+  const size_t size = std::min(route_size_, probed_size_.load(std::memory_order_relaxed));
+  if (size != datagram_size_) set_datagram_size(size);
 }
 
-void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteView frames) {
+void DatagramSender::send_probe(const PeerRoute& route, const ProbeFrame& probe) {
+  const Result<uint64_t> route_limit = read_max_datagram_bytes(route.address);
+  const size_t size =
+      std::clamp(std::min<size_t>(probe.datagram_size, route_limit ? *route_limit : SIZE_MAX),
+                 kMinDatagramBytes, UdpSocket::kMaxSendBytes);
+  header_.destination = route.destination;
+  send_frames({&route.address, 1}, encode_probe_frame(probe, size - kDatagramOverheadBytes), size);
+}
+
+void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteView frames,
+                                 size_t datagram_size) {
+  const size_t capacity = datagram_size - kDatagramOverheadBytes;
   DatagramCipher& cipher = prepare_cipher();
   const uint64_t first_sequence = header_.sequence;
   size_t size = 0;
-  for (size_t offset = 0; offset < frames.size(); offset += packer_.get_capacity()) {
-    const ByteView plaintext = frames.substr(offset, packer_.get_capacity());
+  for (size_t offset = 0; offset < frames.size(); offset += capacity) {
+    const ByteView plaintext = frames.substr(offset, capacity);
     cipher.encrypt_datagram(header_, plaintext, &buffer_[size]);
     ++header_.sequence;
     size += plaintext.size() + kDatagramOverheadBytes;
@@ -115,7 +131,7 @@ void DatagramSender::send_frames(std::span<const SocketAddress> addresses, ByteV
   counters_.datagram_count.add((header_.sequence - first_sequence) * addresses.size());
   counters_.byte_count.add(size * addresses.size());
   if (const SocketAddress* refused_address =
-          socket_.send_datagrams(addresses, {buffer_.data(), size}, datagram_size_)) {
+          socket_.send_datagrams(addresses, {buffer_.data(), size}, datagram_size)) {
     limiting_address_ = *refused_address;
     next_mtu_check_time_ = {};
   }

@@ -37,9 +37,11 @@ class DatagramSender {
     SharedCounter byte_count;
   };
 
-  // `session` must never be given to another sender.
+  // `session` must never be given to another sender. Any thread may change `probed_size`, which
+  // limits the datagrams after the next flush.
   DatagramSender(UdpSocket& socket, NodeId node_id, const SessionId& session,
-                 const SharedKeyRing& key_ring, const FramePacker& packer);
+                 const SharedKeyRing& key_ring, const FramePacker& packer,
+                 const std::atomic<size_t>& probed_size);
 
   // Messages wait for flush_messages(), so that those for one peer share datagrams, in order.
   void queue_message(std::span<const PeerRoute> routes, ByteView message);
@@ -47,6 +49,9 @@ class DatagramSender {
   // Serves peers in the order of their first messages. Replicas whose messages are all the same
   // share one encryption.
   void flush_messages();
+  // Sends at once. The datagram has the size that `probe` names, or the route's MTU if that is
+  // less.
+  void send_probe(const PeerRoute& route, const ProbeFrame& probe);
 
   const Counters& get_counters() const { return counters_; }
 
@@ -58,11 +63,11 @@ class DatagramSender {
   };
 
   void set_datagram_size(size_t size);
-  // Limits the datagrams to the MTU towards `limiting_address_`. Requires empty outboxes.
+  // Sets `route_size_` from the MTU towards `limiting_address_`.
   void apply_route_mtu();
   Bytes& find_outbox_frames(const PeerRoute& route);
   // `frames` are few enough for one UdpSocket::send_datagrams().
-  void send_frames(std::span<const SocketAddress> addresses, ByteView frames);
+  void send_frames(std::span<const SocketAddress> addresses, ByteView frames, size_t datagram_size);
   DatagramCipher& prepare_cipher();
 
   UdpSocket& socket_;
@@ -79,6 +84,8 @@ class DatagramSender {
   std::vector<char> buffer_;
   Counters counters_;
   const size_t configured_datagram_size_;
+  const std::atomic<size_t>& probed_size_;
+  size_t route_size_;
   // The last destination whose route refused a datagram, until it takes the configured size.
   std::optional<SocketAddress> limiting_address_;
   MonotonicTime next_mtu_check_time_;

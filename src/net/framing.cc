@@ -9,7 +9,7 @@
 namespace cidrel {
 namespace {
 
-enum class FrameType : uint8_t { kPadding, kMessage, kFragment };
+enum class FrameType : uint8_t { kPadding, kMessage, kFragment, kProbe };
 
 // Type and size.
 constexpr size_t kMessageHeaderBytes = 1 + 2;
@@ -64,6 +64,20 @@ ByteView peek_first_message(ByteView frames) {
   uint16_t size = 0;
   return reader.read(type, size) && type == FrameType::kMessage ? reader.read_raw(size)
                                                                 : ByteView();
+}
+
+Bytes encode_probe_frame(const ProbeFrame& probe, size_t plaintext_size) {
+  Bytes frames = encode_values(FrameType::kProbe, probe);
+  frames.resize(plaintext_size, static_cast<char>(FrameType::kPadding));
+  return frames;
+}
+
+std::optional<ProbeFrame> decode_probe_frame(ByteView frames) {
+  ByteReader reader(frames);
+  FrameType type{};
+  ProbeFrame probe;
+  if (!reader.read(type) || type != FrameType::kProbe || !reader.read(probe)) return std::nullopt;
+  return probe;
 }
 
 bool FrameParser::parse_frames(PeerId source, ByteView frames, const MessageHandler& handler) {

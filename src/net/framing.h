@@ -5,9 +5,11 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/hash.h"
 #include "base/types.h"
 
@@ -39,6 +41,17 @@ class FramePacker {
 
 // Returns the first frame's message, or nothing unless that frame holds a whole one.
 ByteView peek_first_message(ByteView frames);
+
+// The only frame of a datagram of net/path_prober.h.
+struct ProbeFrame {
+  bool is_echo = false;
+  uint16_t datagram_size = 0;
+  CIDREL_FIELDS(is_echo, datagram_size)
+};
+
+// Returns the frame, padded to `plaintext_size`.
+Bytes encode_probe_frame(const ProbeFrame& probe, size_t plaintext_size);
+std::optional<ProbeFrame> decode_probe_frame(ByteView frames);
 
 // Splits plaintexts into messages, and reassembles fragments. A fragment names its message by a
 // hash of the content, so a resend fills the holes of earlier attempts. Beyond `max_bytes` of

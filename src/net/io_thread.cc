@@ -51,7 +51,7 @@ IoThread::IoThread(const IoContext& context, size_t socket_index, std::unique_pt
       fetch_buffer_(std::make_unique_for_overwrite<char[]>(kRingBytes)),
       receiver_(context.identity, context.key_ring),
       sender_(*context.sockets[socket_index], context.identity.node_id, generate_session_id(),
-              context.key_ring, context.packer),
+              context.key_ring, context.packer, context.probed_size),
       send_buffer_(std::make_unique_for_overwrite<char[]>(kRingBytes)) {
   touch_ring_pages(send_ring_);
   touch_ring_pages(receive_ring_);

@@ -15,6 +15,7 @@ struct IoContext {
   LocalIdentity identity;
   SharedKeyRing key_ring;
   FramePacker packer;  // Copies name a message's fragments alike, whichever thread resends it.
+  std::atomic<size_t> probed_size;  // See PathProber::get_datagram_size().
   UdpSockets sockets;
 };
 

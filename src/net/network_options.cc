@@ -6,7 +6,7 @@ void NetworkOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_integer({"network.datagram_bytes",
                          "Largest UDP payload between nodes. At most the path MTU minus 28 for "
                          "IPv4, or minus 48 for IPv6."},
-                        datagram_bytes, 512, 65000);
+                        datagram_bytes, kMinDatagramBytes, 65000);
   visitor.visit_enum(
       {"network.polling",
        "Whether a busy node polls instead of sleeping. `auto` polls while the "

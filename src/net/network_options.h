@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/option_visitor.h"
@@ -12,6 +13,8 @@ enum class PollMode : uint8_t { kAuto, kOn, kOff, kShared };
 
 // When a replica moves its socket calls and cryptography to I/O threads. See net/datagram_io.h.
 enum class SendOffload : uint8_t { kAuto, kOn, kOff };
+
+inline constexpr size_t kMinDatagramBytes = 512;
 
 struct NetworkOptions {
   uint64_t datagram_bytes = 1350;

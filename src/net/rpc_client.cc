@@ -32,12 +32,18 @@ constexpr Duration kMaxIdleTime = 2s;
 // acknowledgment and the shortest retransmission timeout, both 200 ms.
 constexpr Duration kAcknowledgmentTimeout = 250ms;
 
+// The TCP header without options, less the UDP header.
+constexpr size_t kExtraHeaderBytes = 20 - 8;
+// Linux refuses a larger TCP_MAXSEG.
+constexpr size_t kMaxSegmentBytes = 32767;
+
 // A channel with a reactor of its own, which runs on the calling thread.
 class Connection {
  public:
   Connection(asio::ssl::context& tls_context, std::shared_ptr<const KeyRing> key_ring,
-             const SocketAddress& address)
-      : channel_(asio::ip::tcp::socket(io_context_), tls_context, std::move(key_ring)) {
+             const SocketAddress& address, int max_segment_bytes)
+      : channel_(asio::ip::tcp::socket(io_context_), tls_context, std::move(key_ring)),
+        max_segment_bytes_(max_segment_bytes) {
     std::memcpy(endpoint_.data(), address.get_data(), address.get_size());
   }
 
@@ -97,6 +103,9 @@ class Connection {
     if (is_cancelled_) co_return Error{};
     try {
       if (!is_established_) {
+        channel_.get_socket().open(endpoint_.protocol());
+        ::setsockopt(channel_.get_socket().native_handle(), IPPROTO_TCP, TCP_MAXSEG,
+                     &max_segment_bytes_, sizeof(max_segment_bytes_));
         co_await channel_.get_socket().async_connect(endpoint_, asio::use_awaitable);
         co_await channel_.perform_handshake(asio::ssl::stream_base::client);
         is_established_ = true;
@@ -138,6 +147,7 @@ class Connection {
   asio::io_context io_context_{1};
   asio::ip::tcp::endpoint endpoint_;
   RpcChannel channel_;
+  const int max_segment_bytes_;  // 0 leaves it to the kernel.
   bool is_established_ = false;
   bool is_usable_ = false;
   bool is_cancelled_ = false;
@@ -152,6 +162,13 @@ class RpcClient::Implementation {
     const std::lock_guard lock(mutex_);
     key_ring_ = std::make_shared<KeyRing>(key_ring);
     idle_connections_.clear();
+  }
+
+  void limit_packet_size(size_t datagram_bytes) {
+    const int size =
+        static_cast<int>(std::min(datagram_bytes - kExtraHeaderBytes, kMaxSegmentBytes));
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(max_segment_bytes_, size) != size) idle_connections_.clear();
   }
 
   Result<Bytes> call(const std::string& address, std::string_view method, ByteView label_suffix,
@@ -172,7 +189,7 @@ class RpcClient::Implementation {
  private:
   std::unique_ptr<Connection> create_connection(const SocketAddress& address) {
     const std::lock_guard lock(mutex_);
-    return std::make_unique<Connection>(*tls_context_, key_ring_, address);
+    return std::make_unique<Connection>(*tls_context_, key_ring_, address, max_segment_bytes_);
   }
 
   std::unique_ptr<Connection> take_idle_connection(const std::string& address) {
@@ -196,6 +213,7 @@ class RpcClient::Implementation {
   HostResolver resolver_;
   std::mutex mutex_;
   std::shared_ptr<const KeyRing> key_ring_;
+  int max_segment_bytes_ = 0;
   std::multimap<std::string, std::unique_ptr<Connection>> idle_connections_;
 };
 
@@ -208,6 +226,10 @@ RpcClient::RpcClient(const KeyRing& key_ring, ByteView caller_settings)
 RpcClient::~RpcClient() = default;
 
 void RpcClient::set_key_ring(const KeyRing& key_ring) { implementation_->set_key_ring(key_ring); }
+
+void RpcClient::limit_packet_size(size_t datagram_bytes) {
+  implementation_->limit_packet_size(datagram_bytes);
+}
 
 Result<Bytes> RpcClient::call(const std::string& address, std::string_view method, ByteView request,
                               Duration timeout) {

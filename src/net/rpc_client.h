@@ -20,6 +20,9 @@ class RpcClient {
   ~RpcClient();
 
   void set_key_ring(const KeyRing& key_ring);
+  // Later connections send and receive no larger packet than a datagram with this UDP payload. By
+  // default, TCP stalls on a link that silently drops packets below the interface's MTU.
+  void limit_packet_size(size_t datagram_bytes);
 
   // Blocks for at most `timeout`, which includes the resolution of a host name in `address`
   // ("host:port"), plus 16 round trips of the connection.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/logging.h"
 #include "clock/software_clock.h"
 #include "os/entropy.h"
 
@@ -34,7 +35,9 @@ UdpTransport::UdpTransport(EventLoop& loop, const NetworkOptions& options,
       replica_addresses_(identity.replica_count),
       sessions_(identity),
       parser_(kMaxReassemblyBytes),
-      link_emulator_(generate_random_integer()) {}
+      link_emulator_(generate_random_integer()),
+      prober_(options.datagram_bytes,
+              [this](PeerId peer, size_t size) { send_probe(peer, false, size); }) {}
 
 void UdpTransport::send(PeerId destination, ByteView message) {
   const PeerRoute route = find_route(destination);
@@ -64,13 +67,40 @@ PeerRoute UdpTransport::find_route(PeerId peer) const {
 void UdpTransport::handle_datagram(const ReceivedDatagram& datagram, ByteView frames) {
   const MonotonicTime now = read_monotonic_time();
   const SessionTable::Session* session = sessions_.accept_datagram(now, datagram);
-  if (session == nullptr) return;
+  if (session == nullptr || probe_path(now, session->peer_id, frames)) return;
   if (link_emulator_.is_active()) {
     link_emulator_.enqueue_datagram(datagram.arrival_time, session->node_id, session->peer_id,
                                     frames);
   } else {
     deliver_frames(now, session->peer_id, frames);
   }
+}
+
+bool UdpTransport::probe_path(MonotonicTime now, PeerId source, ByteView frames) {
+  const std::optional<ProbeFrame> probe = decode_probe_frame(frames);
+  if (!probe) {
+    prober_.record_datagram(now, source);
+  } else if (probe->is_echo) {
+    prober_.record_echo(source, probe->datagram_size);
+  } else {
+    send_probe(source, true, probe->datagram_size);
+  }
+  if (const size_t size = prober_.get_datagram_size(); size < io_.get_probed_size()) {
+    log_event(LogLevel::kWarning, "datagram_size_changed",
+              "sending datagrams of at most {} bytes: the path to {} silently drops larger ones",
+              size, get_peer_address(prober_.get_limiting_peer()).to_string());
+    io_.set_probed_size(size);
+  } else if (size > io_.get_probed_size()) {
+    log_event(LogLevel::kInfo, "datagram_size_changed", "datagrams of {} bytes pass again", size);
+    io_.set_probed_size(size);
+  }
+  return probe.has_value();
+}
+
+void UdpTransport::send_probe(PeerId peer, bool is_echo, size_t datagram_size) {
+  const PeerRoute route = find_route(peer);
+  if (route.address.get_family() == AF_UNSPEC) return;
+  io_.send_probe(route, {is_echo, static_cast<uint16_t>(datagram_size)});
 }
 
 void UdpTransport::deliver_frames(MonotonicTime now, PeerId source, ByteView frames) {

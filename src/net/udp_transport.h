@@ -8,6 +8,7 @@
 #include "net/datagram_io.h"
 #include "net/framing.h"
 #include "net/link_emulator.h"
+#include "net/path_prober.h"
 #include "net/session_table.h"
 
 namespace cidrel {
@@ -54,6 +55,9 @@ class UdpTransport final : public MessageSender {
   KeyRing get_key_ring() { return io_.get_key_ring().copy_key_ring(); }
   void set_key_ring(const KeyRing& key_ring) { io_.get_key_ring().set_key_ring(key_ring); }
 
+  // The largest UDP payload that passes to every peer and back. Thread-safe.
+  size_t get_probed_size() const { return io_.get_probed_size(); }
+
   const SessionTable& get_sessions() const { return sessions_; }
   void report_metrics(MetricSink& sink) const;
 
@@ -64,6 +68,9 @@ class UdpTransport final : public MessageSender {
   // The address has the family AF_UNSPEC if `peer` is unknown.
   PeerRoute find_route(PeerId peer) const;
   void handle_datagram(const ReceivedDatagram& datagram, ByteView frames);
+  // Returns whether `frames` are a probe or its echo.
+  bool probe_path(MonotonicTime now, PeerId source, ByteView frames);
+  void send_probe(PeerId peer, bool is_echo, size_t datagram_size);
   void deliver_frames(MonotonicTime now, PeerId source, ByteView frames);
 
   DatagramIo io_;
@@ -73,6 +80,7 @@ class UdpTransport final : public MessageSender {
   SessionTable sessions_;
   FrameParser parser_;
   LinkEmulator link_emulator_;
+  PathProber prober_;
   uint64_t sent_message_count_ = 0;
   uint64_t received_message_count_ = 0;
 };

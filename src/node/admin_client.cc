@@ -31,7 +31,12 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const Config& config, K
   ClusterDefinition definition{list_replica_names(config)};
   // An operator's host need not have this key, but a backup with a wrong one cannot be restored.
   if (Result<Bytes> key = load_request_id_key(config)) definition.request_id_key = *std::move(key);
-  return std::make_unique<AdminClient>(key_ring, list_cluster_settings(definition));
+  auto client = std::make_unique<AdminClient>(key_ring, list_cluster_settings(definition));
+  for (RpcClient* rpc_client :
+       {&client->rpc_client_, &client->diagnostic_client_, &client->proxy_client_}) {
+    rpc_client->limit_packet_size(config.network.datagram_bytes);
+  }
+  return client;
 }
 
 Result<nlohmann::json> AdminClient::call(const NodeConfig& node, std::string_view method,

@@ -85,6 +85,7 @@ Result<Bytes> ReplicaDirectory::call(ReplicaIndex replica, std::string_view meth
                                      ByteView request) {
   const NodeConfig peer = get_replica(replica);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_request(peer.name));
+  rpc_client_.limit_packet_size(transport_.get_probed_size());
   Result<Bytes> response =
       rpc_client_.call(find_numeric_address(peer.address), method, request, kPeerCallTimeout);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_response(peer.name));

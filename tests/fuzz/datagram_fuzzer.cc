@@ -13,7 +13,8 @@ void authenticate_datagram(const KeyRing& key_ring, Bytes& datagram) {
   std::copy_n(datagram.data(), sizeof(header), reinterpret_cast<char*>(&header));
   header.cluster_tag = get_short_cluster_tag(key_ring);
   header.key_id = key_ring.get_sending_key().id;
-  const Bytes frames = datagram.substr(sizeof(header), datagram.size() - kDatagramOverheadBytes);
+  const Bytes frames =
+      datagram.substr(sizeof(header), datagram.size() - get_overhead_bytes(header));
   DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
       .encrypt_datagram(header, frames, datagram.data());
 }
@@ -37,6 +38,7 @@ void decode_datagrams(ByteView input) {
     CIDREL_ASSERT(is_authentic);
     const ByteView frames =
         ByteView(datagram).substr(sizeof(DatagramHeader), datagram.size() - kDatagramOverheadBytes);
+    if (decode_probe_frame(frames)) continue;
     parser.parse_frames(session->peer_id, frames, [](ByteView message) {
       // The copy lets the sanitizer check the whole range.
       CIDREL_ASSERT(Bytes(message).size() <= kMaxMessageBytes);

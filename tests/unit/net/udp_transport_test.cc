@@ -113,6 +113,8 @@ class UdpTransportTest : public testing::TestWithParam<SendOffload> {
     run_until([&] {
       UdpReader().receive_datagrams(*raw_socket_,
                                     [&](const SocketAddress&, std::span<char> datagram, Duration) {
+                                      // A larger one is a probe.
+                                      if (datagram.size() >= kMinDatagramBytes) return;
                                       captured.assign(datagram.data(), datagram.size());
                                     });
       return !captured.empty();
@@ -388,7 +390,7 @@ TEST(SessionTableTest, NamesTheReleaseOfAnOldSender) {
                                 .destination = 1};
     Bytes frames;
     FramePacker(1000, 0).append_message(sender == 1 ? "\4" : "\5", frames);
-    Bytes datagram(kDatagramOverheadBytes + frames.size(), '\0');
+    Bytes datagram(get_overhead_bytes(header) + frames.size(), '\0');
     DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
         .encrypt_datagram(header, frames, datagram.data());
     EXPECT_EQ(table.accept_datagram({}, receiver.open_datagram(datagram)), nullptr);
