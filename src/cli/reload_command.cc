@@ -3,11 +3,13 @@
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "config/config_changes.h"
+#include "os/entropy.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kReloadTimeout = 10s;
+constexpr Duration kRelayTimeout = 2s;
 
 struct ReloadArguments {
   std::string config_path;
@@ -68,6 +70,19 @@ KeyScope get_required_scope(const Config& config, const std::vector<std::string>
                                                                 : KeyScope::kCluster;
 }
 
+// Has the replicas pass the reload to `proxy_names`, or to every proxy if that is empty. Returns
+// whether a majority will: then no such proxy reaches a quorum without it.
+bool relay_reload(const Config& config, uint64_t reload_id,
+                  const std::vector<std::string>& proxy_names) {
+  // It fails on a proxy's host, which lacks the cluster key.
+  const auto client = AdminClient::create(config);
+  if (!client) return false;
+  const auto results =
+      (*client)->call_all(config.replicas, "relay_reload",
+                          {{"reload_id", reload_id}, {"proxies", proxy_names}}, kRelayTimeout);
+  return std::ranges::count_if(results, &Result<nlohmann::json>::is_ok) > std::ssize(results) / 2;
+}
+
 Status reload_nodes(const ReloadArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   const KeyScope scope = get_required_scope(config, arguments.node_names);
@@ -76,8 +91,21 @@ Status reload_nodes(const ReloadArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto survey, select_nodes(*client, config, arguments.node_names));
   std::vector<NodeConfig> nodes(survey.size());
   std::ranges::transform(survey, nodes.begin(), &SurveyedNode::config);
-  const auto results = client->call_all(nodes, "reload", nlohmann::json::object(), kReloadTimeout);
+  const uint64_t reload_id = generate_random_integer();
+  const auto results =
+      client->call_all(nodes, "reload", {{"reload_id", reload_id}}, kReloadTimeout);
   const bool is_for_all_nodes = arguments.node_names.empty();
+  std::vector<std::string> missed_proxies;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!results[index] && results[index].get_error().error_number != 0 &&
+        !nodes[index].is_replica()) {
+      missed_proxies.push_back(nodes[index].name);
+    }
+  }
+  // A proxy that is neither listed nor known to a replica may have missed it too.
+  const bool is_relayed =
+      is_for_all_nodes ? relay_reload(config, reload_id, {})
+                       : !missed_proxies.empty() && relay_reload(config, reload_id, missed_proxies);
   std::string failures;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeConfig& node = nodes[index];
@@ -89,7 +117,8 @@ Status reload_nodes(const ReloadArguments& arguments) {
     if (is_refused && survey[index].refusal == Refusal::kActive) {
       failures += fmt::format("\n  {}: {}", node.name, get_node_reason(survey[index].status));
     } else if (is_refused && survey[index].refusal == Refusal::kStopped && is_for_all_nodes) {
-      fmt::print("{}: down; it reads its files when it starts\n", node.name);
+      fmt::print("{}: down; it reads its files when it starts{}\n", node.name,
+                 node.is_replica() || !is_relayed ? "" : " or reconnects");
     } else {
       failures += fmt::format("\n  {}: {}", node.name, status.get_error().message);
     }
@@ -99,6 +128,12 @@ Status reload_nodes(const ReloadArguments& arguments) {
   if (first_response == results.end()) return make_error("no node was reached");
   if (is_for_all_nodes && first_response - results.begin() >= std::ssize(config.replicas)) {
     return make_error("no replica was reached, so proxies that {} lacks are unknown", config.path);
+  }
+  if (!missed_proxies.empty() && !is_relayed) {
+    return make_error(
+        "if {} is only cut off, it may miss the reload: no majority of replicas was "
+        "reached to pass it on",
+        fmt::join(missed_proxies, " or "));
   }
   return {};
 }

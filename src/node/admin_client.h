@@ -31,7 +31,8 @@ bool requires_agreement(std::string_view method);
 //   reload   rereads the key ring and the replicas' addresses; responds with the new status
 //            and the SettingValues running_settings, file_settings and reloadable_settings
 //   fault    see node/fault_plan.h
-// A proxy also has `trace`; see proxy/command_tracer.h.
+// A proxy also has `trace`; see proxy/command_tracer.h. A replica also has `relay_reload`, whose
+// request has the reload_id of `reload` and the proxies' names; see node/reload_relay.h.
 class AdminClient {
  public:
   // Reads the key ring of `config`. With KeyScope::kProxy, only proxies serve the calls.

@@ -155,6 +155,12 @@ std::vector<std::string> AgreementGate::list_mismatches(MonotonicTime now,
   return mismatches;
 }
 
+std::optional<std::string_view> AgreementGate::find_proxy_name(PeerId proxy) const {
+  const auto entry = peers_.find(proxy.value);
+  if (entry == peers_.end() || !entry->second.is_listed()) return std::nullopt;
+  return entry->second.name;
+}
+
 std::vector<ReplicaIndex> AgreementGate::list_active_replicas(MonotonicTime now) const {
   std::vector<ReplicaIndex> replicas;
   for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
@@ -171,7 +177,7 @@ std::vector<AgreementGate::KnownProxy> AgreementGate::list_proxies(MonotonicTime
   std::map<std::string_view, const Peer*> by_address;
   for (const auto& [id, peer] : peers_) {
     if (!is_proxy(PeerId{id}) || now - peer.last_receive_time > max_silence) continue;
-    if (!peer.name.empty() && peer.zone.empty()) continue;
+    if (!peer.is_listed()) continue;
     const Peer*& newest = by_address[peer.address];
     if (newest == nullptr || peer.last_receive_time > newest->last_receive_time) newest = &peer;
   }

@@ -60,6 +60,8 @@ class AgreementGate final : public MessageSender {
   // whatever its settings.
   std::vector<KnownProxy> list_proxies(MonotonicTime now,
                                        Duration max_silence = kProxyRetention) const;
+  // Returns "" until the announcement of `proxy` arrives, and nothing if it is not to be listed.
+  std::optional<std::string_view> find_proxy_name(PeerId proxy) const;
   // The replicas that have sent to this node within kActivityTimeout, whatever their settings.
   std::vector<ReplicaIndex> list_active_replicas(MonotonicTime now) const;
 
@@ -75,6 +77,9 @@ class AgreementGate final : public MessageSender {
     MonotonicTime next_announcement_time;
     std::string mismatch;
     MonotonicTime mismatch_expiry_time;
+
+    // False for a load generator, and for a proxy that has exited.
+    bool is_listed() const { return name.empty() || !zone.empty(); }
   };
 
   uint64_t get_fingerprint(PeerId peer) const;

@@ -20,6 +20,7 @@
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/proxy_registry.h"
+#include "node/reload_relay.h"
 #include "node/replica_directory.h"
 #include "os/entropy.h"
 #include "os/threads.h"
@@ -96,7 +97,9 @@ class NodeRuntime::Implementation {
                                               static_cast<uint32_t>(config_.replicas.size()),
                                               address};
     const auto handle_message = [this](MonotonicTime now, PeerId source, ByteView message) {
-      if (const std::optional<ByteView> admitted = gate_->admit_message(now, source, message)) {
+      const std::optional<ByteView> admitted = gate_->admit_message(now, source, message);
+      if (admitted && (reload_relay_ ? reload_relay_->admit_message(source, *admitted)
+                                     : reload_listener_->admit_message(now, source, *admitted))) {
         service_->handle_message(clock_.convert_to_reading(now), source, *admitted);
       }
     };
@@ -137,6 +140,12 @@ class NodeRuntime::Implementation {
     if (kind_ == NodeKind::kReplica) {
       proxy_registry_.emplace(node_.data_directory, *gate_, *runner_factory_,
                               read_monotonic_time());
+      reload_relay_.emplace(node_.data_directory, *gate_, *runner_factory_);
+    } else {
+      reload_listener_.emplace(*gate_, [this](ReloadId id) {
+        reload_runner_->submit([this] { reload_and_log_failure(); },
+                               [this, id] { reload_listener_->finish_reload(id); });
+      });
     }
     register_common_methods();
     return {};
@@ -321,8 +330,16 @@ class NodeRuntime::Implementation {
       CIDREL_ASSIGN_OR_RETURN(const MetricSnapshot snapshot, fetch_metrics(kAdminTimeout));
       return snapshot.convert_to_json();
     });
-    register_json_method("reload", [this](const json&) -> Result<json> {
-      CIDREL_ASSIGN_OR_RETURN(const Config config, reload_files());
+    register_json_method("reload", [this](const json& request) -> Result<json> {
+      const Result<Config> reloaded = reload_files();
+      if (const auto id = request.find("reload_id");
+          reload_listener_ && id != request.end() && id->is_number_unsigned()) {
+        loop_->post([this, reload_id = id->get<ReloadId>()] {
+          reload_listener_->finish_reload(reload_id);
+        });
+      }
+      if (!reloaded) return reloaded.get_error();
+      const Config& config = *reloaded;
       CIDREL_ASSIGN_OR_RETURN(json response, fetch_status(kAdminTimeout));
       response["running_settings"] = list_startup_settings(config_, node_.name);
       response["file_settings"] = list_startup_settings(config, node_.name);
@@ -345,9 +362,7 @@ class NodeRuntime::Implementation {
       reload_runner_->submit(
           [this] {
             is_reload_queued_ = false;
-            if (const Result<Config> config = reload_files(); !config) {
-              log_event(LogLevel::kError, "reload_failed", "{}", config.get_error().message);
-            }
+            reload_and_log_failure();
           },
           nullptr);
     } else if (std::exchange(is_shutting_down_, true)) {
@@ -355,6 +370,12 @@ class NodeRuntime::Implementation {
     } else {
       log_event(LogLevel::kInfo, "shutdown_started", "received signal {}", signal.ssi_signo);
       service_->begin_shutdown(clock_.read());
+    }
+  }
+
+  void reload_and_log_failure() {
+    if (const Result<Config> config = reload_files(); !config) {
+      log_event(LogLevel::kError, "reload_failed", "{}", config.get_error().message);
     }
   }
 
@@ -416,6 +437,8 @@ class NodeRuntime::Implementation {
   std::optional<FaultInjector> fault_injector_;
   std::optional<ReplicaDirectory> replica_directory_;
   std::optional<ProxyRegistry> proxy_registry_;
+  std::optional<ReloadRelay> reload_relay_;
+  std::optional<ReloadListener> reload_listener_;
   std::unique_ptr<TaskRunner> reload_runner_;
   std::unique_ptr<TaskRunner> placement_runner_;
 };
@@ -431,7 +454,15 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
   auto implementation = std::make_unique<Implementation>(
       config, std::move(node), std::move(settings), std::move(signal_descriptor));
   CIDREL_RETURN_IF_ERROR(implementation->open_components());
-  return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(implementation)));
+  std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(std::move(implementation)));
+  if (std::optional<ReloadRelay>& relay = runtime->implementation_->reload_relay_) {
+    runtime->register_admin_method("relay_reload", [target = &*relay](const json& request) {
+      target->record_reload(request.at("reload_id").get<ReloadId>(),
+                            request.at("proxies").get<std::vector<std::string>>());
+      return json::object();
+    });
+  }
+  return runtime;
 }
 
 NodeRuntime::NodeRuntime(std::unique_ptr<Implementation> implementation)

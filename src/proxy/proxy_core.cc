@@ -16,6 +16,15 @@ constexpr size_t kMaxResumptionsPerPoll = 8;
 // Otherwise clients without credentials could hold every connection that the proxy may have.
 constexpr Duration kAuthenticationTimeout = 30s;
 
+bool loses_permission(const Connection& connection, const std::vector<UserConfig>& users) {
+  if (!connection.user) return !users.empty();
+  const UserConfig& current = connection.user->config;
+  return std::ranges::none_of(users, [&](const UserConfig& user) {
+    return user.name == current.name && user.password_hash == current.password_hash &&
+           user.role >= current.role;
+  });
+}
+
 }  // namespace
 
 class ProxyCore::Implementation {
@@ -272,6 +281,14 @@ void ProxyCore::start_draining(ClockReading now) {
 }
 
 void ProxyCore::replace_users(const std::vector<UserConfig>& users) {
+  // The commands that a cut-off proxy holds may have arrived after the `reload` that it has missed.
+  if (!implementation_->submitter.has_quorum()) {
+    implementation_->connections.visit_connections([&](Connection& connection) {
+      if (!connection.queued_requests.empty() && loses_permission(connection, users)) {
+        implementation_->connections.abort_connection(connection);
+      }
+    });
+  }
   implementation_->authenticator.replace_users(users);
   implementation_->connections.visit_connections([&](Connection& connection) {
     if (connection.log_read != nullptr &&

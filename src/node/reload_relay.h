@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/task_runner.h"
+#include "node/agreement_gate.h"
+
+// Passes a `reload` to the proxies that its calls have missed. Each run of the command has a random
+// ID, which the replicas store. A replica precedes its replies to a proxy with a notice of that ID,
+// until the proxy confirms it. A proxy reloads for an ID that it does not know.
+
+namespace cidrel {
+
+using ReloadId = uint64_t;
+
+// A replica's side.
+class ReloadRelay {
+ public:
+  // Blocks. A missing or damaged file counts as empty.
+  ReloadRelay(const std::string& directory, AgreementGate& gate, TaskRunnerFactory& runner_factory);
+
+  // Empty `proxy_names` stand for every proxy, known or not.
+  void record_reload(ReloadId id, const std::vector<std::string>& proxy_names);
+  // For each message that the gate admits. Returns whether the service should get it.
+  bool admit_message(PeerId source, ByteView message);
+
+ private:
+  void send_notice(PeerId proxy);
+
+  const std::string path_;
+  AgreementGate& gate_;
+  std::map<std::string, ReloadId, std::less<>> ids_;  // By proxy name, or "" for all others.
+  boost::unordered_flat_map<uint32_t, ReloadId> confirmed_ids_;  // By PeerId.
+  std::unique_ptr<TaskRunner> runner_;
+};
+
+// A proxy's side.
+class ReloadListener {
+ public:
+  // It must lead to finish_reload(), also if the files are invalid.
+  using ReloadStarter = std::function<void(ReloadId)>;
+
+  ReloadListener(MessageSender& sender, ReloadStarter start_reload);
+
+  void finish_reload(ReloadId id);
+  // Like ReloadRelay::admit_message(). It refuses messages during a missed reload, so that a proxy
+  // that was cut off finds no leader under its earlier users.
+  bool admit_message(MonotonicTime now, PeerId source, ByteView message);
+
+ private:
+  MessageSender& sender_;
+  ReloadStarter start_reload_;
+  std::set<ReloadId> running_ids_;
+  std::set<ReloadId> finished_ids_;
+  MonotonicTime refusal_end_time_;
+};
+
+}  // namespace cidrel

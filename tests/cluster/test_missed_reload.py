@@ -1,0 +1,71 @@
+"""The replicas pass a `reload` to a proxy that its call did not reach."""
+
+import contextlib
+
+import pytest
+
+from harness import wait_until
+from resp_client import RespClient, assert_error
+from test_client_security import format_user, hash_password
+from test_known_deployment_issues import (needs_nftables, run_with_private_cluster,
+                                          set_firewall_rules)
+
+pytestmark = [pytest.mark.release_only, needs_nftables]
+
+
+def start_and_remove_user(cluster):
+    """Returns a connection of a user whom only the file has lost, and the proxy's node port."""
+    cluster.start("--replicas", 1, "--proxies", 1, "--set", "proxy.request_timeout_ms=120000")
+    password_hash = hash_password("secret")
+    config_text = cluster.config_path.read_text() + format_user("kept", password_hash, "admin")
+    cluster.config_path.write_text(config_text + format_user("removed", password_hash, "write"))
+    cluster.run_with_config("reload")
+    client = RespClient(cluster.get_client_port())
+    assert client.call_command("AUTH", "removed", "secret") == "OK"
+    cluster.config_path.write_text(config_text)
+    return client, cluster.read_config()["proxies"][0]["address"].rpartition(":")[2]
+
+
+def assert_log_is_empty(cluster):
+    with RespClient(cluster.get_client_port()) as client:
+        assert client.call_command("AUTH", "kept", "secret") == "OK"
+        assert client.call_command("LOG.TAIL") == 0
+
+
+@pytest.mark.parametrize("names", [("replica-0", "proxy-0"), ("proxy-0",), ()])
+def test_proxy_that_missed_a_reload_refuses_a_removed_user(tmp_path, names):
+    def check_cluster(cluster):
+        client, port = start_and_remove_user(cluster)
+        with client:
+            set_firewall_rules(f"tcp dport {port} reject")
+            result = cluster.run_with_config("reload", *names, check=False)
+            assert "proxy-0: reloaded" not in result.stdout
+            wait_until(lambda: client.call_command("ECHO", "x") != b"x")
+            assert_error(client.call_command("LOG.APPEND", "id", "payload"), "NOAUTH")
+
+    run_with_private_cluster(tmp_path / "cluster", check_cluster)
+
+
+@pytest.mark.parametrize("restarts_replica", [False, True])
+def test_cut_off_proxy_commits_no_write_of_a_user_who_was_removed(tmp_path, restarts_replica):
+    def check_cluster(cluster):
+        client, port = start_and_remove_user(cluster)
+        with client:
+            set_firewall_rules(f"udp sport {port} drop", f"udp dport {port} drop")
+            wait_until(lambda: "no leader" in cluster.get_node_status("proxy-0")["reason"])
+            set_firewall_rules(f"tcp dport {port} reject", f"udp sport {port} drop",
+                               f"udp dport {port} drop")
+            wait_until(lambda: "proxy-0: down" in
+                       cluster.run_with_config("reload", check=False).stdout)
+            client.send_command("LOG.APPEND", "id", "payload")
+            if restarts_replica:
+                cluster.stop_node("replica-0")
+                cluster.start_node("replica-0")
+            set_firewall_rules()
+            cluster.wait_until_ready()
+            with contextlib.suppress(ConnectionError):
+                if not client.has_ended():
+                    assert_error(client.read_reply(), "NOAUTH")
+        assert_log_is_empty(cluster)
+
+    run_with_private_cluster(tmp_path / "cluster", check_cluster)
