@@ -10,4 +10,6 @@
   lacks is looked up among the pinned values. Batches of earlier releases execute as before.
 - **Cost:** One prefetched lookup in the state table for each new write, as already with a window. Not measured.
 - **Test:** Both tests of `test_lost_hold_ids.py`. They fail with the earlier code.
+- **Tried without success:** Answering from the pinned value while the index reads the ID from disk. The reserved
+  outcomes were never claimed, and five scenarios stalled. Such a command is now deferred, also with a window.
 - **Rejected:** Letting `expire` release an ID without a record. A retry would still have held the amount twice.

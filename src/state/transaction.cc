@@ -26,6 +26,11 @@ std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
   // Even under a threshold of 0, the index lacks the IDs that `accept-loss` has given up. Earlier
   // releases executed such an ID again.
   if (is_legacy_ && threshold_ == Position{}) return std::nullopt;
+  // The index has reserved the outcome of its disk read until the deferred command returns.
+  if (batch_->is_deferrable[command_->begin.requests] != 0 &&
+      find_collision(key) == Collision::kPending) {
+    return std::nullopt;
+  }
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return std::nullopt;
   CIDREL_PROBE("state.request_found_by_pin");
