@@ -16,9 +16,10 @@
   commands/s and a later crash, the longest gap between acknowledged writes was 130, 133 and 261 ms (2 to 19 s in
   release 0.2.0). With large commands, late retries and three leader faults it was 132, 295 and 388 ms (47 to 99 s). No
   run had a violation.
-- **Still open:** Both loads exceed that machine's capacity, and get millions of `OVERLOADED` and `TIMEOUT` replies.
+- **Also seen:** Both loads exceed that machine's capacity, and get millions of `OVERLOADED` and `TIMEOUT` replies.
   After the peak of the second, it committed about 35,000 to 100,000 commands/s until the end, mostly below the offered
-  rate. The cause was not found. A replica that had been rebuilt did not catch up during that load.
+  rate. See [the overload](overload_outlasts_its_cause.md). A replica that had been rebuilt
+  [did not catch up](rebuilt_replica_never_catches_up.md) during that load.
 - **Tests:** `ExecutionBacklogScenario`. Only the loads above cover the choice of the replicas that keep their share of
   the disk, and the two rules that prevent a resignation or a handover that would delay the first reply.
 - **Failed attempt:** A bound of 250 ms on the followers' lag, in place of bytes, let the leader append every proxy's

@@ -64,6 +64,7 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
 void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   request.state = Request::State::kQueued;
   request.arrival_time = now;
+  request.arrival_position = known_position_;
   unanswered_requests_.push_back(request);
   Connection& connection = *request.connection;
   request.stream_sequence = connection.stream.next_sequence++;
@@ -113,6 +114,7 @@ void Batcher::update_readiness(Connection& connection) {
 
 bool Batcher::poll(ClockReading now, Submitter& submitter) {
   now_ = now.monotonic;
+  known_position_ = submitter.get_known_position();
   while (!unanswered_requests_.empty() &&
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
@@ -170,14 +172,9 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
 
 bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                             RequestQueue& requests) {
-  // A command that is submitted just before its timeout would cost a commit and still be lost to
-  // its client. Under a standing queue that would be every command.
-  const MonotonicTime oldest_arrival_time = now_ - request_timeout_ * 9 / 10;
+  refuse_delayed_requests(connection);
+  if (!connection.ready_hook.is_linked()) return true;
   RequestQueue& queue = connection.queued_requests;
-  while (!queue.empty() && queue.front().arrival_time < oldest_arrival_time) {
-    refuse_request(queue.front());
-  }
-  if (queue.empty()) return true;
   if (queue.front().was_requeued != is_resubmission) {
     connection.ready_hook.unlink();
     --ready_count_;
@@ -188,8 +185,8 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
 
   const size_t end_size = builder_.get_payload_size() + byte_quota;
   const bool is_segment = begin_segment(connection);
-  bool accepts_dependents =
-      is_segment && header_.kind == BatchKind::kNormal && !connection.stream.needs_new_id();
+  bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
+                            !connection.stream.needs_new_id() && flow_.allows_dependent_segments();
   bool has_capacity = true;
   bool is_last_deferrable = false;
   const uint64_t first_sequence = queue.front().stream_sequence;
@@ -236,6 +233,21 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
   connection.stream.accepts_dependents = accepts_dependents;
   update_readiness(connection);
   return has_capacity;
+}
+
+// A command that is submitted just before its timeout would cost a commit and still be lost to its
+// client. Under a standing queue that would be every command.
+void Batcher::refuse_delayed_requests(Connection& connection) {
+  const Duration max_delay = request_timeout_ * 9 / 10;
+  const Duration max_first_delay =
+      std::min(max_delay, flow_.get_max_queue_delay().value_or(max_delay));
+  RequestQueue& queue = connection.queued_requests;
+  while (!queue.empty() && now_ - queue.front().arrival_time >
+                               (queue.front().was_requeued ? max_delay : max_first_delay)) {
+    // Execution would skip a segment that depends on the refused command.
+    connection.stream.accepts_dependents = false;
+    refuse_request(queue.front());
+  }
 }
 
 bool Batcher::has_capacity_for(const Request& request) const {
@@ -294,7 +306,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     if (is_executed) {
       tracer_.record_commit(commands_, request.bytes,
                             {0, request.arrival_time, batch->submit_time, now_});
-      answer_request(request, encoded_replies_[request.batch_index]);
+      answer_request(request, encoded_replies_[request.batch_index], *batch);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(
           request, "ERR",
@@ -349,7 +361,13 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
   update_readiness(connection);
 }
 
-void Batcher::answer_request(Request& request, ByteView encoded_reply) {
+void Batcher::note_write(const Request& request, Position position, Batch& batch) {
+  flow_.note_write(batch.submit_time,
+                   position > request.arrival_position && position <= batch.newest_position);
+  batch.newest_position = std::max(batch.newest_position, position);
+}
+
+void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& batch) {
   request_latency_.record(now_ - request.arrival_time);
   if (!decode_reply(encoded_reply, commands_.get_status_names(), reply_)) {
     return connections_.fail_request(
@@ -363,6 +381,9 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply) {
         request, "TIMEOUT",
         fmt::format("the replicas ran out of disk or memory while the command was deferred; {}",
                     kUnknownOutcome));
+  }
+  if (request.spec->is_write() && reply_.shape != ReplyShape::kError) {
+    note_write(request, reply_.position, batch);
   }
   Connection* connection = request.connection;
   if (connection != nullptr && !connection->has_input_ended) flow_.note_reply();

@@ -68,6 +68,8 @@ class Batcher : private CommitListener {
     size_t command_count = 0;
     size_t payload_bytes = 0;
     RequestQueue requests;  // Those that have not timed out.
+    // The highest position before the next reply's. A write that executes gets a higher one.
+    Position newest_position = known_position;
   };
 
   struct BackoffOrder {
@@ -80,13 +82,16 @@ class Batcher : private CommitListener {
   void handle_loss(MonotonicTime send_time, uint64_t pending_bytes) override {
     flow_.note_loss(now_, send_time, pending_bytes);
   }
-  void answer_request(Request& request, ByteView encoded_reply);
+  void answer_request(Request& request, ByteView encoded_reply, Batch& batch);
+  // Tells flow control whether another attempt has taken `position` since `request` arrived.
+  void note_write(const Request& request, Position position, Batch& batch);
   void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                      RequestQueue& requests);
+  void refuse_delayed_requests(Connection& connection);
   bool has_capacity_for(const Request& request) const;
   // Begins a segment with the first queued request, and returns true, unless that needs none.
   bool begin_segment(Connection& connection);
@@ -109,6 +114,7 @@ class Batcher : private CommitListener {
   FlowController& flow_;
   TailHandler tail_handler_;
   MonotonicTime now_;
+  Position known_position_;  // At the last poll.
 
   // Connections whose queued requests may be submitted, in the order of their turns.
   IntrusiveList<Connection, &Connection::ready_hook> ready_connections_;

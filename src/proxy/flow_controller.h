@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "protocol/submitter.h"
+#include "proxy/queue_delay_limiter.h"
 
 namespace cidrel {
 
@@ -14,6 +15,7 @@ namespace cidrel {
 // - The window bounds the bytes in flight. A loss halves it. Many timeouts reduce it to a minimum,
 //   because a submitted command cannot be recalled: once the replicas' queues are longer than the
 //   clients' timeouts, they work only for clients that have left, whose retries keep them long.
+//   While retries limit the queueing delay, commits that are slower than that limit reduce it too.
 // - The spacing is the least time between two batches. Fewer and larger batches relieve whatever
 //   limits the packet rate.
 class FlowController {
@@ -28,6 +30,10 @@ class FlowController {
   void note_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
   // A command has been answered while its client was waiting.
   void note_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
+  // See QueueDelayLimiter::note_write().
+  void note_write(MonotonicTime submit_time, bool is_redundant) {
+    delay_limiter_.note_write(submit_time, is_redundant);
+  }
   void note_commit(uint64_t payload_bytes, Duration latency);
   // Restores a window that has delayed no command for a second. Call it before each decision.
   void update_window(MonotonicTime now, bool has_queued_commands, const SubmitLoad& load);
@@ -38,10 +44,23 @@ class FlowController {
   uint64_t get_target_batch_bytes() const;
   // The clients that have waited longest would time out before their replies.
   bool prefers_newest_commands() const { return client_timeout_.has_value(); }
+  // A new command that has been queued for longer must be refused.
+  std::optional<Duration> get_max_queue_delay() const;
+  // Execution skips the segments in flight behind a retry, and they would commit again.
+  bool allows_dependent_segments() const { return !delay_limiter_.has_redundant_writes(); }
   void report_metrics(MetricSink& sink, const SubmitLoad& load) const;
 
  private:
   static constexpr double kOutcomeWeight = 1.0 / 16;
+
+  struct CommitSample {
+    MonotonicTime start_time;
+    uint64_t byte_count = 0;
+    std::optional<Duration> min_latency;
+  };
+
+  // Shortens the replicas' queues to the limit of `delay_limiter_`.
+  void limit_commit_latency(MonotonicTime now);
 
   const uint64_t max_window_bytes_;
   uint64_t window_bytes_;
@@ -51,6 +70,11 @@ class FlowController {
   double timeout_share_ = 0;  // A moving average over the outcomes of submitted commands.
   std::optional<Duration>
       client_timeout_;  // Set from a reduction by timeouts until the window is restored.
+  QueueDelayLimiter delay_limiter_;
+  CommitSample commit_sample_;
+  Duration commit_latency_{};                    // The minimum of the previous sample.
+  std::optional<Duration> base_commit_latency_;  // The minimum of all samples.
+  double reference_bytes_per_second_ = 0;  // Averages the samples before the current reductions.
 };
 
 }  // namespace cidrel

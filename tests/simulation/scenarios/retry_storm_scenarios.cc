@@ -1,0 +1,158 @@
+// Open-loop clients that retry on another proxy without closing their connections.
+
+#include <deque>
+
+#include "check/resp.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class RetryStormScenario : public Scenario {
+ protected:
+  static constexpr int kMaxPendingAttempts = 4;
+  static constexpr size_t kConnectionCount = 60;
+
+  struct Command {
+    Bytes bytes;
+    size_t connection_index = 0;
+    int pending_count = 0;
+    bool is_acknowledged = false;
+  };
+  struct Outcomes {
+    int64_t acknowledged_count = 0;
+    int64_t retry_count = 0;
+    int64_t error_count = 0;
+  };
+
+  RetryStormScenario() {
+    options_.replica_count = 3;
+    options_.replica = {
+        .wal = {.flushes_in_flight = 1, .segment_bytes = 4 << 20, .flush_bytes = 4 << 10}};
+  }
+
+  // The disks limit the throughput to about 1,200 commands/s.
+  void start_cluster_on_slow_disks() {
+    start_cluster();
+    for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(6ms, 5us);
+    for (size_t index = 0; index < kConnectionCount; ++index) {
+      connections_.push_back(cluster_->open_connection(get_proxy_of(index)));
+      connections_.back()->handle_finish = [this](const Attempt& attempt) { note_reply(attempt); };
+    }
+  }
+  void TearDown() override {
+    is_stopped_ = true;
+    cluster_->require("the pending replies", [&] { return commands_by_attempt_.empty(); });
+    Scenario::TearDown();
+  }
+
+  // Sends `rate` new commands of 1 KB a second.
+  Outcomes offer_load(int rate, Duration duration) {
+    outcomes_ = {};
+    for (const MonotonicTime end_time = world_.get_time() + duration;
+         world_.get_time() < end_time;) {
+      Bytes data;
+      while (data.size() < 1000) data += encode_values(world_.get_random().draw_bits());
+      const std::string id = std::to_string(commands_.size());
+      commands_.push_back({check::encode_command({"LOG.APPEND", id, data}), commands_.size()});
+      send_attempt(commands_.back());
+      if (retry_timeout_) schedule_retry(commands_.back(), *retry_timeout_);
+      world_.run_for(Duration(1s) / rate);
+    }
+    return outcomes_;
+  }
+  void expect_recovery_after_peak() {
+    start_cluster_on_slow_disks();
+    ASSERT_EQ(offer_load(800, 1s).retry_count, 0);
+    offer_load(2400, 2s);
+    offer_load(800, 4s);
+    // The backlog has up to 4,500 commands, and only 400/s of the capacity are spare.
+    EXPECT_GT(offer_load(800, 4s).acknowledged_count, 4000);
+    offer_load(800, 12s);
+    const Outcomes outcomes = offer_load(800, 1s);
+    EXPECT_EQ(outcomes.retry_count, 0);
+    EXPECT_EQ(outcomes.error_count, 0);
+    EXPECT_TRUE(
+        std::ranges::all_of(commands_.begin(), commands_.end() - 100, &Command::is_acknowledged));
+  }
+
+  std::optional<Duration> retry_timeout_ = 150ms;
+
+ private:
+  ProxyHost& get_proxy_of(size_t connection_index) {
+    return cluster_->get_proxy(connection_index % options_.proxy_count);
+  }
+  void send_attempt(Command& command) {
+    const size_t index = command.connection_index++ % kConnectionCount;
+    ++command.pending_count;
+    commands_by_attempt_[&cluster_->send_command(get_proxy_of(index), *connections_[index],
+                                                 command.bytes)] = &command;
+  }
+  void schedule_retry(Command& command, Duration delay) {
+    const Duration jitter = delay * world_.get_random().draw_between(0, 25) / 100;
+    world_.get_scheduler().schedule_after(delay + jitter, [this, &command, delay] {
+      if (command.is_acknowledged || is_stopped_) return;
+      ++outcomes_.retry_count;
+      if (command.pending_count < kMaxPendingAttempts) send_attempt(command);
+      schedule_retry(command, std::min<Duration>(2 * delay, 2s));
+    });
+  }
+  void note_reply(const Attempt& attempt) {
+    Command& command = *commands_by_attempt_.extract(&attempt).mapped();
+    --command.pending_count;
+    if (!check::get_error_code(attempt.reply).empty()) {
+      ++outcomes_.error_count;
+    } else if (!std::exchange(command.is_acknowledged, true)) {
+      ++outcomes_.acknowledged_count;
+    }
+  }
+
+  std::vector<std::shared_ptr<Connection>> connections_;
+  std::deque<Command> commands_;
+  std::map<const Attempt*, Command*> commands_by_attempt_;
+  Outcomes outcomes_;
+  bool is_stopped_ = false;
+};
+INSTANTIATE_TEST_SUITE_P(, RetryStormScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(RetryStormScenario, QueuesInTheProxiesEndAfterThePeak) {
+  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+  expect_recovery_after_peak();
+}
+
+TEST_P(RetryStormScenario, QueuesInTheReplicasEndAfterThePeak) {
+  // All windows together take 650 ms to commit.
+  options_.replica.protocol.max_in_flight_bytes = 256 << 10;
+  expect_recovery_after_peak();
+}
+
+TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
+  retry_timeout_.reset();
+  start_cluster_on_slow_disks();
+  EXPECT_EQ(offer_load(2400, 3s).error_count, 0);
+  const Outcomes outcomes = offer_load(100, 2s);
+  EXPECT_EQ(outcomes.error_count, 0);
+  EXPECT_GT(outcomes.acknowledged_count, 2000);
+}
+
+TEST_P(RetryStormScenario, RetriesOfAShortOutageAreNotRefused) {
+  start_cluster_on_slow_disks();
+  offer_load(400, 1s);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.pause_for(400ms);
+  const Outcomes outcomes = offer_load(400, 2s);
+  EXPECT_GT(outcomes.retry_count, 100);
+  EXPECT_EQ(outcomes.error_count, 0);
+}
+
+TEST_P(RetryStormScenario, LatencyAboveTheRetryTimeoutDoesNotReduceTheThroughput) {
+  start_cluster_on_slow_disks();
+  offer_load(300, 1s);
+  get_network().add_rule(
+      {.sources = kAllProxies, .action = LinkRule::Action::kDelay, .delay = 200ms});
+  offer_load(300, 8s);
+  EXPECT_GT(offer_load(300, 2s).acknowledged_count, 550);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
