@@ -110,6 +110,7 @@ void StagingDownload::start_step(Stream& stream) {
           stream.range->first = fetched->next_position;
           stream.attempt->has_lost_entries |= fetched->is_lost;
           rate_limiter_.add_bytes(fetched->raw_bytes);
+          fetched_bytes_ += fetched->raw_bytes;
         } else {
           stream.attempt->status = fetched.get_error();
         }

@@ -30,6 +30,8 @@ class StagingDownload {
   PositionRange get_range() const { return attempt_->range; }
   bool has_lost_entries() const { return attempt_ && attempt_->has_lost_entries; }
   bool is_idle() const;
+  // Uncompressed, of all attempts.
+  uint64_t get_fetched_bytes() const { return fetched_bytes_; }
 
   // The entries through `durable_position` are no longer needed. Returns the time of the next call.
   MonotonicTime poll(MonotonicTime now, Position durable_position);
@@ -61,6 +63,7 @@ class StagingDownload {
   HistoryStaging& staging_;
   HistoryRepair& repair_;
   RateLimiter rate_limiter_;
+  uint64_t fetched_bytes_ = 0;
   std::shared_ptr<Attempt> attempt_;
   std::array<Stream, kStreamCount> streams_;
 };

@@ -62,6 +62,8 @@ class Application {
   // one. The call is repeated, with a growing `minimum_index`, for as long as the need lasts.
   virtual void request_state_transfer(LogIndex minimum_index,
                                       const std::vector<ReplicaIndex>& sources) = 0;
+  // Counts what transfers have fetched, in units comparable to the log's bytes.
+  virtual uint64_t get_transferred_bytes() const { return 0; }
   // A transferred checkpoint that is on stable storage. It stays available until it is taken, the
   // committed index reaches it, or the state is discarded.
   virtual std::optional<CheckpointPoint> get_transferred_checkpoint() const { return std::nullopt; }

@@ -41,6 +41,7 @@ class CheckpointExchange {
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
                         const LocalState& state);
   void cancel_transfer();
+  uint64_t get_transferred_bytes() const { return transfer_.get_transferred_bytes(); }
   // Call it periodically.
   void run_maintenance(MonotonicTime now, const LocalState& state);
   // Call it after each task completion, and at the returned time.

@@ -224,7 +224,9 @@ void StateTransfer::start_file_step(Worker& worker) {
       [download = worker.download, chunk] { return download->download_step(std::move(*chunk)); },
       [this, &worker, chunk_bytes](bool is_complete) {
         const uint64_t offset = worker.download->get_offset();
-        received_bytes_ += std::min(chunk_bytes, offset - worker.offset);
+        const uint64_t byte_count = std::min(chunk_bytes, offset - worker.offset);
+        received_bytes_ += byte_count;
+        if (!progress_.is_fetching_history) bytes_without_history_ += byte_count;
         progress_.missing_bytes -= offset - std::exchange(worker.offset, offset);
         if (is_complete) worker.download.reset();
       });

@@ -58,6 +58,9 @@ class StateTransfer {
   const Status& get_fatal_status() const { return fatal_status_; }
   bool is_active() const { return request_.has_value(); }
   const TransferProgress& get_progress() const { return progress_; }
+  // See Application::get_transferred_bytes(). Files count only while no history is being fetched,
+  // since the two arrive in parallel.
+  uint64_t get_transferred_bytes() const { return bytes_without_history_; }
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -105,6 +108,7 @@ class StateTransfer {
   std::optional<FetchedCheckpoint> fetched_;
   TransferProgress progress_;
   uint64_t received_bytes_ = 0;
+  uint64_t bytes_without_history_ = 0;  // Of `received_bytes_`.
   uint64_t finished_count_ = 0;
   std::array<Worker, kWorkerCount> workers_;
 };

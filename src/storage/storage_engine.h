@@ -73,6 +73,7 @@ class StorageEngine final : public Application, private CommitObserver {
   StateDigest get_newest_digest() const override { return newest_digest_; }
   void request_state_transfer(LogIndex minimum_index,
                               const std::vector<ReplicaIndex>& sources) override;
+  uint64_t get_transferred_bytes() const override { return exchange_.get_transferred_bytes(); }
   std::optional<CheckpointPoint> get_transferred_checkpoint() const override;
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
   bool prepare_discard() override { return history_->prepare_discard(); }
