@@ -100,6 +100,8 @@ Status check_outside_data_directories(FileSystem& file_system, const std::string
 
 Status run_backup(const BackupArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  // The client's comparison with the replicas' settings omits a key that does not load.
+  CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
   CIDREL_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(config.request_id_key_file));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   BackupRequest request{.directory = arguments.directory,
