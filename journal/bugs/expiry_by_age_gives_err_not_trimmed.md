@@ -1,11 +1,20 @@
-# Objects that expire out of order give ERR (open)
+# Objects that expired out of position order gave ERR
 
-Found by a tester model. Uploads run in parallel, so a lifecycle rule can delete a later range before an earlier one. A
-read in that gap gets `ERR ... missing from the archive` in place of `TRIMMED`, and `verify` fails, until the earlier
-objects expire too.
+Found by a tester model. Uploads run in parallel, so a lifecycle rule could delete a later range before an earlier one. A
+read in that gap got `ERR ... missing from the archive` in place of `TRIMMED`, and `verify` failed.
 
-It is open. Once an object is gone, nothing tells its expiry from its loss, and `TRIMMED` for every gap would let
-consumers skip lost entries that are promised an `ERR`. Limiting that to the oldest 64 objects has the same fault for a
-small archive. Uploading in order would end the parallel uploads. I implemented none of these.
+**Cause.** Only positions before the oldest object counted as expired, but an object could overtake up to 63 others.
 
-`ObjectThatExpiresBeforeAnEarlierOneIsTrimmed` shows it as an expected failure.
+**Fix.** With `log.archive_expires`, an upload starts only once all but the previous one have finished. An expiry by age
+can then leave a gap only directly after the oldest object, and that gap counts as expired, unless position 1 is still
+there. `TRIMMED` for every gap would let consumers skip lost entries that are promised an `ERR`.
+
+**Cost.** Two upload connections instead of eight with that setting; not measured. A loss directly after the oldest
+object now looks like an expiry, as a loss of the oldest one already did.
+
+**Open.** A store that deletes out of age order, and objects that were uploaded without this limit, still give `ERR`
+until the earlier objects are gone. Nothing tells that from a loss.
+`KnownIssueObjectThatExpiresBeforeOlderOnesGivesAnError` shows it.
+
+**Tests.** `ObjectThatExpiresBeforeAnEarlierOneIsTrimmed` and `ExpiringObjectsOvertakeAFailedUploadByAtMostOne`. Both
+fail with the earlier code.

@@ -70,6 +70,12 @@ Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const Stor
                                              const Manifest& manifest,
                                              const RestoreTarget& target) {
   CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, source.replay_wal(file_system, manifest));
+  if (!restored.metadata.is_complete) {
+    log_event(LogLevel::kWarning, "log_incomplete",
+              "{} is damaged or incomplete, so the source may end before its last acknowledged "
+              "write; compare it with another replica's directory",
+              join_path(source.directory, kWalDirectoryName));
+  }
   CIDREL_ASSIGN_OR_RETURN(
       const auto stored_log,
       SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));

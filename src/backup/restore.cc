@@ -298,7 +298,8 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   LogPrefix prefix;
   if (source.stored) {
     CIDREL_ASSIGN_OR_RETURN(prefix, source.stored->read_log_prefix(file_system));
-    CIDREL_ASSIGN_OR_RETURN(joined.source, source.stored->open_history(file_system));
+    CIDREL_ASSIGN_OR_RETURN(
+        joined.source, source.stored->open_history(file_system, /*skips_damaged_metadata=*/true));
     CIDREL_ASSIGN_OR_RETURN(joined.stored_range, find_range(joined.source, Position{1}));
     if (source.stored->backup) joined.stored_range = source.stored->backup->history;
   }

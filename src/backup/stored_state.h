@@ -20,7 +20,9 @@ struct StoredState {
   std::string get_checkpoint_directory() const;
   // Returns what the description or the checkpoint says about the log. Fails if they disagree.
   Result<LogPrefix> read_log_prefix(FileSystem& file_system) const;
-  Result<HistorySource> open_history(FileSystem& file_system) const;
+  // For `skips_damaged_metadata`, see open_history_directory().
+  Result<HistorySource> open_history(FileSystem& file_system,
+                                     bool skips_damaged_metadata = false) const;
   // Reads the write-ahead log of a data directory on top of `manifest`. Fails if it is another
   // log's.
   Result<RestoredReplica> replay_wal(FileSystem& file_system, const Manifest& manifest) const;

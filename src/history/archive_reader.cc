@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "history/archive_inheritance.h"
+#include "history/fork_audit.h"
 
 namespace cidrel {
 namespace {
@@ -70,10 +71,13 @@ class ArchiveReader::ObjectFile final : public File {
 };
 
 ArchiveReader::ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
-                             TaskRunnerFactory* runner_factory, const SegmentCatalog* catalog)
+                             TaskRunnerFactory* runner_factory, const SegmentCatalog* catalog,
+                             ForkAudit* audit, bool has_expiry)
     : archive_(archive),
       get_log_identity_(std::move(get_log_identity)),
       catalog_(catalog),
+      audit_(audit),
+      has_expiry_(has_expiry),
       loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
   for (size_t index = 0; runner_factory != nullptr && index < kLoaderCount; ++index) {
     loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kLookup);
@@ -192,6 +196,7 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
       const ArchiveForks forks,
       catalog_ != nullptr ? find_proven_forks(archive_, catalog_->get_summary(), log->id, runner)
                           : archive_.find_forks(log->id, runner));
+  if (audit_ != nullptr) CIDREL_RETURN_IF_ERROR(audit_->check_position(forks, position));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();
@@ -202,6 +207,13 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
       std::min(download.last_position + 1, first_position.value_or(kMaxPosition));
   if (position < oldest_position)
     return HistoryPage{.is_trimmed = true, .oldest_position = oldest_position};
+  if (has_expiry_) {
+    CIDREL_ASSIGN_OR_RETURN(const PositionRange gap, archive_.find_expired_gap(forks, runner));
+    if (gap.contains(position)) {
+      return HistoryPage{.is_trimmed = true,
+                         .oldest_position = std::min(gap.last, download.last_position) + 1};
+    }
+  }
   return Error{
       fmt::format("position {} is missing from the archive {}", position, archive_.get_location()),
       kUnavailableObjectError};

@@ -8,6 +8,7 @@
 
 namespace cidrel {
 
+class ForkAudit;
 class SegmentCatalog;
 
 // Reads entries from an archive. It downloads only the blocks that a read needs, and more for a
@@ -15,10 +16,12 @@ class SegmentCatalog;
 class ArchiveReader {
  public:
   // Without `runner_factory`, every read waits. An object that contradicts the branches of
-  // `catalog` counts as damaged.
+  // `catalog` counts as damaged. A read fails while `audit` has yet to cover its position. With
+  // `has_expiry`, HistoryArchive::find_expired_gap() counts as trimmed.
   ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
                 TaskRunnerFactory* runner_factory = nullptr,
-                const SegmentCatalog* catalog = nullptr);
+                const SegmentCatalog* catalog = nullptr, ForkAudit* audit = nullptr,
+                bool has_expiry = false);
   ~ArchiveReader();
 
   // Returns no entry after `last_position`. A position before the oldest object is trimmed, and any
@@ -71,6 +74,8 @@ class ArchiveReader {
   const HistoryArchive& archive_;
   const LogIdentitySource get_log_identity_;
   const SegmentCatalog* const catalog_;
+  ForkAudit* const audit_;
+  const bool has_expiry_;
   MonotonicTime expiry_time_;  // Used by the caller of expire_outcomes().
   std::mutex mutex_;
   uint64_t generation_ = 0;

@@ -79,6 +79,10 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   }
   for (Worker& worker : workers_) {
     if (results_.size() >= round_.objects.size()) break;
+    if (options_.archive.has_expiry && round_.objects[results_.size()].key.empty() &&
+        results_.size() >= verified_count_ + kExpiringUploadCount) {
+      break;
+    }
     if (!worker.is_busy) start_task(worker);
   }
   if (std::exchange(needs_pause_, false)) next_round_time_ = now + options_.retry_interval;

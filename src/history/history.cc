@@ -7,6 +7,7 @@
 #include "history/archive_reader.h"
 #include "history/archiver.h"
 #include "history/background_job.h"
+#include "history/fork_audit.h"
 #include "history/guarded_store.h"
 #include "history/history_owner.h"
 #include "history/history_repair.h"
@@ -74,8 +75,10 @@ class OpenHistory final : public History {
   OpenHistory(const HistoryEnvironment& environment, const HistoryOptions& options,
               Position checkpoint_position)
       : options_(fit_segments_to_retention(options)),
+        runner_factory_(environment.runner_factory),
         catalog_(environment.file_system, environment.directory, environment.cluster_id,
-                 environment.stored_log, environment.untagged_segments, environment.hasher),
+                 environment.stored_log, environment.untagged_segments, environment.hasher,
+                 environment.write_untagged_segments),
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
@@ -107,7 +110,13 @@ class OpenHistory final : public History {
     }
     if (!archive_) return;
     const LogIdentitySource& get_log_identity = environment.get_log_identity;
-    archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_);
+    if (environment.hasher) {
+      audit_ = std::make_unique<ForkAudit>(*archive_, catalog_,
+                                           std::bind_front(&OpenHistory::read_for_archive, this),
+                                           get_log_identity, environment.find_write_hash);
+    }
+    archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_,
+                            audit_.get(), options_.archive.has_expiry);
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
                       *checker_, repair_, get_log_identity, options_, environment.replica_index,
                       environment.runner_factory);
@@ -131,6 +140,9 @@ class OpenHistory final : public History {
         !abandoned.empty() && abandoned == catalog_.get_archive_location(), options_.block_bytes));
     prefix.last_position = kMaxPosition;
     catalog_.set_log_prefix(std::move(prefix));
+    // The tools follow every fork, and the entries that an audit needs may expire.
+    if (audit_ && get_last_position() != Position() && branches.find_branch({1}).log_tag == 0)
+      audit_->request_audit();
     return {};
   }
 
@@ -260,6 +272,12 @@ class OpenHistory final : public History {
           std::min(wake_time, archiver_->poll(now, get_durable_position(), get_last_position()));
       archive_reader_->expire_outcomes(now);
     }
+    if (audit_ && audit_->is_requested() && is_due(get_audit_job())) {
+      get_audit_job().start_step([this](TaskRunner& runner) -> Result<bool> {
+        CIDREL_RETURN_IF_ERROR(audit_->run_audit(runner));
+        return false;
+      });
+    }
     if (!is_converting && is_due(retention_job_)) {
       retention_job_.start_step([this](TaskRunner& runner) {
         return retention_.run_step(staging_.get_file_bytes(), runner);
@@ -356,6 +374,15 @@ class OpenHistory final : public History {
     return std::make_unique<ArchiveChecker>(*archive_, catalog_,
                                             std::bind_front(&OpenHistory::read_for_archive, this),
                                             environment.get_log_identity, options_);
+  }
+
+  // Most histories never need its thread.
+  BackgroundJob& get_audit_job() {
+    if (!audit_job_) {
+      audit_job_.emplace(runner_factory_, "archive-audit", "history_archive_failed",
+                         options_.retry_interval, options_.retry_interval, TaskPriority::kArchive);
+    }
+    return *audit_job_;
   }
 
   void start_peer_archive_check() {
@@ -532,11 +559,13 @@ class OpenHistory final : public History {
   }
 
   const HistoryOptions options_;
+  TaskRunnerFactory& runner_factory_;
   SegmentCatalog catalog_;
   RecentEntries recent_;
   const std::shared_ptr<GuardedStore> archive_store_;
   const std::unique_ptr<HistoryArchive> archive_;
   const std::unique_ptr<ArchiveChecker> checker_;
+  std::unique_ptr<ForkAudit> audit_;
   std::optional<ArchiveReader> archive_reader_;
   std::atomic<bool> is_discarding_ = false;
 
@@ -560,6 +589,7 @@ class OpenHistory final : public History {
   BackgroundJob retention_job_;
   BackgroundJob scrub_job_;
   std::optional<BackgroundJob> peer_archive_job_;
+  std::optional<BackgroundJob> audit_job_;
   StagingDownload download_;
   std::optional<Archiver> archiver_;
 };

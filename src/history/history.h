@@ -32,6 +32,9 @@ struct HistoryEnvironment {
   StoredLog* stored_log = nullptr;
   SegmentChecksums untagged_segments;
   EntryHasher hasher;  // Without one, a copy of entries gets no request hashes.
+  // Both may be empty.
+  SegmentChecksumsWriter write_untagged_segments;
+  WriteHashSource find_write_hash;
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,

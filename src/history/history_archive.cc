@@ -15,6 +15,7 @@ constexpr uint64_t kPositionsPerDirectory = 1'000'000'000;
 constexpr uint64_t kMaxPageBytes = 2560 << 10;  // One read of the log still covers it.
 constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
+constexpr std::string_view kAuditSuffix = ".audit";
 
 std::string format_key(std::string_view directory, PositionRange range) {
   return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
@@ -61,9 +62,24 @@ uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second
 struct Branch {
   uint64_t log_id = 0;
   PositionRange range;
+  bool is_guessed = false;  // A fork of release 0.2.0 leads to it.
+  Position audited_end;     // An audit result on the path covers the positions before it.
 };
 
-// Each log precedes its parents.
+// Returns the audit result that replaces the most of the forks of `log_id`, or null.
+const ArchiveFork* find_replacement(const ArchiveForks& forks, uint64_t log_id) {
+  const ArchiveFork* replacement = nullptr;
+  for (const ArchiveFork& fork : forks) {
+    if (!fork.is_audit_result || fork.log_id != log_id || fork.parent_id == log_id) continue;
+    if (replacement == nullptr || std::pair(fork.first_position, replacement->parent_id) >
+                                      std::pair(replacement->first_position, fork.parent_id)) {
+      replacement = &fork;
+    }
+  }
+  return replacement;
+}
+
+// Each log precedes its parents, and the guessed branches are last.
 std::vector<Branch> list_branches(const ArchiveForks& forks) {
   std::vector<Branch> branches;
   for (std::vector<Branch> stack{{get_log_id(forks), {{1}, kMaxPosition}}}; !stack.empty();) {
@@ -71,17 +87,28 @@ std::vector<Branch> list_branches(const ArchiveForks& forks) {
     stack.pop_back();
     const auto contains_branch = [&](const Branch& other) {
       return other.log_id == branch.log_id && other.range.contains(branch.range.first) &&
-             other.range.contains(branch.range.last);
+             other.range.contains(branch.range.last) && other.is_guessed == branch.is_guessed;
     };
     if (branch.range.get_count() == 0 || std::ranges::any_of(branches, contains_branch)) continue;
     branches.push_back(branch);
+    const ArchiveFork* const replacement = find_replacement(forks, branch.log_id);
+    Position audited_end = branch.audited_end;
+    for (const ArchiveFork& fork : forks) {
+      if (fork.log_id == branch.log_id && fork.is_audit_result && !branch.is_guessed)
+        audited_end = std::max(audited_end, fork.first_position);
+    }
     for (const ArchiveFork& fork : forks) {
       if (fork.log_id != branch.log_id) continue;
-      const auto [first, last] = fork.get_inherited_range();
+      auto [first, last] = fork.get_inherited_range();
+      if (replacement != nullptr && &fork != replacement)
+        first = std::max(first, replacement->first_position);
       stack.push_back({fork.parent_id,
-                       {std::max(first, branch.range.first), std::min(last, branch.range.last)}});
+                       {std::max(first, branch.range.first), std::min(last, branch.range.last)},
+                       branch.is_guessed || !fork.first_inherited_position,
+                       audited_end});
     }
   }
+  std::ranges::stable_partition(branches, [](const Branch& branch) { return !branch.is_guessed; });
   return branches;
 }
 
@@ -93,9 +120,10 @@ std::string HistoryArchive::get_log_directory(uint64_t log_id) const {
 
 std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
   const std::optional<Position>& first = fork.first_inherited_position;
-  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}{}.fork", cluster_id_, fork.log_id,
+  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}{}{}", cluster_id_, fork.log_id,
                      fork.first_position.value, fork.parent_id,
-                     first ? fmt::format("-{:020}", first->value) : "");
+                     first ? fmt::format("-{:020}", first->value) : "",
+                     fork.is_audit_result ? kAuditSuffix : ".fork");
 }
 
 Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
@@ -104,7 +132,7 @@ Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
                           store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
   ArchiveForks forks;
   for (const std::string& key : keys) {
-    ArchiveFork fork;
+    ArchiveFork fork{.is_audit_result = key.ends_with(kAuditSuffix)};
     char separator = 0;
     std::istringstream name(key.substr(key.rfind('/') + 1));
     name >> std::hex >> fork.log_id >> separator >> std::dec >> fork.first_position.value >>
@@ -137,19 +165,19 @@ Result<ArchiveForks> HistoryArchive::find_forks(uint64_t log_id, TaskRunner* run
   return forks;
 }
 
-Result<std::vector<uint64_t>> HistoryArchive::list_log_ids() const {
+Result<std::vector<uint64_t>> HistoryArchive::list_log_ids(TaskRunner* runner) const {
   const std::string prefix = cluster_id_ + "/log-";
   std::set<uint64_t> ids;
   for (uint64_t id = 0; ids.insert(id).second;) {
     // A directory's subdirectories have decimal names.
     CIDREL_ASSIGN_OR_RETURN(
         const auto keys,
-        store_->list_keys(cluster_id_, fmt::format("{}{:016x}/z", prefix, id), 1, nullptr));
+        store_->list_keys(cluster_id_, fmt::format("{}{:016x}/z", prefix, id), 1, runner));
     if (!keys.empty() && keys.front().starts_with(prefix)) {
       std::istringstream(keys.front().substr(prefix.size())) >> std::hex >> id;
     }
   }
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(runner));
   for (const ArchiveFork& fork : forks) ids.insert(fork.log_id);
   return std::vector(ids.begin(), ids.end());
 }
@@ -165,6 +193,7 @@ Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) c
   // A log whose entries are all part of a later one is no alternative to that.
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
   for (const ArchiveFork& fork : forks) {
+    if (fork.parent_id == fork.log_id) continue;
     const auto parent = last_positions.find(fork.parent_id);
     if (parent != last_positions.end() && fork.get_inherited_range().contains(parent->second))
       last_positions.erase(parent);
@@ -249,12 +278,40 @@ Result<std::optional<Position>> HistoryArchive::find_first_position(const Archiv
 std::optional<Position> HistoryArchive::find_recorded_position(const ArchiveForks& forks,
                                                                Position last_position) {
   std::optional<Position> recorded;
+  const std::vector<Branch> branches = list_branches(forks);
   for (const ArchiveFork& fork : forks) {
     const Position position = fork.first_inherited_position.value_or(fork.first_position);
+    const auto is_inherited = [&](const Branch& branch) {
+      return branch.log_id == fork.log_id && branch.range.contains(position);
+    };
+    if (fork.is_audit_result || std::ranges::none_of(branches, is_inherited)) continue;
     if (fork.parent_id == 0 && position <= last_position)
       recorded = std::max(recorded.value_or(position), position);
   }
   return recorded;
+}
+
+Position HistoryArchive::find_last_unaudited_position(const ArchiveForks& forks) {
+  Position position;
+  for (const Branch& branch : list_branches(forks)) {
+    if (branch.is_guessed && branch.range.last >= branch.audited_end)
+      position = std::max(position, branch.range.last);
+  }
+  return position;
+}
+
+Result<PositionRange> HistoryArchive::find_expired_gap(const ArchiveForks& forks,
+                                                       TaskRunner* runner) const {
+  const auto get_first = [](const ArchiveObject& object) { return object.range.first; };
+  CIDREL_ASSIGN_OR_RETURN(auto objects, list_objects(forks, Position{1}, runner));
+  if (objects.empty()) return PositionRange();
+  const PositionRange oldest = std::ranges::min_element(objects, {}, get_first)->range;
+  if (oldest.first == Position{1}) return PositionRange();
+  CIDREL_ASSIGN_OR_RETURN(objects, list_objects(forks, oldest.last + 1, runner));
+  return PositionRange{oldest.last + 1,
+                       objects.empty()
+                           ? kMaxPosition
+                           : std::ranges::min_element(objects, {}, get_first)->range.first - 1};
 }
 
 // An exponential search, since a day at peak adds more than half a million objects.

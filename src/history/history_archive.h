@@ -20,11 +20,16 @@ struct ArchiveFork {
   uint64_t parent_id = 0;
   std::optional<Position> first_inherited_position;  // Release 0.2.0 wrote none.
   bool is_placeholder = false;                       // For a log without a listed fork.
+  // From a ForkAudit, for the positions before `first_position`. With `parent_id` equal to `log_id`
+  // it confirms the log's other forks there, and otherwise it replaces them.
+  bool is_audit_result = false;
 
   PositionRange get_inherited_range() const {
     return {first_inherited_position.value_or(Position{1}), first_position - 1};
   }
 };
+// The parent in an audit result if no archived log has the entries.
+inline constexpr uint64_t kAbsentLogId = UINT64_MAX;
 // The forks of a log and of its ancestors. The last one is of the log itself. None means log 0.
 using ArchiveForks = std::vector<ArchiveFork>;
 
@@ -57,7 +62,7 @@ class HistoryArchive {
   Result<ArchiveForks> find_forks(uint64_t log_id, TaskRunner* runner,
                                   std::optional<ArchiveFork> unwritten_fork = {}) const;
   // Returns 0, and the logs that have a directory or a fork.
-  Result<std::vector<uint64_t>> list_log_ids() const;
+  Result<std::vector<uint64_t>> list_log_ids(TaskRunner* runner = nullptr) const;
   // For a reader that belongs to no log. Without `log_id`, it fails unless one log has every entry.
   Result<LogIdentity> choose_log(std::optional<uint64_t> log_id) const;
   // The caller has proof that the inherited entries are the log's.
@@ -79,6 +84,12 @@ class HistoryArchive {
   // Returns a position at or before `last_position` that `forks` record as archived, or nothing.
   static std::optional<Position> find_recorded_position(const ArchiveForks& forks,
                                                         Position last_position);
+  // Returns the last position for which a lookup may follow a fork of release 0.2.0 that no audit
+  // result covers, or 0.
+  static Position find_last_unaudited_position(const ArchiveForks& forks);
+  // For an archive whose objects expire by age: returns the gap directly after the oldest object,
+  // unless that has position 1. See kExpiringUploadCount.
+  Result<PositionRange> find_expired_gap(const ArchiveForks& forks, TaskRunner* runner) const;
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
 

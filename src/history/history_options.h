@@ -22,6 +22,9 @@ struct ArchiveOptions {
 };
 
 inline constexpr uint64_t kArchiveConnectionCount = 8;  // For uploads. Each holds one object.
+// If objects expire, at most this many consecutive ones are uploaded at a time. An expiry by age
+// then leaves at most one object before a gap, and any other gap is a loss.
+inline constexpr uint64_t kExpiringUploadCount = 2;
 inline constexpr uint64_t kArchiveCacheBytes = uint64_t{32} << 20;
 
 struct HistoryOptions {

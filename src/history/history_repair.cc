@@ -206,9 +206,11 @@ Result<bool> HistoryRepair::give_up_range(PositionRange range, const HistoryPage
   for (auto segment = catalog_.find_at_or_after(Position{1});
        checker_ != nullptr && segment && segment->range.last < range.first;
        segment = catalog_.find_at_or_after(segment->range.last + 1)) {
-    // It cannot be read for the comparison until `range` has been copied from the archive.
-    if (segment->is_unlinked) return false;
-    CIDREL_RETURN_IF_ERROR(checker_->prepare_trim(segment->range, runner));
+    const Status prepared = checker_->prepare_trim(segment->range, runner);
+    // Unless its objects have expired, an unlinked segment needs a comparison, which cannot read it
+    // until `range` has been copied from the archive.
+    if (!prepared && segment->is_unlinked) return false;
+    CIDREL_RETURN_IF_ERROR(prepared);
   }
   CIDREL_PROBE("history.backfill_trimmed");
   CIDREL_RETURN_IF_ERROR(catalog_.trim_before(end, /*max_spare_bytes=*/0, dropped_position));

@@ -208,8 +208,10 @@ Status HistoryStaging::promote_segments(Position durable_position) {
 
 Status HistoryStaging::promote_segment(const CatalogEntry& staged) {
   FileSystem& file_system = catalog_.get_file_system();
-  Status renamed =
-      file_system.rename_file(staged_.get_path(staged.range), catalog_.get_path(staged.range));
+  const std::string path = staged_.get_path(staged.range);
+  // A failure here repeats in add_segment(). The call only precedes a crash after the rename.
+  std::ignore = catalog_.record_untagged_segment(staged.range, path);
+  Status renamed = file_system.rename_file(path, catalog_.get_path(staged.range));
   if (renamed) {
     CIDREL_RETURN_IF_ERROR(file_system.sync_directory(catalog_.get_directory()));
     CIDREL_RETURN_IF_ERROR(catalog_.add_segment(staged, /*is_checked=*/false));

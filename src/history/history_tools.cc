@@ -4,6 +4,7 @@
 #include <charconv>
 #include <thread>
 
+#include "base/logging.h"
 #include "history/archive_reader.h"
 #include "history/history_owner.h"
 #include "history/segment_catalog.h"
@@ -47,12 +48,17 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
                                              const std::string& cluster_id,
                                              const std::shared_ptr<StoredLog>& log,
                                              const LogPrefix& prefix,
-                                             const SegmentChecksums& untagged_segments) {
-  CIDREL_RETURN_IF_ERROR(check_history_owner(file_system, directory, cluster_id));
+                                             const SegmentChecksums& untagged_segments,
+                                             bool skips_damaged_metadata) {
+  if (const Status owned = check_history_owner(file_system, directory, cluster_id); !owned) {
+    if (!skips_damaged_metadata || owned.get_error().error_number != EBADMSG)
+      return owned.get_error();
+    log_event(LogLevel::kWarning, "history_damaged", "{}", owned.get_error().message);
+  }
   const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory, cluster_id,
                                                         log.get(), untagged_segments);
   catalog->set_log_prefix(prefix);
-  CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true));
+  CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true, skips_damaged_metadata));
   const CatalogSummary summary = catalog->get_summary();
   return bound_source(
       [log, catalog, summary](const HistoryReadRequest& request) -> Result<HistoryPage> {
@@ -83,12 +89,23 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
     return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
     CIDREL_RETURN_IF_ERROR(check_oldest_objects(*archive, log, last_position));
+  PositionRange expired_gap;
+  if (options.has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
+    CIDREL_ASSIGN_OR_RETURN(expired_gap, archive->find_expired_gap(forks, nullptr));
+  }
+  const auto reader = std::make_shared<ArchiveReader>(
+      *archive, [log] { return std::optional(log); }, /*runner_factory=*/nullptr,
+      /*catalog=*/nullptr, /*audit=*/nullptr, options.has_expiry);
   HistorySource source = bound_source(
-      [archive,
-       reader = std::make_shared<ArchiveReader>(*archive, [log] { return std::optional(log); }),
-       last_position](const HistoryReadRequest& request) {
+      [archive, reader, last_position, expired_gap](const HistoryReadRequest& request) {
         for (int retry_count = 0;; ++retry_count) {
           Result<HistoryPage> page = reader->read(request, last_position);
+          // The callers take `oldest_position` for the start of a range without gaps.
+          if (page && page->is_trimmed && expired_gap.get_count() > 0 &&
+              expired_gap.last < last_position) {
+            page->oldest_position = std::max(page->oldest_position, expired_gap.last + 1);
+          }
           if (page || page.get_error().error_number != kUnavailableObjectError ||
               retry_count == kGapRetryCount) {
             return page;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -61,9 +62,11 @@ struct LogBranches {
   Status check_range(const LogBranches& other, PositionRange range, std::string_view name) const;
 };
 
-// The sorted checksums of a directory's own segments of version 1, which list no branches. Nothing
+// The sorted checksums of a directory's own segments that end before the first branch. Nothing
 // accepts every such segment.
 using SegmentChecksums = std::optional<std::vector<uint64_t>>;
+// Replaces the stored list durably. Blocks.
+using SegmentChecksumsWriter = std::function<Status(const std::vector<uint64_t>& checksums)>;
 
 // Writes that a replica committed in `commit_epoch`, but whose keys are of an earlier epoch. The
 // replaced log may have other writes at these positions, in the same branch. So a segment that ends

@@ -17,6 +17,10 @@ namespace cidrel {
 using EntryHasher =
     std::function<Result<std::vector<Hash128>>(Position first_position, ByteView entries)>;
 
+// Returns the term of the write at `position` from its deduplication record, or nothing if the
+// newest checkpoint has none. Thread-safe.
+using WriteHashSource = std::function<Result<std::optional<Hash128>>(Position position)>;
+
 // Reads from `source`. For a request with `needs_hashes`, it also sets HistoryPage::request_hashes,
 // unless `hasher` is empty or the page has no `hash_point`.
 Result<HistoryPage> read_with_hashes(const HistorySource& source, const HistoryReadRequest& request,

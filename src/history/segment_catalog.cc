@@ -55,6 +55,14 @@ void SegmentCatalog::add_hash_point(const HashPoint& point) {
   recheck_previous_segment({.range = {point.position + 1}, .previous_hash = point.hash});
 }
 
+std::optional<HashPoint> SegmentCatalog::find_hash_point(Position position) const {
+  const std::scoped_lock lock(mutex_);
+  for (const HashPoint& point : log_prefix_.hash_points) {
+    if (point.position >= position) return point;
+  }
+  return std::nullopt;
+}
+
 void SegmentCatalog::add_inherited_range(const InheritedRange& range) {
   const std::scoped_lock lock(mutex_);
   log_prefix_.branches.append_branches({.commit_epoch = range.commit_epoch});
@@ -133,9 +141,10 @@ Result<bool> SegmentCatalog::resolve_overlap(const SegmentInfo& segment, bool is
   return true;
 }
 
-Status SegmentCatalog::load(bool is_strict) {
+Status SegmentCatalog::load(bool is_strict, bool resets_damaged_bounds) {
   if (const Status bounds = load_bounds(); !bounds) {
-    if (is_strict || bounds.get_error().error_number != EBADMSG) return bounds.get_error();
+    if ((is_strict && !resets_damaged_bounds) || bounds.get_error().error_number != EBADMSG)
+      return bounds.get_error();
     // Trimmed positions now count as missing, until the peers report them as trimmed.
     log_event(LogLevel::kWarning, "history_damaged", "{}", bounds.get_error().message);
   }
@@ -312,6 +321,7 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
     erase_entry(segments_.rbegin()->first);
   }
   if (shortened) {
+    CIDREL_RETURN_IF_ERROR(record_untagged_segment(shortened->range, get_path(*shortened)));
     insert_entry({*shortened});
     recheck_previous_segment(*shortened);
   }
@@ -345,6 +355,7 @@ Status SegmentCatalog::clear() {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
     bounds_ = {.archive_location = bounds_.archive_location};
+    if (untagged_segments_) untagged_segments_->clear();
   }
   spare_files_.set_capacity(0);
   CIDREL_RETURN_IF_ERROR(spare_files_.remove_surplus());
@@ -421,7 +432,32 @@ std::optional<CatalogEntry> SegmentCatalog::find_missing(Position from, Position
   return std::nullopt;
 }
 
+Status SegmentCatalog::record_untagged_segment(PositionRange range, const std::string& path) {
+  if (!write_untagged_segments_ || get_branches(range).find_branch(range.last).log_tag != 0)
+    return {};
+  CIDREL_ASSIGN_OR_RETURN(const auto reader, BlockFileReader::open(file_system_, path, {}));
+  const uint64_t checksum = reader.get_digest().checksum;
+  const std::scoped_lock file_lock(untagged_file_mutex_);
+  std::unique_lock lock(mutex_);
+  std::vector<uint64_t> checksums = untagged_segments_.value_or(std::vector<uint64_t>());
+  lock.unlock();
+  if (std::ranges::binary_search(checksums, checksum)) return {};
+  checksums.insert(std::ranges::lower_bound(checksums, checksum), checksum);
+  CIDREL_RETURN_IF_ERROR(write_untagged_segments_(checksums));
+  lock.lock();
+  untagged_segments_ = std::move(checksums);
+  return {};
+}
+
+bool SegmentCatalog::is_unlisted(const SegmentReader& reader) const {
+  const std::scoped_lock lock(mutex_);
+  return untagged_segments_ &&
+         reader.get_branches().find_branch(reader.get_range().last).log_tag == 0 &&
+         !std::ranges::binary_search(*untagged_segments_, reader.get_checksum());
+}
+
 Status SegmentCatalog::add_segment(const SegmentInfo& segment, bool is_checked) {
+  CIDREL_RETURN_IF_ERROR(record_untagged_segment(segment.range, get_path(segment)));
   std::optional<SegmentInfo> obsolete;
   if (const std::scoped_lock lock(mutex_); segment.range.first < bounds_.first_position) {
     obsolete = segment;  // It was trimmed meanwhile.
@@ -479,11 +515,10 @@ Result<SegmentReader> SegmentCatalog::open_segment(const SegmentInfo& segment) {
                  EBADMSG};
   }
   CIDREL_RETURN_IF_ERROR(check_branches(reader.get_branches(), segment.range, path));
-  if (reader.get_version() == 1 && untagged_segments_ &&
-      !std::ranges::binary_search(*untagged_segments_, reader.get_checksum())) {
+  if (is_unlisted(reader)) {
     return Error{path +
                      " may belong to another log: identity.segments does not list it among the "
-                     "files of an earlier release",
+                     "files with entries of an earlier release",
                  EBADMSG};
   }
   for (const auto& [positions, commit_epoch] : get_inherited_ranges()) {

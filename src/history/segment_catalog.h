@@ -73,13 +73,14 @@ class SegmentCatalog {
   // The catalog makes `log`, unless it is null, retain what the reference segments need.
   SegmentCatalog(FileSystem& file_system, std::string directory, std::string cluster_id,
                  StoredLog* log = nullptr, SegmentChecksums untagged_segments = {},
-                 EntryHasher hasher = {})
+                 EntryHasher hasher = {}, SegmentChecksumsWriter write_untagged_segments = {})
       : file_system_(file_system),
         log_(log),
         directory_(std::move(directory)),
         cluster_id_(std::move(cluster_id)),
-        untagged_segments_(std::move(untagged_segments)),
         hasher_(std::move(hasher)),
+        write_untagged_segments_(std::move(write_untagged_segments)),
+        untagged_segments_(std::move(untagged_segments)),
         spare_files_(file_system, directory_) {}
 
   const StoredLog* get_log() const { return log_; }  // May be null.
@@ -89,17 +90,20 @@ class SegmentCatalog {
   void append_branches(const LogBranches& branches);
   LogBranches get_branches(PositionRange range) const;
   void add_hash_point(const HashPoint& point);
+  // Returns the first checkpoint's hash at or after `position`.
+  std::optional<HashPoint> find_hash_point(Position position) const;
   void add_inherited_range(const InheritedRange& range);
   InheritedRanges get_inherited_ranges() const;
   // See LogPrefix::check_range().
   Status check_branches(const LogBranches& branches, PositionRange range,
                         std::string_view name) const;
 
-  // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused.
+  // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused
+  // unless `resets_damaged_bounds` is set.
   // With `is_strict` and no log prefix, a directory with nothing but orphans yields those.
   // Without `is_strict`, it then calls check_next_trailers() once, unless there are reference
   // segments, whose check takes longer.
-  Status load(bool is_strict);
+  Status load(bool is_strict, bool resets_damaged_bounds = false);
   // Reads the trailers and indexes of the next kTrailersPerCheck loaded segments, newest first, and
   // so marks the truncated ones as damaged. Returns false if none was left. A segment's entries
   // count as missing until then, so readiness waits for a long history, but the start does not.
@@ -140,6 +144,10 @@ class SegmentCatalog {
   // Returns the first range in [`from`, `through`] that is a damaged segment or in no segment.
   std::optional<CatalogEntry> find_missing(Position from, Position through) const;
 
+  // Neither a branch nor a hash need tie a segment that ends before the first branch to its log. So
+  // this lists the file at `path` as the directory's own, if `range` is such. add_segment() calls
+  // it.
+  Status record_untagged_segment(PositionRange range, const std::string& path);
   // Adds a published file, or replaces the one with the same range. With `is_checked`, the hashes
   // of `segment` are known to be this log's.
   Status add_segment(const SegmentInfo& segment, bool is_checked = true);
@@ -187,6 +195,7 @@ class SegmentCatalog {
   // none, or if it is unlinked.
   Result<CatalogEntry> find_readable_segment(Position position);
   Result<SegmentReader> open_segment(const SegmentInfo& segment);
+  bool is_unlisted(const SegmentReader& reader) const;
   Status retire_file(const SegmentInfo& segment);
   // Returns false if `segment` has been replaced or trimmed, which explains the failure.
   bool record_failure(const SegmentInfo& segment, const Error& error);
@@ -207,11 +216,13 @@ class SegmentCatalog {
   StoredLog* const log_;
   const std::string directory_;
   const std::string cluster_id_;
-  const SegmentChecksums untagged_segments_;
   const EntryHasher hasher_;
+  const SegmentChecksumsWriter write_untagged_segments_;
   std::atomic<bool> is_discarding_ = false;
   std::mutex bounds_file_mutex_;
+  std::mutex untagged_file_mutex_;
   mutable std::mutex mutex_;
+  SegmentChecksums untagged_segments_;
   HistoryBounds bounds_;
   LogPrefix log_prefix_;
   std::map<Position, CatalogEntry> segments_;   // By last position. The ranges are disjoint.

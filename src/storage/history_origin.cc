@@ -81,6 +81,12 @@ Result<SegmentChecksums> read_untagged_segments(FileSystem& file_system,
   return encoded ? decode_value<std::vector<uint64_t>>(*encoded) : SegmentChecksums();
 }
 
+Status write_untagged_segments(FileSystem& file_system, const std::string& directory,
+                               const std::vector<uint64_t>& checksums) {
+  return write_metadata_file(file_system, join_path(directory, kUntaggedFileName), kUntaggedFormat,
+                             encode_values(checksums));
+}
+
 Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
                                                   const std::string& directory,
                                                   const Manifest& manifest) {
@@ -97,11 +103,10 @@ Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
     if (!SegmentInfo::parse_name(name)) continue;
     const auto reader = BlockFileReader::open(file_system, join_path(history_directory, name), {});
     if (!reader && !indicates_damage(reader.get_error())) return reader.get_error();
-    if (reader && reader->get_version() == 1) checksums->push_back(reader->get_digest().checksum);
+    if (reader) checksums->push_back(reader->get_digest().checksum);
   }
   std::ranges::sort(*checksums);
-  const Status written = write_metadata_file(file_system, join_path(directory, kUntaggedFileName),
-                                             kUntaggedFormat, encode_values(*checksums));
+  const Status written = write_untagged_segments(file_system, directory, *checksums);
   if (!written && !is_resource_exhaustion(written.get_error())) return written.get_error();
   return checksums;
 }

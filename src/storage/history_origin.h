@@ -23,13 +23,16 @@ Status remove_outdated_history_origin(FileSystem& file_system, const std::string
 Status record_history_origin(FileSystem& file_system, const std::string& directory,
                              const Manifest& manifest);
 
-// The file identity.segments lists the segments of releases 0.1.0 and 0.2.0 that the history had
-// at the upgrade. This returns nothing if it is missing or damaged.
+// The file identity.segments lists the segments that the history had at the upgrade or the restore,
+// and those with entries of releases 0.1.0 and 0.2.0 that the replica has written since. This
+// returns nothing if it is missing or damaged.
 Result<SegmentChecksums> read_untagged_segments(FileSystem& file_system,
                                                 const std::string& directory);
 // The same, but it first writes such a file if `manifest` covers entries of those releases.
 Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
                                                   const std::string& directory,
                                                   const Manifest& manifest);
+Status write_untagged_segments(FileSystem& file_system, const std::string& directory,
+                               const std::vector<uint64_t>& checksums);
 
 }  // namespace cidrel

@@ -11,6 +11,7 @@
 #include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/offline_storage.h"
+#include "storage/write_digest.h"
 
 namespace cidrel {
 namespace {
@@ -149,7 +150,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
            .get_log_identity = environment.get_log_identity,
            .stored_log = environment.stored_log,
            .untagged_segments = std::move(untagged_segments),
-           .hasher = create_entry_hasher(environment.state_machine, environment.request_id_key)},
+           .hasher = create_entry_hasher(environment.state_machine, environment.request_id_key),
+           .write_untagged_segments = std::bind_front(
+               write_untagged_segments, std::ref(environment.file_system), environment.directory),
+           .find_write_hash = std::bind_front(find_write_hash, std::cref(*store))},
           history_options, manifest.summary.position, manifest.branches, manifest.inherited_ranges,
           manifest.summary.request_hash));
   if (stored && environment.keeps_manifest_copy) {

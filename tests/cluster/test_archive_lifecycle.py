@@ -10,7 +10,7 @@ import shutil
 
 import pytest
 import redis
-from harness import wait_until
+from harness import run_cidrel, wait_until
 from test_backup import copy_key, restore_replicas
 
 REPLICAS = ("replica-0", "replica-1", "replica-2")
@@ -138,16 +138,32 @@ class Lifecycle:
         shutil.rmtree(self.cluster.get_data_directory(name))
         self.cluster.start()
 
-    def unmount_archive(self):
-        archive = self.mount_point.resolve()
-        self.mount_directory(self.create_directory())
-        self.append_entries(300)
+    def check_read_during_outage(self):
         try:
             page = self.cluster.connect_client().execute_command("LOG.READ",
                                                                  self.abandoned_count + 1, 1)
             assert page[0][1][1].decode() == self.request_ids[self.abandoned_count]
         except redis.ResponseError as error:
             assert re.search("^TIMEOUT|missing from the archive", str(error))
+
+    def unmount_archive(self):
+        archive = self.mount_point.resolve()
+        self.mount_directory(self.create_directory())
+        self.append_entries(300)
+        self.check_read_during_outage()
+        result = run_cidrel("verify", "--archive-of", self.cluster.config_path, check=False)
+        assert result.returncode == 1, result.stdout
+        self.mount_directory(archive)
+
+    def mount_empty_archive(self):
+        """The restart empties the replicas' caches."""
+        archive, empty_archive = self.mount_point.resolve(), self.create_directory()
+        (empty_archive / self.cluster.read_config()["cluster_id"]).mkdir()
+        self.cluster.stop()
+        self.mount_directory(empty_archive)
+        self.cluster.start()
+        self.check_read_during_outage()
+        self.append_entries(300)
         self.mount_directory(archive)
 
     def mount_outdated_copy(self):
@@ -203,16 +219,27 @@ class Lifecycle:
 
     def restore_into_new_cluster(self):
         self.wait_for_archive()
-        source, backup = self.cluster, self.create_path()
-        source.run_with_config("backup", "--to", backup)
+        backup = self.create_path()
+        self.cluster.run_with_config("backup", "--to", backup)
+        self.restore_cluster(backup)
+
+    def restore_from_data_directory(self):
+        """The newest writes are only in the write-ahead log."""
+        self.append_entries(5)
+        self.wait_for_archive()
+        self.restore_cluster(self.cluster.get_data_directory("replica-0"))
+
+    def restore_cluster(self, source_directory):
+        source = self.cluster
         log_id = source.get_node_status("replica-0")["log_id"]
         source.stop()
         self.cluster = self.create_cluster()
         self.cluster.stop()
         shutil.rmtree(self.cluster.directory / "data")
-        copy_key(backup / "request-id.key", self.cluster)
-        restore_replicas(self.cluster, "--from", backup, "--archive-of", source.config_path,
-                         "--log-id", log_id, "--position", len(self.request_ids))
+        copy_key(source.directory / "secrets/request-id.key", self.cluster)
+        restore_replicas(self.cluster, "--from", source_directory,
+                         "--archive-of", source.config_path, "--log-id", log_id,
+                         "--position", len(self.request_ids))
         self.cluster.start()
 
 
@@ -223,7 +250,8 @@ def test_no_step_loses_or_mixes_entries(start_cluster, tmp_path, seed):
     lifecycle = Lifecycle(start_cluster, tmp_path, seed)
     steps = [lifecycle.kill_all_replicas, lifecycle.replace_disk, lifecycle.unmount_archive,
              lifecycle.mount_outdated_copy, lifecycle.move_archive, lifecycle.accept_loss,
-             lifecycle.accept_loss_without_archive, lifecycle.restore_into_new_cluster]
+             lifecycle.accept_loss_without_archive, lifecycle.restore_into_new_cluster,
+             lifecycle.mount_empty_archive, lifecycle.restore_from_data_directory]
     lifecycle.random.shuffle(steps)
     lifecycle.write_and_trim()
     for step in steps:

@@ -10,11 +10,13 @@ append_entries(1, 60) and has reference segments.
 import shutil
 
 import pytest
+import redis
 
 from harness import run_cidrel, wait_until
 from test_backup import copy_key, restore_replicas
 from test_reference_segments import RETENTION_BYTES, append_entries, check_log
 from test_release_data import check_credits, create_empty_cluster, extract_release
+from test_salvage import flip_bit
 
 pytestmark = pytest.mark.release_only
 STATE_HASH = "c8fae1db93e97df8f2a009bf268a7f64"  # At position 1,550, as 0.2.0 reported it.
@@ -29,16 +31,20 @@ def install_data(cluster, release_directory, data_directory, cluster_id):
     shutil.move(data_directory, cluster.directory)
 
 
-@pytest.fixture
-def old_cluster(start_cluster, tmp_path):
-    cluster = start_cluster("--replicas", 3, "--proxies", 1,
+def install_release(start_cluster, tmp_path, file_name, replica_count):
+    cluster = start_cluster("--replicas", replica_count, "--proxies", 1,
                             "--set", f"log.archive_dir={tmp_path / 'archive'}")
     cluster.stop()
     shutil.rmtree(tmp_path / "archive", ignore_errors=True)
-    extract_release(tmp_path, "release-0.2.0.tar.xz")
+    extract_release(tmp_path, file_name)
     prefix, = (tmp_path / "archive").iterdir()
     install_data(cluster, tmp_path, tmp_path / "data", prefix.name)
     return cluster
+
+
+@pytest.fixture
+def old_cluster(start_cluster, tmp_path):
+    return install_release(start_cluster, tmp_path, "release-0.2.0.tar.xz", replica_count=3)
 
 
 def wait_for_position(cluster, position):
@@ -89,3 +95,29 @@ def test_reference_segments_open_whole(start_cluster, tmp_path):
     append_entries(cluster, 1, 61)
     assert check_log(cluster, 61) == 1
     assert_no_damage(cluster)
+
+
+@pytest.mark.parametrize("has_damaged_block", [False, True])
+def test_entries_of_an_earlier_restore_are_not_served(start_cluster, tmp_path, has_damaged_block):
+    """Release 0.2.0 restored two logs under one configuration, and forked the second at 601.
+
+    Log 0 has the first one's entries. A damaged block leaves only the deduplication records.
+    """
+    cluster = install_release(start_cluster, tmp_path, "wrong-fork-0.2.0.tar.xz", replica_count=1)
+    foreign_path, = tmp_path.glob("archive/*/0*/*.segment")
+    if has_damaged_block:
+        flip_bit(foreign_path, 100)
+    cluster.start()
+    client = cluster.connect_client()
+
+    def read_final_answer():
+        try:
+            return client.execute_command("LOG.READ", 600, 1)
+        except redis.ResponseError as error:
+            return None if str(error).startswith("TIMEOUT") else error
+
+    assert "missing from the archive" in str(wait_until(read_final_answer))
+    assert client.execute_command("LOG.READ", 601, 1)[0][1][1] == b"credit-601"
+    log_id = cluster.get_node_status("replica-0")["log_id"]
+    wait_until(lambda: "positions 601 to 1550" in run_cidrel(
+        "verify", "--archive-of", cluster.config_path, "--log-id", log_id, check=False).stdout)

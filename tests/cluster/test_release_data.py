@@ -11,6 +11,7 @@ import tarfile
 from pathlib import Path
 
 import pytest
+import redis
 
 from harness import run_cidrel, wait_until
 from kill_injection import run_replica_until_call
@@ -149,3 +150,45 @@ def test_checkpoint_of_an_earlier_upgrade_is_refused(old_cluster, tmp_path):
         shutil.rmtree(directory / name, ignore_errors=True)
         (tmp_path / "abandoned" / name).rename(directory / name)
     assert "another data directory" in run_cidrel("verify", directory, check=False).stderr
+
+
+@pytest.mark.release_only
+def test_copied_entries_of_an_earlier_release_are_tied_to_their_log(start_cluster, tmp_path):
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    backup = (tmp_path / "own-1").rename(tmp_path / "backup")
+    target = create_empty_cluster(start_cluster, tmp_path)
+    directory = target.get_data_directory("replica-0")
+    restore_replicas(target, "--from", tmp_path / "other-1")
+    directory.rename(tmp_path / "other")
+    restore_replicas(target, "--from", backup)
+    run_cidrel("verify", directory)
+    for path in (tmp_path / "other/history").glob("*.segment"):
+        shutil.copy(path, directory / "history")
+    result = run_cidrel("verify", directory, check=False)
+    assert result.returncode == 1 and "may belong to another log" in result.stderr
+    target.start()
+    with pytest.raises(redis.ResponseError):
+        target.connect_client().execute_command("LOG.READ", 164, 1)
+
+
+@pytest.mark.release_only
+def test_replica_serves_its_own_copies_of_an_earlier_releases_entries(start_cluster, tmp_path):
+    """Replica 1 gets them by a state transfer, and replica 2 by a repair."""
+    extract_release(tmp_path)
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "data")
+    copy_key(tmp_path / "backup/request-id.key", cluster)
+    restore_replicas(cluster, "--from", tmp_path / "backup")
+    cluster.start()
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    min(cluster.get_data_directory("replica-2").glob("history/*.segment")).write_bytes(b"damaged")
+    cluster.start()
+    for name in ("replica-1", "replica-2"):
+        wait_until(lambda: cluster.get_node_status(name)["ready"] and
+                   cluster.get_metric(name, "history_missing_entries") == 0)
+    cluster.stop()
+    for name in ("replica-1", "replica-2"):
+        assert "to 1200" in run_cidrel("verify", cluster.get_data_directory(name)).stdout
+    assert (cluster.get_data_directory("replica-1") / "identity.segments").exists()

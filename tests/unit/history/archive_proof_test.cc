@@ -91,6 +91,7 @@ class InterruptedStore final : public ObjectStore {
   std::string get_location() const override { return store_->get_location(); }
   Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
     if (before_upload) std::exchange(before_upload, nullptr)();
+    if (std::exchange(has_failing_upload, false)) return make_error("the upload has failed");
     return store_->put_object(key, content, runner);
   }
   Result<ObjectPart> get_object(const std::string& key, ByteRange range,
@@ -104,6 +105,7 @@ class InterruptedStore final : public ObjectStore {
   }
 
   std::function<void()> before_upload;
+  bool has_failing_upload = false;
 
  private:
   std::shared_ptr<ObjectStore> store_;
@@ -156,13 +158,42 @@ TEST_F(ArchiveProofTest, ReadThatCannotWaitReportsADamagedBlockOfAListedObject) 
   EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
 }
 
-// Expected to fail: an expired object after a surviving one cannot be told from a lost one.
 TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeAnEarlierOneIsTrimmed) {
   options.archive.has_expiry = true;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
   const std::vector<std::string> paths = list_segments(archive_disk);
   ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[2]));
   const PositionRange expired = *parse_segment_name(paths[2].substr(paths[2].rfind('/') + 1));
+  const Result<HistoryPage> page = get_source(0)({expired.first + 1, 1});
+  ASSERT_TRUE(page && page->is_trimmed);
+  EXPECT_EQ(page->oldest_position, expired.last + 1);
+  const auto archive =
+      open_history_archive(archive_disk, {.directory = "/archive", .has_expiry = true}, "cluster");
+  EXPECT_EQ(*verify_history(*archive), (PositionRange{expired.last + 1, {2000}}));
+}
+
+TEST_F(ArchiveProofTest, ExpiringObjectsOvertakeAFailedUploadByAtMostOne) {
+  options.archive.has_expiry = true;
+  options.retention_bytes = 0;
+  options.retry_interval = 1s;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 10));
+  const auto store = std::make_shared<InterruptedStore>(archive_store);
+  store->has_failing_upload = true;
+  ASSERT_TRUE(commit_checkpoint(0, 2000));
+  archive_store = store;
+  ASSERT_TRUE(open_replica(0));
+  run_for(500ms);
+  ASSERT_EQ(get_metric(0, "history_unarchived_entries"), 1990);
+  EXPECT_LE(list_segments(archive_disk).size(), 3);
+}
+
+// Expected to fail: such an object cannot be told from a lost one.
+TEST_F(ArchiveProofTest, KnownIssueObjectThatExpiresBeforeOlderOnesGivesAnError) {
+  options.archive.has_expiry = true;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[3]));
+  const PositionRange expired = *parse_segment_name(paths[3].substr(paths[3].rfind('/') + 1));
   const Result<HistoryPage> page = get_source(0)({expired.first + 1, 1});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
 }
@@ -339,20 +370,6 @@ TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
   replicas[0].log = {.id = 9, .replaced_ids = {8, 7}};
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 4000));
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
-}
-
-// Expected to fail: the entries that could refute the fork are trimmed.
-TEST_F(ArchiveProofTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {
-  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
-  replicas[0].checkpoint_position = {2000};
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
-  write_bounds_of_earlier_release(0, 2100);
-  replicas[1].log.id = 6;
-  ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 2500, /*log_id=*/1));
-  remove_objects(".fork");
-  write_fork_of_earlier_release(7, 2001, 6);
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
-  EXPECT_NONFATAL_FAILURE(std::ignore = check_entries(get_source(0), {{1000}, {1000}}), "1000");
 }
 
 TEST_F(SingleReplicaProofTest, LostForkIsWrittenAgainAfterAComparison) {

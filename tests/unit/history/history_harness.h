@@ -55,6 +55,7 @@ class HistoryHarness {
     Position checkpoint_position;
     LogIdentity log;
     LogBranches branches;
+    std::optional<Hash128> request_hash;  // At `checkpoint_position`.
     Status status;
   };
 
@@ -80,10 +81,12 @@ class HistoryHarness {
     replica.status = {};
     CIDREL_ASSIGN_OR_RETURN(
         replica.history,
-        History::open({replica.disk, replica.runners, client, "/history", "cluster", index,
-                       static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
-                       [&replica] { return replica.log; }, replica.stored_log},
-                      options, replica.checkpoint_position, replica.branches));
+        History::open(
+            {replica.disk, replica.runners, client, "/history", "cluster", index,
+             static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
+             [&replica] { return replica.log; }, replica.stored_log,
+             /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{}, find_write_hash},
+            options, replica.checkpoint_position, replica.branches, {}, replica.request_hash));
     replica.history->set_checkpoint_position(replica.checkpoint_position);
     replica.history->register_methods(servers.get_server(index));
     return {};
@@ -163,6 +166,8 @@ class HistoryHarness {
   simulation::SimulatedRpcClient client{scheduler, servers};
   simulation::SimulatedFileSystem archive_disk{scheduler};
   std::shared_ptr<ObjectStore> archive_store;
+  EntryHasher hasher;
+  WriteHashSource find_write_hash;
   HistoryOptions options{.segment_bytes = 8 << 10, .block_bytes = 1 << 10, .retry_interval = 2ms};
   std::deque<Replica> replicas;
 };

@@ -2,6 +2,8 @@
 
 #include "history/segment_name.h"
 #include "protocol/quorum.h"
+#include "storage/entry_hasher.h"
+#include "storage/write_digest.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {
@@ -88,6 +90,37 @@ TEST_F(RequestHashChainTest, OwnSegmentBeforeAGapIsServedOnceTheGapIsFilled) {
   expect_refusal_and_repair();
   EXPECT_THAT(read_entry({1}), HasSubstr("first"));
   EXPECT_EQ(get_hit_count("history.damage_found"), damage_count);
+}
+
+TEST_F(RequestHashChainTest, DeduplicationRecordYieldsTheTermOfItsEntry) {
+  write_logs(View{});
+  const EntryHasher hasher = create_entry_hasher(local.ledger, StorageHarness::kRequestIdKey);
+  const CheckpointStore& store = local.storage->get_checkpoint_store();
+  EXPECT_EQ(*find_write_hash(store, {2}), hasher({2}, read_entry({2}))->front());
+  EXPECT_EQ(*find_write_hash(store, {5}), std::nullopt);
+}
+
+TEST_F(RequestHashChainTest, ExpiredGapAfterAnUnlinkedSegmentIsGivenUp) {
+  ASSERT_TRUE(local.file_system.create_directories("/archive/test"));
+  local.options.history.archive = {.directory = "/archive", .has_expiry = true};
+  local.options.history.archive_delay = 1ms;
+  get_peer(1).options.history.retention_bytes = 1;
+  ASSERT_TRUE(local.open_storage() && get_peer(1).open_storage());
+  write_logs(View{uint64_t{1} << kEpochShift});
+  run_for(1s);
+  ASSERT_TRUE(get_peer(1).storage->get_history().read({{3}, 1})->is_trimmed);
+
+  for (const std::string& path : local.file_system.list_files()) {
+    if (!path.starts_with("/archive/") || !path.ends_with(".segment")) continue;
+    ASSERT_TRUE(local.file_system.remove_file(path));
+  }
+  ASSERT_TRUE(local.file_system.remove_file(get_path({3})));
+  local.options.history.retention_bytes = 1;
+  ASSERT_TRUE(local.open_storage());
+  connect_peer(1);
+  run_for(2s);
+  EXPECT_EQ(local.storage->get_history().get_missing_count(), 0);
+  EXPECT_THAT(read_entry({4}), HasSubstr("last"));
 }
 
 TEST_F(RequestHashChainTest, GapAfterAnUnlinkedSegmentIsFilledFromTheArchive) {

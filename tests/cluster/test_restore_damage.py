@@ -1,0 +1,93 @@
+"""Backups with an unusable key, and restores from a damaged data directory."""
+
+import os
+import re
+
+import pytest
+from harness import run_cidrel, wait_until
+from test_backup import restore_replicas
+from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
+                                  send_credits)
+
+pytestmark = pytest.mark.release_only
+
+
+def append_large_entries(cluster, count):
+    client = cluster.connect_client()
+    for _ in range(count):
+        client.execute_command("LOG.APPEND", os.urandom(16), os.urandom(60000))
+
+
+def test_backup_refuses_a_key_that_does_not_load(start_cluster, tmp_path):
+    cluster = start_cluster(*SINGLE_NODE)
+    (cluster.directory / "secrets/request-id.key").write_text("")
+    result = cluster.run_with_config("backup", "--to", tmp_path / "backup", check=False)
+    assert result.returncode == 1 and "request-id.key" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["bounds", "cluster"])
+def test_restore_skips_damaged_history_metadata(start_cluster, tmp_path, name):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS,
+                           "--set", f"log.archive_dir={tmp_path / 'archive'}",
+                           "--set", "log.retention_bytes=20000")
+    send_credits(source, 1, 3000)
+    wait_until(lambda: source.get_metric("replica-0", "history_first_position") > 1)
+    entries = read_log(source)
+    source.stop()
+    directory = source.get_data_directory("replica-0")
+    (directory / "history" / name).write_bytes(b"damaged")
+    assert f"history/{name}" in run_cidrel("verify", directory, check=False).stderr
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", directory, "--archive-of", source.config_path,
+                     "--position", 3000)
+    target.start()
+    assert read_log(target) == entries
+
+
+def test_restore_reports_a_missing_newest_log_segment(start_cluster):
+    source = start_cluster(*SINGLE_NODE)
+    append_large_entries(source, 350)  # They fill the first segment, and part of the second.
+    source.stop()
+    directory = source.get_data_directory("replica-0")
+    target = create_target(start_cluster, source)
+    assert "warning" not in restore_replicas(target, "--from", directory, check=False).stderr
+    sorted(directory.glob("wal/segment-*"))[1].unlink()
+    output = restore_replicas(target, "--from", directory, check=False).stderr
+    assert int(re.search(r"the source ends at position (\d+)", output)[1]) < 350
+    assert "wal is damaged or incomplete" in output
+
+
+def test_restore_without_manifests_reads_a_log_that_starts_at_index_1(start_cluster):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
+    send_credits(source, 1, 1020)
+    directory = source.get_data_directory("replica-0")
+    wait_until((directory / "checkpoint/manifest").exists)
+    entries = read_log(source)
+    source.stop()
+    for name in ("manifest-copy", "checkpoint/manifest"):
+        (directory / name).unlink()
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", directory, "--position", 1020)
+    target.start()
+    assert read_log(target) == entries
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="only a manifest has the stream table that the log's entries need")
+def test_restore_without_manifests_reads_a_trimmed_log(start_cluster):
+    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000")
+    directory = source.get_data_directory("replica-0")
+    first_segment = min(directory.glob("wal/segment-*"))
+
+    def is_log_trimmed_after_writes():
+        append_large_entries(source, 50)
+        return not any(directory.glob(f"wal/{first_segment.name}*"))
+
+    wait_until(is_log_trimmed_after_writes)
+    wait_until(lambda: source.get_metric("replica-0", "checkpoints_pending") == 0)
+    send_credits(source, 1, 20)
+    tail = source.connect_client().execute_command("LOG.TAIL")
+    source.stop()
+    for name in ("manifest-copy", "checkpoint/manifest"):
+        (directory / name).unlink()
+    restore_replicas(create_target(start_cluster, source), "--from", directory, "--position", tail)

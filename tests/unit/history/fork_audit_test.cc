@@ -1,0 +1,194 @@
+// A replica serves what a fork of release 0.2.0 leads to only after comparing it with its state.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "disk/block_file.h"
+#include "history/history_archive.h"
+#include "unit/history/history_harness.h"
+
+namespace cidrel {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kOwnLogId = 7;
+constexpr Position kForkPosition{1001};
+constexpr PositionRange kInheritedRange{{1}, {1000}};
+constexpr PositionRange kLocalRange{{1201}, {1300}};
+
+// Returns entries without request hashes. Those in `foreign_range` are another log's.
+HistorySource create_source(PositionRange foreign_range = {}) {
+  return [foreign_range](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    HistoryPage page{.entry_count = std::min(request.max_count, 20U)};
+    for (Position position = request.from; position < request.from + page.entry_count; ++position) {
+      const Bytes command = make_command(position.value, foreign_range.contains(position) ? 1 : 0);
+      page.entries += encode_values(HistoryEntry{static_cast<int64_t>(position.value), command,
+                                                 std::to_string(position.value)});
+    }
+    return page;
+  };
+}
+
+Hash128 hash_command(Position position, ByteView command) {
+  return compute_hash128(encode_values(position, command));
+}
+
+Hash128 hash_own_command(Position position) {
+  return hash_command(position, make_command(position.value));
+}
+
+// The replica has trimmed to kLocalRange under release 0.2.0. Its log's objects begin at
+// kForkPosition. It has no deduplication records, unless a test calls keep_records().
+class ForkAuditTest : public testing::Test, protected HistoryHarness {
+ protected:
+  ForkAuditTest() : HistoryHarness(1) {
+    enable_archive();
+    hasher = [](Position position, ByteView entries) -> Result<std::vector<Hash128>> {
+      std::vector<Hash128> terms;
+      ByteReader reader(entries);
+      for (HistoryEntry entry; reader.read(entry); ++position)
+        terms.push_back(hash_command(position, entry.command));
+      return terms;
+    };
+    Replica& replica = replicas[0];
+    replica.log.id = kOwnLogId;
+    replica.checkpoint_position = kLocalRange.last;
+    Hash128& hash = replica.request_hash.emplace();
+    for (Position position{1}; position <= kLocalRange.last; ++position)
+      hash = hash + hash_own_command(position);
+    EXPECT_TRUE(copy_history(create_source(), kLocalRange, replica.disk, "/history", "cluster"));
+    EXPECT_TRUE(write_metadata_file(
+        replica.disk, "/history/bounds", {"bounds", 1},
+        encode_values(kLocalRange.first, kLocalRange.last, std::string("/archive/cluster"))));
+    upload_log(kOwnLogId, {kForkPosition, kLocalRange.last});
+  }
+
+  void keep_records() {
+    find_write_hash = [](Position position) -> Result<std::optional<Hash128>> {
+      return std::optional(hash_own_command(position));
+    };
+  }
+  void upload_log(uint64_t log_id, PositionRange range, PositionRange foreign_range = {}) {
+    EXPECT_TRUE(HistoryArchive(archive_store, "cluster")
+                    .upload_range({{.log_id = log_id}}, create_source(foreign_range), range,
+                                  options.block_bytes, options.segment_bytes, nullptr));
+  }
+  void write_fork_of_earlier_release(uint64_t log_id, Position position, uint64_t parent_id) {
+    EXPECT_TRUE(
+        HistoryArchive(archive_store, "cluster").add_fork({log_id, position, parent_id}, nullptr));
+  }
+  // Reads from the first instant on, until the audit no longer delays the answer.
+  Result<HistoryPage> read_entry(Position position) {
+    Result<HistoryPage> page;
+    EXPECT_TRUE(wait_until([&] {
+      page = get_source(0)({position, 1});
+      return page || page.get_error().error_number != 0;
+    }));
+    return page;
+  }
+  void expect_own_entry(Position position) {
+    const Result<HistoryPage> page = read_entry(position);
+    EXPECT_TRUE(page && page->entries == create_source()({position, 1})->entries)
+        << "position " << position.value;
+  }
+  size_t count_audit_results() const {
+    return std::ranges::count_if(archive_disk.list_files(),
+                                 [](const std::string& path) { return path.ends_with(".audit"); });
+  }
+  Result<HistorySource> open_archive() {
+    return open_history_archive(archive_disk, {"/archive"}, "cluster", "7");
+  }
+};
+
+TEST_F(ForkAuditTest, CorrectForkIsConfirmedOnce) {
+  upload_log(0, kInheritedRange);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0) && wait_until([&] { return count_audit_results() == 1; }));
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, kLocalRange.last}));
+  EXPECT_EQ(*verify_history(*open_history_archive(archive_disk, {"/archive"}, "cluster")),
+            (PositionRange{{1}, kLocalRange.last}));
+}
+
+TEST_F(ForkAuditTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {
+  upload_log(6, {{1}, {1100}}, /*foreign_range=*/{{164}, {164}});
+  write_fork_of_earlier_release(6, {1}, 0);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0));
+  const Result<HistoryPage> page = read_entry({164});
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.get_error().message, HasSubstr("missing from the archive"));
+  expect_own_entry(kForkPosition);
+  EXPECT_EQ(*verify_history(*open_archive()), (PositionRange{kForkPosition, kLocalRange.last}));
+}
+
+TEST_F(ForkAuditTest, WrongForkIsReplacedByTheMatchingLog) {
+  upload_log(5, {{1}, {1100}});
+  upload_log(6, {{501}, {1100}}, /*foreign_range=*/{{501}, {1100}});
+  write_fork_of_earlier_release(6, {501}, 5);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
+  EXPECT_TRUE(check_entries(*open_archive(), {{1}, kLocalRange.last}));
+
+  replicas[0].log = {.id = 8, .replaced_ids = {kOwnLogId}};
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, kLocalRange.last}));
+}
+
+// The stale replica's log ends before kForkPosition, and log 0 has every inherited entry.
+TEST_F(ForkAuditTest, AbandonedEntriesOfAStaleReplicaAreNotServed) {
+  upload_log(0, kInheritedRange);
+  upload_log(6, {{301}, {500}}, /*foreign_range=*/{{301}, {500}});
+  write_fork_of_earlier_release(6, {301}, 0);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({400});
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, kLocalRange.last}));
+}
+
+TEST_F(ForkAuditTest, RecordRefutesAnIncompleteParent) {
+  keep_records();
+  upload_log(0, {{1}, {800}}, /*foreign_range=*/{{1}, {800}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_FALSE(read_entry({1}));
+}
+
+TEST_F(ForkAuditTest, DamagedObjectHidesNoOtherInheritedEntry) {
+  upload_log(0, kInheritedRange);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  archive_disk.flip_bit(list_segments(archive_disk).front(), 999);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
+  EXPECT_EQ(count_audit_results(), 0);
+
+  keep_records();
+  ASSERT_TRUE(open_replica(0) && wait_until([&] { return count_audit_results() == 1; }));
+  expect_own_entry({700});
+}
+
+TEST_F(ForkAuditTest, OutageOfTheStoreDecidesNothing) {
+  upload_log(5, kInheritedRange);
+  upload_log(6, kInheritedRange, /*foreign_range=*/{{501}, {1000}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  archive_disk.crash_process();
+  ASSERT_TRUE(open_replica(0));
+  run_for(50ms);
+  archive_disk.restart();
+  expect_own_entry({700});
+}
+
+// Expected to fail: the sum needs position 1, and no record remains.
+TEST_F(ForkAuditTest, KnownIssueWrongForkIsFollowedOnceObjectsAndRequestIdsHaveExpired) {
+  options.archive.has_expiry = true;
+  upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{501}, {1100}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0));
+  const Result<HistoryPage> page = read_entry({700});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->entry_count > 0), "entry_count");
+}
+
+}  // namespace
+}  // namespace cidrel
