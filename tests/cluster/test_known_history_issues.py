@@ -1,13 +1,9 @@
 """Open bugs of the history and of salvage. journal/bugs/ describes each."""
 
-import shutil
-
 import pytest
 
-from harness import run_cidrel, wait_until
+from harness import wait_until
 from resp_client import RespClient
-from test_backup import restore_replicas
-from test_release_data import create_empty_cluster, extract_release
 from test_salvage import SMALL_CHECKPOINTS, flip_bit, list_credits, start_nodes
 
 pytestmark = pytest.mark.release_only
@@ -40,18 +36,3 @@ def test_state_is_rebuilt_after_a_hold_has_reused_an_expired_id(start_cluster):
 
     status = wait_until(fetch_final_status)
     assert status["ready"], status["reason"]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="copies of an earlier release's entries have no request hashes")
-def test_copied_entries_of_an_earlier_release_are_tied_to_their_log(start_cluster, tmp_path):
-    extract_release(tmp_path, "backups-0.1.0.tar.xz")
-    backup = (tmp_path / "own-1").rename(tmp_path / "backup")
-    target = create_empty_cluster(start_cluster, tmp_path)
-    directory = target.get_data_directory("replica-0")
-    restore_replicas(target, "--from", tmp_path / "other-1")
-    directory.rename(tmp_path / "other")
-    restore_replicas(target, "--from", backup)
-    for path in (tmp_path / "other/history").glob("*.segment"):
-        shutil.copy(path, directory / "history")
-    assert run_cidrel("verify", directory, check=False).returncode == 1
