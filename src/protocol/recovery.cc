@@ -26,6 +26,7 @@ void Recovery::start_phase(Phase phase) {
   ++nonce_;
   replies_ = {};
   installer_.reset();
+  is_copy_restarted_ = false;
   timer_.reset();
 }
 
@@ -81,6 +82,12 @@ LogInstaller::Progress Recovery::poll() {
   CIDREL_ASSERT(phase_ == Phase::kRecordingNew && !metadata.is_incarnation_superseded(),
                 "incarnation {}", metadata.get_incarnation());
   const LogInstaller::Progress progress = installer_->poll();
+  // A restarted peer can label entries with an earlier view than the one that committed them. The
+  // leader may then be deposed, which new replies will show.
+  if (progress == LogInstaller::Progress::kContradiction && is_copy_restarted_) {
+    start_phase(Phase::kRecordingNew);
+    return LogInstaller::Progress::kFetching;
+  }
   if (progress == LogInstaller::Progress::kStaged) {
     install_view(context_, installer_->get_designated_quorum());
   }
@@ -116,6 +123,7 @@ void Recovery::start_copy_if_leader_replied(View view) {
 
 void Recovery::restart_copy() {
   if (!installer_) return;
+  is_copy_restarted_ = true;
   const LogIndex target_index = installer_->get_target_index();
   installer_.emplace(context_, context_.get_leader(), target_index);
 }

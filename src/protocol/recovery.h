@@ -47,6 +47,7 @@ class Recovery {
   RetryTimer timer_;
   PerReplica<std::optional<RecoveryReply>> replies_;
   std::optional<LogInstaller> installer_;
+  bool is_copy_restarted_ = false;  // The commit point has moved since the replies.
 };
 
 // The other side: records a recovering replica's incarnation, and answers once that is durable.

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from test_release_data import check_credits, old_cluster  # noqa: F401
 
 HOLDER, COPIED, LAGGING = "replica-0", "replica-1", "replica-2"
 
@@ -114,6 +115,22 @@ def test_file_times_do_not_make_a_directory_a_copy(start_cluster):
         os.utime(path, (0, 0))
     cluster.start()
     assert cluster.get_node_status(HOLDER)["log_id"] == log_id
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_directory_of_0_1_0_without_file_times_is_a_copy(old_cluster, is_copy):  # noqa: F811
+    directory = old_cluster.get_data_directory(HOLDER)
+    original = directory.rename(directory.with_name("original"))
+    shutil.copytree(original, directory, copy_function=shutil.copy)
+    # The time of a copy is set explicitly, since the entries have the clock of another machine.
+    first_start_time = (original / "state-machine").stat().st_mtime
+    modification_time = first_start_time + (3600 if is_copy else 0)
+    os.utime(directory / "state-machine", (modification_time, modification_time))
+    old_cluster.start()
+    check_credits(old_cluster, 1550)
+    wait_until(lambda: "log_renewed" in old_cluster.read_log(HOLDER))
+    assert ("directory_copied" in old_cluster.read_log(HOLDER)) == is_copy
 
 
 @pytest.mark.release_only
