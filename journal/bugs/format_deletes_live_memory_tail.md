@@ -9,3 +9,4 @@
   peers.
 - **Test:** `WalTest.LogInAnotherDirectoryLeavesMemoryTail` and `WalTest.RestoresMemoryTailOfEarlierRelease`.
 - **Tried without success:** Nothing.
+- **Checked later:** `LogInAnotherDirectoryLeavesMemoryTail` fails if the tail's name lacks the directory.

@@ -13,3 +13,5 @@
   converted, and `ReferenceSegmentTest.ConversionLeavesFreeSpaceToTheLog`.
 - **Tried without success:** Only converting the references when space is low. That is a race, which writes or reads won
   on a loaded host. Slowing the log to the speed of the conversion was not built: reads would wait for the whole copy.
+- **Checked later:** `ReferenceSegmentTest.LowDiskSpaceConvertsEverySegment` fails if the retention ignores low space, and
+  `SegmentedLogTest.ReportsLowDiskSpace` if the log never reports it.

@@ -10,3 +10,4 @@
 - **Test:** `RenewalScenario.MajorityFinishesARenewalAfterCompetingLeaders`,
   `UpgradeDoesNotWaitForAReplicaWithoutAMajority` and `CrashesDuringAnUpgradeLoseNothing`.
 - **Tried without success:** Nothing.
+- **Checked later:** `UpgradeDoesNotWaitForAReplicaWithoutAMajority` fails in all 6 seeds if only the lowest replica draws.

@@ -8,3 +8,4 @@
 - **Test:** `SessionTableTest.NamesTheReleaseOfAnOldSender`.
 - **Tried without success:** Taking every authentic datagram for 0.2.0 misnamed a real replica of 0.1.0, which derives
   the same keys between replicas.
+- **Checked later:** The test has a proxy of 0.1.0 again, whose datagram does not decrypt. It fails without either rule.

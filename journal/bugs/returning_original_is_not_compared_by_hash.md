@@ -20,5 +20,5 @@
 - **Tests:** In `RenewalScenario`: `CopyKeepsAWriteThatLongerSnapshotsLack`,
   `IncompleteDiskKeepsAWriteThatTheSnapshotsLack`, `OriginalKeepsAWriteThatSnapshotsOfEqualLengthLackAfterASecondRenewal`,
   and those of the `shorter_original_*` entries. `OlderSnapshotRecovers*`, `ShorterDiskWithUncommittedEntries*` and
-  `SnapshotThatTheRenewalHasRead*` cover the three proofs.
+  `SnapshotThatTheRenewalHasRead*` cover the three proofs. Each fails with its rule disabled.
 - **Tried without success:** Stopping only originals with uncommitted entries left four variants.

@@ -6,7 +6,7 @@
   protocol](../../docs/protocol.md#restart-and-recovery) has the argument.
 - **Fix:** None is possible for that case. Three cases outside the argument are fixed: a reachable peer that answers
   after the first f, a copy without `identity.origin`, and a directory of 0.1.0 that was copied with its file times. One
-  that was copied without them has no evidence.
+  that was copied without them has [its own entry](copy_of_0_1_0_without_file_times.md).
 - **Review:** The argument left out the proxies, which usually outlive the reboot and have seen the later state. Replies
   now carry the disk's mark, and periodic probes return it. A proxy without a leader probes every 50 ms, so a restart
   that waits for a missing peer hears it. `OldDiskScenario.ProxyExposesARollbackAcrossAReboot` shows that. The process
@@ -16,5 +16,4 @@
   replicas.
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
   `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` is the expected failure of the open case.
-  `test_directory_of_0_1_0_copied_without_file_times_is_detected` is that of a copy by `cp -r`, which is open too.
 - **Tried without success:** Nothing.

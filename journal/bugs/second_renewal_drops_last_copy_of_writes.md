@@ -7,3 +7,5 @@
 - **Cost:** None.
 - **Test:** `RenewalScenario.AncestorWithALaterKeyAtTheSameIndexIsNotContinued`.
 - **Tried without success:** Nothing.
+- **Checked later:** The test fails if only the index is compared. A [general rule](returning_original_is_not_compared_by_hash.md)
+  has since replaced this comparison, and the test also varies the hash.

@@ -11,3 +11,4 @@ replays from another checkpoint, so the replicas would have refused each other's
 Batches have version 4, and older ones begin no branch. `identity.segments` lists the segments of both releases.
 
 **Tests.** `test_release_0_2_0_data.py`, on files that 0.2.0 wrote.
+`SegmentedLogTest.ReadsLineageAndUncompressedPageOfEarlierRelease` fails without the reader of either earlier layout.

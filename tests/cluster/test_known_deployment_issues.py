@@ -7,7 +7,6 @@ import pytest
 
 from harness import Cluster, run_command, wait_until
 from test_network_dependencies import BASE_PORT, run_in_namespaces
-from test_release_data import old_cluster  # noqa: F401
 
 pytestmark = pytest.mark.release_only
 needs_nftables = pytest.mark.skipif(not shutil.which("nft"), reason="needs nftables")
@@ -35,16 +34,6 @@ def run_with_private_cluster(directory, function):
             cluster.run_with_directory("stop", check=False)
 
     run_in_namespaces(call_and_stop)
-
-
-@pytest.mark.xfail(raises=KnownIssue, reason="only file times expose a copied directory of 0.1.0")
-def test_directory_of_0_1_0_copied_without_file_times_is_detected(old_cluster):  # noqa: F811
-    directory = old_cluster.get_data_directory("replica-0")
-    original = directory.rename(directory.with_name("original"))
-    run_command("cp", "-r", original, directory)
-    old_cluster.start()
-    if "directory_copied" not in old_cluster.read_log("replica-0"):
-        raise KnownIssue("the log has no directory_copied event")
 
 
 @pytest.mark.xfail(raises=KnownIssue, reason="0.1.0 stored no key fingerprint before a checkpoint")

@@ -382,7 +382,8 @@ TEST(SessionTableTest, NamesTheReleaseOfAnOldSender) {
   const SharedKeyRing shared_key_ring(key_ring);
   DatagramReceiver receiver(identity, shared_key_ring);
   SessionTable table(identity);
-  for (const NodeId sender : {1, 2}) {
+  const NodeId proxy = kProxyBit | 1;
+  for (const NodeId sender : {NodeId{1}, NodeId{2}, proxy}) {
     const DatagramHeader header{.version = 1,
                                 .cluster_tag = get_short_cluster_tag(key_ring),
                                 .key_id = key_ring.get_sending_key().id,
@@ -393,8 +394,10 @@ TEST(SessionTableTest, NamesTheReleaseOfAnOldSender) {
     Bytes datagram(get_overhead_bytes(header) + frames.size(), '\0');
     DatagramCipher(derive_session_key(key_ring.get_sending_key(), header))
         .encrypt_datagram(header, frames, datagram.data());
+    if (sender == proxy) datagram.back() ^= 1;  // A proxy of 0.1.0 derives another key.
     EXPECT_EQ(table.accept_datagram({}, receiver.open_datagram(datagram)), nullptr);
   }
+  EXPECT_THAT(table.list_old_senders({}, true).back(), testing::HasSubstr("release 0.1.0"));
   EXPECT_THAT(table.list_old_senders({}, false), ElementsAre(testing::HasSubstr("release 0.1.0"),
                                                              testing::HasSubstr("release 0.2.0")));
 }
