@@ -17,6 +17,8 @@ constexpr size_t kMaxKeysPerBurst = 1024;
 constexpr size_t kInitialWindow = 2 * kMaxKeysPerDatagram;
 // 100 MB/s: the time that a burst may take on top of the round trip.
 constexpr Duration kTransferTimePerByte = 10ns;
+// A measured latency includes any pause of either process, which says nothing about the next one.
+constexpr Duration kMaxReorderingDelay = 200ms;
 constexpr size_t kMaxNewSlotsPerCall = 2048;
 constexpr size_t kMaxProbedKeys = 4;
 constexpr uint32_t kMaxAttemptsAtOtherHolder = 4;
@@ -185,7 +187,8 @@ void PayloadFetcher::send_due_requests(ReplicaMask other_holders) {
       if (!std::exchange(slot.is_overtaken, true)) {
         const Duration queueing_delay =
             progress.latency - context_.peers[slot.holder].round_trip.get_low_quantile();
-        slot.timer.reset(now + std::max(timeout / 4, 2 * queueing_delay));
+        slot.timer.reset(now +
+                         std::max(timeout / 4, std::min(2 * queueing_delay, kMaxReorderingDelay)));
       }
       if (progress.request_number < slot.request_number + count) {
         postponed_time = progress.reordered_arrival_time + timeout;

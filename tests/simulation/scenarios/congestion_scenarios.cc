@@ -147,6 +147,26 @@ TEST_P(CongestionScenario, LaggingFollowerFetchesOnlyWhatItMissedAndFromFollower
   EXPECT_GT(count_probe_hits("protocol.payload_requested_from_follower"), 0u);
 }
 
+TEST_P(CongestionScenario, FollowerThatPausesDuringAFetchRepeatsLostRequestsPromptly) {
+  start_cluster();
+  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(4));
+  commit_credits(0, "alice", 600);
+  const RuleId loss =
+      get_network().add_rule({.types = kMessageTypes<PayloadReply>, .probability = 0.2});
+  const RuleId delay = delay_messages_to(4, 10ms);
+  get_network().remove_rule(isolation);
+  wait_until("the first payloads", [&] {
+    return get_replica(4).collect_metrics().at("replica_fetched_payloads_total") > 100;
+  });
+  get_replica(4).pause_for(3s);
+  world_.run_for(1s);
+  get_network().remove_rule(loss);
+  get_network().remove_rule(delay);
+  world_.run_for(2s);
+  ASSERT_GT(get_lag(4), 0u);
+  wait_until("replica 4 to catch up", [&] { return get_lag(4) == 0; }, 1s);
+}
+
 TEST_P(CongestionScenario, FollowerWithAFullBacklogIsSentNoBatches) {
   options_.replica.protocol.log_memory_bytes = 4 << 20;
   options_.replica.storage.checkpoint_interval_bytes = 64 << 20;
