@@ -44,7 +44,7 @@ ReplicaStatus Replica::get_status() const {
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
     status.is_recovery_durable = false;
     status.reason = "the log has been copied from the other replicas, and is not yet durable";
-  } else if (view_change_ || leadership_.suspects_leader()) {
+  } else if ((view_change_ && !catch_up_.is_active()) || leadership_.suspects_leader()) {
     const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
       return peer.is_alive(context_.now.monotonic) && peer.is_participating();
     });
