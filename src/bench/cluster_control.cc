@@ -93,6 +93,8 @@ Result<std::vector<size_t>> ClusterControl::list_minority_of_followers(
 Status ClusterControl::kill_followers() {
   std::vector<nlohmann::json> statuses;
   CIDREL_ASSIGN_OR_RETURN(const auto followers, list_minority_of_followers(statuses));
+  if (std::ranges::any_of(followers, [&](size_t replica) { return statuses[replica].is_null(); }))
+    statuses = call_nodes("status", kMaxLeaderCallTimeout);
   for (const size_t replica : followers) {
     CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
     CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGKILL));

@@ -12,8 +12,8 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kStatusTimeout = 1200ms;
-constexpr Duration kSurveyTimeout = 1500ms;
+// The least time that is left for the calls to unlisted proxies, after a replica's answer.
+constexpr Duration kUnlistedProxyTimeout = 300ms;
 
 // Compares a node's settings with those of this program and its configuration file.
 void add_client_mismatch(const AdminClient& client, json& status) {
@@ -56,7 +56,8 @@ Refusal classify_refusal(const Result<json>& result) {
 
 class ClusterSurvey {
  public:
-  ClusterSurvey(AdminClient& client, const Config& config) : client_(client) {
+  ClusterSurvey(AdminClient& client, const Config& config, Duration timeout)
+      : client_(client), timeout_(timeout) {
     for (const NodeConfig& node : config.list_nodes()) {
       listed_nodes_.push_back({node, {}});
       called_addresses_.insert(node.address);
@@ -102,7 +103,7 @@ class ClusterSurvey {
   }
 
   void fetch_listed_node(SurveyedNode& node) {
-    Result<json> result = client_.call(node.config, "status", json::object(), kStatusTimeout);
+    Result<json> result = client_.call(node.config, "status", json::object(), timeout_);
     node.refusal = classify_refusal(result);
     node.status = convert_to_status(client_, node.config, std::move(result));
     take_active_peers(node.status);
@@ -144,7 +145,8 @@ class ClusterSurvey {
   }
 
   AdminClient& client_;
-  const MonotonicTime deadline_ = read_monotonic_time() + kSurveyTimeout;
+  const Duration timeout_;
+  const MonotonicTime deadline_ = read_monotonic_time() + timeout_ + kUnlistedProxyTimeout;
   std::vector<SurveyedNode> listed_nodes_;
   std::mutex mutex_;
   std::set<std::string> called_addresses_;
@@ -155,8 +157,9 @@ class ClusterSurvey {
 
 }  // namespace
 
-std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<NodeConfig>& nodes) {
-  auto results = client.call_all(nodes, "status", json::object(), kStatusTimeout);
+std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<NodeConfig>& nodes,
+                                      Duration timeout) {
+  auto results = client.call_all(nodes, "status", json::object(), timeout);
   std::vector<json> statuses(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) {
     statuses[index] = convert_to_status(client, nodes[index], std::move(results[index]));
@@ -164,8 +167,9 @@ std::vector<json> fetch_node_statuses(AdminClient& client, const std::vector<Nod
   return statuses;
 }
 
-std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config) {
-  return ClusterSurvey(client, config).fetch_nodes();
+std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config,
+                                         Duration timeout) {
+  return ClusterSurvey(client, config, timeout).fetch_nodes();
 }
 
 std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client,

@@ -9,10 +9,16 @@
 
 namespace cidrel {
 
-// Returns the status object of each of `nodes`, in order, within 1.5 s. A node that does not answer
-// has only name, zone, "reachable": false, and the cause under "reason".
+// For `cidrel status`, and for callers that ask again.
+inline constexpr Duration kStatusTimeout = 1200ms;
+// For commands that act on one survey, which must not take a briefly stalled node for a dead one.
+inline constexpr Duration kActionStatusTimeout = 5s;
+
+// Returns the status object of each of `nodes`, in order. A node that does not answer within
+// `timeout` has only name, zone, "reachable": false, and the cause under "reason".
 std::vector<nlohmann::json> fetch_node_statuses(AdminClient& client,
-                                                const std::vector<NodeConfig>& nodes);
+                                                const std::vector<NodeConfig>& nodes,
+                                                Duration timeout = kActionStatusTimeout);
 
 // A refused connection does not prove that a node has stopped: a firewall may reject it.
 enum class Refusal : uint8_t {
@@ -29,7 +35,8 @@ struct SurveyedNode {
 
 // Like fetch_node_statuses() for Config::list_nodes(), followed by the proxies that a replica knows
 // and `config` lacks. The status of such a proxy has its address under "unlisted_address".
-std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config);
+std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config,
+                                         Duration timeout = kActionStatusTimeout);
 // The same, but waits to survey again after a Refusal::kActive, which then means a running node.
 std::vector<SurveyedNode> survey_cluster_confirming_refusals(AdminClient& client,
                                                              const Config& config);

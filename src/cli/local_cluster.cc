@@ -171,7 +171,8 @@ Status start_nodes_until_serving(const Config& config) {
   while (true) {
     for (const NodeConfig& node : nodes) CIDREL_RETURN_IF_ERROR(launcher.ensure_running(node));
     std::this_thread::sleep_for(kPollInterval);
-    const std::vector<nlohmann::json> statuses = fetch_node_statuses(*client, nodes);
+    const std::vector<nlohmann::json> statuses =
+        fetch_node_statuses(*client, nodes, kStatusTimeout);
     const auto first_proxy = statuses.begin() + std::ssize(config.replicas);
     const MonotonicTime now = read_monotonic_time();
     if (std::all_of(first_proxy, statuses.end(), is_node_ready)) {
@@ -221,7 +222,7 @@ Status start_local_node(const std::string& directory, const std::string& name) {
     CIDREL_RETURN_IF_ERROR(launcher.ensure_running(node));
     if (read_monotonic_time() > deadline || is_node_paused(config, name)) return {};
     std::this_thread::sleep_for(kPollInterval);
-    if (is_node_reachable(fetch_node_statuses(*client, {node})[0])) return {};
+    if (is_node_reachable(fetch_node_statuses(*client, {node}, kStatusTimeout)[0])) return {};
   }
 }
 

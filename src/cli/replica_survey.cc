@@ -3,16 +3,16 @@
 #include <map>
 #include <thread>
 
-#include "cli/cluster_status.h"
 #include "clock/software_clock.h"
 #include "net/old_release.h"
 #include "replica/replica_status_json.h"
 
 namespace cidrel {
 
-Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config) {
+Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config,
+                                               Duration timeout) {
   ReplicaStatuses statuses;
-  for (const nlohmann::json& node_status : fetch_node_statuses(client, config.replicas)) {
+  for (const nlohmann::json& node_status : fetch_node_statuses(client, config.replicas, timeout)) {
     std::optional<ReplicaStatus>& status = statuses.emplace_back();
     if (is_node_reachable(node_status)) {
       if (!node_status.contains("settings")) {
@@ -50,7 +50,8 @@ Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, 
   constexpr Duration kTimeout = 30s;
   const MonotonicTime deadline = read_monotonic_time() + kTimeout;
   while (read_monotonic_time() < deadline) {
-    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(client, config));
+    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses,
+                            fetch_replica_statuses(client, config, kStatusTimeout));
     const std::optional<ReplicaIndex> leader = find_leader(statuses);
     if (leader && statuses[*leader]->view >= minimum_view &&
         (!log_id || statuses[*leader]->lineage.id == log_id)) {

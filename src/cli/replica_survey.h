@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "cli/cluster_status.h"
 #include "node/admin_client.h"
 #include "protocol/replica_status.h"
 
@@ -11,7 +12,8 @@ namespace cidrel {
 // Indexed by ReplicaIndex. An unreachable replica has no status.
 using ReplicaStatuses = std::vector<std::optional<ReplicaStatus>>;
 
-Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config);
+Result<ReplicaStatuses> fetch_replica_statuses(AdminClient& client, const Config& config,
+                                               Duration timeout = kActionStatusTimeout);
 // Returns the log in which a majority of replicas is normal, or 0.
 LogId find_served_log(const ReplicaStatuses& statuses);
 // Returns that log's normal leader with the highest view, if there is one.

@@ -123,7 +123,7 @@ Status show_status(const StatusArguments& arguments) {
   std::optional<Sample> previous;
   while (true) {
     Sample current{.time = read_monotonic_time()};
-    for (SurveyedNode& node : survey_cluster(*client, config)) {
+    for (SurveyedNode& node : survey_cluster(*client, config, kStatusTimeout)) {
       current.statuses.push_back(std::move(node.status));
     }
     if (arguments.is_json) {

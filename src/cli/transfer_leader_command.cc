@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/command.h"
 #include "cli/replica_survey.h"
 
@@ -23,6 +25,14 @@ Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
   const std::optional<ReplicaIndex> leader = find_leader(statuses);
+  const auto is_changing_view = [](const std::optional<ReplicaStatus>& status) {
+    return status && status->state == ReplicaState::kViewChange;
+  };
+  if (!leader && attempt_count < kMaxAttemptCount &&
+      std::ranges::any_of(statuses, is_changing_view)) {
+    CIDREL_RETURN_IF_ERROR(wait_for_leader(*client, config, View{}));
+    return transfer_leader(arguments, attempt_count + 1);
+  }
   if (!leader) return make_error("no reachable replica is the leader; see `cidrel status`");
   if (successor && !statuses[*successor]) {
     return make_error("{} is unreachable", *arguments.successor_name);
