@@ -67,6 +67,8 @@ def test_missing_log_segment_is_found_and_repaired_before_the_replica_is_ready(s
     append_entries(cluster, 1, 2400)
     directory = cluster.get_data_directory("replica-0")
     wait_until(lambda: cluster.get_metric("replica-0", "history_referenced_log_bytes") >= 48 << 20)
+    # A segment counts only once its checkpoint is published.
+    wait_until(lambda: cluster.get_metric("replica-0", "checkpoints_pending") == 0)
     cluster.stop_node("replica-0")
     assert "intact" in run_cidrel("verify", directory).stdout
     sorted(directory.glob("wal/*.through-*"))[-2].unlink()

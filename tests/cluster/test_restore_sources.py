@@ -144,7 +144,13 @@ def test_backup_beside_a_lagging_replica(start_cluster, tmp_path):
     wait_until(lambda: all(cluster.get_metric(name, "history_first_position") > 510
                            for name in ("replica-1", "replica-2")))
     cluster.start_node("replica-0")
-    wait_until(lambda: cluster.get_node_status("replica-0").get("protocol_state") == "normal")
+
+    def is_catching_up():
+        # After an election it is normal only at the end of its transfer, which takes minutes.
+        status = cluster.get_node_status("replica-0")
+        return status["protocol_state"] == "normal" or "fetching" in status["reason"]
+
+    wait_until(is_catching_up)
     output = cluster.run_with_config("backup", "--to", tmp_path / "backup").stdout
     assert "through position 900" in output
     run_cidrel("verify", tmp_path / "backup")

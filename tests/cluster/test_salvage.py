@@ -1,5 +1,6 @@
 """Damaged files on every replica, or on the last disk, cost only what no disk can yield."""
 
+import os
 import shutil
 
 import pytest
@@ -24,7 +25,9 @@ def commit_and_stop(cluster, releases_log=False):
     with RespClient(cluster.get_client_port()) as client:
         replies = client.call_pipeline(list_credits(CREDIT_COUNT))
         if releases_log:  # Otherwise the write-ahead log's first segment still has every write.
-            client.call_pipeline([("LOG.APPEND", number, bytes(60_000)) for number in range(350)])
+            # A lagging follower stores compressed pages, so zeros would not fill its segment.
+            client.call_pipeline([("LOG.APPEND", number, os.urandom(60_000))
+                                  for number in range(350)])
         tail = client.call_command("LOG.TAIL")
     for name in cluster.list_node_names("replicas"):
         wait_until(lambda: cluster.get_metric(name, "replica_commit_position") == tail and
