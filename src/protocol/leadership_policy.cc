@@ -284,7 +284,7 @@ void LeadershipPolicy::update_link_timer() {
   for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
     const Duration other = context_.peers[replica].heartbeat.delays.majority_round_trip;
     has_better_peer |= has_reliable_majority(replica) &&
-                       (is_lossy || add_round_trip_tolerance(other) < round_trip);
+                       (is_lossy || (other > 0ns && add_round_trip_tolerance(other) < round_trip));
   });
   if (has_better_peer) {
     poor_links_since_ = poor_links_since_.value_or(context_.now.monotonic);

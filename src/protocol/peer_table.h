@@ -83,13 +83,15 @@ class PeerTable {
         [&](const Peer& peer) { return peer.is_alive(now) && peer.loss_share < kMaxLossShare; });
   }
 
-  // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer live.
+  // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer have
+  // a measured one.
   Duration get_nearest_round_trip(MonotonicTime now, uint32_t peer_count) const {
     PerReplica<Duration> round_trips;
     round_trips.fill(Duration::max());
     for_each_replica(mask_, [&](ReplicaIndex replica) {
       const Peer& peer = peers_[replica];
-      if (peer.is_alive(now)) round_trips[replica] = peer.round_trip.get_median();
+      const Duration round_trip = peer.round_trip.get_median();
+      if (peer.is_alive(now) && round_trip > 0ns) round_trips[replica] = round_trip;
     });
     std::ranges::sort(round_trips);
     const Duration round_trip = peer_count == 0 ? 0ns : round_trips[peer_count - 1];

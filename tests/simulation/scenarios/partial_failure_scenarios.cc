@@ -116,6 +116,18 @@ TEST_P(PartialFailureScenario, LeaderWhoseDelayGrowsGraduallyIsReplacedOnce) {
   EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
+TEST_P(PartialFailureScenario, UnmeasuredRoundTripOfAFollowerDoesNotReplaceTheLeader) {
+  options_.replica_count = 3;
+  options_.replica.protocol.leader_timeout = 1s;
+  start_cluster();
+  // The new process of replica 1 hears replica 2, but never gets an echo from it.
+  get_network().add_rule({.sources = get_replica_mask(1), .destinations = get_replica_mask(2)});
+  restart_on_slow_links(1, 140ms);
+  get_network().add_rule({.sources = get_replica_mask(2), .destinations = get_replica_mask(0)});
+  world_.run_for(4s);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
 TEST_P(PartialFailureScenario, LongPipelineWithoutAMajorityFailsWithinOneRequestTimeout) {
   options_.proxy.request_timeout = 2s;
   options_.proxy.max_pipelined_commands = 8;
