@@ -94,6 +94,8 @@ class History {
   // Whether the attempt has skipped entries that are damaged or missing on every peer.
   virtual bool has_staging_gap() const = 0;
   virtual void cancel_staging() = 0;
+  // The uncompressed bytes that all calls of stage_through() have fetched.
+  virtual uint64_t get_fetched_staging_bytes() const = 0;
   // After a state transfer: continues after `position`, which is at least get_last_position().
   virtual void skip_to(Position position) = 0;
   // Follows skip_to(), with the checkpoint's request hash.
