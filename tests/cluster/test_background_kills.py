@@ -13,6 +13,7 @@ from resp_client import RespClient
 from test_state_transfer import make_leader
 
 pytestmark = pytest.mark.release_only
+CHECKPOINT_BYTES = 65536
 PIPELINE_DEPTH = 250
 REPLICA = "replica-0"
 
@@ -65,15 +66,15 @@ def list_write_steps(thread, path):
             f"{thread} fsync .*/(checkpoint|history)$"]
 
 
-def check_kills_under_load(start_cluster, patterns, *options, pause_s=0.005):
+def check_kills_under_load(start_cluster, patterns, *options, pause_s=0.005, min_offset=0):
     # A single replica has no peer that could repair what a kill leaves behind.
     cluster = start_cluster("--replicas", 1, "--proxies", 1,
                             "--set=proxy.request_timeout_ms=120000",
-                            "--set=storage.checkpoint_interval_bytes=65536", *options)
+                            f"--set=storage.checkpoint_interval_bytes={CHECKPOINT_BYTES}", *options)
     cluster.stop_node(REPLICA)
     with send_credits(cluster, pause_s) as replies:
         for pattern in patterns:
-            run_replica_until_call(cluster, REPLICA, pattern)
+            run_replica_until_call(cluster, REPLICA, pattern, min_offset=min_offset)
         cluster.start_node(REPLICA)
     check_credits(cluster, replies)
     cluster.stop()
@@ -92,6 +93,14 @@ def test_kill_at_each_step_of_a_merge_loses_nothing(start_cluster):
     check_kills_under_load(start_cluster, [
         *list_write_steps("state-merge", "/state-"), "(rename|remove) .*/state-[^.]*$",
         *list_write_steps("dedup-merge", "/dedup-"), "(rename|remove) .*/dedup-[^.]*$"])
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("file_kind", ["state", "dedup"])
+def test_kill_inside_a_large_merge_output_loses_nothing(start_cluster, file_kind):
+    # The file is written in order, so the merge has written all bytes before the offset.
+    check_kills_under_load(start_cluster, 3 * [f"{file_kind}-merge pwrite .*/{file_kind}-"],
+                           min_offset=3 * CHECKPOINT_BYTES)
 
 
 def test_kill_at_each_step_of_an_upload_and_a_trim_loses_nothing(start_cluster, tmp_path):

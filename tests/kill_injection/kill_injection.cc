@@ -3,6 +3,7 @@
 // A call is described as "THREAD FUNCTION PATH", with the source path for a rename. Each call that
 // matches the extended regular expression KILL_PATTERN is appended to the file KILL_TRACE_PATH.
 // Call number KILL_CALL_NUMBER of those, counted from 1, is not executed, nor is any later one.
+// A pwrite at an offset below KILL_MIN_OFFSET never matches.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -62,9 +63,14 @@ void report_call(const char* function_name, const std::string& path) {
 }
 
 template <typename Function>
+Function* find_original_function(const char* function_name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, function_name));
+}
+
+template <typename Function>
 auto intercept_call(const char* function_name, auto file, auto... arguments) {
   report_call(function_name, get_path(file));
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, function_name))(file, arguments...);
+  return find_original_function<Function>(function_name)(file, arguments...);
 }
 
 }  // namespace
@@ -73,8 +79,10 @@ auto intercept_call(const char* function_name, auto file, auto... arguments) {
 extern "C" {
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
-  return intercept_call<ssize_t(int, const void*, size_t, off_t)>(__func__, descriptor, data, size,
-                                                                  offset);
+  static const off_t min_offset = std::stoll(get_required_variable("KILL_MIN_OFFSET"));
+  if (offset >= min_offset) report_call(__func__, get_path(descriptor));
+  return find_original_function<ssize_t(int, const void*, size_t, off_t)>(__func__)(
+      descriptor, data, size, offset);
 }
 
 int fsync(int descriptor) { return intercept_call<int(int)>(__func__, descriptor); }
