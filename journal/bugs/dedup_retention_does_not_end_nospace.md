@@ -1,13 +1,27 @@
-# Setting a deduplication window does not end NOSPACE (open)
+# Setting a deduplication window did not end NOSPACE
 
 Found by a tester model. With a disk full of request IDs, setting `dedup.retention_commands` dropped none, and `NOSPACE`
 continued.
 
 **Cause.** A window applies only to later positions, and `NOSPACE` refuses the writes that would create them.
 
-**Why it is open.** No safe fix was found, and none was tried in code. Every batch under `NOSPACE` has the same known
-position, so a higher floor would void them all, reads included. Also, the index does not record which holds closed in
-the last W writes before a first window, so dropping any old ID at once could let such a hold execute twice. The runbook
-now says how early the window must be set.
+**Fix.** After a lookup-only batch, the leader proposes a `ForcedExpiry`, which only batch version 4 has. It raises every
+threshold to the floor that the window would have had from the start, and a checkpoint then removes the runs. Merely
+raising the floor is unsafe for two reasons:
 
-**Test.** `test_window_that_is_set_during_nospace_expires_old_request_ids` is expected to fail.
+- A batch may have answered a retry from a record, and its second copy would now execute it. The known position cannot
+  tell such a batch from a new one, because the tail stands still, but the trailer's known index can. So a batch that may
+  execute writes is void if it knew neither the expiry's index nor a later position. Lookup-only batches continue.
+- A hold that closed before the first window has only the record of its opening. The manifest now summarizes those holds
+  in at most 32 steps for each doubling of the log, and the floor stays below each one that closed above it.
+
+**Cost.** Every batch has a trailer, of 18 bytes. Writes that are in flight at the expiry get `TIMEOUT`.
+
+**Tests.** `test_window_that_is_set_during_nospace_expires_old_request_ids`, `ForcedExpiryTest`,
+`ForcedExpiryPropertyTest` and `RequestIdExpiryTest.ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild`.
+
+**Still open.** An old hold that closed just before the first window keeps all later IDs
+(`test_ids_after_a_recently_closed_hold_expire_during_nospace` is expected to fail). Renewing its record without a window
+was not built, because a damaged run could then no longer be rebuilt from its own positions. A checkpoint of an earlier
+release counts as such a hold at position 1, and no safe rule can do better once the history is trimmed: a record has no
+opcode, so nothing shows which IDs were holds.

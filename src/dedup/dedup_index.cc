@@ -292,15 +292,16 @@ void DedupIndex::roll_back(Position position) {
   implementation_->recent.roll_back(position);
 }
 
-void DedupIndex::seal(Position position, SealCallback callback) {
+void DedupIndex::seal(Position position, SealCallback callback, Position floor) {
   Implementation& self = *implementation_;
   CIDREL_ASSERT(position >= self.sealed_position, "position={} sealed={}", position,
                 self.sealed_position);
   self.sealed_position = position;
   self.sealer.seal(self.recent.take_unsealed_ranges(position),
-                   [&self, position, callback = std::move(callback)](auto run) {
+                   [&self, position, floor, callback = std::move(callback)](auto run) {
                      self.written_position = position;
                      if (run != nullptr) self.runs.add_sealed_run(std::move(run));
+                     self.runs.remove_runs_through(floor);
                      self.merges.allow_failed_merges();
                      self.merges.start_merges();
                      callback(self.runs.list_files());

@@ -84,9 +84,10 @@ class DedupIndex {
 
   // Writes the records through `position`, which are committed, to disk. Then calls `callback`,
   // from a task completion, with durable files that hold exactly the records through `position`,
-  // less forgotten ones. Seals complete in order, and wait while the disk is full.
+  // less forgotten ones. Seals complete in order, and wait while the disk is full. The files omit
+  // each run that ends at or before `floor`, and the callback then calls expire_through(`floor`).
   using SealCallback = std::function<void(std::vector<DedupFile> files)>;
-  void seal(Position position, SealCallback callback);
+  void seal(Position position, SealCallback callback, Position floor = {});
   // Allows the records through `position` to be dropped, at a time that differs between replicas.
   // So the caller compares the position of a found record with its own window. `window_size` is the
   // count of retained commands, or 0 without a limit. With a limit, a merged run holds at most a

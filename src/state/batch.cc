@@ -41,7 +41,6 @@ void BatchBuilder::end_segment() {
 }
 
 void BatchBuilder::add_trailer(const BatchTrailer& trailer) {
-  if (segment_end_offset_ == 0 && trailer.deferred_position == Position()) return;
   ByteWriter(payload_).write(kBatchTrailerBytes, trailer);
 }
 

@@ -58,7 +58,7 @@ struct StreamSegment {
 };
 inline constexpr uint8_t kStreamSegmentBytes = 26;
 
-// It affects only replies, and never the state.
+// Without one, both fields count as 0.
 struct BatchTrailer {
   char marker = kSegmentMarker;
   // This index had committed before any command of the batch was first submitted.
@@ -73,7 +73,7 @@ inline constexpr uint8_t kBatchTrailerBytes = 17;
 enum class BatchKind : uint8_t {
   kNormal,
   kLookupOnly,  // A write is answered if its ID has committed, and otherwise gets NOSPACE.
-  kControl,     // Proposed by the leader. The body is a DedupRetention.
+  kControl,     // Proposed by the leader. The body is a DedupRetention, and maybe a ForcedExpiry.
 };
 
 struct BatchHeader {
@@ -102,7 +102,7 @@ class BatchBuilder {
   void end_segment();
   // For the last command, which has a request ID.
   void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
-  // Follows the last command. It does nothing if the trailer could affect no reply.
+  // Follows the last command.
   void add_trailer(const BatchTrailer& trailer);
   size_t get_command_count() const { return command_count_; }
   size_t get_payload_size() const { return payload_.size(); }

@@ -9,7 +9,7 @@ namespace {
 
 // The window is one record of the state table, and a change takes 24 bytes of it.
 constexpr size_t kMaxChangeCount = 10'900;
-static_assert(24 * (kMaxChangeCount + 2) < Record::kTombstoneSize);
+static_assert(24 * (kMaxChangeCount + 4) < Record::kTombstoneSize);
 
 Position subtract_saturating(Position position, uint64_t count) {
   return position - std::min(position.value, count);
@@ -17,7 +17,26 @@ Position subtract_saturating(Position position, uint64_t count) {
 
 }  // namespace
 
+std::optional<DedupWindow> DedupWindow::decode_record(ByteView value) {
+  DedupWindow window;
+  ByteReader reader(value);
+  if (reader.read(window) && !reader.get_remainder().empty()) reader.read(window.forced_);
+  return reader.is_ok() && reader.get_remainder().empty() ? std::optional(window) : std::nullopt;
+}
+
+Bytes DedupWindow::encode_record() const {
+  return forced_.expiry.floor == Position() ? encode_values(*this) : encode_values(*this, forced_);
+}
+
 Position DedupWindow::get_threshold(Position known_position) const {
+  return std::max(get_unforced_threshold(known_position), forced_.expiry.floor);
+}
+
+Position DedupWindow::get_floor(Position tail) const {
+  return std::max(get_unforced_floor(tail), forced_.expiry.floor);
+}
+
+Position DedupWindow::get_unforced_threshold(Position known_position) const {
   for (auto change = changes_.rbegin(); change != changes_.rend(); ++change) {
     if (change->position >= known_position) continue;
     if (change->window_commands == 0) return change->threshold;
@@ -27,20 +46,38 @@ Position DedupWindow::get_threshold(Position known_position) const {
   return {};
 }
 
-Position DedupWindow::get_floor(Position tail) const {
-  return std::max(floor_at_last_change_,
-                  get_threshold(subtract_saturating(tail, retention_.max_batch_age_commands)));
+Position DedupWindow::get_unforced_floor(Position tail) const {
+  return std::max(floor_at_last_change_, get_unforced_threshold(subtract_saturating(
+                                             tail, retention_.max_batch_age_commands)));
 }
 
 bool DedupWindow::is_void(Position known_position, Position tail) const {
   // The threshold of a position after the tail is not final.
   if (retention_.window_commands != 0 && known_position > tail) return true;
-  return get_threshold(known_position) < get_floor(tail);
+  return known_position < forced_.expiry.min_known_position ||
+         get_unforced_threshold(known_position) < get_unforced_floor(tail);
+}
+
+bool DedupWindow::may_precede_forced_expiry(Position known_position, LogIndex known_index,
+                                            LogIndex index) const {
+  // A copy that knew a position after the tail was void. A restore begins the indexes anew.
+  return known_position <= forced_.tail && known_index < forced_.index && forced_.index <= index;
+}
+
+void DedupWindow::force_expiry(const ForcedExpiry& expiry, Position tail, LogIndex index) {
+  if (retention_.window_commands == 0 || expiry.floor <= get_floor(tail) ||
+      expiry.min_known_position > tail ||
+      expiry.floor > subtract_saturating(expiry.min_known_position, retention_.window_commands)) {
+    return;
+  }
+  forced_ = {{expiry.floor, std::max(expiry.min_known_position, forced_.expiry.min_known_position)},
+             tail,
+             index};
 }
 
 void DedupWindow::set_retention(const DedupRetention& retention, Position tail,
                                 FirstExpiry first_expiry) {
-  floor_at_last_change_ = get_floor(tail);
+  floor_at_last_change_ = get_unforced_floor(tail);
   if (retention.window_commands != retention_.window_commands) {
     add_change(retention.window_commands, tail, first_expiry);
   }
@@ -56,7 +93,7 @@ void DedupWindow::set_retention(const DedupRetention& retention, Position tail,
 }
 
 void DedupWindow::add_change(uint64_t window_commands, Position tail, FirstExpiry first_expiry) {
-  Change change{tail, get_threshold(tail), window_commands};
+  Change change{tail, get_unforced_threshold(tail), window_commands};
   while (!changes_.empty() && changes_.back().position >= tail) changes_.pop_back();
   const Position first_position = changes_.empty() ? tail : get_first_change_position();
   if (first_expiry == FirstExpiry::kPostponed && first_position != Position() &&

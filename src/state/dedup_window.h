@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/codec.h"
@@ -21,6 +22,14 @@ struct DedupRetention {
   bool operator==(const DedupRetention&) const = default;
 };
 
+// May follow the DedupRetention that is in force, from batch version 4. It expires request IDs
+// without further writes, as if that retention had always been in force.
+struct ForcedExpiry {
+  Position floor;               // Every threshold is at least this.
+  Position min_known_position;  // A batch that knew less is void. It is at least floor + window.
+  CIDREL_FIELDS(floor, min_known_position)
+};
+
 // When the first window begins to expire request IDs.
 enum class FirstExpiry : uint8_t {
   kImmediate,
@@ -34,8 +43,15 @@ enum class FirstExpiry : uint8_t {
 // A batch with known position P sees the records after get_threshold(P). The threshold of a given P
 // never changes, because a change at position p applies only to P > p. So two copies of a batch
 // judge an ID alike, and the second has no effect. The threshold never decreases as P grows.
+//
+// Only a ForcedExpiry raises the threshold of a given P. It voids every batch that can execute a
+// write and that may have a copy earlier in the log.
 class DedupWindow {
  public:
+  // For the value of kDedupWindowKey.
+  static std::optional<DedupWindow> decode_record(ByteView value);
+  Bytes encode_record() const;
+
   const DedupRetention& get_retention() const { return retention_; }
   // False as long as no window was ever set.
   bool may_expire_ids() const { return !changes_.empty(); }
@@ -54,9 +70,15 @@ class DedupWindow {
   // later, so the index may drop them.
   Position get_floor(Position tail) const;
   bool is_void(Position known_position, Position tail) const;
+  // Whether the batch at `index` may have had a copy before the last ForcedExpiry, with a lower
+  // threshold. See BatchTrailer for `known_index`.
+  bool may_precede_forced_expiry(Position known_position, LogIndex known_index,
+                                 LogIndex index) const;
 
   void set_retention(const DedupRetention& retention, Position tail,
                      FirstExpiry first_expiry = FirstExpiry::kPostponed);
+  // For the log entry at `index`. It does nothing unless `expiry` raises the floor.
+  void force_expiry(const ForcedExpiry& expiry, Position tail, LogIndex index);
 
  private:
   struct Change {
@@ -66,12 +88,23 @@ class DedupWindow {
     CIDREL_FIELDS(position, threshold, window_commands)
   };
 
+  struct AppliedExpiry {
+    ForcedExpiry expiry;
+    Position tail;
+    LogIndex index;
+    CIDREL_FIELDS(expiry, tail, index)
+  };
+
+  // These two ignore `forced_`.
+  Position get_unforced_threshold(Position known_position) const;
+  Position get_unforced_floor(Position tail) const;
   void add_change(uint64_t window_commands, Position tail, FirstExpiry first_expiry);
   void prune_changes();
 
   DedupRetention retention_;
   Position floor_at_last_change_;
   std::vector<Change> changes_;  // By position. A postponed one is after the tail.
+  AppliedExpiry forced_;  // The last. If its floor is not 0, it follows the fields in the record.
 
  public:
   CIDREL_FIELDS(retention_, floor_at_last_change_, changes_)

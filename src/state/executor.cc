@@ -54,10 +54,15 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
 
 void Executor::load_window() {
   const auto encoded = table_->find(kDedupWindowKey);
-  window_ = encoded ? decode_value<DedupWindow>(*encoded).value() : DedupWindow();
+  window_ = encoded ? DedupWindow::decode_record(*encoded).value() : DedupWindow();
+  has_legacy_hash_ = executed_.table_hash != table_->get_replayable_hash();
 }
 
-BatchOutcome Executor::classify_batch(const PreparedMember& batch) {
+Hash128 Executor::get_table_hash() const {
+  return has_legacy_hash_ ? table_->get_hash() : table_->get_replayable_hash();
+}
+
+BatchOutcome Executor::classify_batch(const PreparedMember& batch, Deduplication deduplication) {
   if (!batch.is_well_formed) {
     if (std::has_single_bit(++malformed_batch_count_)) {
       log_event(LogLevel::kError, "malformed_batch",
@@ -67,8 +72,13 @@ BatchOutcome Executor::classify_batch(const PreparedMember& batch) {
     }
     return BatchOutcome::kMalformed;
   }
-  if (batch.header.kind != BatchKind::kControl &&
-      window_.is_void(batch.header.known_position, executed_.position)) {
+  // An earlier copy may have answered a write from a record that has been expired since.
+  const bool may_execute_retry =
+      batch.header.kind == BatchKind::kNormal && deduplication == Deduplication::kEnabled &&
+      window_.may_precede_forced_expiry(batch.header.known_position, batch.trailer.known_index,
+                                        executed_.point.index + 1);
+  if (may_execute_retry || (batch.header.kind != BatchKind::kControl &&
+                            window_.is_void(batch.header.known_position, executed_.position))) {
     CIDREL_PROBE("state.void_batch");
     ++void_batch_count_;
     return BatchOutcome::kVoid;
@@ -115,7 +125,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
 
   has_skipped_unknown_command_ = batch.has_unknown_command;
   executed_.point = point;
-  executed_.table_hash = table_->get_hash();
+  executed_.table_hash = get_table_hash();
   executed_.log_bytes += payload->size() + kEntryChargeBytes;
   executed_.dedup_window_commands = window_.get_retention().window_commands;
 
@@ -124,35 +134,45 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   const ByteView locations = write_locations_.get_view();
   const ByteView replies = write_replies_.get_view();
   SpeculativeEntry& entry = speculative_entries_.emplace_back(SpeculativeEntry{
-      executed_, std::move(queued.batch.payload), static_cast<uint32_t>(undo_log.size()),
-      static_cast<uint32_t>(redo_log.size())});
+      executed_, std::move(queued.batch.payload), undo_log.size(), redo_log.size()});
   entry.effects.reserve(undo_log.size() + redo_log.size() + locations.size() + replies.size());
   entry.effects.append(undo_log).append(redo_log).append(locations).append(replies);
   entry.charged_bytes =
       entry.effects.size() + (results != nullptr ? kResultCopyCount * results->size() : 0);
   speculative_bytes_ += entry.charged_bytes;
+  transaction_.finish_entry();
   queue_.pop_entry();
   return true;
 }
 
 void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplication) {
-  const BatchOutcome outcome = classify_batch(*member_);
-  const Position threshold = window_.get_threshold(member_->header.known_position);
+  const BatchOutcome outcome = classify_batch(*member_, deduplication);
+  const Position threshold = std::max(window_.get_threshold(member_->header.known_position),
+                                      source_window_.get_threshold(member_->header.known_position));
   const bool is_legacy = member_->header.version <= kLastBatchVersionWithoutTrailer;
   transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids(), is_legacy);
   queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
   if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
+    execute_control_batch();
+  } else if (outcome == BatchOutcome::kExecuted) {
+    if (member_->header.kind == BatchKind::kLookupOnly) refusal_position_ = executed_.position;
+    execute_commands(batch, deduplication);
+  }
+  executed_.dedup_floor = window_.get_floor(executed_.position);
+}
+
+void Executor::execute_control_batch() {
+  if (!member_->forced_expiry) {
     CIDREL_PROBE("state.retention_changed");
     window_.set_retention(member_->retention, executed_.position,
                           member_->header.version > kLastBatchVersionWithoutTrailer
                               ? FirstExpiry::kPostponed
                               : FirstExpiry::kImmediate);
-    transaction_.apply_mutation(kDedupWindowKey, encode_values(window_));
-  } else if (outcome == BatchOutcome::kExecuted) {
-    execute_commands(batch, deduplication);
+  } else if (member_->retention == window_.get_retention()) {
+    window_.force_expiry(*member_->forced_expiry, executed_.position, executed_.point.index + 1);
   }
-  executed_.dedup_floor = window_.get_floor(executed_.position);
+  transaction_.apply_mutation(kDedupWindowKey, window_.encode_record());
 }
 
 void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication) {
@@ -355,6 +375,7 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   const uint64_t fingerprint = batch.fingerprints[command.begin.requests];
   ReplyWriter reply(results_);
   reply.begin_array(++executed_.position);
+  has_legacy_hash_ = member_->header.version <= kLastBatchVersionWithoutTrailer;
   const size_t elements_offset = results_.get_size();
   if (spec.opcode >= kFirstApplicationOpcode) {
     commands_.get_state_machine().apply_write(command.parsed, transaction_, reply);
@@ -436,14 +457,14 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   }
   speculative_entries_.resize(kept_count);
   const StateSummary& summary = kept_count == 0 ? committed_ : speculative_entries_.back().summary;
-  CIDREL_ASSERT(table_->get_hash() == summary.table_hash, "rollback to {} left another state",
-                index);
   rolled_back_write_count_ += executed_.position - summary.position;
   executed_ = summary;
   index_.roll_back(executed_.position);
   streams_.roll_back(index);
   read_replies_.roll_back(index);
   load_window();
+  CIDREL_ASSERT(get_table_hash() == executed_.table_hash, "rollback to {} left another state",
+                index);
   return old_entries;
 }
 
@@ -453,6 +474,25 @@ std::optional<Bytes> Executor::propose_retention(const DedupRetention& retention
     return std::nullopt;
   }
   return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention);
+}
+
+std::optional<Bytes> Executor::propose_forced_expiry() const {
+  const DedupRetention& retention = window_.get_retention();
+  const Position tail = committed_.position;
+  // Once a window has committed, no rollback can add a closed pin.
+  if (refusal_position_ != executed_.position || committed_.dedup_window_commands == 0 ||
+      retention.window_commands == 0 || tail.value <= retention.max_batch_age_commands ||
+      tail.value - retention.max_batch_age_commands <= retention.window_commands) {
+    return std::nullopt;
+  }
+  const Position min_known_position = tail - retention.max_batch_age_commands;
+  Position floor = min_known_position - retention.window_commands;
+  if (floor < window_.get_first_change_position()) {
+    floor = transaction_.get_closed_pins().limit_floor(floor);
+  }
+  if (floor <= executed_.dedup_floor) return std::nullopt;
+  return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention,
+                       ForcedExpiry{floor, min_known_position});
 }
 
 void Executor::report_metrics(MetricSink& sink) const {

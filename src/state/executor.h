@@ -40,7 +40,7 @@ class Executor {
   Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index);
 
   // Replaces the state, without undoing anything, and returns the old table, whose destruction may
-  // take long. The caller resets the index and the streams.
+  // take long. The caller resets the index, the streams and the closed pins.
   std::unique_ptr<StateTable> reset(std::unique_ptr<StateTable> table, const StateSummary& summary);
 
   void prefetch(const SharedBytes& payload) { queue_.push_payload(payload); }
@@ -55,6 +55,12 @@ class Executor {
 
   // Returns a control payload, unless `retention` is in force in the executed state.
   std::optional<Bytes> propose_retention(const DedupRetention& retention) const;
+  // Returns a control payload if writes are being refused for lack of space, and the retention in
+  // force would by now have expired more request IDs, had it been set earlier.
+  std::optional<Bytes> propose_forced_expiry() const;
+  // For a replay of the history of a state that has `window`: its writes then note each record that
+  // they superseded there.
+  void set_source_window(DedupWindow window) { source_window_ = std::move(window); }
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
@@ -62,6 +68,7 @@ class Executor {
   // returned for them.
   uint64_t get_speculative_bytes() const { return speculative_bytes_; }
   StreamTable& get_streams() { return streams_; }
+  ClosedPins& get_closed_pins() { return transaction_.get_closed_pins(); }
   StateTable& get_table() { return *table_; }
   const StateTable& get_table() const { return *table_; }
   void report_metrics(MetricSink& sink) const;
@@ -78,15 +85,16 @@ class Executor {
   struct SpeculativeEntry {
     StateSummary summary;
     SharedBytes payload;
-    uint32_t undo_size = 0;
-    uint32_t redo_size = 0;
+    size_t undo_size = 0;
+    size_t redo_size = 0;
     uint64_t charged_bytes = 0;  // Its part of `speculative_bytes_`.
     Bytes effects;  // The undo log, the redo log, each WriteLocation, and each write's reply.
   };
 
-  BatchOutcome classify_batch(const PreparedMember& batch);
+  BatchOutcome classify_batch(const PreparedMember& batch, Deduplication deduplication);
   // These execute `*member_`, and append its results to `results_`.
   void execute_member(const PreparedBatch& batch, Deduplication deduplication);
+  void execute_control_batch();
   void execute_commands(const PreparedBatch& batch, Deduplication deduplication);
   void execute_segment(const PreparedBatch& batch, const PreparedSegment& prepared,
                        Deduplication deduplication);
@@ -107,7 +115,9 @@ class Executor {
   void check_reply_size(const CommandSpec& spec) const;
   void begin_reply();
   void finish_reply();
+  // Derives the members below that cache a part of the table or of `executed_`.
   void load_window();
+  Hash128 get_table_hash() const;
 
   const CommandTable& commands_;
   DedupIndex& index_;
@@ -115,6 +125,10 @@ class Executor {
   BatchQueue queue_;
   Transaction transaction_;
   DedupWindow window_;  // A decoded copy of its record in the table.
+  DedupWindow source_window_;
+  // Whether the table's hash is that of the earlier releases, which have logged the last write.
+  bool has_legacy_hash_ = false;
+  std::optional<Position> refusal_position_;  // The tail at the last lookup-only batch.
   StreamTable streams_;
   ReadReplyCache read_replies_;
 

@@ -144,7 +144,11 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     return false;
   }
   if (member.header.kind == BatchKind::kControl) {
-    return reader.read(member.retention) && reader.get_remainder().empty();
+    if (reader.read(member.retention) && !reader.get_remainder().empty() &&
+        member.header.version > kLastBatchVersionWithoutTrailer) {
+      reader.read(member.forced_expiry.emplace());
+    }
+    return reader.is_ok() && reader.get_remainder().empty();
   }
   HintCollector collector(batch);
   size_t segment_end = 0;  // Follows the last command of the last segment.

@@ -33,7 +33,8 @@ struct PreparedCommand {
 struct PreparedMember {
   bool is_well_formed = false;  // Otherwise it has no commands.
   BatchHeader header;
-  DedupRetention retention;  // Of a control batch.
+  DedupRetention retention;                   // Of a control batch.
+  std::optional<ForcedExpiry> forced_expiry;  // Likewise.
   BatchTrailer trailer;
   size_t first_command = 0;
   size_t command_count = 0;

@@ -1,10 +1,29 @@
 #include "state/state_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.h"
+#include "state/request_record.h"
 
 namespace cidrel {
+namespace {
+
+// Returns by how much the `superseded_position` of a pinned record changes the record's hash.
+Hash128 hash_superseded_position(Record record) {
+  if (record.get_space() != KeySpace::kPinned) return {};
+  PinnedRecord pinned = decode_pinned_record(record.get_value());
+  if (std::exchange(pinned.request.superseded_position, Position()) == Position()) return {};
+  AppendBuffer value;
+  AppendBuffer encoding;
+  const Mutation replayable =
+      Mutation::append(encoding, {0, KeySpace::kPinned, record.get_key()},
+                       encode_pinned_record(pinned.request, pinned.value, value));
+  return compute_hash128(record.get_encoding()) -
+         compute_hash128(replayable.get_record().get_encoding());
+}
+
+}  // namespace
 
 StateTable::StateTable() { directory_.push_back(create_segment(0)); }
 
@@ -33,6 +52,7 @@ StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts) {
                         {segment.buckets, headers_.size() - 1});
     }
     hash_ = hash_ + part.hash_;
+    superseded_hash_ = superseded_hash_ + part.superseded_hash_;
     record_count_ += part.record_count_;
   }
 }
@@ -54,6 +74,7 @@ void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* und
       undo_log->append(old_encoding);
     }
     hash_ = hash_ - compute_hash128(old_encoding);
+    superseded_hash_ = superseded_hash_ - hash_superseded_position(Record(slot.record));
     Arena::Reference& record = slot.bucket->records[slot.index];
     if (is_erasure) {
       arena_.free(record, old_encoding.size());
@@ -68,6 +89,7 @@ void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* und
   }
   copy_short_bytes(encoding, slot.record);
   hash_ = hash_ + compute_hash128(encoding);
+  superseded_hash_ = superseded_hash_ + hash_superseded_position(mutation.get_record());
 }
 
 void StateTable::apply_all(std::span<const Mutation> mutations) {

@@ -65,6 +65,9 @@ class StateTable {
 
   // The sum of the records' hashes, which does not depend on the order of mutations.
   Hash128 get_hash() const { return hash_; }
+  // The same sum as if no pinned record had a RequestRecord::superseded_position. That field
+  // depends on the batches, so a replay of the history can reproduce only this hash.
+  Hash128 get_replayable_hash() const { return hash_ - superseded_hash_; }
   uint64_t get_record_count() const { return record_count_; }
   Arena& get_arena() { return arena_; }
   const Arena& get_arena() const { return arena_; }
@@ -141,6 +144,7 @@ class StateTable {
   std::vector<DirectoryEntry> directory_;
   std::vector<SegmentHeader> headers_;
   Hash128 hash_;
+  Hash128 superseded_hash_;  // The difference between the two hashes.
   uint64_t record_count_ = 0;
 };
 

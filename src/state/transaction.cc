@@ -1,13 +1,29 @@
 #include "state/transaction.h"
 
+#include <algorithm>
+
 #include "base/coverage.h"
+#include "state/mutation_log.h"
 
 namespace cidrel {
+namespace {
+
+// Few entries have larger undo and redo logs.
+constexpr size_t kMinCompactionBytes = size_t{8} << 20;
+
+}  // namespace
 
 void Transaction::begin_entry(Position collision_threshold) {
   collision_threshold_ = collision_threshold;
   redo_log_.clear();
   undo_log_.clear();
+  compaction_bytes_ = kMinCompactionBytes;
+}
+
+void Transaction::finish_entry() {
+  if (compaction_bytes_ == kMinCompactionBytes) return;
+  redo_log_ = AppendBuffer();
+  undo_log_ = AppendBuffer();
 }
 
 void Transaction::begin_batch(Position threshold, Position floor, bool may_expire_ids,
@@ -47,6 +63,12 @@ void Transaction::finish_write(const DedupKey& key, RequestRecord record) {
 
 void Transaction::apply_mutation(const TableKey& key, std::optional<ByteView> value) {
   table_->apply(key, Mutation::append(redo_log_, key, value), &undo_log_);
+  if (redo_log_.get_size() + undo_log_.get_size() <= compaction_bytes_) return;
+  // Each command of an entry may rewrite the same large value.
+  compact_mutation_log(redo_log_, KeptMutation::kLast);
+  compact_mutation_log(undo_log_, KeptMutation::kFirst);
+  compaction_bytes_ =
+      std::max(kMinCompactionBytes, 2 * (redo_log_.get_size() + undo_log_.get_size()));
 }
 
 TableKey Transaction::make_key(ByteView key) {
@@ -109,9 +131,11 @@ void Transaction::unpin(ByteView request_id) {
   if (!pinned) return;
   // The ID stays for a further window. Otherwise the first copy of a batch could find it pinned,
   // and the second copy find nothing and execute.
+  const RequestRecord request = decode_pinned_record(*pinned).request;
   if (may_expire_ids_) {
-    index_.insert(key,
-                  encode_index_record(decode_pinned_record(*pinned).request, position_, scratch_));
+    index_.insert(key, encode_index_record(request, position_, scratch_));
+  } else {
+    closed_pins_.add_pin(request.position, position_);
   }
   apply_mutation(make_pinned_key(key), std::nullopt);
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "dedup/dedup_index.h"
+#include "state/closed_pins.h"
 #include "state/prepared_batch.h"
 #include "state/request_record.h"
 #include "state/state_table.h"
@@ -26,6 +27,10 @@ class Transaction final : public StateWriter {
   void begin_batch(Position threshold, Position floor, bool may_expire_ids, bool is_legacy);
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
+  // Frees both logs if they are large.
+  void finish_entry();
+  ClosedPins& get_closed_pins() { return closed_pins_; }
+  const ClosedPins& get_closed_pins() const { return closed_pins_; }
 
   // `position` is the one that the command gets if it is a new write.
   void begin_command(const PreparedBatch& batch, const PreparedCommand& command,
@@ -77,6 +82,8 @@ class Transaction final : public StateWriter {
   bool is_legacy_ = false;
   AppendBuffer redo_log_;
   AppendBuffer undo_log_;
+  size_t compaction_bytes_ = 0;  // The logs are compacted when they exceed it together.
+  ClosedPins closed_pins_;
 
   const PreparedBatch* batch_ = nullptr;
   const PreparedCommand* command_ = nullptr;

@@ -41,12 +41,14 @@ void Checkpointer::start_checkpoint(Manifest manifest) {
   pending_.push_back(checkpoint);
   history_.request_sync();
   dedup_index_.seal(
-      checkpoint->manifest.summary.position, [this, checkpoint](std::vector<DedupFile> files) {
+      checkpoint->manifest.summary.position,
+      [this, checkpoint](std::vector<DedupFile> files) {
         checkpoint->dedup_part = store_.pin_manifest({.dedup_files = std::move(files)});
         // Any sooner, an earlier checkpoint could lack IDs that its replay needs.
         const StateSummary& summary = checkpoint->manifest.summary;
         dedup_index_.expire_through(summary.dedup_floor, summary.dedup_window_commands);
-      });
+      },
+      checkpoint->manifest.summary.dedup_floor);
 }
 
 Result<MonotonicTime> Checkpointer::poll(MonotonicTime now) {

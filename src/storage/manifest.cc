@@ -33,13 +33,17 @@ Result<Manifest> decode_manifest(ByteView encoded) {
   Bytes fields(reader.get_remainder());
   const Manifest empty;
   if (version < 2) fields += encode_values(empty.dedup_window, empty.streams, empty.log_id);
-  if (version < 3)
-    fields += encode_values(empty.branches, empty.branch_view, empty.inherited_ranges);
+  if (version < 3) {
+    fields +=
+        encode_values(empty.branches, empty.branch_view, empty.inherited_ranges, empty.closed_pins);
+  }
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {
     return make_system_error(EBADMSG, "manifest of {} bytes is malformed", encoded.size());
   }
+  // An earlier release's last write may have closed a hold of any age.
+  if (version < 3) manifest->closed_pins.add_pin(Position{1}, manifest->summary.position);
   return *std::move(manifest);
 }
 

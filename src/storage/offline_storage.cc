@@ -13,15 +13,15 @@ constexpr uint64_t kMaxStepsWithoutProgress = 1000;
 Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySource& history,
                           const Manifest& manifest) {
   const StateSummary& expected = manifest.summary;
+  const DedupWindow window =
+      DedupWindow::decode_record(manifest.dedup_window).value_or(DedupWindow());
+  parameters.storage_options.source_dedup_window = window;
   parameters.storage_options.dedup_retention = {};
   parameters.history_options.retention_bytes = 4 * parameters.history_options.segment_bytes;
   OfflineStorage storage;
   CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
 
-  // With a window in force, an unpinned ID enters the index again. A reused ID that is pinned
-  // also depends on the floor, so the result can differ if the window has changed.
-  const DedupWindow window =
-      decode_value<DedupWindow>(manifest.dedup_window).value_or(DedupWindow());
+  // With a window in force, an unpinned ID enters the index again.
   if (window.may_expire_ids()) {
     const Position first_position = window.get_first_change_position();
     CIDREL_RETURN_IF_ERROR(storage.replay_through(history, first_position));

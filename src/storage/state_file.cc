@@ -140,7 +140,8 @@ class StateFileGroup {
 Result<std::unique_ptr<StateTable>> check_table_hash(std::unique_ptr<StateTable> table,
                                                      const Manifest& manifest,
                                                      const std::string& directory) {
-  if (table->get_hash() == manifest.summary.table_hash) return table;
+  const Hash128 expected = manifest.summary.table_hash;
+  if (table->get_replayable_hash() == expected || table->get_hash() == expected) return table;
   return make_system_error(EBADMSG, "the state files in {} do not match the manifest's hash",
                            directory);
 }

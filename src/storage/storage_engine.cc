@@ -231,6 +231,8 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   rebuilder_.cancel();
   replace_table(std::move(table), manifest.summary);
   executor_.get_streams() = StreamTable(manifest.streams);
+  executor_.get_closed_pins() = manifest.closed_pins;
+  executor_.set_source_window(options_.source_dedup_window);
   dedup_index_.reset(manifest.dedup_files);
   dedup_index_.expire_through(manifest.summary.dedup_floor, manifest.summary.dedup_window_commands);
   state_files_.reset(manifest.state_files);
@@ -359,12 +361,14 @@ void StorageEngine::start_checkpoint() {
                                   .log_id = get_log_identity_().value_or(LogIdentity()).id,
                                   .branches = history_->get_branches({{1}, get_commit_position()}),
                                   .branch_view = branch_view_,
-                                  .inherited_ranges = history_->get_inherited_ranges()});
+                                  .inherited_ranges = history_->get_inherited_ranges(),
+                                  .closed_pins = executor_.get_closed_pins()});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
   if (!has_table()) return std::nullopt;
-  return executor_.propose_retention(options_.dedup_retention);
+  std::optional<Bytes> payload = executor_.propose_retention(options_.dedup_retention);
+  return payload ? payload : executor_.propose_forced_expiry();
 }
 
 CheckpointExchange::LocalState StorageEngine::get_local_state() const {
@@ -552,6 +556,12 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
   history_->set_checkpoint_position(published ? published->summary.position : Position());
   if (exchange_.get_source().take_checkpoint_request() || history_->needs_checkpoint())
     request_checkpoint();
+  // A change of the window has expired request IDs. Only a checkpoint frees them, and during
+  // NOSPACE no write causes one.
+  if (const auto window = DedupWindow::decode_record(committed_dedup_window_);
+      window && published && window->get_floor({}) > published->summary.dedup_floor) {
+    request_checkpoint();
+  }
   const LogIndex committed_index = executor_.get_committed().point.index;
   if (std::exchange(is_checkpoint_requested_, false) && checkpointer_.get_pending_count() == 0 &&
       committed_index > last_started_index_) {

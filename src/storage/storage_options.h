@@ -14,6 +14,7 @@ struct StorageOptions {
   uint64_t memory_limit_bytes = 0;  // 0: only the machine and the control group set a limit.
   // What this replica proposes while it leads. The default age is 10 s at 2 million commands/s.
   DedupRetention dedup_retention{.window_commands = 0, .max_batch_age_commands = 20'000'000};
+  DedupWindow source_dedup_window;  // Only a rebuild sets it: see Executor::set_source_window().
 
   // Set by apply_memory_budget().
   uint64_t state_memory_bytes = 0;  // For the state table and the dedup runs. 0: unlimited.

@@ -1,30 +1,51 @@
-"""An open bug: see journal/bugs/dedup_retention_does_not_end_nospace.md."""
+"""A deduplication window that is set during NOSPACE expires request IDs without further writes."""
 
 import pytest
 from harness import wait_until
 from resp_client import RespClient, assert_error
 from test_no_space import UNREACHABLE_RESERVE
 
+pytestmark = pytest.mark.release_only
+
 
 class RequestIdsAreKept(Exception):
     pass
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(raises=RequestIdsAreKept, strict=True,
-                   reason="a window expires IDs only after further writes, which NOSPACE refuses")
-def test_window_that_is_set_during_nospace_expires_old_request_ids(start_cluster):
-    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+def set_window_during_nospace(start_cluster, *, hold_number):
+    """Appends 1,000 entries, and opens a hold before entry `hold_number` that closes at the end."""
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    commands = [("LOG.APPEND", number, "x") for number in range(1000)]
+    commands[hold_number:hold_number] = [("LEDGER.CREDIT", "credit", "account", 5),
+                                         ("LEDGER.HOLD", "hold", "account", 5)]
     with RespClient(cluster.get_client_port()) as client:
-        replies = client.call_pipeline([("LOG.APPEND", number, "x") for number in range(1000)])
-        assert replies[-1] == [1000, b"ok"]
+        replies = client.call_pipeline([*commands, ("LEDGER.RELEASE", "release", "hold")])
+        assert replies[-1] == [1003, b"ok", 5, 0]
     cluster.stop()
     cluster.start("--set", f"storage.disk_reserve_bytes={UNREACHABLE_RESERVE}",
                   "--set", "dedup.retention_commands=10",
                   "--set", "dedup.max_batch_age_commands=10")
-    # The window is the only record of the state table.
-    wait_until(lambda: cluster.get_metric("replica-0", "state_records") == 1)
     with RespClient(cluster.get_client_port()) as client:
         assert_error(client.call_command("LOG.APPEND", "new", "x"), "NOSPACE")
-        if client.call_command("REQUEST.GET", 0) is not None:
+        wait_until(lambda: client.call_command("REQUEST.GET", 0) is None)
+        assert client.call_command("LEDGER.HOLD", "hold", "account", 5) == replies[hold_number + 1]
+    return cluster
+
+
+def test_window_that_is_set_during_nospace_expires_old_request_ids(start_cluster):
+    cluster = set_window_during_nospace(start_cluster, hold_number=900)
+    cluster.stop()
+    cluster.start("--set", "storage.disk_reserve_bytes=1")
+    with RespClient(cluster.get_client_port()) as client:
+        assert client.call_command("REQUEST.GET", 899) is None
+        assert client.call_command("LOG.APPEND", 999, "x") == [1002, b"ok"]
+        assert client.call_command("LOG.APPEND", "new", "x") == [1004, b"ok"]
+
+
+@pytest.mark.xfail(raises=RequestIdsAreKept, strict=True,
+                   reason="the floor must stay below the hold, which closed before the window")
+def test_ids_after_a_recently_closed_hold_expire_during_nospace(start_cluster):
+    cluster = set_window_during_nospace(start_cluster, hold_number=1)
+    with RespClient(cluster.get_client_port()) as client:
+        if client.call_command("REQUEST.GET", 500) is not None:
             raise RequestIdsAreKept()

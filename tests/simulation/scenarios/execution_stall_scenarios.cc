@@ -1,4 +1,5 @@
-// Expected failures: journal/bugs/execution_waits_for_disk.md is open.
+// Execution that waits for the disk delays commits, but does not stop them. The delays are expected
+// failures: journal/bugs/execution_waits_for_disk.md is open.
 
 #include <gtest/gtest-spi.h>
 
@@ -80,6 +81,33 @@ TEST_P(ExecutionStallScenario, KnownIssueLeaderThatRepairsARunDelaysNewCommands)
   send_pipeline_with_old_retry();
   const Duration commit_latency = measure_commit_latency();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 50ms), "commit_latency");
+  // The leader steps down, although its repair cannot finish.
+  EXPECT_LT(commit_latency, 2 * options_.replica.protocol.disk_stall_timeout);
+}
+
+TEST_P(ExecutionStallScenario, NewCommandsCommitWhilePipelinesOfOldRetriesSaturateTheDisks) {
+  constexpr int kConnectionCount = 8;
+  constexpr int kPipelineLength = 100;
+  set_read_time_per_byte(1us);
+  ProxyHost& proxy = cluster_->get_proxy(0);
+  for (int round = 0; round < 3; ++round) {
+    std::vector<const Attempt*> last_retries(kConnectionCount);
+    for (int index = 0; index < kConnectionCount; ++index) {
+      const auto connection = cluster_->open_connection(proxy);
+      for (int number = 1; number <= kPipelineLength; ++number) {
+        const std::string id = fmt::format("credit-{}", index * kPipelineLength + number);
+        last_retries[index] = &cluster_->send_command(
+            proxy, *connection, check::encode_command({"LEDGER.CREDIT", id, "alice", "1"}));
+      }
+    }
+    world_.run_for(2ms);
+    EXPECT_LT(measure_commit_latency(), 2s);
+    for (const Attempt* retry : last_retries) {
+      EXPECT_EQ(parse_reply(wait_for_reply(*retry)).status, "ok");
+    }
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 1U);
+  set_read_time_per_byte({});
 }
 
 }  // namespace

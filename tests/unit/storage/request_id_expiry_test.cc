@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+
+#include "unit/storage/storage_harness.h"
+
+namespace cidrel::testing_support {
+namespace {
+
+using testing::ElementsAre;
+
+class RequestIdExpiryTest : public testing::Test, public StorageHarness {
+ protected:
+  RequestIdExpiryTest() { replica_count = 1; }
+
+  void commit_credits(int count) {
+    for (; count > 0; --count) {
+      commit_line(fmt::format("LEDGER.CREDIT id{} a 1", storage->get_commit_position() + 1));
+    }
+  }
+  void commit_control_payload() {
+    commit_payload(std::make_shared<const Bytes>(storage->propose_control_payload().value()));
+  }
+  void restart_with_retention(const DedupRetention& retention) {
+    if (storage) write_checkpoint();
+    options.storage.dedup_retention = retention;
+    ASSERT_TRUE(open_storage());
+    commit_control_payload();
+  }
+  std::string commit_lookup(const std::string& line) {
+    const BatchHeader header{.kind = BatchKind::kLookupOnly,
+                             .known_position = storage->get_commit_position()};
+    return commit_payload(build_payload(commands, {line}, header)).value().at(0);
+  }
+  Manifest get_manifest() const { return *storage->get_checkpoint_store().pin_published(); }
+  void rebuild_state() {
+    write_checkpoint();
+    const Manifest manifest = get_manifest();
+    close_storage();
+    file_system.flip_bit("/data/checkpoint/" + manifest.state_files.front().name, 100);
+    ASSERT_TRUE(open_storage());
+    run_for(1s);
+    ASSERT_EQ(storage->describe_damage(), "");
+    ASSERT_EQ(storage->get_committed_summary(), manifest.summary);
+  }
+};
+
+TEST_F(RequestIdExpiryTest, RebuiltStateKnowsThatAHoldHasReusedAnId) {
+  restart_with_retention({10, 50});
+  commit_credits(100);
+  const SharedBytes retry =
+      build_payload(commands, {"LEDGER.CREDIT id95 a 1"}, {.known_position = {100}});
+  commit_credits(10);
+  // The floor is 50. The replay has another one, and a window in which no ID has expired.
+  for (const char* id : {"id30", "id95"}) commit_line(fmt::format("LEDGER.HOLD {} a 1", id));
+  restart_with_retention({100'000, 100'000});
+  commit_credits(1);
+  ASSERT_NO_FATAL_FAILURE(rebuild_state());
+  EXPECT_EQ(commit_line("LEDGER.HOLD id95 a 1"), "112 ok 110 2");
+  commit_line("LEDGER.RELEASE r id95");
+  EXPECT_THAT(commit_payload(retry).value(), ElementsAre("TIMEOUT"));
+}
+
+TEST_F(RequestIdExpiryTest, HashAfterAWriteOfAnEarlierReleaseCoversTheSupersededPosition) {
+  restart_with_retention({10, 50});
+  commit_credits(100);
+  write_checkpoint();
+  const simulation::DiskImage image = file_system.copy_image();
+  std::vector<Hash128> hashes;  // After the hold, and after one further write, for each version.
+  for (const uint8_t version : {kLastBatchVersionWithoutTrailer, kBatchFormatVersion}) {
+    close_storage();
+    file_system.restore_image(image);
+    ASSERT_TRUE(open_storage());
+    commit_payload(build_payload(commands, {"LEDGER.HOLD id80 a 1"},
+                                 {.version = version, .known_position = {100}}));
+    hashes.push_back(storage->get_committed_summary().table_hash);
+    write_checkpoint();
+    ASSERT_TRUE(open_storage());
+    commit_line("LOG.TAIL");
+    EXPECT_EQ(storage->get_committed_summary().table_hash, hashes.back());
+    commit_line("LOG.APPEND later x");
+    hashes.push_back(storage->get_committed_summary().table_hash);
+  }
+  EXPECT_NE(hashes[0], hashes[2]);
+  EXPECT_EQ(hashes[1], hashes[3]);
+}
+
+TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild) {
+  ASSERT_TRUE(open_storage());
+  for (int round = 0; round < 20; ++round) {
+    commit_credits(20);
+    if (round == 14) commit_line("LEDGER.HOLD h a 1");
+    write_checkpoint();
+  }
+  commit_line("LEDGER.RELEASE r h");
+  restart_with_retention({10, 10});
+  const uint64_t run_bytes = sum_file_sizes(get_manifest().dedup_files);
+  EXPECT_EQ(commit_lookup("LOG.APPEND new x"), "NOSPACE");
+  commit_control_payload();
+  run_for(200ms);
+  EXPECT_EQ(get_manifest().summary.dedup_floor, Position{300});
+  EXPECT_LT(sum_file_sizes(get_manifest().dedup_files), run_bytes / 2);
+
+  ASSERT_NO_FATAL_FAILURE(rebuild_state());
+  EXPECT_EQ(commit_lookup("LEDGER.HOLD h a 1"), "301 ok 300 1");
+  EXPECT_EQ(commit_lookup("REQUEST.GET id300"), "null");
+}
+
+TEST(ManifestVersionTest, EarlierReleaseMayHaveClosedAHoldOfAnyAge) {
+  Manifest manifest;
+  manifest.summary.position = {100};
+  const Result<Manifest> decoded = decode_manifest(
+      encode_values(uint32_t{1}, manifest.state_machine_name, manifest.key_fingerprint,
+                    manifest.summary, manifest.view, manifest.state_files, manifest.dedup_files));
+  ASSERT_TRUE(decoded);
+  EXPECT_EQ(decoded->closed_pins.limit_floor({99}), Position());
+  EXPECT_EQ(decoded->closed_pins.limit_floor({100}), Position{100});
+}
+
+}  // namespace
+}  // namespace cidrel::testing_support
