@@ -1,4 +1,4 @@
-"""Open bugs of the history and of salvage. journal/bugs/ describes each."""
+"""Damaged state files are rebuilt from a history in which a request ID occurs twice."""
 
 import pytest
 
@@ -9,8 +9,6 @@ from test_salvage import SMALL_CHECKPOINTS, flip_bit, list_credits, start_nodes
 pytestmark = pytest.mark.release_only
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="the history lacks a pinned record's superseded_position")
 def test_state_is_rebuilt_after_a_hold_has_reused_an_expired_id(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS,
                             "--set=dedup.retention_commands=100")
