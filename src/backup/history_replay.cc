@@ -66,9 +66,8 @@ Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const Histor
   return rebuild_checkpoint(std::move(parameters), history, manifest, store);
 }
 
-Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
-                                             const Manifest& manifest,
-                                             const RestoreTarget& target) {
+Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
+                                            const Manifest& manifest, const RestoreTarget& target) {
   CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, source.replay_wal(file_system, manifest));
   if (!restored.metadata.is_complete) {
     log_event(LogLevel::kWarning, "log_incomplete",
@@ -86,8 +85,11 @@ Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const Stor
         execute_synced_entries(restored, *stored_log, manifest.summary.point, storage));
     CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
   }
-  return open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
-                                target.identity.cluster_id);
+  CIDREL_ASSIGN_OR_RETURN(
+      HistorySource history,
+      open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
+                             target.identity.cluster_id));
+  return LoggedWrites{std::move(history), restored.metadata.is_complete};
 }
 
 Status replay_history(FileSystem& file_system, const HistorySource& history, Position last_position,

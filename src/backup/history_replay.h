@@ -16,10 +16,15 @@ Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const Histor
                                            const Manifest& manifest, const std::string& directory,
                                            const RestoreTarget& target);
 
+struct LoggedWrites {
+  HistorySource history;
+  bool is_log_complete = false;
+};
+
 // Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the synced
 // entries that follow it in the write-ahead log of `source`, up to the first unreadable one.
 // Returns the history of their writes. Blocks.
-Result<HistorySource> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
-                                             const Manifest& manifest, const RestoreTarget& target);
+Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
+                                            const Manifest& manifest, const RestoreTarget& target);
 
 }  // namespace cidrel

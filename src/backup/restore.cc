@@ -6,6 +6,7 @@
 #include "backup/untagged_history.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
+#include "history/segment_catalog.h"
 #include "storage/entry_hasher.h"
 
 namespace cidrel {
@@ -220,9 +221,9 @@ Result<RestoreTarget> create_temporary_storage(FileSystem& file_system, RestoreT
 }
 
 // Returns the writes after the checkpoint of a data directory. `history` may lack the newest.
-Result<HistorySource> recover_logged_writes(FileSystem& file_system, const RestoreSource& source,
-                                            const HistorySource& history,
-                                            const RestoreTarget& target) {
+Result<LoggedWrites> recover_logged_writes(FileSystem& file_system, const RestoreSource& source,
+                                           const HistorySource& history,
+                                           const RestoreTarget& target) {
   CIDREL_ASSIGN_OR_RETURN(auto base, choose_checkpoint(file_system, source, target, kMaxPosition));
   const std::string directory = join_path(target.directory, kWalReplayDirectoryName);
   CIDREL_RETURN_IF_ERROR(remove_recursively(file_system, directory));
@@ -292,14 +293,45 @@ struct JoinedHistory {
   PositionRange range;         // It starts before `stored_range` only as far as --log-from asks.
 };
 
+// A start sets aside the segments after its checkpoint, and a discard those of a replaced log. So
+// orphans count only in place of an incomplete write-ahead log, and only if they continue `joined`.
+Status append_orphans(FileSystem& file_system, const StoredState& stored, const LogPrefix& prefix,
+                      const RestoreTarget& target, JoinedHistory& joined) {
+  const Result<HistorySource> opened =
+      stored.open_history(file_system, DirectoryReadMode::kOrphans);
+  // Orphans of several logs may contradict each other, and the archive may make them unnecessary.
+  if (!opened) {
+    log_event(LogLevel::kWarning, "history_damaged", "{}", opened.get_error().message);
+    return {};
+  }
+  const HistorySource& orphans = *opened;
+  CIDREL_ASSIGN_OR_RETURN(const PositionRange range, find_range(orphans, kMaxPosition));
+  const Position last = std::max(joined.stored_range.last, prefix.last_position);
+  if (range.last <= last) return {};
+  const auto point = std::ranges::find(prefix.hash_points, last, &HashPoint::position);
+  const Result<bool> is_continued = compare_sources(
+      joined.source, point != prefix.hash_points.end() ? std::optional(point->hash) : std::nullopt,
+      orphans, last, create_entry_hasher(target.state_machine, target.request_id_key));
+  if (!is_continued || !*is_continued) return {};
+  log_event(LogLevel::kWarning, "history_orphaned",
+            "the positions {} to {} come from {} files, which may hold writes that accept-loss has "
+            "given up",
+            last + 1, range.last, kOrphanSuffix);
+  joined.stored_range.last = range.last;
+  joined.source = chain_sources(joined.source, [orphans, last](const HistoryReadRequest& request) {
+    return request.from > last ? orphans(request) : HistoryPage();
+  });
+  return {};
+}
+
 Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
                                    const RestoreTarget& target) {
   JoinedHistory joined;
   LogPrefix prefix;
   if (source.stored) {
     CIDREL_ASSIGN_OR_RETURN(prefix, source.stored->read_log_prefix(file_system));
-    CIDREL_ASSIGN_OR_RETURN(
-        joined.source, source.stored->open_history(file_system, /*skips_damaged_metadata=*/true));
+    CIDREL_ASSIGN_OR_RETURN(joined.source,
+                            source.stored->open_history(file_system, DirectoryReadMode::kTolerant));
     CIDREL_ASSIGN_OR_RETURN(joined.stored_range, find_range(joined.source, Position{1}));
     if (source.stored->backup) joined.stored_range = source.stored->backup->history;
   }
@@ -309,14 +341,18 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   }
   const Position position = source.position.value_or(kMaxPosition);
   Position& stored_last = joined.stored_range.last;
-  if (source.stored && !source.stored->backup && position > std::max(stored_last, archived.last)) {
+  // The archive may hold another log's writes at the positions that only the write-ahead log has.
+  if (source.stored && !source.stored->backup && position > stored_last) {
     CIDREL_ASSIGN_OR_RETURN(
-        const HistorySource logged,
+        const LoggedWrites logged,
         recover_logged_writes(file_system, source, chain_sources(joined.source, source.archive),
                               target));
-    CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range, find_range(logged, kMaxPosition));
+    CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range,
+                            find_range(logged.history, kMaxPosition));
     stored_last = std::max(stored_last, logged_range.last);
-    joined.source = chain_sources(joined.source, logged);
+    joined.source = chain_sources(joined.source, logged.history);
+    if (!logged.is_log_complete && position > stored_last)
+      CIDREL_RETURN_IF_ERROR(append_orphans(file_system, *source.stored, prefix, target, joined));
   }
   joined.range = {joined.stored_range.first, std::max(stored_last, archived.last)};
   if (archived.get_count() > 0) joined.range.first = std::min(joined.range.first, archived.first);

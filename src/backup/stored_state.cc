@@ -75,7 +75,7 @@ Result<LogPrefix> StoredState::read_log_prefix(FileSystem& file_system) const {
 }
 
 Result<HistorySource> StoredState::open_history(FileSystem& file_system,
-                                                bool skips_damaged_metadata) const {
+                                                DirectoryReadMode mode) const {
   if (const Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory())) {
     CIDREL_RETURN_IF_ERROR(check_history_origin(file_system, directory, *manifest));
   }
@@ -86,9 +86,9 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system,
                           read_untagged_segments(file_system, directory));
   const std::string path = join_path(directory, kHistoryDirectoryName);
   if (backup) CIDREL_RETURN_IF_ERROR(check_backup_segments(file_system, path, *backup));
-  CIDREL_ASSIGN_OR_RETURN(HistorySource source,
-                          open_history_directory(file_system, path, cluster_id, log, prefix,
-                                                 untagged, skips_damaged_metadata));
+  CIDREL_ASSIGN_OR_RETURN(
+      HistorySource source,
+      open_history_directory(file_system, path, cluster_id, log, prefix, untagged, mode));
   return restrict_to_one_log(std::move(source), prefix, "a segment in " + path);
 }
 

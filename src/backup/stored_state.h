@@ -4,6 +4,7 @@
 #include <string>
 
 #include "backup/backup.h"
+#include "history/history_tools.h"
 #include "protocol/wal_replay.h"
 #include "storage/checkpoint_loader.h"
 
@@ -20,9 +21,8 @@ struct StoredState {
   std::string get_checkpoint_directory() const;
   // Returns what the description or the checkpoint says about the log. Fails if they disagree.
   Result<LogPrefix> read_log_prefix(FileSystem& file_system) const;
-  // For `skips_damaged_metadata`, see open_history_directory().
   Result<HistorySource> open_history(FileSystem& file_system,
-                                     bool skips_damaged_metadata = false) const;
+                                     DirectoryReadMode mode = DirectoryReadMode::kStrict) const;
   // Reads the write-ahead log of a data directory on top of `manifest`. Fails if it is another
   // log's.
   Result<RestoredReplica> replay_wal(FileSystem& file_system, const Manifest& manifest) const;

@@ -48,9 +48,14 @@ Status ArchiveInheritance::identify_archived_log(const LogIdentity& log, TaskRun
     CIDREL_ASSIGN_OR_RETURN(const bool is_match, holds_trimmed_entries(forks, runner));
     if (!is_match) continue;
     CIDREL_RETURN_IF_ERROR(expose_hidden_objects(log, forks, runner));
-    // The earlier release did not record which entries it had trimmed without an archive.
+    // The earlier release did not record which entries it had trimmed without an archive. Those
+    // before the oldest object count as lost, unless they expire or a fork begins there.
     CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
-    return catalog_.set_archived_log_id(id, oldest.value_or(kMaxPosition) - 1);
+    const Position absent_position = oldest.value_or(kMaxPosition) - 1;
+    const bool is_dropped =
+        has_expiry_ || (oldest && HistoryArchive::find_recorded_position(forks, *oldest) == oldest);
+    return catalog_.set_archived_log_id(
+        id, is_dropped ? absent_position : std::min(absent_position, summary.dropped_position));
   }
   const Position newest_trimmed = summary.first_position - 1;
   if (newest_trimmed > summary.dropped_position && !has_expiry_)

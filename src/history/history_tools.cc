@@ -49,7 +49,8 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
                                              const std::shared_ptr<StoredLog>& log,
                                              const LogPrefix& prefix,
                                              const SegmentChecksums& untagged_segments,
-                                             bool skips_damaged_metadata) {
+                                             DirectoryReadMode mode) {
+  const bool skips_damaged_metadata = mode != DirectoryReadMode::kStrict;
   if (const Status owned = check_history_owner(file_system, directory, cluster_id); !owned) {
     if (!skips_damaged_metadata || owned.get_error().error_number != EBADMSG)
       return owned.get_error();
@@ -58,6 +59,7 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
   const auto catalog = std::make_shared<SegmentCatalog>(file_system, directory, cluster_id,
                                                         log.get(), untagged_segments);
   catalog->set_log_prefix(prefix);
+  if (mode == DirectoryReadMode::kOrphans) catalog->select_orphans();
   CIDREL_RETURN_IF_ERROR(catalog->load(/*is_strict=*/true, skips_damaged_metadata));
   const CatalogSummary summary = catalog->get_summary();
   return bound_source(

@@ -12,15 +12,20 @@ namespace cidrel {
 
 class StoredLog;
 
+enum class DirectoryReadMode {
+  kStrict,
+  kTolerant,  // A damaged `bounds` or `cluster` file counts as missing.
+  kOrphans,   // The same, but it reads the orphans instead of the segments.
+};
+
 // Reads the history directory of a stopped replica or of a backup, without changing it. `log` is
-// the replica's. A file that contradicts `prefix` counts as damaged. With
-// `skips_damaged_metadata`, a damaged `bounds` or `cluster` file counts as missing.
+// the replica's. A file that contradicts `prefix` counts as damaged.
 Result<HistorySource> open_history_directory(FileSystem& file_system, const std::string& directory,
                                              const std::string& cluster_id,
                                              const std::shared_ptr<StoredLog>& log = nullptr,
                                              const LogPrefix& prefix = {},
                                              const SegmentChecksums& untagged_segments = {},
-                                             bool skips_damaged_metadata = false);
+                                             DirectoryReadMode mode = DirectoryReadMode::kStrict);
 // Reads the archive of the cluster `cluster_id`. One with several logs needs `log_id`, in
 // hexadecimal.
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,

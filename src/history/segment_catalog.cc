@@ -149,15 +149,9 @@ Status SegmentCatalog::load(bool is_strict, bool resets_damaged_bounds) {
     log_event(LogLevel::kWarning, "history_damaged", "{}", bounds.get_error().message);
   }
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
-  // A start without a manifest has set every segment aside, and a restore needs them.
-  if (is_strict && log_prefix_.last_position == Position() &&
-      std::ranges::none_of(
-          names, [](const auto& name) { return SegmentInfo::parse_name(name).has_value(); }) &&
-      std::ranges::any_of(names, [](const auto& name) { return name.ends_with(kOrphanSuffix); })) {
-    name_suffix_ = kOrphanSuffix;
-  }
   for (std::string_view name : names) {
-    if (name.ends_with(name_suffix_)) name.remove_suffix(name_suffix_.size());
+    if (!name.ends_with(name_suffix_)) continue;
+    name.remove_suffix(name_suffix_.size());
     std::optional<SegmentInfo> segment = SegmentInfo::parse_name(name);
     if (!segment || segment->range.first < bounds_.first_position) continue;
     CIDREL_ASSIGN_OR_RETURN(const bool is_usable, resolve_overlap(*segment, is_strict));

@@ -100,10 +100,11 @@ class SegmentCatalog {
 
   // Lists the directory without changing it. Damaged bounds are reset, or with `is_strict` refused
   // unless `resets_damaged_bounds` is set.
-  // With `is_strict` and no log prefix, a directory with nothing but orphans yields those.
   // Without `is_strict`, it then calls check_next_trailers() once, unless there are reference
   // segments, whose check takes longer.
   Status load(bool is_strict, bool resets_damaged_bounds = false);
+  // Precedes load(), which then lists the orphans instead of the segments.
+  void select_orphans() { name_suffix_ = kOrphanSuffix; }
   // Reads the trailers and indexes of the next kTrailersPerCheck loaded segments, newest first, and
   // so marks the truncated ones as damaged. Returns false if none was left. A segment's entries
   // count as missing until then, so readiness waits for a long history, but the start does not.
@@ -230,7 +231,7 @@ class SegmentCatalog {
   std::map<Position, LogIndex> first_indexes_;  // Of the reference segments, by last position.
   LogIndex first_orphan_index_{UINT64_MAX};
   Position orphaned_position_;
-  std::string_view name_suffix_;  // Of the segments' files. Only load() sets it.
+  std::string_view name_suffix_;  // Of the segments' files.
   uint64_t referenced_bytes_ = 0;
   uint64_t file_bytes_ = 0;
   uint64_t intact_entry_count_ = 0;

@@ -358,6 +358,31 @@ TEST_F(ArchiveProofTest, FirstStartAfterAnEarlierReleasesRestoreFindsItsObjects)
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {2100}}));
 }
 
+TEST_F(ArchiveProofTest, ObjectThatIsAbsentAtTheUpgradeIsLostUntilItReturns) {
+  replicas[0].log.id = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  write_bounds_of_earlier_release(0, 2000);
+  const std::string path = list_segments(archive_disk).front();
+  ASSERT_TRUE(archive_disk.rename_file(path, path + ".absent"));
+  replicas[0].log.id = 7;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  EXPECT_FALSE(get_source(0)({Position{1}}));
+  ASSERT_TRUE(archive_disk.rename_file(path + ".absent", path));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {2100}}));
+}
+
+TEST_F(ArchiveProofTest, UpgradeKeepsEntriesBeforeTheFirstForkTrimmed) {
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  write_bounds_of_earlier_release(0, 2100);
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 2001, 0);
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
+  const Result<HistoryPage> page = get_source(0)({Position{1}});
+  EXPECT_TRUE(page && page->is_trimmed);
+}
+
 TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2500) && wait_for_trim(0, 2000));
   replicas[1].log = {.id = 8, .replaced_ids = {7}};

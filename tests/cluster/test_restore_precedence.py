@@ -1,0 +1,73 @@
+"""A restore prefers a data directory's write-ahead log to its orphans and to the archive."""
+
+import shutil
+
+import pytest
+from harness import wait_until
+from test_backup import restore_replicas
+from test_restore_damage import append_large_entries
+from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
+                                  send_credits)
+
+pytestmark = pytest.mark.release_only
+
+
+def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_cluster, tmp_path):
+    source = start_cluster(*SINGLE_NODE, "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    send_credits(source, 1, 10)
+    source.stop()
+    original = source.get_data_directory("replica-0").rename(tmp_path / "original")
+    source.reformat_replicas()
+    source.start(*FREQUENT_CHECKPOINTS)
+    append_large_entries(source, 20)
+    log_id = source.get_node_status("replica-0")["log_id"]
+    wait_until(lambda: source.get_metric("replica-0", "history_unarchived_entries") < 10)
+    result = restore_replicas(create_target(start_cluster, source), "--from", original,
+                              "--archive-of", source.config_path, "--log-id", log_id,
+                              "--position", 10, check=False)
+    assert result.returncode == 1 and "hold different writes" in result.stderr
+
+
+def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):
+    """A discard leaves the same files, until the next log's first checkpoint."""
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
+    directory = source.get_data_directory("replica-0")
+    append_large_entries(source, 20)
+    wait_until(lambda: any(int(path.name[:20]) > 10 for path in directory.glob("history/*.segment")))
+    source.stop()
+    replaced = directory.rename(tmp_path / "replaced")
+    source.reformat_replicas()
+    source.start()
+    send_credits(source, 1, 10)
+    entries = read_log(source)
+    source.stop()
+    for path in replaced.glob("history/*.segment"):
+        shutil.copy(path, directory / "history" / f"{path.name}.orphan")
+    target = create_target(start_cluster, source)
+    result = restore_replicas(target, "--from", directory, check=False)
+    assert "the source ends at position 10\n" in result.stderr
+    restore_replicas(target, "--from", directory, "--position", 10)
+    target.start()
+    assert read_log(target) == entries
+
+
+def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_cluster):
+    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=2000000",
+                           "--set", "log.segment_bytes=262144")
+    directory = source.get_data_directory("replica-0")
+    append_large_entries(source, 35)
+    wait_until((directory / "checkpoint/manifest").exists)
+    append_large_entries(source, 20)
+    wait_until(lambda: any(int(path.name[:20]) >= 48
+                           for path in directory.glob("history/*.segment")))
+    entries = read_log(source)
+    source.stop()
+    for path in directory.glob("wal/segment-*"):
+        path.unlink()
+    source.start_node("replica-0")
+    wait_until(lambda: source.get_node_status("replica-0").get("orphaned_position", 0) >= 48)
+    source.stop()
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", directory, "--position", 48)
+    target.start()
+    assert read_log(target) == entries[:48]
