@@ -33,7 +33,8 @@ def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):
     source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
     directory = source.get_data_directory("replica-0")
     append_large_entries(source, 20)
-    wait_until(lambda: any(int(path.name[:20]) > 10 for path in directory.glob("history/*.segment")))
+    wait_until(lambda: any(int(path.name[:20]) > 10
+                           for path in directory.glob("history/*.segment")))
     source.stop()
     replaced = directory.rename(tmp_path / "replaced")
     source.reformat_replicas()
