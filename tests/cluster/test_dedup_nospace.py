@@ -37,7 +37,8 @@ def test_window_that_is_set_during_nospace_expires_old_request_ids(start_cluster
     cluster.stop()
     cluster.start("--set", "storage.disk_reserve_bytes=1")
     with RespClient(cluster.get_client_port()) as client:
-        assert client.call_command("REQUEST.GET", 899) is None
+        # A batch gets TIMEOUT until its proxy knows that the expiry has committed.
+        wait_until(lambda: client.call_command("REQUEST.GET", 899) is None)
         assert client.call_command("LOG.APPEND", 999, "x") == [1002, b"ok"]
         assert client.call_command("LOG.APPEND", "new", "x") == [1004, b"ok"]
 

@@ -12,10 +12,14 @@ pytestmark = pytest.mark.release_only
 def test_state_is_rebuilt_after_a_hold_has_reused_an_expired_id(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS,
                             "--set=dedup.retention_commands=100")
+    # The window is the only record of the state table. It expires no ID of an earlier write yet.
+    wait_until(lambda: cluster.get_metric("replica-0", "state_records") == 1)
     credits = list_credits(2000)
     with RespClient(cluster.get_client_port()) as client:
         client.call_pipeline(credits)
-        client.call_command("LEDGER.HOLD", credits[1000][1], "account", 1)
+        wait_until(lambda: client.call_command("REQUEST.GET", credits[1000][1]) is None)
+        reply = client.call_command("LEDGER.HOLD", credits[1000][1], "account", 1)
+        assert reply[:2] == [2001, b"ok"]
     cluster.stop()
     cluster.start("--set=dedup.retention_commands=100000")
     with RespClient(cluster.get_client_port()) as client:
