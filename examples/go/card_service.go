@@ -75,6 +75,8 @@ func main() {
 			log.Fatal(err)
 		}
 		reply[1] = string(reply[1].([]byte))
-		fmt.Println(reply...)
+		if _, err := fmt.Println(reply...); err != nil {
+			log.Fatal(err)
+		}
 	}
 }

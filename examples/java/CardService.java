@@ -78,6 +78,9 @@ final class CardService {
           .map(word -> word.getBytes(EVENT_CHARSET)).collect(Collectors.toList()));
       System.out.println(
           reply.stream().map(CardService::formatValue).collect(Collectors.joining(" ")));
+      if (System.out.checkError()) {
+        throw new IOException("cannot write the reply to standard output");
+      }
     }
   }
 }

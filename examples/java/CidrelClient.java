@@ -14,6 +14,9 @@ final class CidrelClient {
   private static final Pattern RETRYABLE_REPLY =
       Pattern.compile("TIMEOUT|OVERLOADED|NOSPACE|ERR max number of clients");
   private static final long RETRY_TIMEOUT_NS = TimeUnit.MINUTES.toNanos(1);
+  private static final int CONNECT_TIMEOUT_MS = 1000;
+  // Longer than proxy.request_timeout_ms, so that it fires only for a dead proxy.
+  private static final int SOCKET_TIMEOUT_MS = 10_000;
   private static final int FIRST_BACKOFF_MS = 10;
   private static final int MAX_BACKOFF_MS = 1000;
 
@@ -51,7 +54,8 @@ final class CidrelClient {
       // By default the library accepts a trusted certificate of any host.
       SSLParameters tlsParameters = new SSLParameters();
       tlsParameters.setEndpointIdentificationAlgorithm("HTTPS");
-      connection = new Jedis(URI.create(urls[proxyIndex]), null, tlsParameters, null);
+      connection = new Jedis(URI.create(urls[proxyIndex]), CONNECT_TIMEOUT_MS, SOCKET_TIMEOUT_MS,
+          null, tlsParameters, null);
     }
     return connection.sendCommand(
         () -> words.get(0), words.subList(1, words.size()).toArray(byte[][]::new));

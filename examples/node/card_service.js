@@ -45,10 +45,17 @@ async function* readEvents(input) {
   if (remainder) throw new Error(`the input ends within an event: ${remainder}`);
 }
 
+// console.log() would ignore a failure.
+function writeLine(line) {
+  return new Promise((resolve, reject) => {
+    process.stdout.write(`${line}\n`, (error) => (error ? reject(error) : resolve()));
+  });
+}
+
 async function main() {
   const client = new CidrelClient();
   for await (const event of readEvents(process.stdin)) {
-    console.log((await client.runCommand(...buildCommand(event))).join(' '));
+    await writeLine((await client.runCommand(...buildCommand(event))).join(' '));
   }
   await client.closeConnection();
 }

@@ -173,6 +173,35 @@ def test_fee_may_be_zero(service_commands, start_cluster):
         0, ["2 ok 100 50", "3 ok 0", "4 ok 0", "5 ok 80 0"])
 
 
+def test_unwritable_reply_stops_the_service(service_commands, start_cluster):
+    cluster = start_cluster("--replicas", 1)
+    with open("/dev/full", "wb") as full_device:
+        result = subprocess.run(service_commands[0], input=b"void a hold\nvoid b hold\n",
+                                stdout=full_device, env=create_environment(cluster), timeout=120)
+    assert result.returncode != 0
+    assert cluster.connect_client().execute_command("LOG.TAIL") == 1
+
+
+@pytest.mark.parametrize("service_commands", ["java"], indirect=True)
+def test_reply_may_take_three_seconds(service_commands):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(60)
+        url = f"redis://127.0.0.1:{listener.getsockname()[1]}"
+        with subprocess.Popen(service_commands[0], env={**os.environ, "CIDREL_PROXIES": url},
+                              stdin=subprocess.PIPE) as service:
+            try:
+                service.stdin.write(b"void a b\n")
+                service.stdin.flush()
+                with listener.accept()[0] as connection:
+                    while b"LEDGER.RELEASE" not in (request := connection.recv(1000)):
+                        connection.sendall(b"+OK\r\n" * request.count(b"*"))
+                    connection.settimeout(3)
+                    with pytest.raises(TimeoutError):
+                        connection.recv(1)
+            finally:
+                service.kill()
+
+
 @pytest.mark.parametrize("service_commands", ["go"], indirect=True)
 def test_unanswered_login_times_out(service_commands):
     with socket.create_server(("127.0.0.1", 0)) as listener:
