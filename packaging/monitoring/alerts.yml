@@ -23,7 +23,8 @@ groups:
           summary: "{{ $labels.node }} runs but does not serve"
       - alert: CidrelNoRedundancy
         expr: |
-          sum by (job) (cidrel_replica_is_normal) - max by (job) (cidrel_configured_replicas) / 2 < 1
+          sum by (job) (0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
+          - max by (job) (cidrel_configured_replicas) / 2 < 1
         for: 1m
         labels: {severity: critical}
         annotations:

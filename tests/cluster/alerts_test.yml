@@ -1,5 +1,5 @@
 # For `promtool test rules`: of five replicas, one is down from the start of minute 2, and a second
-# from minute 10. One replica is far behind, and one by a few milliseconds.
+# from minute 10.
 rule_files: [../../packaging/monitoring/alerts.yml]
 tests:
   - interval: 1m
@@ -10,13 +10,27 @@ tests:
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-2"}', values: 1x20}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-3"}', values: 1x9 stale}
       - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-4"}', values: 1 1 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CidrelNoRedundancy, exp_alerts: []}
+      - eval_time: 20m
+        alertname: CidrelNoRedundancy
+        exp_alerts:
+          - exp_labels: {job: cidrel, severity: critical}
+            exp_annotations: {summary: cidrel cannot tolerate the failure of another replica}
+  # A replica with a stalled disk is normal, but behind.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_configured_replicas{job="cidrel",node="replica-0"}', values: 3x20}
+      - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-0"}', values: 1x20}
+      - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-1"}', values: 1x20}
+      - {series: 'cidrel_replica_is_normal{job="cidrel",node="replica-2"}', values: 1x20}
       - {series: 'cidrel_replica_lag_commands{job="cidrel",node="replica-1"}', values: 200000x20}
       - {series: 'cidrel_replica_is_behind{job="cidrel",node="replica-1"}', values: 0x3 1x16}
       - {series: 'cidrel_replica_lag_commands{job="cidrel",node="replica-2"}', values: 900x20}
       - {series: 'cidrel_replica_is_behind{job="cidrel",node="replica-2"}', values: 0x20}
     alert_rule_test:
-      - {eval_time: 9m, alertname: CidrelNoRedundancy, exp_alerts: []}
-      - eval_time: 20m
+      - {eval_time: 3m, alertname: CidrelNoRedundancy, exp_alerts: []}
+      - eval_time: 6m
         alertname: CidrelNoRedundancy
         exp_alerts:
           - exp_labels: {job: cidrel, severity: critical}
