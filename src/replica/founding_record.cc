@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "protocol/quorum.h"
+#include "state/state_machine.h"
 #include "storage/state_file.h"
 
 namespace cidrel {
@@ -20,10 +21,31 @@ Result<std::optional<Bytes>> read_if_intact(FileSystem& file_system, const std::
   return content.get_error();
 }
 
+// Flags are left out: they follow the arguments in a byte that is absent unless one is set.
+void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::string& prefix,
+                          ClusterSettings& layouts) {
+  for (const CommandSpec& command : commands) {
+    std::vector<std::string> words;
+    if (command.has_request_id()) words.emplace_back("request_id");
+    for (const ArgumentSpec& argument : command.arguments) {
+      if (argument.type == ArgumentType::kFlag) continue;
+      const std::string type = argument.type == ArgumentType::kBytes     ? "bytes"
+                               : argument.type == ArgumentType::kInteger ? "integer"
+                                                                         : "operations";
+      words.push_back(argument.is_optional() ? "[" + type + "]" : type);
+    }
+    const std::string name = prefix + std::to_string(command.opcode);
+    layouts.push_back({name, fmt::format("({})", fmt::join(words, " "))});
+    add_argument_layouts(command.operations, name + "_operation_", layouts);
+  }
+}
+
 }  // namespace
 
 Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::string& directory,
-                                            ClusterSettings settings, uint32_t replica_count) {
+                                            ClusterSettings settings,
+                                            const StateMachine& state_machine,
+                                            uint32_t replica_count) {
   FoundingRecord record;
   record.file_system_ = &file_system;
   record.path_ = join_path(directory, kFoundingRecordFileName);
@@ -34,6 +56,7 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
                           read_if_intact(file_system, join_path(directory, kStateMachineFileName),
                                          kStateMachineFormat));
   auto stored = decode_value<ClusterSettings>(encoded.value_or("")).value_or(ClusterSettings());
+  record.stored_settings_ = stored;
   if (stored.empty() && state_machine_name) stored = {{"state_machine", *state_machine_name}};
   for (const ClusterSetting& setting : stored) {
     const std::string mismatch =
@@ -44,14 +67,28 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
                                                       : "a cluster founded with other settings",
                       mismatch);
   }
+  ClusterSettings layouts;
+  add_argument_layouts(state_machine.list_commands(), "opcode_", layouts);
+  if (const std::string mismatch =
+          describe_mismatch("this program", layouts, "the directory", stored);
+      !mismatch.empty()) {
+    return make_error(
+        "{} was written with other arguments of a command: {}; restore them, and give "
+        "the changed command a new opcode and name",
+        directory, mismatch);
+  }
   std::erase_if(settings, std::not_fn(&ClusterSetting::is_permanent));
-  record.is_write_pending_ = stored.size() < settings.size();
-  record.settings_ = std::move(settings);
+  settings.insert(settings.end(), layouts.begin(), layouts.end());
+  std::erase_if(settings, [&](const ClusterSetting& setting) {
+    return std::ranges::count(record.stored_settings_, setting.name, &ClusterSetting::name) > 0;
+  });
+  record.is_write_pending_ = !settings.empty();
+  record.new_settings_ = std::move(settings);
   return record;
 }
 
 void FoundingRecord::omit_request_id_key() {
-  std::erase_if(settings_, [](const ClusterSetting& setting) {
+  std::erase_if(new_settings_, [](const ClusterSetting& setting) {
     return setting.name == "request_id_key_fingerprint";
   });
 }
@@ -60,9 +97,11 @@ void FoundingRecord::write_if_agreed(PeerId node) {
   if (node.value < kMaxReplicas) agreeing_replicas_ |= get_mask(node.value);
   if (2 * count_replicas(agreeing_replicas_) <= replica_count_) return;
   is_write_pending_ = false;
+  ClusterSettings settings = stored_settings_;
+  settings.insert(settings.end(), new_settings_.begin(), new_settings_.end());
   // A replica with a full disk must still serve. Its next start tries again.
   const Status status =
-      write_metadata_file(*file_system_, path_, kFoundingRecordFormat, encode_values(settings_));
+      write_metadata_file(*file_system_, path_, kFoundingRecordFormat, encode_values(settings));
   if (!status) {
     log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
   }

@@ -10,7 +10,8 @@ inline constexpr std::string_view kFoundingRecordFileName = "settings";
 inline constexpr std::string_view kStateMachineFileName = "state-machine";
 
 // Keeps the permanent ClusterSettings in a data directory, so that they hold even if the
-// configuration is wrong on every replica.
+// configuration is wrong on every replica. It also keeps the arguments of each opcode that a
+// program has had, because they determine how the log's commands are encoded.
 //
 // A directory without an intact record gets one as soon as a majority has the same settings. A
 // replica stores no command before that, and a first start with a wrong file records nothing.
@@ -18,7 +19,8 @@ class FoundingRecord {
  public:
   // Fails if the directory's record contradicts `settings`. Blocks.
   static Result<FoundingRecord> open(FileSystem& file_system, const std::string& directory,
-                                     ClusterSettings settings, uint32_t replica_count);
+                                     ClusterSettings settings, const StateMachine& state_machine,
+                                     uint32_t replica_count);
 
   // For a directory with entries and no checkpoint, which may have been written under another
   // request ID key. The first start that finds a checkpoint records the key.
@@ -36,7 +38,8 @@ class FoundingRecord {
 
   FileSystem* file_system_ = nullptr;
   std::string path_;
-  ClusterSettings settings_;
+  ClusterSettings stored_settings_;
+  ClusterSettings new_settings_;
   uint32_t replica_count_ = 0;
   ReplicaMask agreeing_replicas_ = 0;
   bool is_write_pending_ = false;

@@ -177,7 +177,7 @@ Status run_replica_process(const Config& config, std::string_view name,
 
   CIDREL_ASSIGN_OR_RETURN(
       FoundingRecord founding_record,
-      FoundingRecord::open(*file_system, directory, runtime->get_cluster_settings(),
+      FoundingRecord::open(*file_system, directory, runtime->get_cluster_settings(), state_machine,
                            static_cast<uint32_t>(config.replicas.size())));
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,

@@ -1,0 +1,70 @@
+#include "replica/founding_record.h"
+
+#include <gmock/gmock.h>
+
+#include "ledger/ledger.h"
+#include "support/simulated_file_system.h"
+
+namespace cidrel {
+namespace {
+
+constexpr ArgumentSpec kKey{"key", ArgumentType::kBytes, 1, 64};
+
+// Has one command of its own if `arguments` is not empty.
+struct ConfigurableLedger : Ledger {
+  std::vector<CommandSpec> list_commands() const override {
+    std::vector<CommandSpec> commands = Ledger::list_commands();
+    if (!arguments.empty()) {
+      commands.push_back(
+          {kFirstExtensionOpcode, "EXTENSION.SET", CommandKind::kWrite, "", arguments});
+    }
+    return commands;
+  }
+
+  std::vector<ArgumentSpec> arguments;
+};
+
+class FoundingRecordTest : public testing::Test {
+ protected:
+  // Returns the error, or "". The directory has entries and no checkpoint, unless it is `is_new`.
+  std::string start_replica(std::vector<ArgumentSpec> arguments, bool is_new = false) {
+    ConfigurableLedger ledger;
+    ledger.arguments = std::move(arguments);
+    EXPECT_TRUE(file_system_.create_directories("/data"));
+    const ClusterSettings settings{
+        {.name = "request_id_key_fingerprint", .value = key_fingerprint_, .is_permanent = true}};
+    Result<FoundingRecord> record =
+        FoundingRecord::open(file_system_, "/data", settings, ledger, 1);
+    if (!record) return record.get_error().message;
+    if (!is_new) record->omit_request_id_key();
+    record->note_agreeing_node(PeerId{0});
+    return "";
+  }
+
+  std::string key_fingerprint_ = "original";
+  simulation::Scheduler scheduler_;
+  simulation::SimulatedFileSystem file_system_{scheduler_};
+};
+
+TEST_F(FoundingRecordTest, RefusesAProgramThatEncodesAnOpcodeDifferently) {
+  ASSERT_EQ(start_replica({}, true), "");
+  ASSERT_EQ(start_replica({kKey}), "");
+  ASSERT_EQ(start_replica({}), "");
+  EXPECT_THAT(start_replica({kKey, {"memo", ArgumentType::kBytes, 0, 64, "MEMO"}}),
+              testing::HasSubstr("this program has opcode 128 (request_id bytes [bytes]), but the "
+                                 "directory has (request_id bytes)"));
+  EXPECT_NE(start_replica({{"key", ArgumentType::kInteger, 1, 64}}), "");
+  EXPECT_EQ(start_replica({{"name", ArgumentType::kBytes, 0, 99},
+                           {.name = "keep", .type = ArgumentType::kFlag, .keyword = "KEEP"}}),
+            "");
+}
+
+TEST_F(FoundingRecordTest, NewOpcodeKeepsTheRecordedKey) {
+  ASSERT_EQ(start_replica({}, true), "");
+  ASSERT_EQ(start_replica({kKey}), "");
+  key_fingerprint_ = "wrong";
+  EXPECT_THAT(start_replica({kKey}), testing::HasSubstr("request id key fingerprint wrong"));
+}
+
+}  // namespace
+}  // namespace cidrel
