@@ -6,4 +6,5 @@
 - **Fix:** `EPOLLRDHUP` reports the close to the core at once. A close behind more input than the receive window holds
   does not arrive at all; TCP offers no way to see it.
 - **Cost:** None.
-- **Test:** `test_connection_end.py::test_blocked_read_ends_after_a_half_close_behind_unread_commands`.
+- **Test:** `test_connection_end.py::test_blocked_read_ends_after_a_half_close_behind_unread_commands`. It fails with
+  the program of a204583.

@@ -7,4 +7,4 @@
 - **Fix:** Such commands wait in a queue of their own, and each poll runs one. The slowest write now took 0.2 s on a
   crowded host.
 - **Cost:** One more iteration of the event loop for each of these commands.
-- **Test:** `ClientIsolationTest.EachPollRunsOneCommandThatVisitsAllConnections`.
+- **Test:** `ClientIsolationTest.EachPollRunsOneCommandThatVisitsAllConnections`. It fails without the queue.

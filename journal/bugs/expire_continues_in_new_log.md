@@ -9,5 +9,5 @@
   anything, and a proxy drops pending batches when the log changes (`rewind_keeps_lost_entry_before_resent_batch`).
 - **Cost:** One `INFO` for each connection.
 - **Test:** `test_statements.py::test_client_sends_nothing_to_another_log` and
-  `LossScenario.PendingBatchIsNotResentIntoTheNewLog`.
+  `LossScenario.PendingBatchIsNotResentIntoTheNewLog`. The scenario fails if the proxy keeps its pending batches.
 - **Tried without success:** With the client's check alone, the script still showed the bug.

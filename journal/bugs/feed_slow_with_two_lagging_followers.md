@@ -6,5 +6,5 @@
 - **Fix:** Already fixed in bdd580a: replicas whose commit position lags are asked last. The script measured 16 ms on a
   loaded host.
 - **Cost:** None.
-- **Test:** `Scenario.LogReadsAvoidFollowersWhoseExecutionLags`.
+- **Test:** `Scenario.LogReadsAvoidFollowersWhoseExecutionLags`. It fails if the order of sources ignores the lag.
 - **Tried without success:** Nothing.

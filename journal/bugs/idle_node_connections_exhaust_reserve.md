@@ -8,4 +8,4 @@ refusals.
 **Fix.** A proxy keeps 32, any node at most a sixteenth of its open-file limit, and a handshake has 10 s. The metrics
 port already kept only 32.
 
-**Test.** `test_idle_node_connections_leave_the_reserved_descriptors`.
+**Test.** `test_idle_node_connections_leave_the_reserved_descriptors`. It fails with the program of a204583.

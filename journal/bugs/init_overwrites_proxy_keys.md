@@ -5,5 +5,6 @@
 - **Cause:** It checked only for `cluster.toml`.
 - **Fix:** Already fixed in bdd580a: `init` refuses an existing `proxy.keys` before it writes anything.
 - **Cost:** None.
-- **Test:** `test_output_paths.py::test_init_keeps_the_proxy_keys_of_another_cluster`.
+- **Test:** `test_output_paths.py::test_init_keeps_the_proxy_keys_of_another_cluster`. It fails with the program of
+  a204583.
 - **Tried without success:** Nothing.

@@ -7,4 +7,5 @@
   measures 5.0 s.
 - **Cost:** None.
 - **Test:** `LogReadTest.TimeoutIncludesTheCommitOfTheTailAndEndsTheFetch` and `TimesOutWhileItsFetchIsBlockedOrQueued`.
+  The first fails if the deadline counts from the commit of `LOG.TAIL`.
 - **Tried without success:** Nothing.

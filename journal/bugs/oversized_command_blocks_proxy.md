@@ -7,4 +7,4 @@
 - **Fix:** A command is queued only if it and its largest reply fit an empty batch, by the batch builder's own test.
   Otherwise it gets `ERR`.
 - **Cost:** None.
-- **Test:** `OversizedCommandTest.CommandOrReplyThatExceedsAnEmptyBatchGetsAnError`.
+- **Test:** `OversizedCommandTest.CommandOrReplyThatExceedsAnEmptyBatchGetsAnError`. It fails without the check.

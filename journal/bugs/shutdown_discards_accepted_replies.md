@@ -9,4 +9,5 @@
   to 31 s or until the drain ends.
 - **Cost:** A closed client that does not read keeps its descriptor that long, and a shutdown may take its whole drain
   time.
-- **Test:** `test_connection_end.py::test_shutdown_delivers_the_replies_that_a_client_has_not_received`.
+- **Test:** `test_connection_end.py::test_shutdown_delivers_the_replies_that_a_client_has_not_received`. It fails with
+  the program of a204583.

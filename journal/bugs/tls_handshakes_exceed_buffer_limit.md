@@ -7,4 +7,4 @@ Found by a tester model. Each of 5,000 connections sent nine bytes, and together
 **Fix.** A handshake begins with its first input, and counts as 160 KiB. At half of `proxy.max_client_buffer_bytes`, a
 new one closes the oldest. Cost: by default, of more than 1,638 clients in mid-handshake, the slowest must reconnect.
 
-**Test.** `test_stalled_tls_handshakes_stay_within_the_buffer_limit`.
+**Test.** `test_stalled_tls_handshakes_stay_within_the_buffer_limit`. It fails with the program of a204583.
