@@ -5,6 +5,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "protocol/execution_throttle.h"
+#include "protocol/link_quality.h"
 
 namespace cidrel {
 namespace {
@@ -27,12 +28,6 @@ constexpr uint64_t kMaxMissingEntries = 4096;
 constexpr Duration kExecutionBacklogTimeout = 200ms;
 // A replica executes this much log in about 100 ms.
 constexpr uint64_t kMaxUnexecutedBytes = 8 << 20;
-// Queues and scheduling explain a round trip that exceeds the others by less than this.
-constexpr Duration kRoundTripTolerance = 50ms;
-// A burst that overflows a socket buffer is shorter.
-constexpr Duration kPoorLinkTimeout = 1s;
-// The queues of an overloaded leader are shorter.
-constexpr Duration kPoorRoundTrip = 250ms;
 // A pause of this replica is one observation, however long it was.
 constexpr Duration kMaxCreditStep = 20ms;
 
@@ -57,9 +52,34 @@ bool has_executed_much_less(Position position, const ExecutionProgress& executio
           execution.unexecuted_bytes > other.unexecuted_bytes + kMaxUnexecutedBytes);
 }
 
-// The longest round trip that is comparable to `round_trip`.
-Duration add_round_trip_tolerance(Duration round_trip) {
-  return 4 * round_trip + kRoundTripTolerance;
+// The participants whose link with `replica` has no heavy loss in either direction.
+ReplicaMask find_reliable_links(const ReplicaContext& context, ReplicaIndex replica) {
+  const auto get_reliable_senders = [&](ReplicaIndex receiver) {
+    return receiver == context.self ? context.peers.get_reliable_senders(context.now.monotonic)
+                                    : context.peers[receiver].heartbeat.reliable_senders;
+  };
+  const ReplicaMask participants =
+      context.peers.select(std::mem_fn(&Peer::is_participating)) | get_mask(context.self);
+  ReplicaMask links = 0;
+  for_each_replica(get_reliable_senders(replica) & participants, [&](ReplicaIndex other) {
+    if (contains_replica(get_reliable_senders(other), replica)) links |= get_mask(other);
+  });
+  return links;
+}
+
+// The round trip of `replica` to its nearest majority over reliable links, or 0 if it has none.
+Duration get_reliable_round_trip(const ReplicaContext& context, ReplicaIndex replica) {
+  PerReplica<Duration> round_trips;
+  round_trips.fill(Duration::max());
+  for_each_replica(find_reliable_links(context, replica), [&](ReplicaIndex other) {
+    round_trips[other] = replica == context.self
+                             ? context.peers[other].round_trip.get_low_quantile()
+                             : context.peers[replica].heartbeat.round_trips_us[other] * 1us;
+  });
+  std::ranges::sort(round_trips);
+  const uint32_t link_count = context.quorums.get_fault_limit();
+  const Duration round_trip = link_count == 0 ? 0ns : round_trips[link_count - 1];
+  return round_trip == Duration::max() ? 0ns : round_trip;
 }
 
 }  // namespace
@@ -261,28 +281,21 @@ bool LeadershipPolicy::has_current_log() const {
 }
 
 bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
-  const auto get_reliable_senders = [&](ReplicaIndex receiver) {
-    return receiver == context_.self ? context_.peers.get_reliable_senders(context_.now.monotonic)
-                                     : context_.peers[receiver].heartbeat.reliable_senders;
-  };
-  const ReplicaMask participants =
-      context_.peers.select(std::mem_fn(&Peer::is_participating)) | get_mask(context_.self);
-  uint32_t link_count = 0;
-  for_each_replica(get_reliable_senders(replica) & participants, [&](ReplicaIndex other) {
-    link_count += contains_replica(get_reliable_senders(other), replica);
-  });
-  return link_count >= context_.quorums.get_fault_limit();
+  return count_replicas(find_reliable_links(context_, replica)) >=
+         context_.quorums.get_fault_limit();
 }
 
 // A leader whose links lose most packets, or whose delay grows gradually, is never silent for a
 // timeout. But its batches rarely arrive, or commit only after their clients' timeouts.
 void LeadershipPolicy::update_link_timer() {
   const bool is_lossy = !has_reliable_majority(context_.self);
-  const Duration round_trip = get_own_delays().majority_round_trip;
+  const Duration round_trip = std::max(get_own_delays().majority_round_trip,
+                                       get_reliable_round_trip(context_, context_.self));
   if (!is_lossy && round_trip <= kPoorRoundTrip) return poor_links_since_.reset();
   bool has_better_peer = false;
   for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
-    const Duration other = context_.peers[replica].heartbeat.delays.majority_round_trip;
+    const Duration other = std::max(context_.peers[replica].heartbeat.delays.majority_round_trip,
+                                    get_reliable_round_trip(context_, replica));
     has_better_peer |= has_reliable_majority(replica) &&
                        (is_lossy || (other > 0ns && add_round_trip_tolerance(other) < round_trip));
   });

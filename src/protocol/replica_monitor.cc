@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/link_quality.h"
+
 namespace cidrel {
 namespace {
 
@@ -38,6 +40,11 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   if (reply.policy) clock_.add_leader_echo(now, echo);
   const Duration round_trip = std::min(echo.get_round_trip(now.monotonic), kMaxDelay);
   info.round_trip.add_sample(round_trip);
+  if (round_trip <= kPoorRoundTrip) {
+    info.poor_round_trip_since.reset();
+  } else if (!info.poor_round_trip_since) {
+    info.poor_round_trip_since = now.monotonic;
+  }
   info.queueing.add_round_trip(now.monotonic, round_trip);
   if (clock_.is_synchronized()) {
     // The replica's own estimate of cluster time decides when it releases, so its error belongs in
@@ -88,6 +95,18 @@ bool ReplicaMonitor::is_reachable(MonotonicTime now, ReplicaIndex replica) const
   const ReplicaInfo& info = replicas_[replica];
   return info.newest_echoed && now - info.unanswered_since.value_or(now) <
                                    probe_timeout_ + 2 * info.round_trip.get_median();
+}
+
+bool ReplicaMonitor::is_distant(MonotonicTime now, ReplicaIndex replica) const {
+  const ReplicaInfo& info = replicas_[replica];
+  if (now - info.poor_round_trip_since.value_or(now) <= kPoorLinkTimeout) return false;
+  uint32_t nearer_count = 0;
+  for_each_replica(get_normal_replicas(now), [&](ReplicaIndex other) {
+    nearer_count += is_reachable(now, other) &&
+                    add_round_trip_tolerance(replicas_[other].round_trip.get_median()) <
+                        info.round_trip.get_median();
+  });
+  return nearer_count >= quorums_.get_majority();
 }
 
 ReplicaMask ReplicaMonitor::get_normal_replicas(MonotonicTime now) const {

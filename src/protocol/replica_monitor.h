@@ -28,6 +28,8 @@ class ReplicaMonitor {
 
   // Messages reach the replica and come back without a relay.
   bool is_reachable(MonotonicTime now, ReplicaIndex replica) const;
+  // Its round trips have lately been long, and much longer than those to the nearest majority.
+  bool is_distant(MonotonicTime now, ReplicaIndex replica) const;
   // The normal replicas that have answered recently, directly or not.
   ReplicaMask get_normal_replicas(MonotonicTime now) const;
   // The replicas that have asked not to be sent batches.
@@ -62,6 +64,7 @@ class ReplicaMonitor {
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.
     std::optional<MonotonicTime> last_echo_time;
     std::optional<MonotonicTime> unanswered_since;
+    std::optional<MonotonicTime> poor_round_trip_since;
     DelayEstimator one_way_delay;
     DelayEstimator round_trip;
     QueueingEstimator queueing;

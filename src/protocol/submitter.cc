@@ -386,13 +386,19 @@ void Submitter::note_relayed_reply(ReplicaIndex relay, const Reply& reply) {
 
 void Submitter::update_relay() {
   const MonotonicTime now = now_.monotonic;
-  if (monitor_.is_reachable(now, get_leader())) {
+  const bool is_leader_reachable = monitor_.is_reachable(now, get_leader());
+  // On a slow link, each lost datagram costs several round trips.
+  if (is_leader_reachable && !monitor_.is_distant(now, get_leader())) {
     relay_.reset();
     return;
   }
+  const auto is_useful = [&](ReplicaIndex relay) {
+    return !is_leader_reachable || !monitor_.is_distant(now, relay);
+  };
   // The follower in use may be cut off from the leader too.
-  if (relay_ && (leader_receive_time_ >= last_probe_time_ - monitor_.get_round_trip(*relay_) ||
-                 now - relay_probe_time_.value_or(now) < relay_timeout_)) {
+  if (relay_ && is_useful(*relay_) &&
+      (leader_receive_time_ >= last_probe_time_ - monitor_.get_round_trip(*relay_) ||
+       now - relay_probe_time_.value_or(now) < relay_timeout_)) {
     return;
   }
   relay_probe_time_.reset();
@@ -402,7 +408,7 @@ void Submitter::update_relay() {
   for (uint32_t step = 1; step <= quorums_.get_replica_count() && !relay_; ++step) {
     const ReplicaIndex replica = (previous + step) % quorums_.get_replica_count();
     if (replica != get_leader() && contains_replica(monitor_.get_normal_replicas(now), replica) &&
-        monitor_.is_reachable(now, replica)) {
+        monitor_.is_reachable(now, replica) && is_useful(replica)) {
       relay_ = replica;
     }
   }
