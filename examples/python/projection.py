@@ -10,6 +10,10 @@ import psycopg
 Database = psycopg.Connection[Any]
 Posting = tuple[bytes, int]  # (account, change of its balance)
 UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+BUILT_IN_COMMANDS = {
+    b"LOG.APPEND", b"REQUEST.CANCEL", b"LEDGER.CREDIT", b"LEDGER.DEBIT", b"LEDGER.TRANSFER",
+    b"LEDGER.HOLD", b"LEDGER.ADJUSTHOLD", b"LEDGER.CAPTURE", b"LEDGER.RELEASE",
+    b"LEDGER.TRANSACTION"}
 
 
 class Entry(NamedTuple):
@@ -24,6 +28,9 @@ def parse_entry(position: int, command: list[bytes], reply: list[Any], time_us: 
 
 
 def project_entry(database: Database, entry: Entry) -> None:
+    # An extension's command may move money with any status.
+    if entry.command[0] not in BUILT_IN_COMMANDS:
+        raise ValueError(f"unknown command {entry.command[0]!r} at position {entry.position}")
     database.execute("INSERT INTO entries VALUES (%s, %s, %s, %s)", entry)
     if entry.status == "ok" and entry.command[0] != b"LOG.APPEND":
         for index, posting in enumerate(apply_operations(database, entry)):

@@ -4,12 +4,14 @@ import contextlib
 import json
 import os
 import random
+import runpy
 import shutil
 import subprocess
 import sys
 import tempfile
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
+from unittest import mock
 from zoneinfo import ZoneInfo
 
 import psycopg
@@ -280,6 +282,15 @@ def test_expiry_migrates_tables_of_release_0_2_0(postgres, start_cluster):
     execute_sql("ALTER TABLE hold_versions DROP projection_time")
     project_writes(cluster, ("LEDGER.ADJUSTHOLD", "adjustment", "hold", 20))
     assert run_example(cluster, "expire", 0).stdout.endswith(":2 ok\n")
+
+
+@pytest.mark.parametrize("name", [b"PAYOUT.UPTO", b"LEDGER.SWEEP", b"CREDIT"])
+def test_projection_stops_at_an_extension_command_with_any_status(name):
+    projection = runpy.run_path(str(COMMAND[1].with_name("projection.py")))
+    for status in (b"partial", b"ok"):
+        entry = projection["parse_entry"](1, [name, b"id", b"alice", b"5"], [1, status], 0)
+        with pytest.raises(ValueError, match="unknown command .* at position 1"):
+            projection["project_entry"](mock.Mock(), entry)
 
 
 def test_client_sends_nothing_to_another_log(start_cluster):
