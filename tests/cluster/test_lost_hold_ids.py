@@ -4,7 +4,7 @@ import pytest
 
 from harness import wait_until
 from resp_client import RespClient
-from test_salvage import SMALL_CHECKPOINTS, accept_loss, damage_file, start_nodes
+from test_salvage import SMALL_CHECKPOINTS, accept_loss, flip_bit, start_nodes
 from test_statements import execute_sql, postgres, project_writes, run_example  # noqa: F401
 
 pytestmark = pytest.mark.release_only
@@ -30,8 +30,12 @@ def lose_request_ids(cluster):
 
         wait_until(append_and_check_trimming)
     cluster.stop()
-    damage_file(cluster, "replica-0", "dedup-*")
+    for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
+        flip_bit(path, 20)
     start_nodes(cluster)
+    wait_until(lambda: "checkpoint_rebuild_failed" in cluster.read_log("replica-0"))
+    wait_until(lambda: "some request IDs" in
+               cluster.run_with_config("accept-loss", check=False).stdout)
     assert "some request IDs of the positions 1 to" in accept_loss(cluster)
 
 
