@@ -8,6 +8,7 @@
   A size fails once the smallest has returned eight times without it, and datagrams shrink to the largest that passes.
   A node's TCP segments have the same limit. The command line does not probe, and uses `network.datagram_bytes`.
 - **Cost:** About 7 KB/s in each direction between two nodes. One such link shrinks a node's datagrams to all peers.
-  TCP uses jumbo frames only if `network.datagram_bytes` does.
+  TCP uses jumbo frames only if `network.datagram_bytes` does. On a loaded host's loopback, plain TCP with such segments
+  took about twice the CPU time, in two runs of a script.
 - **Test:** `test_silent_packet_limit.py`, whose three cases fail with the earlier code, and `PathProberTest`.
 - **Tried without success:** Nothing.

@@ -138,8 +138,8 @@ inline std::optional<Deferral> decode_deferral(ByteView reply) {
                                                                           : std::nullopt;
 }
 
-// The bytes that a command of `spec` may add to the results of its batch. It is part of the batch
-// format, since a batch whose sum exceeds kMaxResultBytes is malformed.
+// The bytes that a command of `spec` may add to the results of its batch. Replicas admit no batch
+// whose sum exceeds kMaxResultBytes. Through version 3, such a batch is malformed.
 size_t get_max_result_bytes(const CommandSpec& spec);
 
 }  // namespace cidrel

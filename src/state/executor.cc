@@ -326,6 +326,7 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
 void Executor::execute_read(const ParsedCommand& command) {
   ++read_count_;
   ReplyWriter reply(results_);
+  if (member_->exceeds_result_bound) return reply.write_lost();
   if (command.spec->opcode == kLogTailOpcode) {
     reply.write_position(executed_.position);
     return;

@@ -153,6 +153,8 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
   HintCollector collector(batch);
   size_t segment_end = 0;  // Follows the last command of the last segment.
   size_t result_bytes = sizeof(BatchOutcome);
+  constexpr size_t kLostResultBytes = 2;  // A length, and ReplyShape::kLost.
+  size_t least_result_bytes = result_bytes;
   HintCounts counts = count_hints(batch);
   for (; !reader.get_remainder().empty(); ++member.command_count) {
     if (member.command_count % 4 == 0) {
@@ -178,7 +180,13 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     if (!reader.is_ok() || !commands_.decode_command(canonical, command.parsed)) return false;
     const CommandSpec& spec = *command.parsed.spec;
     result_bytes += get_max_result_bytes(spec);
-    if (result_bytes > kMaxResultBytes) return false;
+    least_result_bytes += spec.has_request_id() ? get_max_result_bytes(spec) : kLostResultBytes;
+    if (least_result_bytes > kMaxResultBytes) return false;
+    if (result_bytes > kMaxResultBytes) {
+      // Replicas admit no such batch, but those of earlier releases did, and then skipped it.
+      if (member.header.version <= kLastBatchVersionWithoutTrailer) return false;
+      member.exceeds_result_bound = true;
+    }
     command.canonical = canonical;
     command.begin = counts;
     if (spec.has_request_id()) {

@@ -32,6 +32,8 @@ struct PreparedCommand {
 // One proxy's batch within a log entry.
 struct PreparedMember {
   bool is_well_formed = false;  // Otherwise it has no commands.
+  // Its program had smaller reply bounds. The results of its reads might not fit a message.
+  bool exceeds_result_bound = false;
   BatchHeader header;
   DedupRetention retention;                   // Of a control batch.
   std::optional<ForcedExpiry> forced_expiry;  // Likewise.
