@@ -19,8 +19,8 @@ bool is_complete(const ReplicaStatus& status) {
 // A log that no majority has joined has no entries of its own, and its predecessor may have grown.
 uint64_t get_log_epoch(const ReplicaStatus& status) {
   const uint64_t epoch = get_epoch(status.last_normal_view);
-  return epoch > 0 && epoch == get_epoch(status.view) && !status.lineage.is_established ? epoch - 1
-                                                                                        : epoch;
+  const bool is_unestablished = status.lineage.id != LogId{} && !status.lineage.is_established;
+  return epoch > 0 && epoch == get_epoch(status.view) && is_unestablished ? epoch - 1 : epoch;
 }
 
 bool continues_log(const ReplicaStatus& successor, const ReplicaStatus& other) {

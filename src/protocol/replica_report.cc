@@ -24,6 +24,12 @@ ReplicaStatus Replica::get_status() const {
                        .lag_commands = lag_monitor_.count_lag_commands(),
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
+  // A disk without a write-ahead log of its own has never been normal, yet its checkpoint belongs
+  // to an epoch. `accept-loss` ranks it there, below each log of that epoch that is as long.
+  const uint64_t commit_epoch = get_epoch(context_.get_commit_view());
+  if (recovery_ && status.commit_point.value > 0 &&
+      commit_epoch > get_epoch(status.last_normal_view))
+    status.last_normal_view = View{commit_epoch << kEpochShift};
   if (context_.execution.is_preparing_discard() && context_.state != ReplicaState::kDiverged) {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "

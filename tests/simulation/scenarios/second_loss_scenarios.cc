@@ -1,0 +1,50 @@
+// An accepted loss in a cluster that has had one before.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class SecondLossScenario : public Scenario {
+ protected:
+  void restart_and_accept_loss() {
+    cluster_->start_all();
+    world_.run_for(1s);
+    ASSERT_TRUE(cluster_->accept_loss());
+    world_.run_for(1s);
+    wait_for_convergence();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SecondLossScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(SecondLossScenario, ResumesFromACheckpointWithoutALogThatIsAheadOfTheOtherLogs) {
+  verifies_history_ = false;
+  options_.replica_count = 3;
+  start_cluster();
+  commit_credits(0, "alice", 10);
+  wait_for_convergence();
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).wipe_disk();
+  restart_and_accept_loss();
+  commit_credits(0, "alice", 10);
+  world_.run_for(300ms);
+  get_replica(1).crash();
+  commit_credits(0, "alice", 400);
+  world_.run_for(300ms);
+
+  get_replica(2).wipe_disk();
+  get_replica(0).crash();
+  for (const std::string& path : get_replica(0).get_disk().list_files()) {
+    if (path.starts_with("/data/wal/")) get_replica(0).delete_file(path);
+  }
+  cluster_->start_all();
+  world_.run_for(1s);
+  const Position checkpoint_position = get_replica(0).get_status().commit_position;
+  ASSERT_GT(checkpoint_position, Position{20});
+  restart_and_accept_loss();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance,
+            static_cast<int64_t>(checkpoint_position.value));
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
