@@ -252,7 +252,27 @@ void ReplicaLog::append_page(LogPage page) {
   index_committed_entries(page.range.view);
   if (!adopt_prefix(page.range.last)) return;
   note_change_after(page.range.previous.index);
+  const uint64_t page_bytes = page.entries.size();
   write_page(std::move(page));
+  rewrite_unsynced_entries(page_bytes / 2);
+}
+
+// An unsynced entry may carry a fast vote, so it stays until a page reaches its key. Its first
+// record would meanwhile keep all later pages from being released.
+void ReplicaLog::rewrite_unsynced_entries(uint64_t budget_bytes) {
+  rewrite_credit_bytes_ += budget_bytes;
+  for (auto entry = std::ranges::upper_bound(unsynced_, last_rewritten_key_, {}, &KeyedBatch::key);
+       entry != unsynced_.end(); ++entry) {
+    Batch& batch = *entry->batch;
+    if (rewrite_credit_bytes_ < batch.payload->size()) return;
+    rewrite_credit_bytes_ -= batch.payload->size();
+    entry->first_sequence = batch.payload_sequence =
+        writer_.append(AcceptRecord{entry->key, true}, *batch.payload);
+    entry->is_key_stored = true;
+    last_rewritten_key_ = entry->key;
+  }
+  last_rewritten_key_ = {};
+  rewrite_credit_bytes_ = 0;
 }
 
 void ReplicaLog::append_committed(std::vector<KeyedBatch> entries, View commit_view) {

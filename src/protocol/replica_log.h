@@ -170,6 +170,9 @@ class ReplicaLog {
 
   KeyedBatch store_payload(const OrderKey& key, const BatchPointer& batch);
   void write_page(LogPage page);
+  // Appends new records for the unsynced entries in turn, with `budget_bytes` of payload on
+  // average.
+  void rewrite_unsynced_entries(uint64_t budget_bytes);
   // Returns false if the log had the prefix, and true if that has become its base.
   bool adopt_prefix(const LogPoint& point);
   // Drops everything after `index`. The next sync marker records it.
@@ -203,6 +206,8 @@ class ReplicaLog {
   std::optional<LogIndex> rollback_index_;
   Hash128 popped_running_hash_;
   uint64_t unsynced_bytes_ = 0;  // The early buffer included.
+  OrderKey last_rewritten_key_;
+  uint64_t rewrite_credit_bytes_ = 0;
   LogIndex commit_point_;
   LogIndex marked_index_;
   LogIndex marked_commit_point_ = commit_point_;

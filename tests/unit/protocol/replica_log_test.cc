@@ -173,6 +173,31 @@ TEST_F(ReplicaLogTest, WalFloorCoversTrimmedEntries) {
   }
 }
 
+TEST_F(ReplicaLogTest, UnsyncedEntriesRetainNoCheckpointedPagesAndSurviveTheirRelease) {
+  for (const uint64_t number : {1000, 1001, 1002}) accept_batch(number);
+  release_through(1002);
+  std::vector<WalSequence> sequences_before_pages;
+  for (uint64_t number = 1; number <= 20; ++number) {
+    const LogPoint previous = log_.get_point(log_.get_commit_point());
+    LogPage page{{previous, previous, {}}, {}};
+    page.append_entry(make_key(number), "");
+    sequences_before_pages.push_back(wal_.get_last_sequence());
+    log_.append_page(page);
+
+    const WalSequence floor = log_.raise_wal_floor(page.range.last.index);
+    if (number > 4) {
+      EXPECT_GT(floor, sequences_before_pages[number - 5]);
+    }
+    wal_.release_before(floor);
+    const RestoredReplica restored =
+        wal_.replay_through(wal_.get_last_sequence(), {page.range.last});
+    ASSERT_THAT(list_numbers(restored.log), ElementsAre(1000, 1001, 1002));
+    for (const KeyedBatch& entry : restored.log.unsynced) {
+      EXPECT_EQ(*entry.batch->payload, std::to_string(entry.key.batch_id.sequence));
+    }
+  }
+}
+
 TEST(WalReplay, EmptyLogAndGapAreIncomplete) {
   EXPECT_FALSE(WalReplay({}).finish()->metadata.is_complete);
   Bytes buffer;
