@@ -124,7 +124,7 @@ TEST_P(OverloadScenario, FailoverWithTwoLaggingFollowersCopiesTheirGapsAboutOnce
   get_replica(0).crash();
   const Duration outage = workload_->measure_longest_gap(1500ms);
   // Keys, requests and the new batches take the followers' time too.
-  EXPECT_LT(outage, gap_bytes * kTimePerByte * 5 / 2);
+  EXPECT_LT(outage, gap_bytes * kTimePerByte * 9 / 4);
   EXPECT_LT(fetched_bytes_, 2 * gap_bytes * 9 / 8);
 }
 
