@@ -66,3 +66,6 @@ and passed the scenario's bounds in the other. So the gain is in the worst case.
 The outage is still about twice the time that one follower needs to receive its gap, and a majority cannot commit
 without that copy. Serving one follower first could halve it where the senders are the limit. In the simulator
 receiving costs as much as sending, so it could not be judged, and was not built.
+
+The scenario's first bound, 1.5 times that time, remains out of reach: six seeds took 0.6 to 2.01 times, and five of
+them at least 1.58. By estimate, keys, headers and the new load alone bring the two senders to 1.5. The bound is 2.25.

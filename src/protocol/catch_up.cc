@@ -63,7 +63,17 @@ LogIndex CatchUp::choose_end_index(bool is_required) {
   return end_index_;
 }
 
+void CatchUp::count_processed_bytes() {
+  const std::array step_bytes{context_.execution.get_transferred_bytes(),
+                              context_.counters.streamed_bytes,
+                              context_.execution.get_executed_bytes()};
+  const size_t step = needs_checkpoint_ ? 0 : is_active() ? 1 : 2;
+  processed_bytes_ += step_bytes[step] - step_bytes_[step];
+  step_bytes_ = step_bytes;
+}
+
 std::optional<LogPage> CatchUp::poll(bool is_requested) {
+  count_processed_bytes();
   const LogIndex commit_point = context_.log.get_commit_point();
   const bool is_required = commit_point < context_.catch_up_index;
   if (!stream_) {

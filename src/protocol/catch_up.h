@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "protocol/log_stream.h"
 
 namespace cidrel {
@@ -31,8 +33,12 @@ class CatchUp {
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // The peers' committed entries do not continue this replica's.
   bool has_contradiction() const { return has_contradiction_; }
+  // Counts the bytes of the step that the replica is at: a state transfer, the stream, or
+  // execution. It catches up only if the log grows more slowly than this count.
+  uint64_t get_processed_bytes() const { return processed_bytes_; }
 
  private:
+  void count_processed_bytes();
   LogIndex find_stored_end() const;
   LogIndex choose_end_index(bool is_required);
   std::optional<LogPage> take_next_page();
@@ -48,6 +54,8 @@ class CatchUp {
   MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
   MonotonicTime deferral_end_time_ = MonotonicTime::min();
   uint64_t start_bytes_ = 0;
+  uint64_t processed_bytes_ = 0;
+  std::array<uint64_t, 3> step_bytes_{};  // The counter of each step at the last poll.
   bool has_contradiction_ = false;
   bool needs_checkpoint_ = false;
 };

@@ -164,15 +164,20 @@ void Leader::poll() {
   grouper_.answer_committed_batches();
 }
 
+MonotonicTime Leader::get_release_time() const {
+  return std::max(throttle_.get_release_time(), catch_up_throttle_.get_release_time());
+}
+
 void Leader::release_batches() {
   ReplicaLog& log = context_.log;
   const MonotonicTime now = context_.now.monotonic;
   const ClusterTime cluster_now = context_.get_cluster_time();
   const bool uses_deadlines = get_policy().uses_deadlines;
-  while (throttle_.get_release_time() <= now && log.release_next(cluster_now)) {
+  while (get_release_time() <= now && log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
     throttle_.note_release(entry.batch->payload->size());
+    catch_up_throttle_.note_release(entry.batch->payload->size());
     bool needs_all_followers = now < prompt_sync_end_time_;
     if (grouper_.note_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
@@ -187,7 +192,7 @@ void Leader::release_batches() {
     if (needs_all_followers) sync_sender_.await_sync(context_.peers.get_all());
   }
   if (const auto deadline = log.get_next_deadline()) {
-    context_.wake_at(std::max(now + (*deadline - cluster_now), throttle_.get_release_time()));
+    context_.wake_at(std::max(now + (*deadline - cluster_now), get_release_time()));
   }
 }
 
@@ -241,6 +246,7 @@ void Leader::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= next_lag_check_time_) check_follower_lag();
   throttle_.update();
+  catch_up_throttle_.update();
   if (!has_better_designated_quorum(context_)) best_quorum_time_ = now;
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;

@@ -2,6 +2,7 @@
 
 #include "protocol/acknowledgement_table.h"
 #include "protocol/batch_grouper.h"
+#include "protocol/catch_up_throttle.h"
 #include "protocol/execution_throttle.h"
 #include "protocol/log_executor.h"
 #include "protocol/ordering_controller.h"
@@ -40,6 +41,8 @@ class Leader {
   // Returns false if the leader has no capacity for the batch.
   bool admit_batch(const Submit& submit);
   void close_group();
+  // The earliest time at which the throttles allow the next entry.
+  MonotonicTime get_release_time() const;
   void release_batches();
   void answer_resent_batch(const OrderKey& key);
   void request_prompt_syncs();
@@ -61,6 +64,7 @@ class Leader {
   SyncSender sync_sender_;
   BatchGrouper grouper_;
   ExecutionThrottle throttle_{context_};
+  CatchUpThrottle catch_up_throttle_{context_};
   LogIndex last_group_index_;
   LogIndex reported_sync_point_;        // To the responders.
   MonotonicTime prompt_sync_end_time_;  // Until then, every follower gets every sync at once.

@@ -151,6 +151,7 @@ struct Heartbeat {
   LogIndex stored_index;  // The end of the committed entries on the sender's disk.
   Position commit_position;
   ExecutionProgress execution;
+  uint64_t processed_bytes = 0;  // See CatchUp::get_processed_bytes().
   LogIndex sync_point;
   LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
@@ -172,9 +173,10 @@ struct Heartbeat {
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas,
                 reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
-                stored_index, commit_position, execution, sync_point, last_index, view_start_index,
-                policy, delays, incarnations, digest, own_mark, has_copied_disk, is_role_durable,
-                recorded_marks, sequence, echoed_boot_nonce, echo, comparison_point)
+                stored_index, commit_position, execution, processed_bytes, sync_point, last_index,
+                view_start_index, policy, delays, incarnations, digest, own_mark, has_copied_disk,
+                is_role_durable, recorded_marks, sequence, echoed_boot_nonce, echo,
+                comparison_point)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

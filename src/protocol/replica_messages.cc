@@ -199,6 +199,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .stored_index = context_.log.get_stored_index(),
                       .commit_position = context_.execution.get_commit_position(),
                       .execution = executor_.get_progress(),
+                      .processed_bytes = catch_up_.get_processed_bytes(),
                       .sync_point = context_.log.get_sync_point(),
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},

@@ -21,6 +21,8 @@ struct StorageProgress {
   bool has_space = true;
   std::optional<uint64_t> wait_progress;  // Set while the next entry is blocked.
   bool is_discard_prepared = false;
+  uint64_t executed_bytes = 0;     // Counts the payloads.
+  uint64_t transferred_bytes = 0;  // See Application::get_transferred_bytes().
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -57,6 +59,8 @@ class StorageClient {
   bool has_space() const { return progress_.has_space; }
   bool is_blocked() const { return progress_.wait_progress.has_value(); }
   uint64_t get_wait_progress() const { return progress_.wait_progress.value_or(0); }
+  uint64_t get_executed_bytes() const { return progress_.executed_bytes; }
+  uint64_t get_transferred_bytes() const { return progress_.transferred_bytes; }
   const StorageSummary& get_summary() const { return summary_; }
   // The newest last.
   const std::deque<StateDigest>& get_recent_digests() const { return digests_; }

@@ -142,6 +142,7 @@ class StorageServer::Implementation {
         break;
       }
       ++executed_index_;
+      executed_bytes_ += entry.payload->size();
       bytes += entry.payload->size() + kEntryChargeBytes;
       is_urgent_ = entry.needs_results;
       entries_.pop_front();
@@ -185,9 +186,13 @@ class StorageServer::Implementation {
   // Returns whether more than the committed prefix has changed.
   bool stage_changes() {
     const StorageProgress progress{
-        final_index_, application_.get_commit_position(), application_.has_space(),
+        final_index_,
+        application_.get_commit_position(),
+        application_.has_space(),
         is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
-        is_preparing_discard_ && application_.prepare_discard()};
+        is_preparing_discard_ && application_.prepare_discard(),
+        executed_bytes_,
+        application_.get_transferred_bytes()};
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||
@@ -222,6 +227,7 @@ class StorageServer::Implementation {
   std::deque<StorageRequest::Execute> entries_;
   size_t prefetched_count_ = 0;
   LogIndex executed_index_;
+  uint64_t executed_bytes_ = 0;
   LogIndex final_index_;
   StorageRequest::Commit commit_;
   Bytes results_;

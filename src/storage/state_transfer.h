@@ -60,7 +60,9 @@ class StateTransfer {
   const TransferProgress& get_progress() const { return progress_; }
   // See Application::get_transferred_bytes(). Files count only while no history is being fetched,
   // since the two arrive in parallel.
-  uint64_t get_transferred_bytes() const { return bytes_without_history_; }
+  uint64_t get_transferred_bytes() const {
+    return history_.get_fetched_staging_bytes() + bytes_without_history_;
+  }
   void report_metrics(MetricSink& sink) const;
 
  private:

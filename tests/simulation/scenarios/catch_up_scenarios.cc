@@ -1,7 +1,5 @@
 // A replica catches up under load, although its first transfer takes longer than the log lasts.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -138,32 +136,6 @@ TEST_P(CatchUpScenario, EmptyReplicaOutpacesHistoryOfTinySegments) {
   // The load was neither stopped nor slowed down.
   EXPECT_GT(get_replica(0).get_status().commit_position.value, sent_count - 50);
   EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
-}
-
-// An expected failure: journal/bugs/transfer_slower_than_log_growth.md is open.
-TEST_P(CatchUpScenario, KnownIssueTransferSlowerThanTheLogsGrowthEndsOnlyWithoutLoad) {
-  options_.replica_count = 3;
-  options_.replica.wal.catch_up_bytes = 0;
-  options_.replica.storage.checkpoint_interval_bytes = 64 << 10;
-  options_.replica.wal.max_bytes = 1 << 20;
-  options_.replica.history.backfill_bytes_per_second = 500'000;
-  start_cluster();
-  // The load is 2 MB/s, and does not compress.
-  for (int number = 0; number < 3000; ++number) {
-    if (number == 1000) {
-      get_subject().wipe_disk();
-      get_subject().start();
-    }
-    Bytes payload;
-    while (payload.size() < 2000) payload += encode_values(world_.get_random().draw_bits());
-    send_command(0, {"LOG.APPEND", fmt::format("entry-{}", number), payload});
-    world_.run_for(1ms);
-  }
-  const auto is_current = [&] {
-    return get_subject().get_status().commit_position > Position{2900};
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current()), "is_current");
-  wait_until("replica 2 to catch up without load", is_current);
 }
 
 }  // namespace

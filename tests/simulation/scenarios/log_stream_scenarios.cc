@@ -250,26 +250,6 @@ TEST_P(LogStreamScenario, KnownIssueMajorityThatNeedsALaggingReplicaCommitsOnlyA
   get_replica(0).get_disk().set_read_time_per_byte({});
 }
 
-// An expected failure: journal/bugs/rebuilt_replica_never_catches_up.md is open.
-TEST_P(LogStreamScenario, KnownIssueRebuiltReplicaThatExecutesSlowlyLagsUntilTheLoadEnds) {
-  options_.replica_count = 3;
-  start_cluster_for_appends(256 << 10);
-  append_entries_for(500ms);
-  ReplicaHost& subject = get_replica(2);
-  subject.wipe_disk();
-  subject.start();
-  // Execution reads the backlog from the disk, at about a quarter of the rate of the load.
-  subject.get_disk().set_read_time_per_byte(1us);
-  append_entries_for(500ms);
-  const uint64_t initial_lag = entry_count_ - subject.get_status().executed_index.value;
-  append_entries_for(1s);
-  ASSERT_TRUE(subject.is_normal());
-  const uint64_t final_lag = entry_count_ - subject.get_status().executed_index.value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(final_lag, initial_lag), "final_lag");
-  wait_until("replica 2 to be ready without load", [&] { return is_ready(2); });
-  subject.get_disk().set_read_time_per_byte({});
-}
-
 TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
   start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
