@@ -1,5 +1,7 @@
 // Links that are slow and lossy at once.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -63,6 +65,22 @@ TEST_P(PoorLinkScenario, LeaderWithLossyAndSlowLinksIsReplaced) {
   const uint64_t view_count = cluster_->get_view_count();
   world_.run_for(2s);
   EXPECT_EQ(cluster_->get_view_count(), view_count);
+}
+
+// An expected failure: see journal/bugs/congested_leader_keeps_view.md.
+TEST_P(PoorLinkScenario, KnownIssueLinkBelowBothLimitsIsNotAvoided) {
+  start_cluster();
+  const HostMask sources = GetParam() == 1 ? get_proxy_mask(0) : kAllHosts;
+  // The failure detectors adapt to a delay that grows gradually.
+  for (int step = 0; step < 20; ++step) {
+    add_delay(sources, get_replica_mask(0), 10ms);
+    commit_credits(0, "alice", 5);
+    world_.run_for(300ms);
+  }
+  get_network().add_rule(
+      {.sources = sources, .destinations = get_replica_mask(0), .probability = 0.15});
+  const Duration duration = measure_commits(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 500ms), "duration");
 }
 
 }  // namespace
