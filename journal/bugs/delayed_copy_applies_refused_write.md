@@ -14,3 +14,6 @@ Judging each member by its own threshold was not tried: the index prepares an en
 could then get `IDCONFLICT` from a record that had expired for its first batch, whose delayed copy would execute. The
 batch's trailer now names the highest known position of those first batches, and such a conflict gets `TIMEOUT`. It was
 shown only in `DedupWindowTest.ResubmissionGetsNoConflictIfItsFirstBatchCouldExecuteIt`.
+
+That test fails if the executor ignores the position, and `BatchingTest.ResubmissionNamesWhatItsFirstBatchKnew` if the
+proxy does not set it.

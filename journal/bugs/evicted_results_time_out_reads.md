@@ -16,3 +16,6 @@ loaded machine; so did one of four runs of 0.2.0.
 
 **Tests.** `LargeResultScenario.DeliveredResultsDoNotDisplaceOneBeforeItsResend`,
 `LargeResultScenario.DeliveredResultsDoNotDisplaceOneThatWasResent`, `RetainedResultsTest`.
+
+The first scenario fails for all three seeds if delivered results are not dropped, and the second if resent results have
+no bound of their own.

@@ -9,3 +9,5 @@ operator who waited only for `normal` could replace the next disk too early.
 **Fix.** `cidrel status` shows `recovering` until the copied log is durable. Both statements now hold.
 
 **Test.** `Scenario.RecoveredReplicaIsNotReadyBeforeItsLogIsDurable`.
+
+Its assertions on the state fail for all three seeds if `status` ignores `is_recovery_durable`.
