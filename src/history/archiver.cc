@@ -13,6 +13,8 @@ constexpr uint64_t kTakeoverRoundsPerReplica = 10;
 constexpr uint64_t kMaxObjectsPerRound = 64;
 // At this lag the archive's disk reads no longer pause.
 constexpr Duration kMaxLag = 5s;
+// A call into a hung mount never returns an error.
+constexpr Duration kTaskTimeout = 60s;
 // Added to the wait for an uploader that advances.
 constexpr uint64_t kSlowUploaderRounds = 20;
 
@@ -87,7 +89,7 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   }
   if (std::exchange(needs_pause_, false)) next_round_time_ = now + options_.retry_interval;
   if (now < next_round_time_) return next_round_time_;
-  if (!is_idle()) return kNever;
+  if (!is_idle()) return check_task_timeout(now);
 
   const Position archived_position = get_archived_position();
   if (std::exchange(seen_archived_position_, archived_position) != archived_position ||
@@ -96,6 +98,16 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   }
   const bool is_overdue = now - progress_time_ >= options_.archive_delay;
   start_round(is_overdue || rejection_ ? last_position : durable_position, last_position);
+  return check_task_timeout(now);
+}
+
+MonotonicTime Archiver::check_task_timeout(MonotonicTime now) {
+  if (!task_deadline_) task_deadline_ = now + kTaskTimeout;
+  if (now < *task_deadline_) return *task_deadline_;
+  if (!is_failing_) {
+    record_failure(make_error("no request to the archive {} has completed within {} s",
+                              archive_.get_location(), kTaskTimeout / 1s));
+  }
   return kNever;
 }
 
@@ -149,6 +161,7 @@ void Archiver::start_round(Position due_position, Position last_position) {
       },
       [this](Result<Round> round) {
         planner_.is_busy = false;
+        task_deadline_.reset();
         needs_pause_ = !round || round->objects.empty();
         rejection_.reset();
         if (!round) return record_failure(round.get_error());
@@ -299,6 +312,7 @@ void Archiver::start_task(Worker& worker) {
       },
       [this, &worker, index](Result<Position> result) {
         worker.is_busy = false;
+        task_deadline_.reset();
         finish_task(index, std::move(result));
       });
 }

@@ -52,6 +52,8 @@ class Archiver {
 
   Position get_archived_position() const;
   void update_backlog(MonotonicTime now, Position durable_position);
+  // Returns the time at which the running tasks count as failed, or kNever once they do.
+  MonotonicTime check_task_timeout(MonotonicTime now);
   void start_round(Position due_position, Position last_position);
   // These block, on the planner's thread.
   Result<Round> plan_round(Position due_position, Position last_position,
@@ -103,6 +105,7 @@ class Archiver {
   MonotonicTime next_round_time_;
   std::optional<Position> seen_archived_position_;
   MonotonicTime progress_time_;
+  std::optional<MonotonicTime> task_deadline_;  // Each completion resets it.
 
   BackgroundJob scrub_job_;
   Worker planner_;

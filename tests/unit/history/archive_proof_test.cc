@@ -91,6 +91,7 @@ class InterruptedStore final : public ObjectStore {
   std::string get_location() const override { return store_->get_location(); }
   Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
     if (before_upload) std::exchange(before_upload, nullptr)();
+    if (upload_delay > Duration{}) runner->pause_for(std::exchange(upload_delay, {}));
     if (std::exchange(has_failing_upload, false)) return make_error("the upload has failed");
     return store_->put_object(key, content, runner);
   }
@@ -106,6 +107,7 @@ class InterruptedStore final : public ObjectStore {
 
   std::function<void()> before_upload;
   bool has_failing_upload = false;
+  Duration upload_delay{};
 
  private:
   std::shared_ptr<ObjectStore> store_;
@@ -414,6 +416,27 @@ TEST_F(SingleReplicaProofTest, DirectoryThatIsUnmountedBeforeTheFirstUploadIsAnO
   run_for(200ms);
   EXPECT_THAT(archive_disk.list_files(), testing::IsEmpty());
   EXPECT_EQ(get_first_local_position(0), 1);
+}
+
+TEST_F(SingleReplicaProofTest, BlockedUploadCountsAsAFailureUntilItCompletes) {
+  options.retry_interval = 500ms;
+  const auto store = std::make_shared<InterruptedStore>(archive_store);
+  archive_store = store;
+  const auto run_seconds = [this](int second_count) {
+    for (; second_count > 0; --second_count) {
+      scheduler.run_for(1s);
+      run_for(1ms);
+    }
+  };
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 10));
+  store->upload_delay = 65s;
+  ASSERT_TRUE(commit_checkpoint(0, 20));
+  run_seconds(55);
+  EXPECT_EQ(get_metric(0, "history_archive_failing"), 0);
+  run_seconds(8);
+  EXPECT_EQ(get_metric(0, "history_archive_failing"), 1);
+  run_seconds(8);
+  EXPECT_EQ(get_metric(0, "history_archive_failing"), 0);
 }
 
 TEST_F(SingleReplicaProofTest, DeletedSegmentIsRebuiltFromTheArchive) {
