@@ -11,3 +11,5 @@ no way back once this release has started on a directory, even if that start the
 aborted in this way is still refused; deleting those two files helps.
 
 **Test.** `BackupTest.UpgradeFirstMakesTheEarlierReleasesRefuseTheDirectory`.
+
+It was seen to fail with a build in which the start does not raise the version of `identity`.

@@ -9,3 +9,5 @@ archive with 2,000 further writes.
 If it cannot read the archive, it says so.
 
 **Tests.** `test_plan_names_the_entries_that_the_kept_history_lacks`, `test_plan_names_the_later_writes_of_the_archive`.
+
+Both were seen to fail on 0.2.0.

@@ -10,3 +10,5 @@ and uploads it. At a move it lists its own log for gaps. Cost: that start lists 
 request.
 
 Tests: `MovedReplicaCopiesWhatItsPeersTrimmedToTheOldArchive`, `MoveToACopyWithAGapIsRefused`.
+
+Both were seen to fail with a build that trusts the peers' trims, and checks only the last position at a move.

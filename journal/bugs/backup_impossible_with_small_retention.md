@@ -8,3 +8,5 @@ Fix: it trims only before the published checkpoint's position, and requests a ch
 more checkpoints if the limit is below the checkpoint interval.
 
 Tests: `CheckpointPositionIsNeverTrimmed`, `test_backup_succeeds_with_a_retention_below_the_checkpoint_interval`.
+
+The second was seen to fail on 0.2.0.

@@ -8,3 +8,5 @@ Fix: a lookup searches the log's own directory first, and forks only add to it. 
 entries was whole again after the upgrade.
 
 Test: `LaterForkHidesNoObjectOfTheLog`.
+
+It was seen to fail with a build in which a log's directory begins at its highest fork.

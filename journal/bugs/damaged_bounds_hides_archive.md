@@ -9,3 +9,5 @@ Fix: the repair asks the archive for any range that no peer's disk has. The spec
 
 Tests: `DeletedSegmentIsRebuiltFromTheArchive`, `LostForkIsWrittenAgainAfterAComparison`,
 `ArchiveReplacesTheBoundsThatEveryReplicaHasLost`.
+
+The first was seen to fail with a build in which the repair does not ask the archive.

@@ -10,3 +10,5 @@ position from the archive, but only from one that has the replica's entries. Cos
 `log.archive_expires`.
 
 Tests: `UnmountedArchiveDirectoryStopsUploadsAndTrimming`, `test_lost_objects_are_named_and_justify_no_trim`.
+
+The second was seen to fail on 0.2.0, and so was the [lifecycle test](../archive-lifecycle-test.md).

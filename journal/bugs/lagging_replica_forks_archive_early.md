@@ -10,3 +10,5 @@ the parent's last entry with its own log, and inherits up to it if they are equa
 had left in this state. It needs one entry that both hold.
 
 Tests: `ForkOfALaggingReplicaHidesNoObjectOfTheParent`, `UpgradeExposesTheObjectsThatAnEarlyForkHid`.
+
+Both were seen to fail with a build that writes one fork for each log.

@@ -9,3 +9,5 @@ and `LOG.READ` got `TIMEOUT`, which invites endless retries.
 `history_gap`. `LOG.READ` answers `ERR` with the range once a majority has found it lost.
 
 **Test.** `test_status_names_the_entries_that_no_replica_has`.
+
+It was seen to fail on 0.2.0.

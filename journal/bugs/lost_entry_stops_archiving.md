@@ -8,3 +8,5 @@ Fix: it uploads up to the damage, and skips what the repair has found on no repl
 that segment to `.damaged` and deletes nothing of it. If the entry returns, the check before its trim uploads it.
 
 Test: `LostEntryStopsNeitherArchivingNorTrimming`.
+
+It was seen to fail with a build in which the archiver skips no lost entry.

@@ -7,3 +7,5 @@
 - **Cost:** An archive that really is empty fails `verify` too.
 - **Test:** `test_restore_sources.py::test_restore_and_verify_refuse_a_missing_archive`.
 - **Tried without success:** Nothing.
+
+That test was seen to fail on 0.2.0, and so was a step of the [lifecycle test](../archive-lifecycle-test.md).

@@ -8,3 +8,5 @@ Fix: a fork also names its first inherited position. A restored log inherits fro
 copied and compared.
 
 Test: `RestoreInheritsNothingFromAnEarlierRestore`.
+
+It was seen to fail with a build in which a fork inherits all of log 0.

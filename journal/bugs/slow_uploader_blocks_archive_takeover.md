@@ -9,3 +9,5 @@ script now finished 20 s after the last write. I rejected the entry's age as the
 replicas would upload the same backlog.
 
 Test: `AnotherReplicaTakesOverFromASlowUploader`.
+
+It was seen to fail with a build without the second count.

@@ -10,4 +10,4 @@ downloads each object a second time, on one connection. The rules are in [the ar
 journal](../archive.md#proof-in-place-of-trust).
 
 Tests: `ObjectThatIsDamagedAfterItsComparisonIsReplacedBeforeTrim`, `OutdatedCopyAtTheSamePathIsCompletedBeforeTrim`,
-and `test_no_step_loses_or_mixes_entries`, whose three seeds fail on 0.2.0 at this step.
+and `test_no_step_loses_or_mixes_entries`, whose seed 2 fails on 0.2.0 at this step.

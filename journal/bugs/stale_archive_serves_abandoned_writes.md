@@ -8,3 +8,5 @@ Cause: neither the check at a move nor the lookup knew which archived log the re
 Fix: `history/bounds` records that log, and both use it. The replicas now refuse the copy.
 
 Test: `MoveToACopyWithOnlyTheReplacedLogIsRefused`.
+
+It was seen to fail with a build in which any log passes the check at a move.

@@ -8,3 +8,5 @@ Fix: it fetches the range from the archive. Without one, or during an outage, th
 readiness.
 
 Tests: `ReplicaWithoutALimitFetchesItFromTheArchive`, `ReplicaWithALargerLimitKeepsItsSegmentsAndBecomesReady`.
+
+The first was seen to fail with a build in which the repair does not ask the archive.

@@ -9,3 +9,6 @@ derived IDs had closed this case, but such a replica still uploaded to log 0.
 Fix: a replica with a derived ID does not use the archive, and a parent needs proof.
 
 Tests: `UnconfirmedUpgradeUploadsNothing`, `ParentIsTheComparedLogAndNotTheNewestReplacedOne`.
+
+The first was seen to fail, for five of its six seeds, with a build that archives under a derived ID.
+The second was seen to fail with a build in which the parent is the newest replaced log.

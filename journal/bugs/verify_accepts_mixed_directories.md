@@ -9,3 +9,5 @@ checkpoint with the write-ahead log's lineage.
 **Fix.** `verify` and `restore` refuse a backup with a segment beyond its described end.
 
 **Test.** `BackupTest.OlderBackupCopiedOverANewerOneIsRefused`.
+
+It was seen to fail with a build without that check.

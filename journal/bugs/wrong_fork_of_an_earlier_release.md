@@ -21,3 +21,4 @@ Refusing them would hide the old entries of every sound archive with a lifecycle
 audited has no hash to compare with either.
 
 **Tests.** `ForkAuditTest`, and `test_entries_of_an_earlier_restore_are_not_served` with files that 0.2.0 wrote.
+`WrongForkOfAnEarlierReleaseIsNotFollowed` and five others failed with a build that audits nothing.

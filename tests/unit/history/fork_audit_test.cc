@@ -124,7 +124,7 @@ TEST_F(ForkAuditTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {
 }
 
 TEST_F(ForkAuditTest, WrongForkIsReplacedByTheMatchingLog) {
-  upload_log(5, {{1}, {1100}});
+  upload_log(5, kInheritedRange);
   upload_log(6, {{501}, {1100}}, /*foreign_range=*/{{501}, {1100}});
   write_fork_of_earlier_release(6, {501}, 5);
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
