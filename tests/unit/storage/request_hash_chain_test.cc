@@ -115,8 +115,9 @@ TEST_F(RequestHashChainTest, ExpiredGapAfterAnUnlinkedSegmentIsGivenUp) {
     ASSERT_TRUE(local.file_system.remove_file(path));
   }
   ASSERT_TRUE(local.file_system.remove_file(get_path({3})));
-  local.options.history.retention_bytes = 1;
-  ASSERT_TRUE(local.open_storage());
+  // Below its limit, retention does not trim the unlinked segment.
+  local.options.history.retention_bytes = get_peer(1).options.history.retention_bytes = 1 << 20;
+  ASSERT_TRUE(local.open_storage() && get_peer(1).open_storage());
   connect_peer(1);
   run_for(2s);
   EXPECT_EQ(local.storage->get_history().get_missing_count(), 0);
