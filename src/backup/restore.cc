@@ -342,13 +342,18 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   const Position position = source.position.value_or(kMaxPosition);
   Position& stored_last = joined.stored_range.last;
   // The archive may hold another log's writes at the positions that only the write-ahead log has.
-  if (source.stored && !source.stored->backup && position > stored_last) {
+  // Earlier releases also trimmed entries after their checkpoint.
+  Position& stored_first = joined.stored_range.first;
+  const bool is_log_needed = position > stored_last || stored_first > prefix.last_position + 1;
+  if (source.stored && !source.stored->backup && is_log_needed) {
     CIDREL_ASSIGN_OR_RETURN(
         const LoggedWrites logged,
         recover_logged_writes(file_system, source, chain_sources(joined.source, source.archive),
                               target));
     CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range,
-                            find_range(logged.history, kMaxPosition));
+                            find_range(logged.history, Position{1}));
+    if (logged_range.last + 1 >= stored_first)
+      stored_first = std::min(stored_first, logged_range.first);
     stored_last = std::max(stored_last, logged_range.last);
     joined.source = chain_sources(joined.source, logged.history);
     if (!logged.is_log_complete && position > stored_last)

@@ -72,3 +72,20 @@ def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_clu
     restore_replicas(target, "--from", directory, "--position", 48)
     target.start()
     assert read_log(target) == entries[:48]
+
+
+def test_restore_takes_trimmed_entries_after_the_checkpoint_from_the_log(start_cluster):
+    """Earlier releases trimmed before their first checkpoint, which leaves the same files."""
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS,
+                           "--set", "log.retention_bytes=6000")
+    send_credits(source, 1, 1500)
+    wait_until(lambda: source.get_metric("replica-0", "history_first_position") > 1)
+    source.stop()
+    directory = source.get_data_directory("replica-0")
+    for name in ("manifest-copy", "checkpoint/manifest"):
+        (directory / name).unlink()
+    for position in (100, 1500):
+        target = create_target(start_cluster, source)
+        restore_replicas(target, "--from", directory, "--position", position)
+        target.start()
+        assert len(read_log(target)) == position
