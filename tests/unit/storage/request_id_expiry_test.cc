@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/storage/storage_harness.h"
 
@@ -31,13 +32,16 @@ class RequestIdExpiryTest : public testing::Test, public StorageHarness {
     return commit_payload(build_payload(commands, {line}, header)).value().at(0);
   }
   Manifest get_manifest() const { return *storage->get_checkpoint_store().pin_published(); }
-  void rebuild_state() {
-    write_checkpoint();
-    const Manifest manifest = get_manifest();
+  void restart_with_damaged_state(const Manifest& manifest) {
     close_storage();
     file_system.flip_bit("/data/checkpoint/" + manifest.state_files.front().name, 100);
     ASSERT_TRUE(open_storage());
     run_for(1s);
+  }
+  void rebuild_state() {
+    write_checkpoint();
+    const Manifest manifest = get_manifest();
+    ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(manifest));
     ASSERT_EQ(storage->describe_damage(), "");
     ASSERT_EQ(storage->get_committed_summary(), manifest.summary);
   }
@@ -81,6 +85,19 @@ TEST_F(RequestIdExpiryTest, HashAfterAWriteOfAnEarlierReleaseCoversTheSuperseded
   }
   EXPECT_NE(hashes[0], hashes[2]);
   EXPECT_EQ(hashes[1], hashes[3]);
+}
+
+// An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointOfAnEarlierReleaseWithAReusedIdIsNotRebuilt) {
+  restart_with_retention({10, 1000});
+  commit_credits(100);
+  commit_payload(
+      build_payload(commands, {"LEDGER.HOLD id30 a 1"},
+                    {.version = kLastBatchVersionWithoutTrailer, .known_position = {100}}));
+  restart_with_retention({10, 5});
+  write_checkpoint();
+  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(get_manifest()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
 }
 
 TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild) {

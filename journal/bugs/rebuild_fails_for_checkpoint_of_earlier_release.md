@@ -1,0 +1,14 @@
+# A checkpoint of an earlier release with a reused hold ID cannot be rebuilt (open)
+
+Found by a tester model. Under 0.2.0, holds reused expired IDs, and `dedup.max_batch_age_commands` was then lowered. After
+the upgrade and before any new write, every replica's state files were damaged, and the replay did not yield the
+manifest's hash.
+
+**Cause.** It is what remains of [an earlier bug](rebuild_fails_after_hold_reuses_id.md). The old hash covers each hold's
+`superseded_position`, and neither the history nor that manifest says which holds had one. The first checkpoint after a
+new write has the new hash, and can be rebuilt.
+
+**Why it is open.** No fix was tried in code. Accepting the replay without the table's hash would drop the only check of
+its result, and the rebuilt replica would differ in its state hash from an intact one that returns.
+
+**Test.** `RequestIdExpiryTest.KnownIssueCheckpointOfAnEarlierReleaseWithAReusedIdIsNotRebuilt` is an expected failure.
