@@ -82,6 +82,8 @@ TEST_P(OldDiskScenario, SlowerPeerExposesARollbackAcrossAReboot) {
   get_network().add_rule(
       {.sources = get_replica_mask(0), .action = LinkRule::Action::kDelay, .delay = 20ms});
   get_network().partition_hosts(get_replica_mask(0), get_replica_mask(3, 4));
+  // A proxy would expose the disk too.
+  get_network().add_rule({.types = kMessageTypes<Probe>});
   for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
   world_.run_for(1s);
   EXPECT_EQ(get_replica(2).get_status().state, ReplicaState::kRecovering);
