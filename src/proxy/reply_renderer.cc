@@ -34,7 +34,7 @@ void render_reply(const DecodedReply& reply, RespWriter& writer) {
           "TIMEOUT",
           "the reply to this pipelined read was lost in the network or a failover; send it again");
     case ReplyShape::kArray:
-      writer.write_array_header(1 + reply.element_count);
+      writer.write_array_header(1 + reply.elements.size());
       writer.write_integer(static_cast<int64_t>(reply.position.value));
       for (const ReplyElement& element : reply.get_elements()) render_element(element, writer);
   }

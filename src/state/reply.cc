@@ -32,7 +32,7 @@ bool decode_reply(ByteView encoded, std::span<const std::string_view> status_nam
   ByteReader reader(encoded);
   reply.position = {};
   reply.error = {};
-  reply.element_count = 0;
+  reply.elements.clear();
   if (!reader.read(reply.shape) || reply.shape > ReplyShape::kLost) return false;
   if (reply.shape == ReplyShape::kError) {
     reply.error = reader.get_remainder();
@@ -42,8 +42,8 @@ bool decode_reply(ByteView encoded, std::span<const std::string_view> status_nam
     reply.position = {reader.read_varint()};
   }
   while (!reader.get_remainder().empty()) {
-    if (reply.shape != ReplyShape::kArray || reply.element_count == kMaxReplyElements) return false;
-    if (!decode_element(reader, status_names, reply.elements[reply.element_count++])) return false;
+    if (reply.shape != ReplyShape::kArray) return false;
+    if (!decode_element(reader, status_names, reply.elements.emplace_back())) return false;
   }
   return reader.is_ok();
 }

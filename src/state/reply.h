@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/append_buffer.h"
 #include "base/codec.h"
@@ -27,8 +27,6 @@ inline constexpr StatusCode kStatusCancelled = 1;
 inline constexpr StatusCode kFirstApplicationStatus = 2;
 inline constexpr size_t kMaxStatusCount = 128;
 
-// Elements after the position.
-inline constexpr size_t kMaxReplyElements = 8;
 // Bounds the encoding of the shape and position, of an integer, and of a string's prefix.
 inline constexpr size_t kMaxEncodedIntegerBytes = 11;
 
@@ -94,10 +92,9 @@ struct DecodedReply {
   ReplyShape shape = ReplyShape::kNull;
   Position position;
   std::string_view error;
-  size_t element_count = 0;
-  std::array<ReplyElement, kMaxReplyElements> elements;
+  std::vector<ReplyElement> elements;
 
-  std::span<const ReplyElement> get_elements() const { return {elements.data(), element_count}; }
+  std::span<const ReplyElement> get_elements() const { return elements; }
 };
 
 // Returns false if `encoded` is malformed. `reply` may be reused; its views point into the inputs.
