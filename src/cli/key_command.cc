@@ -62,6 +62,13 @@ Status save_if_compatible(const KeyFile& file, const KeyArguments& arguments) {
                                  ? fmt::format("{} at {}", node.name, node.address)
                                  : node.name;
     const Fingerprints loaded = get_node_fingerprints(status);
+    if (get_node_reason(status).starts_with(kAuthenticationErrorPrefix)) {
+      return make_error(
+          "{} is running, but does not accept the sending key of {}; bring that file and the "
+          "node's "
+          "up to date, or stop the node",
+          name, file.config.key_ring_file);
+    }
     if (loaded.empty()) {
       if (arguments.skips_unreachable) continue;
       return make_error("cannot check the keys of {}: {}; if it is down, pass --skip-unreachable",

@@ -134,9 +134,9 @@ class Connection {
           reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
         return {describe_old_release(address), EACCES};
       }
-      return {fmt::format("authentication with {} failed ({}): its cluster_id, cluster key or "
+      return {fmt::format("{} {} failed ({}): its cluster_id, cluster key or "
                           "version differs",
-                          address, code.message()),
+                          kAuthenticationErrorPrefix, address, code.message()),
               EACCES};
     }
     const bool is_system_error = code.category() == boost::system::system_category();

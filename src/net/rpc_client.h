@@ -11,6 +11,9 @@
 
 namespace cidrel {
 
+// Begins the message of a call to a running server that has refused the key.
+inline constexpr std::string_view kAuthenticationErrorPrefix = "authentication with";
+
 // Calls methods of any node's RpcServer over TLS, and keeps a few idle connections to each.
 // Thread-safe; concurrent calls use separate connections.
 class RpcClient {
