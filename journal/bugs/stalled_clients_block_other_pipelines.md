@@ -7,7 +7,7 @@
 - **Cause:** Connections pause at a quarter of the limit, and stalled ones were closed only above a half. Also, only its
   own output resumed a paused connection, so it stayed blocked after the others had left.
 - **Fix:** Each second, if others' buffers have paused a connection that reads nothing, the connections that have held
-  256 KiB without progress for 10 s are closed, oldest first, until it can continue. The same check resumes paused
+  as much as it, without progress for 10 s, are closed, largest first, until it can continue. The same check resumes paused
   connections.
 - **Cost:** A client that reads nothing for 10 s can lose its connection at a quarter of the limit. Of two pipelines that
   block each other, one is closed.

@@ -205,9 +205,7 @@ void ConnectionTable::release_output(Connection& connection) {
 }
 
 void ConnectionTable::record_input(Connection& connection, bool has_parsed_command) {
-  // Input that only adds to unread replies is no progress.
-  if (has_parsed_command && connection.output_bytes < kGuaranteedOutputBytes)
-    connection.progress_time = now_;
+  if (has_parsed_command) connection.progress_time = now_;
   update_buffer_charge(connection);
 }
 
@@ -269,10 +267,10 @@ const Connection* ConnectionTable::find_blocked_connection() const {
 
 void ConnectionTable::evict_connections(size_t target_bytes, MonotonicTime latest_progress_time,
                                         const Connection* blocked_connection) {
-  // Without `blocked_connection`, those below this size together hold at most a quarter of the
-  // limit.
+  // Only a connection that holds as much yields to a blocked one, which may itself never read.
+  // Otherwise, the connections below this size together hold at most a quarter of the limit.
   const size_t minimum_size = blocked_connection != nullptr
-                                  ? kGuaranteedOutputBytes - 1
+                                  ? blocked_connection->output_bytes - 1
                                   : options_.max_client_buffer_bytes / 4 / get_connection_count();
   std::vector<Connection*> candidates;
   visit_connections([&](Connection& connection) {
@@ -285,6 +283,9 @@ void ConnectionTable::evict_connections(size_t target_bytes, MonotonicTime lates
   std::ranges::sort(candidates, {}, [](const Connection* connection) {
     return std::pair(connection->progress_time, connection->client_id);
   });
+  if (blocked_connection != nullptr) {
+    std::ranges::stable_sort(candidates, std::greater(), &Connection::charged_buffer_bytes);
+  }
   const size_t earlier_bytes = buffer_bytes_;
   size_t count = 0;
   while (count < candidates.size() && buffer_bytes_ > target_bytes) {

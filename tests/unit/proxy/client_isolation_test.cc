@@ -59,6 +59,15 @@ TEST_F(UnreadRepliesTest, StalledClientIsClosedOnlyOnceItBlocksAnotherPipeline) 
   EXPECT_EQ(receive_bytes(other).size(), 180U * 10'010);
 }
 
+TEST_F(UnreadRepliesTest, StalledClientGetsNoSmallerConnectionClosed) {
+  const ConnectionId smaller = send_pipeline_without_reading(40);
+  scheduler_.run_for(1s);
+  send_pipeline_without_reading(400);
+  scheduler_.run_for(20s);
+  clients_[smaller].is_reading = true;
+  EXPECT_EQ(receive_bytes(smaller).size(), 40U * 10'010);
+}
+
 TEST_F(UnreadRepliesTest, PausedPipelineResumesWhenAnotherClientLeaves) {
   const ConnectionId stalled = send_pipeline_without_reading(400);
   const ConnectionId other = send_pipeline_without_reading(180);
