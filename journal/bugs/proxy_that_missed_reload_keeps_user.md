@@ -4,11 +4,11 @@
 - **Symptom:** After the network had healed, a removed user still wrote through that proxy. If the proxy had rejected
   TCP and reached no other node, `reload` had even exited with 0.
 - **Cause:** Each proxy reads its users from its own file, and nothing repeated a missed reload.
-- **Fix:** Each `reload` has a random ID, which the replicas store. A replica precedes its replies to a proxy with that
-  ID until the proxy confirms it. A proxy reloads for an unknown ID, and ignores the replicas meanwhile. A proxy without
+- **Fix:** Each `reload` has an increasing ID, which the replicas store and exchange. A replica precedes its replies to a proxy with that
+  ID until the proxy confirms it. A proxy reloads for a higher ID, and ignores the replicas meanwhile. A proxy without
   a quorum also closes the connections whose queued commands their user may no longer run. So `reload` need not tell a
   cut-off proxy from a stopped one; it fails if a proxy is down and no majority has stored the ID.
-- **Cost:** A proxy reloads once more after its start, and when a replica returns with an ID that it has not seen.
+- **Cost:** A proxy reloads once more after its start.
   Commands that a proxy had already sent to the replicas still commit, as after any reload.
 - **Test:** `test_missed_reload.py`. All five cases fail with the earlier code. They replace two expected failures: one
   wrote at once after the command, and now waits for the revocation, which is asynchronous.

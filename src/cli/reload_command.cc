@@ -3,7 +3,6 @@
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "config/config_changes.h"
-#include "os/entropy.h"
 
 namespace cidrel {
 namespace {
@@ -91,7 +90,7 @@ Status reload_nodes(const ReloadArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const auto survey, select_nodes(*client, config, arguments.node_names));
   std::vector<NodeConfig> nodes(survey.size());
   std::ranges::transform(survey, nodes.begin(), &SurveyedNode::config);
-  const uint64_t reload_id = generate_random_integer();
+  const uint64_t reload_id = std::chrono::system_clock::now().time_since_epoch() / 1us;
   const auto results =
       client->call_all(nodes, "reload", {{"reload_id", reload_id}}, kReloadTimeout);
   const bool is_for_all_nodes = arguments.node_names.empty();

@@ -98,7 +98,7 @@ class NodeRuntime::Implementation {
                                               address};
     const auto handle_message = [this](MonotonicTime now, PeerId source, ByteView message) {
       const std::optional<ByteView> admitted = gate_->admit_message(now, source, message);
-      if (admitted && (reload_relay_ ? reload_relay_->admit_message(source, *admitted)
+      if (admitted && (reload_relay_ ? reload_relay_->admit_message(now, source, *admitted)
                                      : reload_listener_->admit_message(now, source, *admitted))) {
         service_->handle_message(clock_.convert_to_reading(now), source, *admitted);
       }
@@ -334,9 +334,8 @@ class NodeRuntime::Implementation {
       const Result<Config> reloaded = reload_files();
       if (const auto id = request.find("reload_id");
           reload_listener_ && id != request.end() && id->is_number_unsigned()) {
-        loop_->post([this, reload_id = id->get<ReloadId>()] {
-          reload_listener_->finish_reload(reload_id);
-        });
+        loop_->post(
+            [this, reload_id = id->get<ReloadId>()] { reload_listener_->record_call(reload_id); });
       }
       if (!reloaded) return reloaded.get_error();
       const Config& config = *reloaded;

@@ -14,6 +14,9 @@ constexpr std::string_view kReloadsFileName = "settings-reloads";
 // Takes the first byte of a notice and of its confirmation, where other messages have their
 // version. The ReloadId follows.
 constexpr char kReloadMarker = 1;
+// The same between replicas, before all their IDs.
+constexpr char kExchangeMarker = 2;
+constexpr Duration kExchangeInterval = 500ms;
 constexpr size_t kMaxConfirmationCount = 4096;
 // A reload that blocks on a file system must not stop the proxy.
 constexpr Duration kMaxRefusalDuration = 2s;
@@ -37,37 +40,81 @@ ReloadRelay::ReloadRelay(const std::string& directory, AgreementGate& gate,
       gate_(gate),
       runner_(runner_factory.create_runner("reload-relay", TaskPriority::kBackground)) {
   const auto encoded = read_metadata_file(*create_posix_file_system(), path_, kReloadsFormat);
-  if (!encoded) return;
+  if (encoded) merge_ids(*encoded);
+}
+
+ReloadId ReloadRelay::find_id(std::string_view proxy_name) const {
+  auto entry = ids_.find(proxy_name);
+  if (entry == ids_.end()) entry = ids_.find("");
+  return entry == ids_.end() ? 0 : entry->second;
+}
+
+bool ReloadRelay::raise_id(const std::string& proxy_name, ReloadId id) {
+  if (id <= find_id(proxy_name)) return false;
+  if (proxy_name.empty())
+    std::erase_if(ids_, [id](const auto& entry) { return entry.second <= id; });
+  ids_[proxy_name] = id;
+  return true;
+}
+
+bool ReloadRelay::merge_ids(ByteView encoded) {
+  bool has_risen = false;
   for (const StoredReload& reload :
-       decode_value<std::vector<StoredReload>>(*encoded).value_or(std::vector<StoredReload>())) {
-    ids_[reload.proxy_name] = reload.id;
+       decode_value<std::vector<StoredReload>>(encoded).value_or(std::vector<StoredReload>())) {
+    has_risen |= raise_id(reload.proxy_name, reload.id);
   }
+  return has_risen;
+}
+
+Bytes ReloadRelay::encode_ids() const {
+  std::vector<StoredReload> reloads;
+  reloads.reserve(ids_.size());
+  for (const auto& [name, id] : ids_) reloads.push_back({name, id});
+  return encode_values(reloads);
 }
 
 void ReloadRelay::record_reload(ReloadId id, const std::vector<std::string>& proxy_names) {
-  if (proxy_names.empty()) ids_ = {{"", id}};
-  for (const std::string& name : proxy_names) ids_[name] = id;
-  std::vector<StoredReload> reloads;
-  reloads.reserve(ids_.size());
-  for (const auto& [name, stored_id] : ids_) reloads.push_back({name, stored_id});
+  // The command takes `id` from its clock, which may be behind that of an earlier one.
+  for (const auto& [name, stored_id] : ids_) {
+    if (stored_id > id) id = stored_id + 1;
+  }
+  if (proxy_names.empty()) raise_id("", id);
+  for (const std::string& name : proxy_names) raise_id(name, id);
+  publish_ids();
+}
+
+void ReloadRelay::publish_ids() {
   submit_with_result(
       *runner_,
-      [this, encoded = encode_values(reloads)] {
+      [this, encoded = encode_ids()] {
         return write_metadata_file(*create_posix_file_system(), path_, kReloadsFormat, encoded);
       },
       [](const Status& status) {
         if (status) return;
         log_event(LogLevel::kWarning, "reload_not_recorded", "{}", status.get_error().message);
       });
+  next_exchange_times_ = {};
   for (const auto& [proxy, confirmed_id] : confirmed_ids_) send_notice(PeerId{proxy});
 }
 
-bool ReloadRelay::admit_message(PeerId source, ByteView message) {
-  if (source.value < kMaxReplicas) return true;
+bool ReloadRelay::admit_replica_message(MonotonicTime now, PeerId source, ByteView message) {
+  if (message.starts_with(kExchangeMarker)) {
+    if (merge_ids(message.substr(1))) publish_ids();
+    return false;
+  }
+  if (!ids_.empty() && now >= next_exchange_times_[source.value]) {
+    next_exchange_times_[source.value] = now + kExchangeInterval;
+    gate_.send(source, kExchangeMarker + encode_ids());
+  }
+  return true;
+}
+
+bool ReloadRelay::admit_message(MonotonicTime now, PeerId source, ByteView message) {
+  if (source.value < kMaxReplicas) return admit_replica_message(now, source, message);
   if (confirmed_ids_.size() == kMaxConfirmationCount) confirmed_ids_.clear();
   ReloadId& confirmed_id = confirmed_ids_[source.value];
   if (const std::optional<ReloadId> id = decode_reload_message(message)) {
-    confirmed_id = *id;
+    confirmed_id = std::max(confirmed_id, *id);
     return false;
   }
   if (!ids_.empty()) send_notice(source);
@@ -76,27 +123,21 @@ bool ReloadRelay::admit_message(PeerId source, ByteView message) {
 
 void ReloadRelay::send_notice(PeerId proxy) {
   const std::optional<std::string_view> name = gate_.find_proxy_name(proxy);
-  if (!name) return;
-  auto entry = ids_.find(*name);
-  if (entry == ids_.end()) entry = ids_.find("");
-  if (entry == ids_.end() || entry->second == confirmed_ids_.at(proxy.value)) return;
-  gate_.send(proxy, encode_values(kReloadMarker, entry->second));
+  const ReloadId id = name ? find_id(*name) : 0;
+  if (id > confirmed_ids_.at(proxy.value)) gate_.send(proxy, encode_values(kReloadMarker, id));
 }
 
 ReloadListener::ReloadListener(MessageSender& sender, ReloadStarter start_reload)
     : sender_(sender), start_reload_(std::move(start_reload)) {}
 
-void ReloadListener::finish_reload(ReloadId id) {
-  running_ids_.erase(id);
-  finished_ids_.insert(id);
-}
-
 bool ReloadListener::admit_message(MonotonicTime now, PeerId source, ByteView message) {
   const std::optional<ReloadId> id = decode_reload_message(message);
-  if (!id) return running_ids_.empty() || now >= refusal_end_time_;
-  if (finished_ids_.contains(*id)) {
+  if (!id) return started_id_ <= finished_id_ || now >= refusal_end_time_;
+  if (*id == called_id_) finish_reload(*id);
+  if (*id <= finished_id_) {
     sender_.send(source, message);
-  } else if (running_ids_.insert(*id).second) {
+  } else if (*id > started_id_) {
+    started_id_ = *id;
     refusal_end_time_ = now + kMaxRefusalDuration;
     start_reload_(*id);
   }

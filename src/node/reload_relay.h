@@ -1,17 +1,18 @@
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
-#include <set>
 
 #include "base/task_runner.h"
 #include "node/agreement_gate.h"
 
-// Passes a `reload` to the proxies that its calls have missed. Each run of the command has a random
-// ID, which the replicas store. A replica precedes its replies to a proxy with a notice of that ID,
-// until the proxy confirms it. A proxy reloads for an ID that it does not know.
+// Passes a `reload` to the proxies that its calls have missed. Each run of the command has an
+// ID, which the replicas store, keep increasing, and send to each other. A replica precedes its
+// replies to a proxy with a notice of that ID, until the proxy confirms it. A proxy reloads for an
+// ID above those that it has confirmed.
 
 namespace cidrel {
 
@@ -26,15 +27,23 @@ class ReloadRelay {
   // Empty `proxy_names` stand for every proxy, known or not.
   void record_reload(ReloadId id, const std::vector<std::string>& proxy_names);
   // For each message that the gate admits. Returns whether the service should get it.
-  bool admit_message(PeerId source, ByteView message);
+  bool admit_message(MonotonicTime now, PeerId source, ByteView message);
 
  private:
+  bool admit_replica_message(MonotonicTime now, PeerId source, ByteView message);
+  // `encoded` is a result of encode_ids(). Returns whether an ID has risen.
+  bool merge_ids(ByteView encoded);
+  bool raise_id(const std::string& proxy_name, ReloadId id);
+  ReloadId find_id(std::string_view proxy_name) const;
+  Bytes encode_ids() const;
+  void publish_ids();
   void send_notice(PeerId proxy);
 
   const std::string path_;
   AgreementGate& gate_;
   std::map<std::string, ReloadId, std::less<>> ids_;  // By proxy name, or "" for all others.
   boost::unordered_flat_map<uint32_t, ReloadId> confirmed_ids_;  // By PeerId.
+  std::array<MonotonicTime, kMaxReplicas> next_exchange_times_{};
   std::unique_ptr<TaskRunner> runner_;
 };
 
@@ -46,7 +55,9 @@ class ReloadListener {
 
   ReloadListener(MessageSender& sender, ReloadStarter start_reload);
 
-  void finish_reload(ReloadId id);
+  void finish_reload(ReloadId id) { finished_id_ = std::max(finished_id_, id); }
+  // The command has reached this proxy itself. Its clock may be wrong, so `id` covers no other.
+  void record_call(ReloadId id) { called_id_ = id; }
   // Like ReloadRelay::admit_message(). It refuses messages during a missed reload, so that a proxy
   // that was cut off finds no leader under its earlier users.
   bool admit_message(MonotonicTime now, PeerId source, ByteView message);
@@ -54,8 +65,9 @@ class ReloadListener {
  private:
   MessageSender& sender_;
   ReloadStarter start_reload_;
-  std::set<ReloadId> running_ids_;
-  std::set<ReloadId> finished_ids_;
+  ReloadId started_id_ = 0;
+  ReloadId finished_id_ = 0;
+  ReloadId called_id_ = 0;
   MonotonicTime refusal_end_time_;
 };
 

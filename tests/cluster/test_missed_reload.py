@@ -13,9 +13,10 @@ from test_known_deployment_issues import (needs_nftables, run_with_private_clust
 pytestmark = [pytest.mark.release_only, needs_nftables]
 
 
-def start_and_remove_user(cluster):
+def start_and_remove_user(cluster, replica_count=1):
     """Returns a connection of a user whom only the file has lost, and the proxy's node port."""
-    cluster.start("--replicas", 1, "--proxies", 1, "--set", "proxy.request_timeout_ms=120000")
+    cluster.start("--replicas", replica_count, "--proxies", 1,
+                  "--set", "proxy.request_timeout_ms=120000")
     password_hash = hash_password("secret")
     config_text = cluster.config_path.read_text() + format_user("kept", password_hash, "admin")
     cluster.config_path.write_text(config_text + format_user("removed", password_hash, "write"))
@@ -69,3 +70,44 @@ def test_cut_off_proxy_commits_no_write_of_a_user_who_was_removed(tmp_path, rest
         assert_log_is_empty(cluster)
 
     run_with_private_cluster(tmp_path / "cluster", check_cluster)
+
+
+def test_replica_that_missed_the_reload_passes_it_on_too(tmp_path):
+    def check_cluster(cluster):
+        client, port = start_and_remove_user(cluster, replica_count=3)
+        replica_port = cluster.read_config()["replicas"][0]["address"].rpartition(":")[2]
+        proxy_rules = f"tcp dport {port} reject", f"udp sport {port} drop", f"udp dport {port} drop"
+        with client:
+            set_firewall_rules(*proxy_rules)
+            cluster.stop_node("replica-0")
+            wait_until(lambda: cluster.run_with_config("reload", check=False).returncode == 0)
+            cluster.start_node("replica-0")
+            set_firewall_rules(f"udp sport {replica_port} accept",
+                               f"udp dport {replica_port} accept", *proxy_rules)
+            wait_until(lambda: client.call_command("ECHO", "x") != b"x")
+            assert_error(client.call_command("LOG.APPEND", "id", "payload"), "NOAUTH")
+
+    run_with_private_cluster(tmp_path / "cluster", check_cluster)
+
+
+def test_replica_with_an_older_reload_causes_no_further_one(start_cluster):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    cluster.run_with_config("reload")
+    cluster.stop_node("replica-2")
+    cluster.stop_node("proxy-0")
+    wait_until(lambda: cluster.run_with_config("reload", check=False).returncode == 0)
+
+    def count_reloads():
+        return cluster.read_log("proxy-0").count("configuration_reloaded")
+
+    initial_count = count_reloads()
+    cluster.start_node("proxy-0")
+    wait_until(lambda: count_reloads() > initial_count)
+    # The proxy can then commit only after it has heard from replica-2.
+    cluster.start_node("replica-2")
+    cluster.wait_until_ready()
+    cluster.stop_node("replica-1")
+    with RespClient(cluster.get_client_port()) as client:
+        wait_until(lambda: client.call_command("LOG.APPEND", "id", "payload") == [1, b"ok"])
+    cluster.stop_node("proxy-0")
+    assert count_reloads() == initial_count + 1
