@@ -10,6 +10,6 @@
   cut-off proxy from a stopped one; it fails if a proxy is down and no majority has stored the ID.
 - **Cost:** A proxy reloads once more after its start.
   Commands that a proxy had already sent to the replicas still commit, as after any reload.
-- **Test:** `test_missed_reload.py`. All five cases fail with the earlier code. They replace two expected failures: one
+- **Test:** `test_missed_reload.py`. Its first five cases fail with the earlier code. They replace two expected failures: one
   wrote at once after the command, and now waits for the revocation, which is asynchronous.
 - **Rejected:** Polling the file, which would apply half-written edits.

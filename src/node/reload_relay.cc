@@ -117,8 +117,10 @@ bool ReloadRelay::admit_message(MonotonicTime now, PeerId source, ByteView messa
     confirmed_id = std::max(confirmed_id, *id);
     return false;
   }
-  if (!ids_.empty()) send_notice(source);
-  return true;
+  if (ids_.empty()) return true;
+  send_notice(source);
+  // A reload by name may apply to a proxy whose announcement has yet to arrive.
+  return ids_.rbegin()->first.empty() || gate_.find_proxy_name(source) != "";
 }
 
 void ReloadRelay::send_notice(PeerId proxy) {

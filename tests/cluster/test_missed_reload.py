@@ -47,8 +47,10 @@ def test_proxy_that_missed_a_reload_refuses_a_removed_user(tmp_path, names):
     run_with_private_cluster(tmp_path / "cluster", check_cluster)
 
 
-@pytest.mark.parametrize("restarts_replica", [False, True])
-def test_cut_off_proxy_commits_no_write_of_a_user_who_was_removed(tmp_path, restarts_replica):
+@pytest.mark.parametrize("restarts_replica, is_named",
+                         [(False, False), (True, False), (True, True)])
+def test_cut_off_proxy_commits_no_write_of_a_user_who_was_removed(tmp_path, restarts_replica,
+                                                                  is_named):
     def check_cluster(cluster):
         client, port = start_and_remove_user(cluster)
         with client:
@@ -56,8 +58,16 @@ def test_cut_off_proxy_commits_no_write_of_a_user_who_was_removed(tmp_path, rest
             wait_until(lambda: "no leader" in cluster.get_node_status("proxy-0")["reason"])
             set_firewall_rules(f"tcp dport {port} reject", f"udp sport {port} drop",
                                f"udp dport {port} drop")
-            wait_until(lambda: "proxy-0: down" in
-                       cluster.run_with_config("reload", check=False).stdout)
+            if is_named:
+                def relay_named_reload():
+                    assert cluster.run_with_config("reload", "proxy-0", check=False).returncode
+                    path = cluster.get_data_directory("replica-0") / "settings-reloads"
+                    return path.exists() and b"proxy-0" in path.read_bytes()
+
+                wait_until(relay_named_reload)
+            else:
+                wait_until(lambda: "proxy-0: down" in
+                           cluster.run_with_config("reload", check=False).stdout)
             client.send_command("LOG.APPEND", "id", "payload")
             if restarts_replica:
                 cluster.stop_node("replica-0")
