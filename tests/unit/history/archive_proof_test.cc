@@ -91,7 +91,7 @@ class InterruptedStore final : public ObjectStore {
   std::string get_location() const override { return store_->get_location(); }
   Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
     if (before_upload) std::exchange(before_upload, nullptr)();
-    if (upload_delay > Duration{}) runner->pause_for(std::exchange(upload_delay, {}));
+    if (runner && upload_delay > Duration{}) runner->pause_for(std::exchange(upload_delay, {}));
     if (std::exchange(has_failing_upload, false)) return make_error("the upload has failed");
     return store_->put_object(key, content, runner);
   }
