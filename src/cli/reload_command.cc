@@ -8,7 +8,7 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kReloadTimeout = 10s;
-constexpr Duration kRelayTimeout = 2s;
+constexpr Duration kRelayTimeout = 6s;
 
 struct ReloadArguments {
   std::string config_path;
@@ -130,8 +130,8 @@ Status reload_nodes(const ReloadArguments& arguments) {
   }
   if (!missed_proxies.empty() && !is_relayed) {
     return make_error(
-        "if {} is only cut off, it may miss the reload: no majority of replicas was "
-        "reached to pass it on",
+        "if {} is only cut off, it may miss the reload: no majority of replicas has "
+        "stored it",
         fmt::join(missed_proxies, " or "));
   }
   return {};

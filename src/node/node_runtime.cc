@@ -32,6 +32,7 @@ using nlohmann::json;
 
 constexpr Duration kPlacementInterval = 250ms;
 constexpr Duration kAdminTimeout = 2s;
+constexpr Duration kReloadStoreTimeout = 5s;
 // Bounds the tasks that callers leave in the queue of a stalled loop.
 constexpr int kMaxPendingLoopCalls = 256;
 
@@ -141,6 +142,7 @@ class NodeRuntime::Implementation {
       proxy_registry_.emplace(node_.data_directory, *gate_, *runner_factory_,
                               read_monotonic_time());
       reload_relay_.emplace(node_.data_directory, *gate_, *runner_factory_);
+      register_json_method("relay_reload", std::bind_front(&Implementation::relay_reload, this));
     } else {
       reload_listener_.emplace(*gate_, [this](ReloadId id) {
         reload_runner_->submit([this] { reload_and_log_failure(); },
@@ -372,6 +374,27 @@ class NodeRuntime::Implementation {
     }
   }
 
+  // On a thread of the RPC server.
+  Result<json> relay_reload(const json& request) {
+    using StoreFuture = std::shared_future<Status>;
+    const auto record_reload = [this, request]() -> Result<StoreFuture> {
+      try {
+        return reload_relay_->record_reload(request.at("reload_id").get<ReloadId>(),
+                                            request.at("proxies").get<std::vector<std::string>>());
+      } catch (const json::exception& exception) {
+        return make_error("malformed request: {}", exception.what());
+      }
+    };
+    CIDREL_ASSIGN_OR_RETURN(const StoreFuture future,
+                            call_on_loop<StoreFuture>(*loop_, kAdminTimeout, record_reload));
+    if (future.wait_for(kReloadStoreTimeout) != std::future_status::ready) {
+      return make_error("{} did not store the reload within {} s", node_.name,
+                        kReloadStoreTimeout / 1s);
+    }
+    CIDREL_RETURN_IF_ERROR(future.get());
+    return json::object();
+  }
+
   void reload_and_log_failure() {
     if (const Result<Config> config = reload_files(); !config) {
       log_event(LogLevel::kError, "reload_failed", "{}", config.get_error().message);
@@ -453,15 +476,7 @@ Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
   auto implementation = std::make_unique<Implementation>(
       config, std::move(node), std::move(settings), std::move(signal_descriptor));
   CIDREL_RETURN_IF_ERROR(implementation->open_components());
-  std::unique_ptr<NodeRuntime> runtime(new NodeRuntime(std::move(implementation)));
-  if (std::optional<ReloadRelay>& relay = runtime->implementation_->reload_relay_) {
-    runtime->register_admin_method("relay_reload", [target = &*relay](const json& request) {
-      target->record_reload(request.at("reload_id").get<ReloadId>(),
-                            request.at("proxies").get<std::vector<std::string>>());
-      return json::object();
-    });
-  }
-  return runtime;
+  return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(implementation)));
 }
 
 NodeRuntime::NodeRuntime(std::unique_ptr<Implementation> implementation)

@@ -1,6 +1,5 @@
 #include "node/reload_relay.h"
 
-#include "base/background_task.h"
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "disk/posix_file_system.h"
@@ -73,28 +72,32 @@ Bytes ReloadRelay::encode_ids() const {
   return encode_values(reloads);
 }
 
-void ReloadRelay::record_reload(ReloadId id, const std::vector<std::string>& proxy_names) {
+std::shared_future<Status> ReloadRelay::record_reload(ReloadId id,
+                                                      const std::vector<std::string>& proxy_names) {
   // The command takes `id` from its clock, which may be behind that of an earlier one.
   for (const auto& [name, stored_id] : ids_) {
     if (stored_id > id) id = stored_id + 1;
   }
   if (proxy_names.empty()) raise_id("", id);
   for (const std::string& name : proxy_names) raise_id(name, id);
-  publish_ids();
+  return publish_ids();
 }
 
-void ReloadRelay::publish_ids() {
-  submit_with_result(
-      *runner_,
-      [this, encoded = encode_ids()] {
-        return write_metadata_file(*create_posix_file_system(), path_, kReloadsFormat, encoded);
+std::shared_future<Status> ReloadRelay::publish_ids() {
+  const auto promise = std::make_shared<std::promise<Status>>();
+  std::shared_future<Status> future = promise->get_future();
+  runner_->submit(
+      [this, promise, encoded = encode_ids()] {
+        const Status status =
+            write_metadata_file(*create_posix_file_system(), path_, kReloadsFormat, encoded);
+        if (!status)
+          log_event(LogLevel::kWarning, "reload_not_recorded", "{}", status.get_error().message);
+        promise->set_value(status);
       },
-      [](const Status& status) {
-        if (status) return;
-        log_event(LogLevel::kWarning, "reload_not_recorded", "{}", status.get_error().message);
-      });
+      nullptr);
   next_exchange_times_ = {};
   for (const auto& [proxy, confirmed_id] : confirmed_ids_) send_notice(PeerId{proxy});
+  return future;
 }
 
 bool ReloadRelay::admit_replica_message(MonotonicTime now, PeerId source, ByteView message) {

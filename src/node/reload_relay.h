@@ -3,9 +3,11 @@
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 
+#include "base/result.h"
 #include "base/task_runner.h"
 #include "node/agreement_gate.h"
 
@@ -24,8 +26,10 @@ class ReloadRelay {
   // Blocks. A missing or damaged file counts as empty.
   ReloadRelay(const std::string& directory, AgreementGate& gate, TaskRunnerFactory& runner_factory);
 
-  // Empty `proxy_names` stand for every proxy, known or not.
-  void record_reload(ReloadId id, const std::vector<std::string>& proxy_names);
+  // Empty `proxy_names` stand for every proxy, known or not. The result is ready once the ID is
+  // durable.
+  std::shared_future<Status> record_reload(ReloadId id,
+                                           const std::vector<std::string>& proxy_names);
   // For each message that the gate admits. Returns whether the service should get it.
   bool admit_message(MonotonicTime now, PeerId source, ByteView message);
 
@@ -36,7 +40,7 @@ class ReloadRelay {
   bool raise_id(const std::string& proxy_name, ReloadId id);
   ReloadId find_id(std::string_view proxy_name) const;
   Bytes encode_ids() const;
-  void publish_ids();
+  std::shared_future<Status> publish_ids();
   void send_notice(PeerId proxy);
 
   const std::string path_;

@@ -121,3 +121,20 @@ def test_replica_with_an_older_reload_causes_no_further_one(start_cluster):
         wait_until(lambda: client.call_command("LOG.APPEND", "id", "payload") == [1, b"ok"])
     cluster.stop_node("proxy-0")
     assert count_reloads() == initial_count + 1
+
+
+def test_reload_fails_if_no_majority_can_store_it_for_a_proxy_that_is_down(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    cluster.stop_node("proxy-0")
+    path = cluster.get_data_directory("replica-0") / "settings-reloads"
+    path.mkdir()  # The file cannot replace it.
+
+    def reload_without_proxy():
+        result = cluster.run_with_config("reload", check=False)
+        return result if "proxy-0: down" in result.stdout else None
+
+    result = wait_until(reload_without_proxy)
+    assert result.returncode == 1 and "no majority of replicas" in result.stderr
+    path.rmdir()
+    wait_until(lambda: cluster.run_with_config("reload", check=False).returncode == 0)
+    assert path.is_file()
