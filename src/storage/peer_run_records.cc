@@ -52,7 +52,9 @@ Result<Bytes> read_run_records(const CheckpointStore& store, const ReadRunRecord
   const CheckpointPin manifest = store.pin_published();
   const Position position = manifest ? manifest->summary.position : Position();
   // With a window, a later checkpoint may have dropped records that the caller's replay needs.
+  // A control batch can raise the floor without a write, so that checkpoint may have any position.
   if (!manifest || position < request.positions.last ||
+      manifest->summary.dedup_floor >= std::max(request.dedup_floor + 1, request.positions.first) ||
       (position > request.checkpoint_position &&
        (!manifest->dedup_window.empty() || manifest->summary.dedup_floor != Position()))) {
     return make_error("the checkpoint at position {} may lack records of the positions {} to {}",

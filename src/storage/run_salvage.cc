@@ -43,6 +43,7 @@ class RunSalvager {
         peers_(environment.peers),
         history_(history),
         checkpoint_position_(manifest.summary.position),
+        dedup_floor_(manifest.summary.dedup_floor),
         positions_(positions),
         is_history_sufficient_(is_history_sufficient(history, manifest, positions)),
         writer_(writer) {}
@@ -56,11 +57,11 @@ class RunSalvager {
     CIDREL_ASSIGN_OR_RETURN(const bool has_read_all_positions, load_history_records(ranges));
     if (!has_read_all_positions || !is_history_sufficient_) {
       for (const auto& [first, last] : ranges) {
-        has_all_records_ &=
-            fetch_run_records(client_, peers_,
-                              {checkpoint_position_, positions_, static_cast<uint32_t>(first),
-                               static_cast<uint32_t>(std::min(last, kPrefixCount - 1))},
-                              records_);
+        has_all_records_ &= fetch_run_records(
+            client_, peers_,
+            {checkpoint_position_, positions_, static_cast<uint32_t>(first),
+             static_cast<uint32_t>(std::min(last, kPrefixCount - 1)), dedup_floor_},
+            records_);
       }
     }
     std::ranges::sort(records_, precedes_in_run, &RunRecord::get_view);
@@ -114,6 +115,7 @@ class RunSalvager {
   std::vector<ReplicaIndex> peers_;
   const HistorySource& history_;
   const Position checkpoint_position_;
+  const Position dedup_floor_;
   const PositionRange positions_;
   const bool is_history_sufficient_;
   RunWriter& writer_;

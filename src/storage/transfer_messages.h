@@ -51,7 +51,8 @@ struct ReadRunRecordsRequest {
   PositionRange positions;
   uint32_t first_prefix = 0;
   uint32_t last_prefix = 0;
-  CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix)
+  Position dedup_floor;  // Of the caller's checkpoint, which needs all later records.
+  CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix, dedup_floor)
 };
 
 struct ReleaseCheckpointRequest {

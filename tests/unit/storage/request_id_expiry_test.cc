@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "storage/peer_run_records.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {
@@ -119,6 +120,30 @@ TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuil
   ASSERT_NO_FATAL_FAILURE(rebuild_state());
   EXPECT_EQ(commit_lookup("LEDGER.HOLD h a 1"), "301 ok 300 1");
   EXPECT_EQ(commit_lookup("REQUEST.GET id300"), "null");
+}
+
+TEST_F(RequestIdExpiryTest, PeerWithAHigherFloorAtTheSamePositionRefusesItsExpiredRecords) {
+  ASSERT_TRUE(open_storage());
+  for (int round = 0; round < 5; ++round) {
+    commit_credits(20);
+    write_checkpoint();
+  }
+  const auto read_records = [&](Position first_position, Position caller_floor) {
+    return read_run_records(storage->get_checkpoint_store(), {.checkpoint_position = {100},
+                                                              .positions = {first_position, {100}},
+                                                              .last_prefix = UINT32_MAX,
+                                                              .dedup_floor = caller_floor});
+  };
+  EXPECT_TRUE(read_records({1}, {}));
+  restart_with_retention({10, 10});
+  commit_lookup("LOG.TAIL");
+  commit_control_payload();
+  run_for(200ms);
+  ASSERT_EQ(get_manifest().summary.dedup_floor, Position{80});
+  EXPECT_FALSE(read_records({1}, {}));
+  EXPECT_FALSE(read_records({80}, {79}));
+  EXPECT_TRUE(read_records({81}, {}));
+  EXPECT_TRUE(read_records({1}, {80}));
 }
 
 TEST(ManifestVersionTest, EarlierReleaseMayHaveClosedAHoldOfAnyAge) {
