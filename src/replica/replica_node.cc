@@ -43,6 +43,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     const std::scoped_lock lock(node.log_identity_mutex_);
     return node.log_identity_;
   };
+  scoped_storage.is_log_verified = [&node = *node] {
+    return node.stored_log_id_.load() != LogId{};
+  };
   CIDREL_ASSIGN_OR_RETURN(node->storage_, StorageEngine::open(scoped_storage, options.storage,
                                                               options.dedup, options.history));
   node->storage_server_ = std::make_unique<StorageServer>(*node->storage_, environment.wake_owner);

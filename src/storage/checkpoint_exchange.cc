@@ -46,7 +46,7 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
                        allows_history_gap});
-  } else if (scrubber_.has_unrepairable_file() && has_peers()) {
+  } else if (scrubber_.has_unrepairable_file() && has_peers() && state.is_log_verified) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =
         !transfer_.is_active() || transfer_.get_progress().finished_round_count == 0;

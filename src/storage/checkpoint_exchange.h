@@ -25,6 +25,7 @@ class CheckpointExchange {
     bool is_installing = false;
     bool is_repairing = false;  // Nothing is executed until the damage is repaired.
     bool has_rebuild_failed = false;
+    bool is_log_verified = true;  // See StorageEnvironment.
   };
 
   // `environment.staging_directory` is the parent of the directories that it uses.

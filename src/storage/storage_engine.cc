@@ -178,6 +178,7 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                              std::unique_ptr<History> history)
     : options_(options),
       get_log_identity_(environment.get_log_identity),
+      is_log_verified_(environment.is_log_verified),
       runner_factory_(environment.runner_factory),
       commands_(environment.state_machine),
       hasher_(environment.request_id_key),
@@ -372,10 +373,13 @@ std::optional<Bytes> StorageEngine::propose_control_payload() {
 }
 
 CheckpointExchange::LocalState StorageEngine::get_local_state() const {
-  return {executor_.get_committed().point.index, executor_.get_executed().point.index,
+  return {executor_.get_committed().point.index,
+          executor_.get_executed().point.index,
           transferred_ || lifecycle_ == StorageLifecycle::kLoading ||
               lifecycle_ == StorageLifecycle::kDiscarding,
-          lifecycle_ == StorageLifecycle::kRepairing, rebuilder_.get_failure().has_value()};
+          lifecycle_ == StorageLifecycle::kRepairing,
+          rebuilder_.get_failure().has_value(),
+          is_log_verified_()};
 }
 
 void StorageEngine::request_state_transfer(LogIndex minimum_index,

@@ -35,6 +35,9 @@ struct StorageEnvironment {
   StoredLog* stored_log = nullptr;             // Null without a write-ahead log.
   bool keeps_manifest_copy = true;
   LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
+  // False while the stored entries may be ones that an accepted loss has abandoned. The peers'
+  // checkpoints then cannot replace a damaged one.
+  std::function<bool()> is_log_verified = [] { return true; };
 };
 
 enum class StorageLifecycle {
@@ -130,6 +133,7 @@ class StorageEngine final : public Application, private CommitObserver {
 
   const StorageOptions options_;
   const LogIdentitySource get_log_identity_;
+  const std::function<bool()> is_log_verified_;
   TaskRunnerFactory& runner_factory_;
   const CommandTable commands_;
   const KeyHasher hasher_;

@@ -188,6 +188,24 @@ TEST_P(LossScenario, DiscardKeepsReferencedAndRecentEntriesAsOrphans) {
   EXPECT_GE(next_position, Position{410});
 }
 
+TEST_P(LossScenario, DamagedCheckpointIsNotReplacedBeforeItsDiscard) {
+  HistoryOptions& history = options_.replica.history;
+  history.retention_bytes = history.min_retention_for_references;
+  history.max_log_amplification = 1000;
+  abandon_credits(400);
+  commit_credits(1, "new", 500);
+  ReplicaHost& replica = get_replica(0);
+  replica.get_disk().restart();
+  const auto manifest = read_manifest(replica.get_disk(), "/data/checkpoint");
+  for (const CheckpointFile& file : manifest->list_files())
+    replica.flip_bit("/data/checkpoint/" + file.name, 8 * 33);
+  replica.start();
+  // The discard waits for these events, while the storage thread goes on.
+  replica.delay_storage_queue(ReplicaHost::kEvents, 2s);
+  wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
+  wait_for_convergence();
+}
+
 TEST_P(LossScenario, CrashDuringADiscardReportsNoDamage) {
   HistoryOptions& history = options_.replica.history;
   history.retention_bytes = history.min_retention_for_references;
