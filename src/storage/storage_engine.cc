@@ -562,8 +562,8 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     request_checkpoint();
   // A change of the window has expired request IDs. Only a checkpoint frees them, and during
   // NOSPACE no write causes one.
-  if (const auto window = DedupWindow::decode_record(committed_dedup_window_);
-      window && published && window->get_floor({}) > published->summary.dedup_floor) {
+  if (published && executor_.get_committed().dedup_floor > published->summary.dedup_floor &&
+      committed_dedup_window_ != published->dedup_window) {
     request_checkpoint();
   }
   const LogIndex committed_index = executor_.get_committed().point.index;

@@ -122,6 +122,19 @@ TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuil
   EXPECT_EQ(commit_lookup("REQUEST.GET id300"), "null");
 }
 
+TEST_F(RequestIdExpiryTest, LowerBatchAgeFreesRunsWithoutAWrite) {
+  restart_with_retention({10, 100'000});
+  for (int round = 0; round < 20; ++round) {
+    commit_credits(20);
+    write_checkpoint();
+  }
+  const uint64_t run_bytes = sum_file_sizes(get_manifest().dedup_files);
+  restart_with_retention({10, 10});
+  run_for(200ms);
+  EXPECT_EQ(get_manifest().summary.dedup_floor, Position{380});
+  EXPECT_LT(sum_file_sizes(get_manifest().dedup_files), run_bytes / 2);
+}
+
 TEST_F(RequestIdExpiryTest, PeerWithAHigherFloorAtTheSamePositionRefusesItsExpiredRecords) {
   ASSERT_TRUE(open_storage());
   for (int round = 0; round < 5; ++round) {
