@@ -12,7 +12,8 @@
   writes are such, a connection has one segment in flight. After a second of that, `QueueDelayLimiter` refuses commands
   that have waited for 20 ms plus one commit, and the window shrinks until commits take 20 ms. The limit then grows
   towards the clients' timeout, and ends 5 s after the last evidence. The same load had a median of 20 ms and no
-  errors 12 s after the peak; the clients' backlog took that long at about 25,000 commands/s.
+  errors 12 s after the peak; the clients' backlog took that long at about 25,000 commands/s. Those are single runs, with a
+  draft of the window's rule.
 - **Cost:** `OVERLOADED` can come long before 90% of the request timeout, also for other clients of that proxy. If a slow
   disk or link alone exceeds the clients' timeout, a proxy commits as little as half of its earlier rate of attempts, and
   refuses the rest.
@@ -20,3 +21,22 @@
 - **Test:** `RetryStormScenario`. Its two tests of backlogs and short outages are guards, and passed before too.
 - **Failed attempts:** An earlier simulation had no retries on open connections, and so recovered. Taking the latency at
   the smallest window for that of the disk let the proxies raise each other's limits, until the overload was back.
+
+## At full load
+
+One quiet machine with 32 cores, three alternating runs of 851bc79 and 57b8199, which differ by other fixes too. No run
+had a violation. The first load has large commands and retries after 150 ms, and offers 99,000 commands/s on average. The
+second offers 263,000/s, with a leader that is cut off and a later crash.
+
+| Measure | First, before | First, after | Second, before | Second, after |
+|---|---|---|---|---|
+| Acknowledged, thousands/s | 73, 76, 85 | 99, 99, 94 | 225, 220, 237 | 253, 259, 246 |
+| Median latency, ms | 326, 373, 129 | 7, 10, 17 | 3,216, 3,484, 2,962 | 1,319, 1,079, 1,729 |
+| The same in the last second | 4,592, 7,031, 11,062 | 16, 3, 1,254 | 10,581, 3,692, 7,376 | 955, 418, 3,024 |
+| `TIMEOUT`, thousands | 472, 517, 449 | 0, 0, 0 | 1,058, 804, 815 | 223, 201, 210 |
+| `OVERLOADED`, millions | 2.4, 2.4, 1.9 | 1.1, 2.4, 3.6 | 6.2, 5.8, 5.3 | 5.4, 4.4, 6.3 |
+| Longest gap between acknowledged writes, ms | 208, 161, 134 | 48, 240, 112 | 158, 119, 167 | 552, 289, 204 |
+
+**Still open:** The second load, and one run of the first, ended with a backlog, and their rates swing widely from second
+to second. I did not find out whether that is only the machine's capacity. The second load's longest gap, at the crash,
+has grown; its cause was not examined.
