@@ -1,6 +1,7 @@
 // One client must not delay the others without a bound.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "proxy/password_hash.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -66,6 +67,14 @@ TEST_F(UnreadRepliesTest, StalledClientGetsNoSmallerConnectionClosed) {
   scheduler_.run_for(20s);
   clients_[smaller].is_reading = true;
   EXPECT_EQ(receive_bytes(smaller).size(), 40U * 10'010);
+}
+
+TEST_F(UnreadRepliesTest, KnownIssueSmallerStalledClientsBlockALargerPipeline) {
+  for (int count = 0; count < 7; ++count) send_pipeline_without_reading(40);
+  const ConnectionId larger = send_pipeline_without_reading(180);
+  scheduler_.run_for(30s);
+  const bool is_sent = clients_[larger].unsent.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sent), "is_sent");
 }
 
 TEST_F(UnreadRepliesTest, PausedPipelineResumesWhenAnotherClientLeaves) {
