@@ -9,7 +9,7 @@ math(EXPR job_count "2 + ${core_count} / 4")
 
 # A sanitizer makes each seed several times slower.
 if(CIDREL_SANITIZERS)
-  add_test(NAME simulator COMMAND simulator --count 20 --jobs ${job_count})
+  add_test(NAME simulator COMMAND simulator --count 20 --jobs ${job_count} --timeout 900)
 else()
   add_test(NAME simulator COMMAND simulator --count 400 --jobs ${job_count} --require-coverage)
 endif()

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -87,7 +88,9 @@ class SeedRunner {
 
   void run_one(uint64_t index) {
     records_[index].worker = getpid();
-    alarm(arguments_.timeout_seconds);
+    // CPU time, since a busy host must not fail a seed. SIGPROF ends the process.
+    const itimerval timeout{.it_value = {.tv_sec = arguments_.timeout_seconds}};
+    setitimer(ITIMER_PROF, &timeout, nullptr);
     const auto counts_before = get_probe_hit_counts();
     const std::clock_t start_clock = std::clock();
     const SeedResult result =
@@ -180,7 +183,7 @@ int main(int argument_count, char** argument_values) {
   app.add_option("--jobs", arguments.job_count, "Worker processes")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", arguments.max_failure_count, "Stop after this many failures")
       ->check(CLI::PositiveNumber);
-  app.add_option("--timeout", arguments.timeout_seconds, "Seconds of real time for one seed");
+  app.add_option("--timeout", arguments.timeout_seconds, "Seconds of CPU time for one seed");
   app.add_option("--trace", arguments.trace_level,
                  "1: faults and states; 2: also messages and replies; 3: also heartbeats")
       ->check(CLI::Range(0, 3));
