@@ -11,5 +11,6 @@
 - **Cost:** A proxy reloads once more after its start.
   Commands that a proxy had already sent to the replicas still commit, as after any reload.
 - **Test:** `test_missed_reload.py`. Its first five cases fail with the earlier code. They replace two expected failures: one
-  wrote at once after the command, and now waits for the revocation, which is asynchronous.
+  wrote at once after a `reload` that exited with 1, and now waits for the revocation, which is asynchronous. After an
+  exit status of 0, the tests write at once, also during and just after a one-way cut.
 - **Rejected:** Polling the file, which would apply half-written edits.

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <utility>
 
 #include "base/random.h"
 
@@ -45,6 +46,27 @@ TEST_F(PathProberTest, FollowsTheSmallestPathWithinOneInterval) {
     run_interval();
     EXPECT_EQ(prober_.get_datagram_size(), expected_size);
     EXPECT_EQ(prober_.get_limiting_peer(), PeerId{1});
+  }
+}
+
+// A command that is sent as the path shrinks must commit within a request timeout of 2 s.
+TEST_F(PathProberTest, LowersTheSizeWithinOneSecondAtEveryPhaseOfTheInterval) {
+  constexpr Duration kRoundTrip = 10ms;
+  const auto run_round_trips = [&](Duration duration) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += kRoundTrip) {
+      prober_.record_datagram(now_, PeerId{1});
+      for (const auto& [peer, size] : std::exchange(probes_, {})) {
+        if (size <= max_sizes_.at(peer)) prober_.record_echo(peer, size);
+      }
+    }
+  };
+  for (Duration phase{}; phase < PathProber::kProbeInterval; phase += kRoundTrip) {
+    max_sizes_[PeerId{1}] = kMaxSize;
+    run_round_trips(2s + phase);
+    ASSERT_EQ(prober_.get_datagram_size(), kMaxSize);
+    max_sizes_[PeerId{1}] = 1200;
+    run_round_trips(1s);
+    ASSERT_EQ(prober_.get_datagram_size(), 1024U);
   }
 }
 
