@@ -6,4 +6,7 @@ before this release first started. The replay of the history did not yield the m
 **Cause.** That hash covers the window's record, which a manifest of version 1 lacks. A start copies the record into the
 manifest, but only from intact state files.
 
-There was no time for a fix or a test.
+There was no time for a fix.
+
+**Test.** `RequestIdExpiryTest.KnownIssueCheckpointWhoseManifestLacksTheWindowIsNotRebuilt` is an expected failure. It
+first rebuilds the same checkpoint with the window's record in its manifest.

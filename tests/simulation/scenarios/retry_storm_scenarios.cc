@@ -1,5 +1,7 @@
 // Open-loop clients that retry on another proxy without closing their connections.
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "check/resp.h"
@@ -60,6 +62,20 @@ class RetryStormScenario : public Scenario {
       world_.run_for(Duration(1s) / rate);
     }
     return outcomes_;
+  }
+  // Sends one pipeline of 16 writes every 500 ms for 3 s, with `copy_count` copies of each write.
+  void send_small_pipelines(int copy_count) {
+    for (int pipeline_index = 0; pipeline_index < 6; ++pipeline_index) {
+      for (int write_index = 0; write_index < 16 / copy_count; ++write_index) {
+        const std::string id = std::to_string(commands_.size());
+        commands_.push_back({check::encode_command({"LOG.APPEND", id, "x"})});
+        for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
+          commands_.back().connection_index = 0;
+          send_attempt(commands_.back());
+        }
+      }
+      world_.run_for(500ms);
+    }
   }
   void expect_recovery_after_peak() {
     start_cluster_on_slow_disks();
@@ -134,6 +150,21 @@ TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
   const Outcomes outcomes = offer_load(100, 2s);
   EXPECT_EQ(outcomes.error_count, 0);
   EXPECT_GT(outcomes.acknowledged_count, 2000);
+}
+
+// An expected failure: see journal/bugs/duplicates_refuse_healthy_pipeline.md.
+TEST_P(RetryStormScenario, KnownIssueDuplicatesOnAnIdleProxyCauseRefusalsOfOtherClients) {
+  retry_timeout_.reset();
+  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+  start_cluster_on_slow_disks();
+  send_small_pipelines(1);
+  ASSERT_EQ(offer_load(10'000, 100ms).error_count, 0);
+  ASSERT_EQ(offer_load(10, 2s).error_count, 0);
+
+  send_small_pipelines(2);
+  int64_t error_count = offer_load(10'000, 100ms).error_count;
+  error_count += offer_load(10, 2s).error_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
 }
 
 TEST_P(RetryStormScenario, RetriesOfAShortOutageAreNotRefused) {

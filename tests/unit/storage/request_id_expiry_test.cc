@@ -101,6 +101,20 @@ TEST_F(RequestIdExpiryTest, KnownIssueCheckpointOfAnEarlierReleaseWithAReusedIdI
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
 }
 
+// An expected failure: see journal/bugs/first_start_cannot_rebuild_checkpoint_with_window.md.
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointWhoseManifestLacksTheWindowIsNotRebuilt) {
+  restart_with_retention({5000, 5000});
+  commit_credits(100);
+  ASSERT_NO_FATAL_FAILURE(rebuild_state());
+  Manifest manifest = get_manifest();
+  close_storage();
+  manifest.dedup_window.clear();  // As in a manifest of release 0.1.0.
+  ASSERT_TRUE(write_manifest(file_system, "/data/checkpoint", manifest));
+  ASSERT_TRUE(write_manifest(file_system, "/data", manifest, kManifestCopyName));
+  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(manifest));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
+}
+
 TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild) {
   ASSERT_TRUE(open_storage());
   for (int round = 0; round < 20; ++round) {
