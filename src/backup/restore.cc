@@ -324,6 +324,25 @@ Status append_orphans(FileSystem& file_system, const StoredState& stored, const 
   return {};
 }
 
+// Returns `joined` with the writes of a data directory that its segments lack.
+Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const RestoreSource& source,
+                                           const LogPrefix& prefix, const RestoreTarget& target,
+                                           JoinedHistory joined) {
+  CIDREL_ASSIGN_OR_RETURN(
+      const LoggedWrites logged,
+      recover_logged_writes(file_system, source, chain_sources(joined.source, source.archive),
+                            target));
+  CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range,
+                          find_range(logged.history, Position{1}));
+  PositionRange& range = joined.stored_range;
+  if (logged_range.last + 1 >= range.first) range.first = std::min(range.first, logged_range.first);
+  range.last = std::max(range.last, logged_range.last);
+  joined.source = chain_sources(joined.source, logged.history);
+  if (!logged.is_log_complete && source.position.value_or(kMaxPosition) > range.last)
+    CIDREL_RETURN_IF_ERROR(append_orphans(file_system, *source.stored, prefix, target, joined));
+  return joined;
+}
+
 Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
                                    const RestoreTarget& target) {
   JoinedHistory joined;
@@ -340,24 +359,20 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
     CIDREL_ASSIGN_OR_RETURN(archived, find_range(source.archive, source.history_from));
   }
   const Position position = source.position.value_or(kMaxPosition);
-  Position& stored_last = joined.stored_range.last;
+  const Position& stored_last = joined.stored_range.last;
   // The archive may hold another log's writes at the positions that only the write-ahead log has.
   // Earlier releases also trimmed entries after their checkpoint.
-  Position& stored_first = joined.stored_range.first;
-  const bool is_log_needed = position > stored_last || stored_first > prefix.last_position + 1;
+  const bool is_log_needed =
+      position > stored_last || joined.stored_range.first > prefix.last_position + 1;
   if (source.stored && !source.stored->backup && is_log_needed) {
-    CIDREL_ASSIGN_OR_RETURN(
-        const LoggedWrites logged,
-        recover_logged_writes(file_system, source, chain_sources(joined.source, source.archive),
-                              target));
-    CIDREL_ASSIGN_OR_RETURN(const PositionRange logged_range,
-                            find_range(logged.history, Position{1}));
-    if (logged_range.last + 1 >= stored_first)
-      stored_first = std::min(stored_first, logged_range.first);
-    stored_last = std::max(stored_last, logged_range.last);
-    joined.source = chain_sources(joined.source, logged.history);
-    if (!logged.is_log_complete && position > stored_last)
-      CIDREL_RETURN_IF_ERROR(append_orphans(file_system, *source.stored, prefix, target, joined));
+    const Result<JoinedHistory> extended =
+        append_logged_writes(file_system, source, prefix, target, joined);
+    const bool is_archived = position <= archived.last;
+    if (!extended && (!is_archived || extended.get_error().error_number != ENOENT)) return extended;
+    if (!extended)
+      log_event(LogLevel::kWarning, "log_incomplete", "{}", extended.get_error().message);
+    // If only the archive has `position`, its log has replaced any uncommitted entries.
+    if (extended && (!is_archived || position <= extended->stored_range.last)) joined = *extended;
   }
   joined.range = {joined.stored_range.first, std::max(stored_last, archived.last)};
   if (archived.get_count() > 0) joined.range.first = std::min(joined.range.first, archived.first);

@@ -196,7 +196,8 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
       const ArchiveForks forks,
       catalog_ != nullptr ? find_proven_forks(archive_, catalog_->get_summary(), log->id, runner)
                           : archive_.find_forks(log->id, runner));
-  if (audit_ != nullptr) CIDREL_RETURN_IF_ERROR(audit_->check_position(forks, position));
+  if (audit_ != nullptr)
+    CIDREL_RETURN_IF_ERROR(audit_->check_range(forks, {position, download.last_position}));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();

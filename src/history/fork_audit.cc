@@ -91,9 +91,11 @@ bool ForkAudit::is_accepted(uint64_t log_id, Position last_position) const {
   return accepted_.log_id == log_id && accepted_.last_position >= last_position;
 }
 
-Status ForkAudit::check_position(const ArchiveForks& forks, Position position) {
+Status ForkAudit::check_range(const ArchiveForks& forks, PositionRange range) {
   const Position last_position = HistoryArchive::find_last_unaudited_position(forks);
-  if (position > last_position || is_accepted(get_log_id(forks), last_position)) return {};
+  if (range.first > last_position ||
+      is_accepted(get_log_id(forks), std::min(last_position, range.last)))
+    return {};
   request_audit();
   return make_error("the archived positions through {} are being compared with this log's state",
                     last_position);
@@ -111,14 +113,13 @@ Status ForkAudit::run_audit(TaskRunner& runner) {
 Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
                           find_proven_forks(archive_, catalog_.get_summary(), log_id, &runner));
-  Subject subject{log_id, HistoryArchive::find_last_unaudited_position(forks)};
-  const Position last = subject.last_position;
-  if (last == Position() || is_accepted(log_id, last)) return {};
+  const Position unaudited_position = HistoryArchive::find_last_unaudited_position(forks);
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, local_source_({kMaxPosition, 1}));
-  if (end.last_position < last) {
-    request_audit();
-    return {};
-  }
+  // Execution may be waiting for a rebuild that reads the archive, so the audit cannot wait for it.
+  const Position last = std::min(unaudited_position, end.last_position);
+  if (last < unaudited_position) request_audit();
+  if (last == Position() || is_accepted(log_id, last)) return {};
+  Subject subject{log_id, last};
   CIDREL_ASSIGN_OR_RETURN(const auto first, archive_.find_first_position(forks, &runner));
   // Without an inherited object there is nothing to serve or to compare.
   Comparison comparison = Comparison::kUnavailable;
@@ -201,7 +202,10 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
   Comparison comparison = Comparison::kUnavailable;
   for (const auto& [first, last] : ranges) {
     CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
-    CIDREL_ASSIGN_OR_RETURN(const std::optional<Hash128> expected_hash, find_write_hash_(last));
+    const Result<std::optional<Hash128>> record = find_write_hash_(last);
+    // The repair of a damaged run may read the archive, and so wait for this audit.
+    if (is_unavailable(record) || (!record && record.get_error().error_number == EIO)) continue;
+    CIDREL_ASSIGN_OR_RETURN(const std::optional<Hash128> expected_hash, record);
     if (!expected_hash) continue;
     const Result<HistoryPage> page = read_next_entries(source, {last, last});
     if (is_unavailable(page)) continue;

@@ -27,8 +27,8 @@ class ForkAudit {
   // These three are thread-safe.
   void request_audit() { is_requested_ = true; }
   bool is_requested() const { return is_requested_; }
-  // Fails, and requests an audit, if the lookup of `position` through `forks` needs one first.
-  Status check_position(const ArchiveForks& forks, Position position);
+  // Fails, and requests an audit, if a lookup of `range` through `forks` needs one first.
+  Status check_range(const ArchiveForks& forks, PositionRange range);
 
   // Blocks. The request remains unless the audit completes.
   Status run_audit(TaskRunner& runner);

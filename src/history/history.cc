@@ -522,10 +522,12 @@ class OpenHistory final : public History {
       segment = catalog_.find_at_or_after(segment->range.last + 1);
     }
     if (!segment) return false;
-    CIDREL_ASSIGN_OR_RETURN(const SegmentInfo copy,
-                            copy_to_segment(std::bind_front(&SegmentCatalog::read, &catalog_),
-                                            segment->range, catalog_.get_file_system(),
-                                            catalog_.get_directory(), {options_.block_bytes}));
+    CIDREL_ASSIGN_OR_RETURN(
+        const SegmentInfo copy,
+        copy_to_segment(std::bind_front(&SegmentCatalog::read, &catalog_), segment->range,
+                        catalog_.get_file_system(), catalog_.get_directory(),
+                        {.block_bytes = options_.block_bytes,
+                         .handle_untagged = catalog_.get_untagged_handler()}));
     CIDREL_RETURN_IF_ERROR(catalog_.add_segment(copy));
     return true;
   }

@@ -164,7 +164,8 @@ Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySourc
   };
   const SegmentCopyOptions copy_options{
       options_.block_bytes,
-      missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes)};
+      missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes), /*name_suffix=*/{},
+      catalog_.get_untagged_handler()};
   CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
                           copy_to_segment(paced_source, missing.range, catalog_.get_file_system(),
                                           catalog_.get_directory(), copy_options));

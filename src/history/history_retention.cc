@@ -36,7 +36,8 @@ Status convert_segment(SegmentCatalog& catalog, PositionRange range,
   CIDREL_ASSIGN_OR_RETURN(
       const SegmentInfo segment,
       copy_to_segment(std::bind_front(&SegmentCatalog::read, &catalog), range, file_system,
-                      catalog.get_directory(), {options.block_bytes, std::nullopt, suffix}));
+                      catalog.get_directory(),
+                      {options.block_bytes, std::nullopt, suffix, catalog.get_untagged_handler()}));
   const std::string path = catalog.get_path(segment);
   CIDREL_RETURN_IF_ERROR(file_system.rename_file(path + suffix, path));
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(catalog.get_directory()));

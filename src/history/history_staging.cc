@@ -200,7 +200,8 @@ Status HistoryStaging::promote_segments(Position durable_position) {
           const SegmentInfo segment,
           copy_to_segment([this](const auto& request) { return staged_.read(request); },
                           missing->range, catalog_.get_file_system(), catalog_.get_directory(),
-                          {options_.block_bytes}));
+                          {.block_bytes = options_.block_bytes,
+                           .handle_untagged = catalog_.get_untagged_handler()}));
       CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment, /*is_checked=*/false));
     }
   }

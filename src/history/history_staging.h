@@ -39,7 +39,11 @@ class HistoryStaging {
   // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
   Status drop_trimmed_segments();
   // Deletes the catalog's orphans whose positions are staged. Both may not fit on the disk.
-  Status remove_staged_orphans() { return catalog_.remove_orphans_stored_in(staged_); }
+  // With a retention limit, that includes the orphans that the peers have trimmed.
+  Status remove_staged_orphans() {
+    return catalog_.remove_orphans_stored_in(
+        staged_, options_.retention_bytes > 0 ? get_oldest_peer_position() : Position{1});
+  }
   // Moves the staged entries that the catalog lacks through `durable_position` into it, and deletes
   // the segments that are then redundant.
   Status promote_segments(Position durable_position);

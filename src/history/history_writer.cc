@@ -143,7 +143,8 @@ Result<bool> HistoryWriter::write_chunks(const Chunks& chunks,
   }
   if (chunks.back()->ends_segment) {
     writer_->append_branches(catalog_.get_branches(writer_->get_range()));
-    CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment, writer_->finish());
+    CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
+                            writer_->finish(/*suffix=*/{}, catalog_.get_untagged_handler()));
     if (segment.referenced_log) CIDREL_PROBE("history.references_written");
     second_last_file_bytes_ = std::exchange(last_file_bytes_, segment.file_bytes);
     CIDREL_RETURN_IF_ERROR(catalog_.add_segment(segment));

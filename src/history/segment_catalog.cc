@@ -305,9 +305,10 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
   const auto straddling = find_at_or_after(last_position + 1);
   if (straddling && straddling->range.first <= last_position) {
     CIDREL_PROBE("history.segment_shortened");
-    const auto copy = copy_to_segment([this](const auto& request) { return read(request); },
-                                      {straddling->range.first, last_position}, file_system_,
-                                      directory_, {block_bytes});
+    const auto copy =
+        copy_to_segment([this](const auto& request) { return read(request); },
+                        {straddling->range.first, last_position}, file_system_, directory_,
+                        {.block_bytes = block_bytes, .handle_untagged = get_untagged_handler()});
     if (!copy && copy.get_error().error_number != EBADMSG) return copy.get_error();
     if (copy) shortened = *copy;
   }
@@ -315,7 +316,6 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
     erase_entry(segments_.rbegin()->first);
   }
   if (shortened) {
-    CIDREL_RETURN_IF_ERROR(record_untagged_segment(shortened->range, get_path(*shortened)));
     insert_entry({*shortened});
     recheck_previous_segment(*shortened);
   }
@@ -345,6 +345,7 @@ void SegmentCatalog::update_retained_index() {
 }
 
 Status SegmentCatalog::clear() {
+  ++clear_count_;
   {
     const std::scoped_lock lock(mutex_);
     while (!segments_.empty()) erase_entry(segments_.begin()->first);
@@ -566,12 +567,14 @@ Result<std::vector<CopiedBlock>> SegmentCatalog::read_blocks(PositionRange range
 }
 
 Status SegmentCatalog::verify_segment(PositionRange range) {
+  const uint64_t clear_count = clear_count_;
   const auto entry = find_at_or_after(range.last);
   if (!entry || entry->range != range)
     return Error{fmt::format("position {} is missing from {}", range.last, directory_), ENOENT};
   const Result<SegmentReader> reader = open_segment(*entry);
   Status status = reader ? reader->verify() : reader.get_error();
-  if (!status) record_failure(*entry, status.get_error());
+  // A slow scrub may outlast a discard, and the next log's segment may have the same range.
+  if (!status && clear_count == clear_count_) record_failure(*entry, status.get_error());
   return status;
 }
 

@@ -115,8 +115,9 @@ class SegmentCatalog {
   // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
   // Returns the `position` at which to call again, unless no orphan remains.
   Result<std::optional<Position>> remove_orphans(Position position);
-  // Deletes what truncate() has set aside, as far as `other` has all of its positions.
-  Status remove_orphans_stored_in(const SegmentCatalog& other);
+  // Deletes what truncate() has set aside, as far as `other` has all of its positions from
+  // `first_position` on.
+  Status remove_orphans_stored_in(const SegmentCatalog& other, Position first_position);
   Position get_orphaned_position() const;  // The last position of any orphan.
   // Copies one missing range through `last_position` from an orphan, if the request hashes or the
   // branches prove that those entries are this log's. Returns whether it did.
@@ -149,6 +150,11 @@ class SegmentCatalog {
   // this lists the file at `path` as the directory's own, if `range` is such. add_segment() calls
   // it.
   Status record_untagged_segment(PositionRange range, const std::string& path);
+  // Returns that function, for every writer of a segment, or nothing if the catalog keeps no list.
+  UntaggedSegmentHandler get_untagged_handler() {
+    if (!write_untagged_segments_) return {};
+    return std::bind_front(&SegmentCatalog::record_untagged_segment, this);
+  }
   // Adds a published file, or replaces the one with the same range. With `is_checked`, the hashes
   // of `segment` are known to be this log's.
   Status add_segment(const SegmentInfo& segment, bool is_checked = true);
@@ -220,6 +226,7 @@ class SegmentCatalog {
   const EntryHasher hasher_;
   const SegmentChecksumsWriter write_untagged_segments_;
   std::atomic<bool> is_discarding_ = false;
+  std::atomic<uint64_t> clear_count_ = 0;
   std::mutex bounds_file_mutex_;
   std::mutex untagged_file_mutex_;
   mutable std::mutex mutex_;

@@ -50,11 +50,15 @@ Result<std::optional<Position>> SegmentCatalog::remove_orphans(Position position
   return next_position;
 }
 
-Status SegmentCatalog::remove_orphans_stored_in(const SegmentCatalog& other) {
-  if (get_orphaned_position() == Position() || other.get_summary().segment_count == 0) return {};
+Status SegmentCatalog::remove_orphans_stored_in(const SegmentCatalog& other,
+                                                Position first_position) {
+  if (get_orphaned_position() == Position() ||
+      (other.get_summary().segment_count == 0 && first_position == Position{1}))
+    return {};
   CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());
   for (const SegmentInfo& orphan : orphans) {
-    if (other.find_missing(orphan.range.first, orphan.range.last)) continue;
+    if (other.find_missing(std::max(orphan.range.first, first_position), orphan.range.last))
+      continue;
     CIDREL_RETURN_IF_ERROR(
         remove_file_gradually(file_system_, get_path(orphan).append(kOrphanSuffix)));
   }
@@ -116,7 +120,8 @@ Result<SegmentInfo> SegmentCatalog::copy_orphaned_entries(const SegmentInfo& orp
                                                   : branches.find_branch(range.last).log_tag != 0 &&
                                                         !is_inherited(range.last);
   if (!is_proven) return make_error("{} may belong to another log", path);
-  return copy_to_segment(source, range, file_system_, directory_, {block_bytes});
+  return copy_to_segment(source, range, file_system_, directory_,
+                         {.block_bytes = block_bytes, .handle_untagged = get_untagged_handler()});
 }
 
 }  // namespace cidrel

@@ -65,6 +65,7 @@ Result<SegmentWriter> SegmentWriter::create(FileSystem& file_system, const std::
   CIDREL_ASSIGN_OR_RETURN(auto output,
                           BlockFileWriter::create(file_system, path, kSegmentFormat, reused_path));
   SegmentWriter writer(std::move(output), directory, first_position);
+  writer.file_system_ = &file_system;
   writer.owner_ = read_history_owner(file_system, directory);
   return writer;
 }
@@ -86,6 +87,7 @@ Result<SegmentWriter> SegmentWriter::create_for_references(FileSystem& file_syst
                           BlockFileWriter::create(file_system, join_path(directory, "references"),
                                                   kReferenceFormat, reused_path));
   SegmentWriter writer(std::move(output), directory, first_position);
+  writer.file_system_ = &file_system;
   writer.owner_ = read_history_owner(file_system, directory);
   writer.referenced_log_ = log;
   return writer;
@@ -123,15 +125,24 @@ Status SegmentWriter::append_frame(ByteView frame, uint64_t entry_count, uint32_
   return {};
 }
 
-Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix) {
+Result<SegmentInfo> SegmentWriter::finish(std::string_view suffix,
+                                          const UntaggedSegmentHandler& handle_untagged) {
   SegmentInfo segment{range_, 0, referenced_log_, find_hash(hash_points_, range_.first - 1),
                       find_hash(hash_points_, range_.last)};
   const std::string path = join_path(directory_, segment.format_name().append(suffix));
+  const bool is_handled = handle_untagged && branches_.find_branch(range_.last).log_tag == 0;
+  const std::string finished_path =
+      is_handled ? fmt::format("{}.unlisted{}", path, kTemporarySuffix) : path;
   CIDREL_ASSIGN_OR_RETURN(
       const BlockFileDigest digest,
       output_.finish(encode_values(SegmentIndex{range_.first, blocks_}, owner_,
                                    branches_.select_range(range_), hash_points_),
-                     path));
+                     finished_path));
+  if (is_handled) {
+    CIDREL_RETURN_IF_ERROR(handle_untagged(range_, finished_path));
+    CIDREL_RETURN_IF_ERROR(file_system_->rename_file(finished_path, path));
+    CIDREL_RETURN_IF_ERROR(file_system_->sync_directory(directory_));
+  }
   segment.file_bytes = digest.size;
   return segment;
 }
@@ -297,12 +308,12 @@ Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange r
       range.first = range.first + block.entry_count;
       if (range.get_count() == 0 ||
           writer.get_raw_bytes() >= options.max_raw_bytes.value_or(UINT64_MAX)) {
-        return writer.finish(options.name_suffix);
+        return writer.finish(options.name_suffix, options.handle_untagged);
       }
     }
   }
   if (!options.max_raw_bytes) return page.get_error();
-  return writer.finish(options.name_suffix);
+  return writer.finish(options.name_suffix, options.handle_untagged);
 }
 
 }  // namespace cidrel

@@ -41,6 +41,10 @@ struct CopiedBlock {
 // Returns uncompressed blocks of at most `block_bytes`, or of one entry.
 std::vector<CopiedBlock> split_into_blocks(const HistoryPage& page, uint64_t block_bytes);
 
+// Gets a finished segment that ends before the first branch, under a temporary `path`, before the
+// segment is published. Blocks.
+using UntaggedSegmentHandler = std::function<Status(PositionRange range, const std::string& path)>;
+
 class SegmentWriter {
  public:
   // `name_suffix` tells concurrent writers with one `first_position` apart.
@@ -66,7 +70,8 @@ class SegmentWriter {
   // Records the hash through the last appended entry. Fails if another one is recorded there.
   Status record_request_hash(const std::optional<Hash128>& hash);
   // Durably publishes the segment, which has at least one block, under its name plus `suffix`.
-  Result<SegmentInfo> finish(std::string_view suffix = {});
+  Result<SegmentInfo> finish(std::string_view suffix = {},
+                             const UntaggedSegmentHandler& handle_untagged = {});
 
  private:
   SegmentWriter(BlockFileWriter output, std::string directory, Position first_position);
@@ -74,6 +79,7 @@ class SegmentWriter {
   Status append_frame(ByteView frame, uint64_t entry_count, uint32_t raw_bytes);
 
   BlockFileWriter output_;
+  FileSystem* file_system_ = nullptr;  // Null for a segment in memory.
   std::string directory_;
   std::string owner_;
   LogBranches branches_;
@@ -143,6 +149,7 @@ struct SegmentCopyOptions {
   // If set, the segment may end early: at this uncompressed size, or where the source fails.
   std::optional<uint64_t> max_raw_bytes;
   std::string_view name_suffix;
+  UntaggedSegmentHandler handle_untagged;
 };
 
 // Writes the entries of `range`, which is not empty, from `source` to a segment in `directory`.

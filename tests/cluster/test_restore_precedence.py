@@ -22,10 +22,15 @@ def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_c
     append_large_entries(source, 20)
     log_id = source.get_node_status("replica-0")["log_id"]
     wait_until(lambda: source.get_metric("replica-0", "history_unarchived_entries") < 10)
-    result = restore_replicas(create_target(start_cluster, source), "--from", original,
-                              "--archive-of", source.config_path, "--log-id", log_id,
-                              "--position", 10, check=False)
+    target = create_target(start_cluster, source)
+    arguments = ("--from", original, "--archive-of", source.config_path, "--log-id", log_id)
+    result = restore_replicas(target, *arguments, "--position", 10, check=False)
     assert result.returncode == 1 and "hold different writes" in result.stderr
+    # Only the archive has a later position, or any position once wal/ is gone.
+    restore_replicas(target, *arguments, "--position", 11)
+    shutil.rmtree(target.directory / "data")
+    shutil.rmtree(original / "wal")
+    restore_replicas(target, *arguments, "--position", 10)
 
 
 def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):

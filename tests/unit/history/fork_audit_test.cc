@@ -169,6 +169,35 @@ TEST_F(ForkAuditTest, DamagedObjectHidesNoOtherInheritedEntry) {
   expect_own_entry({700});
 }
 
+TEST_F(ForkAuditTest, DamagedRunDoesNotBlockTheReadsThatRepairIt) {
+  find_write_hash = [](Position) -> Result<std::optional<Hash128>> {
+    return Error{"the run is damaged", EBADMSG};
+  };
+  upload_log(0, {{301}, kInheritedRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
+  EXPECT_EQ(count_audit_results(), 0);
+}
+
+TEST_F(ForkAuditTest, CheckpointBeforeTheForkIsAuditedWithoutExecution) {
+  upload_log(0, {{1}, {1400}});
+  write_fork_of_earlier_release(kOwnLogId, {1401}, 0);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
+}
+
+TEST_F(ForkAuditTest, UntaggedSegmentIsListedBeforeItIsPublished) {
+  simulation::SimulatedFileSystem& disk = replicas[0].disk;
+  const std::vector<std::string> paths = list_segments(disk);
+  SegmentCopyOptions copy_options{.block_bytes = options.block_bytes};
+  copy_options.handle_untagged = [](PositionRange, const std::string&) -> Status {
+    return make_error("the list cannot be written");
+  };
+  EXPECT_FALSE(copy_to_segment(create_source(), {{1}, {10}}, disk, "/history", copy_options));
+  EXPECT_EQ(list_segments(disk), paths);
+}
+
 TEST_F(ForkAuditTest, OutageOfTheStoreDecidesNothing) {
   upload_log(5, kInheritedRange);
   upload_log(6, kInheritedRange, /*foreign_range=*/{{501}, {1000}});

@@ -178,6 +178,19 @@ TEST_F(HistoryTest, OrphansAreDeletedOnceTheirEntriesAreStaged) {
   EXPECT_TRUE(wait_until([&] { return get_history(2).get_orphaned_position() == Position(); }));
 }
 
+TEST_F(HistoryTest, OrphansThatThePeersHaveTrimmedAreDeletedDuringTheTransfer) {
+  ASSERT_TRUE(open_replica(2) && commit_checkpoint(2, 500));
+  options.retention_bytes = 40 << 10;
+  for (const ReplicaIndex index : {0, 1})
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 3000));
+  run_for(1s);
+  replicas[2].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(2));
+  EXPECT_EQ(get_history(2).get_orphaned_position(), Position{500});
+  ASSERT_TRUE(stage_through(*this, 2, 3000));
+  EXPECT_TRUE(wait_until([&] { return get_history(2).get_orphaned_position() == Position(); }));
+}
+
 TEST_F(HistoryTest, StagedEntriesCountTowardTheRetentionLimit) {
   options.retention_bytes = 40 << 10;
   start_cluster(2000);
