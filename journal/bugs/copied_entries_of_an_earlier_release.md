@@ -10,7 +10,7 @@ version 2, but neither a branch nor a hash.
 replica adds each such segment that it writes, by a replay, repair, transfer or conversion.
 
 **Cost.** One more durable write for each such segment. One that is copied by hand from a peer is refused too, and
-fetched instead. After a crash between a segment's rename and the list's write, it is fetched again.
+fetched instead.
 
 **Not covered.** Files that were mixed before the upgrade, or while the list was deleted.
 
