@@ -69,6 +69,8 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   Connection& connection = *request.connection;
   request.stream_sequence = connection.stream.next_sequence++;
   connection.stream.note_arrival(connection.request_count > 1);
+  request.may_be_retry = connection.bursts.note_arrival(now, connection.request_count > 1,
+                                                        !connections_.accepts_command(connection));
   connection.queued_requests.push_back(request);
   update_readiness(connection);
 }
@@ -362,8 +364,10 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
 }
 
 void Batcher::note_write(const Request& request, Position position, Batch& batch) {
-  flow_.note_write(batch.submit_time,
-                   position > request.arrival_position && position <= batch.newest_position);
+  const bool is_duplicate =
+      position > request.arrival_position && position <= batch.newest_position;
+  flow_.note_write(batch.submit_time, now_ - request.arrival_time,
+                   is_duplicate && request.may_be_retry);
   batch.newest_position = std::max(batch.newest_position, position);
 }
 

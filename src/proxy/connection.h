@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "base/types.h"
+#include "proxy/burst_tracker.h"
 #include "proxy/connection_id.h"
 #include "proxy/connection_stream.h"
 #include "proxy/resp_parser.h"
@@ -48,6 +49,7 @@ struct Request {
   bool is_new_id = false;  // The last deferral said so, and it is no longer deferrable.
   // It was deferred in a batch that admits writes. A delayed copy of that batch may execute it.
   bool may_execute_later = false;
+  bool may_be_retry = false;  // See BurstTracker.
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
@@ -101,6 +103,7 @@ struct Connection {
   uint32_t request_count = 0;
   uint32_t submitted_count = 0;
   ConnectionStream stream;
+  BurstTracker bursts;
   size_t request_bytes = 0;
 
   ListHook ready_hook;

@@ -72,6 +72,12 @@ void FlowController::note_timeout(MonotonicTime now, MonotonicTime arrival_time,
   last_timeout_reduction_time_ = last_limiting_time_ = now;
 }
 
+void FlowController::note_write(MonotonicTime submit_time, Duration latency, bool is_retry) {
+  // Without any queue, a write may wait for its predecessor's commit and for its own.
+  const Duration queue_delay = latency - 2 * base_commit_latency_.value_or(latency);
+  delay_limiter_.note_write(submit_time, queue_delay, is_retry);
+}
+
 void FlowController::note_commit(uint64_t payload_bytes, Duration latency) {
   commit_sample_.byte_count += payload_bytes;
   commit_sample_.min_latency = std::min(commit_sample_.min_latency.value_or(latency), latency);

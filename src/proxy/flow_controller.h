@@ -30,10 +30,9 @@ class FlowController {
   void note_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
   // A command has been answered while its client was waiting.
   void note_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
-  // See QueueDelayLimiter::note_write().
-  void note_write(MonotonicTime submit_time, bool is_redundant) {
-    delay_limiter_.note_write(submit_time, is_redundant);
-  }
+  // A write has committed, `latency` after its arrival. `is_retry`: so has another attempt since
+  // then.
+  void note_write(MonotonicTime submit_time, Duration latency, bool is_retry);
   void note_commit(uint64_t payload_bytes, Duration latency);
   // Restores a window that has delayed no command for a second. Call it before each decision.
   void update_window(MonotonicTime now, bool has_queued_commands, const SubmitLoad& load);

@@ -19,11 +19,12 @@ constexpr Duration kRedundancyExpiry = 5s;
 
 }  // namespace
 
-void QueueDelayLimiter::note_write(MonotonicTime submit_time, bool is_redundant) {
+void QueueDelayLimiter::note_write(MonotonicTime submit_time, Duration queue_delay, bool is_retry) {
   // The writes from before the last reduction say nothing about the current limit.
   if (limit_ && submit_time < last_redundant_time_) return;
   ++sample_.write_count;
-  sample_.redundant_count += is_redundant ? 1 : 0;
+  // No limit would have prevented a retry that waited for less than kMinLimit.
+  sample_.redundant_count += is_retry && queue_delay >= kMinLimit ? 1 : 0;
 }
 
 void QueueDelayLimiter::update_limit(MonotonicTime now) {

@@ -13,12 +13,12 @@ namespace cidrel {
 // A client that keeps its connection does not announce its timeout. Once the queues exceed that
 // timeout, each command commits several times, and those attempts keep the queues long at a
 // fraction of the capacity. The evidence is a *redundant* write: another attempt with its request
-// ID committed while this one was waiting. Without such writes there is no limit, so the backlog of
-// a deep pipeline is not refused.
+// ID committed while this one was in a queue. Without such writes there is no limit, so the backlog
+// of a deep pipeline is not refused.
 class QueueDelayLimiter {
  public:
   // A write that was submitted at `submit_time` has committed.
-  void note_write(MonotonicTime submit_time, bool is_redundant);
+  void note_write(MonotonicTime submit_time, Duration queue_delay, bool is_retry);
   // Call before each use of the getters.
   void update_limit(MonotonicTime now);
 

@@ -53,29 +53,45 @@ class RetryStormScenario : public Scenario {
     outcomes_ = {};
     for (const MonotonicTime end_time = world_.get_time() + duration;
          world_.get_time() < end_time;) {
-      Bytes data;
-      while (data.size() < 1000) data += encode_values(world_.get_random().draw_bits());
-      const std::string id = std::to_string(commands_.size());
-      commands_.push_back({check::encode_command({"LOG.APPEND", id, data}), commands_.size()});
-      send_attempt(commands_.back());
+      send_attempt(add_write(1000));
       if (retry_timeout_) schedule_retry(commands_.back(), *retry_timeout_);
       world_.run_for(Duration(1s) / rate);
     }
     return outcomes_;
   }
-  // Sends one pipeline of 16 writes every 500 ms for 3 s, with `copy_count` copies of each write.
-  void send_small_pipelines(int copy_count) {
-    for (int pipeline_index = 0; pipeline_index < 6; ++pipeline_index) {
-      for (int write_index = 0; write_index < 16 / copy_count; ++write_index) {
-        const std::string id = std::to_string(commands_.size());
-        commands_.push_back({check::encode_command({"LOG.APPEND", id, "x"})});
-        for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
-          commands_.back().connection_index = 0;
-          send_attempt(commands_.back());
-        }
+  // Sends `write_count` writes at once, with a copy of each on each of `connection_indexes`.
+  void send_pipeline(int write_count, size_t data_bytes,
+                     const std::vector<size_t>& connection_indexes) {
+    for (int write_index = 0; write_index < write_count; ++write_index) {
+      Command& command = add_write(data_bytes);
+      for (const size_t connection_index : connection_indexes) {
+        command.connection_index = connection_index;
+        send_attempt(command);
       }
-      world_.run_for(500ms);
     }
+  }
+  void expect_no_refusal_after_duplicates(int write_count,
+                                          const std::vector<size_t>& connection_indexes) {
+    retry_timeout_.reset();
+    options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+    start_cluster_on_slow_disks();
+    for (int pipeline_index = 0; pipeline_index < 60; ++pipeline_index) {
+      send_pipeline(write_count, 1, connection_indexes);
+      world_.run_for(50ms);
+    }
+    EXPECT_EQ(offer_load(10'000, 100ms).error_count, 0);
+    EXPECT_EQ(offer_load(10, 2s).error_count, 0);
+  }
+  void expect_no_refusal_of_deep_pipelines(const std::vector<size_t>& connection_indexes) {
+    options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+    options_.proxy.max_pipelined_commands = 256;
+    start_cluster_on_slow_disks();
+    for (int pipeline_index = 0; pipeline_index < 3; ++pipeline_index) {
+      send_pipeline(800, 1000, connection_indexes);
+      wait_until("the pipeline's replies", [&] { return commands_by_attempt_.empty(); }, 10s);
+    }
+    EXPECT_EQ(outcomes_.error_count, 0);
+    EXPECT_EQ(outcomes_.acknowledged_count, 2400);
   }
   void expect_recovery_after_peak() {
     start_cluster_on_slow_disks();
@@ -97,6 +113,13 @@ class RetryStormScenario : public Scenario {
  private:
   ProxyHost& get_proxy_of(size_t connection_index) {
     return cluster_->get_proxy(connection_index % options_.proxy_count);
+  }
+  Command& add_write(size_t data_bytes) {
+    Bytes data;
+    while (data.size() < data_bytes) data += encode_values(world_.get_random().draw_bits());
+    const std::string id = std::to_string(commands_.size());
+    commands_.push_back({check::encode_command({"LOG.APPEND", id, data}), commands_.size()});
+    return commands_.back();
   }
   void send_attempt(Command& command) {
     const size_t index = command.connection_index++ % kConnectionCount;
@@ -152,19 +175,21 @@ TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
   EXPECT_GT(outcomes.acknowledged_count, 2000);
 }
 
-// An expected failure: see journal/bugs/duplicates_refuse_healthy_pipeline.md.
-TEST_P(RetryStormScenario, KnownIssueDuplicatesOnAnIdleProxyCauseRefusalsOfOtherClients) {
-  retry_timeout_.reset();
-  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
-  start_cluster_on_slow_disks();
-  send_small_pipelines(1);
-  ASSERT_EQ(offer_load(10'000, 100ms).error_count, 0);
-  ASSERT_EQ(offer_load(10, 2s).error_count, 0);
+TEST_P(RetryStormScenario, DuplicatesInSmallPipelinesCauseNoRefusalOfOtherClients) {
+  expect_no_refusal_after_duplicates(8, {0, 0});
+}
 
-  send_small_pipelines(2);
-  int64_t error_count = offer_load(10'000, 100ms).error_count;
-  error_count += offer_load(10, 2s).error_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_count, 0), "error_count");
+TEST_P(RetryStormScenario, SimultaneousCopiesOnAnIdleProxyCauseNoRefusalOfOtherClients) {
+  expect_no_refusal_after_duplicates(1,
+                                     {0, options_.proxy_count, size_t{2} * options_.proxy_count});
+}
+
+TEST_P(RetryStormScenario, DeepPipelineWithItsOwnDuplicatesIsNotRefused) {
+  expect_no_refusal_of_deep_pipelines({0, 0});
+}
+
+TEST_P(RetryStormScenario, EqualDeepPipelinesOfTwoClientsAreNotRefused) {
+  expect_no_refusal_of_deep_pipelines({0, options_.proxy_count});
 }
 
 TEST_P(RetryStormScenario, RetriesOfAShortOutageAreNotRefused) {
