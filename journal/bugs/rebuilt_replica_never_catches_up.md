@@ -13,6 +13,7 @@
   below 4 MB/s. Clients would lose more than the cluster gains. `SpareReplicaDoesNotLimitTheRate` and
   `VerySlowReplicaDoesNotLimitTheRate` show that.
 - **Test:** `CatchUpThrottleScenario`. It replaces two expected failures, whose loads ended before the 4 s. The simulator
-  charges no time for execution, so slow reads of the backlog take its place.
+  charges no time for execution, so slow reads of the backlog take its place. Both tests of a catch-up fail without the
+  limit. They also bound its duration, and the rate that clients keep meanwhile.
 - **Failed attempt:** With a bound in bytes alone, a replica that had caught up still seemed to lag. Its rate was then
   that of the log, and each limit led to a lower one.

@@ -1,5 +1,6 @@
 #include "protocol/catch_up_throttle.h"
 
+#include "base/logging.h"
 #include "protocol/execution_throttle.h"
 
 namespace cidrel {
@@ -20,11 +21,25 @@ constexpr uint64_t kMaxLagSeconds = 4;
 constexpr uint64_t kMinBytesPerSecond = kMaxPayloadBytes * 4 / 3;
 // A release that is late by up to this much advances the next ones.
 constexpr Duration kMaxCredit = 5ms;
+// At 3/4 of the replica's rate, a second of lag ends in 4 s. An attempt may take twice as long.
+constexpr int kAttemptDurationFactor = 8;
+constexpr Duration kMinAttemptDuration = 4s;
+// A replica with a shorter lag may be waiting for entries, so its rate may be that of the log.
+constexpr Duration kMaxLatency = 2s;
+constexpr Duration kFirstBackoff = 30s;
+constexpr int kMaxBackoffDoublings = 5;
+// The limit is intermittent while the lag is near its bound.
+constexpr Duration kEndEventDelay = 2s;
 
 }  // namespace
 
 uint64_t CatchUpThrottle::get_max_lag_bytes() const {
   return context_.options.log_memory_bytes / kMaxLagDivisor;
+}
+
+uint64_t CatchUpThrottle::estimate_lag_bytes(ReplicaIndex replica) const {
+  return estimate_range_bytes(context_.log, context_.peers[replica].heartbeat.execution.final_index,
+                              context_.log.get_commit_point());
 }
 
 void CatchUpThrottle::add_sample(LagRecord& record, const Heartbeat& heartbeat) const {
@@ -51,13 +66,17 @@ void CatchUpThrottle::update() {
   if (is_sample_due) next_sample_time_ = now + kSampleInterval;
   uint32_t current_count = 1;
   std::optional<uint64_t> highest_rate;
+  ReplicaIndex fastest_replica = 0;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     LagRecord& record = records_[replica];
+    AttemptHistory& history = histories_[replica];
+    if (peer.heartbeat.boot_nonce != record.boot_nonce) history = {};
     if (!peer.is_alive(now) || peer.heartbeat.boot_nonce != record.boot_nonce) {
       record = {.boot_nonce = peer.heartbeat.boot_nonce};
     }
     if (!peer.is_alive(now)) return;
+    if (is_sample_due && !record.samples.empty() && !record.has_lagged) history.attempt.reset();
     if (is_sample_due) add_sample(record, peer.heartbeat);
     // A replica that keeps up has the rate of the log. A bound in bytes could then take its latency
     // for a lag, and each limit would lead to a lower one.
@@ -65,17 +84,58 @@ void CatchUpThrottle::update() {
     const uint64_t max_lag_bytes = record.bytes_per_second
                                        ? *record.bytes_per_second / 1000 * (max_lag / 1ms)
                                        : get_max_lag_bytes();
-    if (estimate_range_bytes(context_.log, peer.heartbeat.execution.final_index,
-                             context_.log.get_commit_point()) > max_lag_bytes) {
-      record.has_lagged = true;
-      highest_rate = std::max(highest_rate, record.bytes_per_second);
-    } else if (peer.is_participating()) {
-      ++current_count;
+    if (estimate_lag_bytes(replica) <= max_lag_bytes) {
+      if (peer.is_participating()) ++current_count;
+      // The limit has helped, and a replica that stays slow goes on needing it.
+      if (history.attempt) {
+        history.attempt->remaining_duration =
+            std::max(history.attempt->remaining_duration, kMinAttemptDuration);
+      }
+      return;
+    }
+    record.has_lagged = true;
+    if (now >= history.backoff_end_time && record.bytes_per_second > highest_rate) {
+      highest_rate = record.bytes_per_second;
+      fastest_replica = replica;
     }
   });
-  bytes_per_second_.reset();
+  const bool was_limited = std::exchange(bytes_per_second_, std::nullopt).has_value();
   if (highest_rate && current_count < context_.quorums.get_fault_limit() + 2) {
-    bytes_per_second_ = *highest_rate / 4 * 3;
+    limit_rate_for(fastest_replica, was_limited ? now - *last_limit_time_ : 0ns);
+  }
+  if (last_limit_time_ && now - *last_limit_time_ > kEndEventDelay) {
+    log_event(LogLevel::kInfo, "catch_up_limit_ended", "the log's growth is no longer limited");
+    last_limit_time_.reset();
+  }
+}
+
+void CatchUpThrottle::limit_rate_for(ReplicaIndex replica, Duration elapsed_duration) {
+  const MonotonicTime now = context_.now.monotonic;
+  const uint64_t rate = *records_[replica].bytes_per_second;
+  const Duration lag = static_cast<int64_t>(estimate_lag_bytes(replica) / (rate / 1000)) * 1ms;
+  AttemptHistory& history = histories_[replica];
+  if (!history.attempt) {
+    history.attempt = {
+        rate, std::max(kMinAttemptDuration, kAttemptDurationFactor * (lag - kMaxLagDuration))};
+  }
+  history.attempt->remaining_duration -= elapsed_duration;
+  if (history.attempt->remaining_duration < 0ns ||
+      (lag < kMaxLatency && rate < history.attempt->initial_bytes_per_second / 2)) {
+    const Duration backoff =
+        kFirstBackoff * (1 << std::min(history.failure_count++, kMaxBackoffDoublings));
+    log_event(LogLevel::kWarning, "catch_up_limit_abandoned",
+              "replica {} still lags by {} ms, and causes no limit for the next {} s", replica,
+              lag / 1ms, backoff / 1s);
+    history.attempt.reset();
+    history.backoff_end_time = now + backoff;
+    return;
+  }
+  bytes_per_second_ = rate / 4 * 3;
+  if (!std::exchange(last_limit_time_, now)) {
+    log_event(LogLevel::kWarning, "catch_up_limit_started",
+              "limiting the log's growth to {} bytes/s, because replica {} lags by {} ms and no "
+              "replica is spare",
+              *bytes_per_second_, replica, lag / 1ms);
   }
 }
 

@@ -10,7 +10,9 @@ namespace cidrel {
 // it. While fewer than f + 2 replicas are near the commit point, the log grows at 3/4 of the rate
 // of the fastest one that lags. Batches wait in the early buffer, as for ExecutionThrottle.
 //
-// A replica that has stalled or is very slow counts as down, so admission never stops for it.
+// A replica that has stalled or is very slow counts as down, so admission never stops for it. So
+// does, for a growing period, one that a limit has not helped: its lag may be a latency, which no
+// lower rate shortens (journal/bugs/catch_up_limit_never_ends_with_jitter.md).
 class CatchUpThrottle {
  public:
   explicit CatchUpThrottle(const ReplicaContext& context) : context_(context) {}
@@ -38,13 +40,29 @@ class CatchUpThrottle {
     std::optional<uint64_t> bytes_per_second;
   };
 
+  // From the first limit for a replica until it has not lagged for a whole sample.
+  struct Attempt {
+    uint64_t initial_bytes_per_second = 0;
+    Duration remaining_duration{};  // It elapses only under the limit.
+  };
+  struct AttemptHistory {
+    std::optional<Attempt> attempt;
+    int failure_count = 0;
+    MonotonicTime backoff_end_time;
+  };
+
   uint64_t get_max_lag_bytes() const;
+  uint64_t estimate_lag_bytes(ReplicaIndex replica) const;
+  // Sets the limit for `replica`, unless its attempt fails now.
+  void limit_rate_for(ReplicaIndex replica, Duration elapsed_duration);
   void add_sample(LagRecord& record, const Heartbeat& heartbeat) const;
 
   const ReplicaContext& context_;
   PerReplica<LagRecord> records_;
+  PerReplica<AttemptHistory> histories_;
   MonotonicTime next_sample_time_;
-  std::optional<uint64_t> bytes_per_second_;  // The limit on the log's growth.
+  std::optional<MonotonicTime> last_limit_time_;  // Set until the end of the limit is logged.
+  std::optional<uint64_t> bytes_per_second_;      // The limit on the log's growth.
   MonotonicTime release_time_;
 };
 

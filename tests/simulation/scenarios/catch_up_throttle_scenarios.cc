@@ -1,5 +1,6 @@
 // The leader limits the log's growth for a lagging replica that the redundancy depends on.
 
+#include "base/logging.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -22,7 +23,12 @@ class CatchUpThrottleScenario : public Scenario {
     replica.dedup = {};
     replica.history.segment_bytes = 256 << 10;
     replica.history.block_bytes = 32 << 10;
+    set_log_sink([this](LogLevel level, std::string_view event, std::string_view message) {
+      ++event_counts_[std::string(event)];
+      if (previous_sink_) previous_sink_(level, event, message);
+    });
   }
+  ~CatchUpThrottleScenario() override { set_log_sink(std::move(previous_sink_)); }
 
   ReplicaHost& get_subject() { return get_replica(2); }
   bool is_subject_ready() {
@@ -59,13 +65,20 @@ class CatchUpThrottleScenario : public Scenario {
     get_subject().start();
     get_subject().get_disk().set_read_time_per_byte(read_time_per_byte);
   }
-  void expect_catch_up_under_load(int timeout_seconds) {
-    for (int second = 0; second < timeout_seconds && (second < 5 || !is_subject_ready());
-         ++second) {
-      EXPECT_GT(append_entries_for(1s), 10u) << "in second " << second;
+  // In each second until then, the clients must append at least `min_entry_count`.
+  void expect_catch_up_under_load(int timeout_seconds, uint64_t min_entry_count) {
+    EXPECT_GE(append_entries_for(4s), 999u);
+    ASSERT_GT(count_lag_entries(), 250u);
+    for (int second = 4;
+         second < timeout_seconds && !(is_subject_ready() && count_lag_entries() < 125); ++second) {
+      EXPECT_GE(append_entries_for(1s), min_entry_count) << "in second " << second;
     }
     EXPECT_TRUE(is_subject_ready());
-    EXPECT_LT(attempts_.size() - get_subject().get_status().commit_position.value, 250u);
+    EXPECT_LT(count_lag_entries(), 125u);
+    EXPECT_EQ(event_counts_["catch_up_limit_started"], 1);
+  }
+  uint64_t count_lag_entries() {
+    return attempts_.size() - get_subject().get_status().commit_position.value;
   }
   void expect_full_rate_despite_lag() {
     append_entries_for(5s);
@@ -78,6 +91,8 @@ class CatchUpThrottleScenario : public Scenario {
   }
 
   std::vector<const Attempt*> attempts_;
+  LogSink previous_sink_ = get_log_sink();
+  std::map<std::string, int> event_counts_;
 };
 INSTANTIATE_TEST_SUITE_P(, CatchUpThrottleScenario, testing::Values(1),
                          testing::PrintToStringParamName());
@@ -85,10 +100,17 @@ INSTANTIATE_TEST_SUITE_P(, CatchUpThrottleScenario, testing::Values(1),
 TEST_P(CatchUpThrottleScenario, RebuiltReplicaThatExecutesSlowlyCatchesUpUnderLoad) {
   // Execution reads the backlog from the disk, more slowly than the load adds to it.
   rebuild_subject_with_backlog(1us);
-  expect_catch_up_under_load(20);
+  expect_catch_up_under_load(10, 125);
+  // It stays slow for longer than an attempt that does not help may last.
+  for (int second = 0; second < 12; ++second) {
+    EXPECT_GE(append_entries_for(1s), 125u);
+    EXPECT_LT(count_lag_entries(), 400u) << "in second " << second;
+  }
   get_subject().get_disk().set_read_time_per_byte({});
   append_entries_for(2s);
   EXPECT_GE(append_entries_for(1s), 249u);
+  EXPECT_EQ(event_counts_["catch_up_limit_ended"], event_counts_["catch_up_limit_started"]);
+  EXPECT_EQ(event_counts_["catch_up_limit_abandoned"], 0);
 }
 
 TEST_P(CatchUpThrottleScenario, TransferSlowerThanTheLoadEndsUnderLoad) {
@@ -96,9 +118,9 @@ TEST_P(CatchUpThrottleScenario, TransferSlowerThanTheLoadEndsUnderLoad) {
   options_.replica.storage.checkpoint_interval_bytes = 64 << 10;
   options_.replica.wal.catch_up_bytes = 0;
   options_.replica.wal.max_bytes = 1 << 20;
-  options_.replica.history.backfill_bytes_per_second = 600'000;
+  options_.replica.history.backfill_bytes_per_second = 500'000;
   rebuild_subject();
-  expect_catch_up_under_load(60);
+  expect_catch_up_under_load(55, 20);
 }
 
 TEST_P(CatchUpThrottleScenario, SpareReplicaDoesNotLimitTheRate) {
@@ -116,6 +138,22 @@ TEST_P(CatchUpThrottleScenario, DistantReplicaThatKeepsUpDoesNotLimitTheRate) {
                           .is_bidirectional = true});
   get_subject().start();
   EXPECT_GE(append_entries_for(10s), 2499u);
+}
+
+// As under jitter, the entries take much longer than the fastest heartbeats.
+TEST_P(CatchUpThrottleScenario, LimitThatDoesNotShortenTheLagIsAbandoned) {
+  options_.replica.protocol.log_memory_bytes = 8 << 20;
+  start_cluster();
+  get_network().add_rule({.destinations = get_replica_mask(2),
+                          .types = kMessageTypes<Sync>,
+                          .action = LinkRule::Action::kDelay,
+                          .delay = 1s});
+  EXPECT_GE(append_entries_for(14s), 2400u);
+  EXPECT_EQ(event_counts_["catch_up_limit_abandoned"], 1);
+  EXPECT_GE(append_entries_for(10s), 2499u);
+  EXPECT_GT(count_lag_entries(), 125u);
+  EXPECT_EQ(event_counts_["catch_up_limit_started"], 1);
+  EXPECT_EQ(event_counts_["catch_up_limit_ended"], 1);
 }
 
 TEST_P(CatchUpThrottleScenario, VerySlowReplicaDoesNotLimitTheRate) {
