@@ -1,8 +1,13 @@
-# Many smaller stalled clients block a larger pipeline (open)
+# Many smaller stalled clients blocked a larger pipeline
 
 - **Found by:** A tester model, on the fix of `stalled_client_evicts_active_pipeline`.
 - **Symptom:** Beside 40 stalled clients with 2.5 MiB each, a pipeline with 48 MiB of replies got none in 75 s.
 - **Cause:** Only connections that hold at least as much yield to a blocked one.
-- **Tried without success:** Closing smaller ones too, which closed healthy slow readers. Telling those apart needs the
-  socket's unacknowledged bytes (`SIOCOUTQ`), for which there was no time.
-- **Test:** `UnreadRepliesTest.KnownIssueSmallerStalledClientsBlockALargerPipeline` expects the failure.
+- **Fix:** Nobody has to yield. A connection that is still blocked after 10 s may from then on buffer as much as if it
+  were alone, while half of `proxy.max_client_buffer_bytes` is free. One connection gets that exemption every 11 s, so
+  one that never reads is the largest, and can be closed, by the time of the next.
+- **Cost:** The first such pipeline of a connection waits for 10 s, and longer if several are blocked. Unread replies can
+  take half of the limit instead of about a quarter.
+- **Tried without success:** Closing smaller ones too, which closed healthy slow readers.
+- **Tests:** `UnreadRepliesTest.SmallerStalledClientsNeitherBlockALargerPipelineNorAreClosed`, which was the expected
+  failure, and `ExemptClientsThatNeverReadGetNoSmallerConnectionClosed`.

@@ -91,7 +91,8 @@ struct Connection {
   Bytes output;
   size_t output_offset = 0;
   std::list<Bytes> later_outputs;
-  size_t output_bytes = 0;  // Of all chunks.
+  size_t output_bytes = 0;             // Of all chunks.
+  bool ignores_other_buffers = false;  // See ConnectionTable::exempt_blocked_connection().
   size_t charged_buffer_bytes = 0;
   MonotonicTime progress_time;  // When its buffers were last empty, or last shrank.
 

@@ -87,8 +87,11 @@ void ConnectionTable::visit_connections(const std::function<void(Connection&)>& 
 // Many clients send a whole pipeline before they read, and pausing one would deadlock it. So a
 // connection may exceed its guaranteed share while memory is plentiful.
 bool ConnectionTable::exceeds_output_share(const Connection& connection) const {
+  const size_t counted_bytes = connection.ignores_other_buffers && !is_buffer_memory_low()
+                                   ? connection.charged_buffer_bytes
+                                   : buffer_bytes_;
   return connection.output_bytes >= kGuaranteedOutputBytes &&
-         connection.output_bytes + buffer_bytes_ >= options_.max_client_buffer_bytes / 4;
+         connection.output_bytes + counted_bytes >= options_.max_client_buffer_bytes / 4;
 }
 
 bool ConnectionTable::accepts_command(const Connection& connection) const {
@@ -238,9 +241,10 @@ void ConnectionTable::enforce_buffer_limit() {
   } else if (buffer_bytes_ >= kGuaranteedOutputBytes && now_ >= next_stall_check_time_) {
     next_stall_check_time_ = now_ + kStallCheckInterval;
     if (is_buffer_memory_low()) evict_connections(limit / 2, now_ - kStallTimeout);
-    if (const Connection* blocked = find_blocked_connection()) {
+    if (const Connection* blocked = find_blocked_connection(kStallCheckInterval)) {
       evict_connections(limit / 4 - blocked->output_bytes - 1, now_ - kStallTimeout, blocked);
     }
+    exempt_blocked_connection();
     // A connection that others have paused gets no event when they release their buffers.
     visit_connections([this](Connection& connection) {
       if (connection.output_bytes >= kGuaranteedOutputBytes && accepts_command(connection)) {
@@ -250,14 +254,23 @@ void ConnectionTable::enforce_buffer_limit() {
   }
 }
 
-const Connection* ConnectionTable::find_blocked_connection() const {
-  const Connection* blocked = nullptr;
-  visit_connections([&](const Connection& connection) {
+void ConnectionTable::exempt_blocked_connection() {
+  if (now_ < next_exemption_time_) return;
+  if (Connection* blocked = find_blocked_connection(kStallTimeout)) {
+    blocked->ignores_other_buffers = true;
+    // If it never reads, it can be evicted before the next exemption.
+    next_exemption_time_ = now_ + kStallTimeout + kStallCheckInterval;
+  }
+}
+
+Connection* ConnectionTable::find_blocked_connection(Duration min_stall_duration) const {
+  Connection* blocked = nullptr;
+  visit_connections([&](Connection& connection) {
     const bool is_paused_by_others = exceeds_output_share(connection) && !connection.is_closing &&
                                      !connection.input.empty() &&
                                      connection.output_bytes + connection.charged_buffer_bytes <
                                          options_.max_client_buffer_bytes / 4;
-    if (is_paused_by_others && now_ - connection.progress_time >= kStallCheckInterval &&
+    if (is_paused_by_others && now_ - connection.progress_time >= min_stall_duration &&
         (blocked == nullptr || connection.progress_time > blocked->progress_time)) {
       blocked = &connection;
     }

@@ -78,9 +78,11 @@ class ConnectionTable {
 
  private:
   bool exceeds_output_share(const Connection& connection) const;
-  // Of the connections that read nothing and that others' buffers have paused, returns the one
-  // that has made progress last, or null.
-  const Connection* find_blocked_connection() const;
+  // Of the connections that others' buffers have paused, and that have read nothing for
+  // `min_stall_duration`, returns the one that has made progress last, or null.
+  Connection* find_blocked_connection(Duration min_stall_duration) const;
+  // Lets a connection that evictions have not resumed buffer as much as if it were alone.
+  void exempt_blocked_connection();
   void evict_connections(size_t target_bytes, MonotonicTime latest_progress_time,
                          const Connection* blocked_connection = nullptr);
   void emit_replies(Connection& connection);
@@ -100,6 +102,7 @@ class ConnectionTable {
   IntrusiveList<Connection, &Connection::scan_hook> scanning_connections_;
   MonotonicTime now_;
   MonotonicTime next_stall_check_time_;
+  MonotonicTime next_exemption_time_;
   ErrorCounts error_counts_;
   size_t request_bytes_ = 0;
   size_t buffer_bytes_ = 0;

@@ -1,7 +1,6 @@
 // One client must not delay the others without a bound.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "proxy/password_hash.h"
 #include "unit/proxy/proxy_fixture.h"
@@ -69,12 +68,28 @@ TEST_F(UnreadRepliesTest, StalledClientGetsNoSmallerConnectionClosed) {
   EXPECT_EQ(receive_bytes(smaller).size(), 40U * 10'010);
 }
 
-TEST_F(UnreadRepliesTest, KnownIssueSmallerStalledClientsBlockALargerPipeline) {
-  for (int count = 0; count < 7; ++count) send_pipeline_without_reading(40);
+TEST_F(UnreadRepliesTest, SmallerStalledClientsNeitherBlockALargerPipelineNorAreClosed) {
+  std::vector<ConnectionId> smaller_ids(7);
+  for (ConnectionId& id : smaller_ids) id = send_pipeline_without_reading(40);
   const ConnectionId larger = send_pipeline_without_reading(180);
-  scheduler_.run_for(30s);
-  const bool is_sent = clients_[larger].unsent.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_sent), "is_sent");
+  scheduler_.run_for(12s);
+  EXPECT_TRUE(clients_[larger].unsent.empty());
+  clients_[larger].is_reading = true;
+  EXPECT_EQ(receive_bytes(larger).size(), 180U * 10'010);
+  for (const ConnectionId id : smaller_ids) EXPECT_FALSE(proxy_->is_finished(id));
+}
+
+TEST_F(UnreadRepliesTest, ExemptClientsThatNeverReadGetNoSmallerConnectionClosed) {
+  std::vector<ConnectionId> smaller_ids(7);
+  for (ConnectionId& id : smaller_ids) id = send_pipeline_without_reading(40);
+  for (int count = 0; count < 4; ++count) {
+    send_pipeline_without_reading(400);
+    scheduler_.run_for(25s);
+  }
+  const ConnectionId larger = send_pipeline_without_reading(180);
+  scheduler_.run_for(15s);
+  EXPECT_TRUE(clients_[larger].unsent.empty());
+  for (const ConnectionId id : smaller_ids) EXPECT_FALSE(proxy_->is_finished(id));
 }
 
 TEST_F(UnreadRepliesTest, PausedPipelineResumesWhenAnotherClientLeaves) {
