@@ -69,3 +69,6 @@ receiving costs as much as sending, so it could not be judged, and was not built
 
 The scenario's first bound, 1.5 times that time, remains out of reach: six seeds took 0.6 to 2.01 times, and five of
 them at least 1.58. By estimate, keys, headers and the new load alone bring the two senders to 1.5. The bound is 2.25.
+With the postponement of repeated requests removed, six seeds took 2.8 to 4.7 times, so that bound detects the bug. A
+second test has the bound of 1.5 for the crash after 100 ms, which first showed it: 0.9 to 1.2 times, and 4.5 to 5.5
+without the postponement.

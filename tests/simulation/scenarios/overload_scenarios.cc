@@ -67,6 +67,26 @@ class OverloadScenario : public Scenario {
     world_.run_for(duration);
     return workload_->get_acknowledged_count() - first_count;
   }
+  // The leader crashes `crash_delay` after the followers return. `max_outage_percent` is relative
+  // to the time that one of them needs to receive its gap.
+  void expect_short_failover_with_two_lagging_followers(Duration crash_delay,
+                                                        int max_outage_percent) {
+    constexpr Duration kTimePerByte = 60ns;
+    start_cluster();
+    set_time_per_byte(kTimePerByte);
+    start_clients(4000, 10s);
+    const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
+    distinct_bytes_ = 0;
+    world_.run_for(2s);
+    const auto gap_bytes = static_cast<int64_t>(distinct_bytes_);
+    get_network().remove_rule(isolation);
+    fetched_bytes_ = 0;
+    world_.run_for(crash_delay);
+    get_replica(0).crash();
+    const Duration outage = workload_->measure_longest_gap(1500ms);
+    EXPECT_LT(outage, gap_bytes * kTimePerByte * max_outage_percent / 100);
+    EXPECT_LT(fetched_bytes_, 2 * gap_bytes * 9 / 8);
+  }
 
   // Observers run until the end of TearDown(), so their state lives here.
   std::set<BatchId> batch_ids_;
@@ -110,22 +130,12 @@ TEST_P(OverloadScenario, StarvedReplicasGetNoDuplicatesAndRecoverWithTheirProces
 }
 
 TEST_P(OverloadScenario, FailoverWithTwoLaggingFollowersCopiesTheirGapsAboutOnce) {
-  constexpr Duration kTimePerByte = 60ns;
-  start_cluster();
-  set_time_per_byte(kTimePerByte);
-  start_clients(4000, 10s);
-  const RuleId isolation = get_network().isolate_hosts(get_replica_mask(3, 4));
-  distinct_bytes_ = 0;
-  world_.run_for(2s);
-  const auto gap_bytes = static_cast<int64_t>(distinct_bytes_);
-  get_network().remove_rule(isolation);
-  fetched_bytes_ = 0;
-  world_.run_for(50ms);
-  get_replica(0).crash();
-  const Duration outage = workload_->measure_longest_gap(1500ms);
   // Keys, requests and the new batches take the followers' time too.
-  EXPECT_LT(outage, gap_bytes * kTimePerByte * 9 / 4);
-  EXPECT_LT(fetched_bytes_, 2 * gap_bytes * 9 / 8);
+  expect_short_failover_with_two_lagging_followers(50ms, 225);
+}
+
+TEST_P(OverloadScenario, FailoverDuringTheFetchOfTwoGapsKeepsItsProgress) {
+  expect_short_failover_with_two_lagging_followers(100ms, 150);
 }
 
 }  // namespace
