@@ -177,6 +177,7 @@ def connect_database() -> Database:
     database = psycopg.connect(autocommit=True, client_encoding="UTF8")
     # In a zone with daylight saving time, a day may have 23 hours, and a time may be ambiguous.
     database.execute("SET TIME ZONE 'UTC'")
+    database.execute("SET DateStyle = ISO")  # psycopg parses timestamps only in this style.
     return database
 
 

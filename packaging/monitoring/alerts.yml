@@ -25,6 +25,7 @@ groups:
         expr: |
           sum by (job) (0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
           - max by (job) (cidrel_configured_replicas) / 2 < 1
+          or max by (job) (cidrel_replica_can_replace_leader) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -93,7 +94,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has data that it could not fetch from a peer"
       - alert: CidrelConnectionsNearLimit
-        expr: cidrel_proxy_connections / cidrel_proxy_connection_limit > 0.9
+        expr: cidrel_proxy_client_sockets / cidrel_proxy_connection_limit > 0.9
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -15,6 +15,7 @@ namespace {
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const ClientOptions& options) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
   prepare_stream_context(context.get());
   if (SSL_CTX_load_verify_file(context.get(), options.tls_ca_file.c_str()) != 1) {
     return make_error("cannot load --tls-ca {}: {}", options.tls_ca_file, take_tls_error());

@@ -35,8 +35,8 @@ Status check_node_settings(const Config& config, const std::string& name) {
   CIDREL_RETURN_IF_ERROR(load_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node.client_address));
   CIDREL_RETURN_IF_ERROR(check_client_security(config, address));
-  CIDREL_RETURN_IF_ERROR(load_tls_context(config.proxy));
-  return {};
+  CIDREL_ASSIGN_OR_RETURN(const TlsContext tls_context, load_tls_context(config.proxy));
+  return check_certificate_validity(tls_context, nullptr);
 }
 
 Status check_config(const std::string& path, const std::optional<std::string>& name) {

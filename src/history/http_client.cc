@@ -147,6 +147,8 @@ class PooledHttpClient final : public HttpClient {
       return is_loaded;
     };
     if (!endpoint_.ca_file.empty()) {
+      X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(tls_context_.native_handle()),
+                                  X509_V_FLAG_PARTIAL_CHAIN);
       if (load_file(endpoint_.ca_file)) return {};
       return make_error("cannot load PEM certificates from {}", endpoint_.ca_file);
     }

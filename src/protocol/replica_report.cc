@@ -92,6 +92,17 @@ void Replica::report_metrics(MetricSink& sink) const {
                         context_.self));
   sink.add_gauge({"replica_is_normal", "1 while the replica votes under a leader that it reaches."},
                  context_.state == ReplicaState::kNormal && is_connected ? 1 : 0);
+  const ReplicaMask electors = context_.peers.select([&](const Peer& peer) {
+    return &peer != &context_.peers[context_.get_leader()] &&
+           peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
+           contains_replica(peer.heartbeat.reachable_replicas, context_.self);
+  });
+  sink.add_gauge(
+      {"replica_can_replace_leader", "1 on a follower that reaches a majority without the leader."},
+      !leader_ && context_.state == ReplicaState::kNormal &&
+              count_replicas(electors) + 1 >= context_.quorums.get_majority()
+          ? 1
+          : 0);
   sink.add_gauge({"configured_replicas", "The number of replicas in the cluster."},
                  context_.quorums.get_replica_count());
   sink.add_gauge({"replica_is_diverged", "1 if the state hash differs from a majority's."},

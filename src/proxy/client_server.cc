@@ -477,6 +477,8 @@ void ClientServer::close_client(Client& client) {
 void ClientServer::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"proxy_connection_limit", "Client connections that the open-file limit allows."},
                  static_cast<double>(max_client_count_));
+  sink.add_gauge({"proxy_client_sockets", "Connections that count toward the limit, in any phase."},
+                 static_cast<double>(client_count_ - refused_client_count_));
   sink.add_counter({"proxy_refused_connections_total", "Connections refused at the limit."},
                    refused_count_);
   sink.add_counter({"proxy_tls_handshake_failures_total", "Failed TLS handshakes of clients."},

@@ -30,6 +30,7 @@ class ClientServer {
 
   Status listen(const SocketAddress& address);
   void stop_listening();
+  const TlsContext& get_tls_context() const { return tls_context_; }
   // Applies to later connections. Null means plaintext.
   void set_tls_context(TlsContext context) { tls_context_ = std::move(context); }
 

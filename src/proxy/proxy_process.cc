@@ -106,6 +106,10 @@ class ProxyService : public NodeService {
           "add another user, or restart the proxy to serve without users");
     }
     CIDREL_ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(config.proxy));
+    // A start has no certificate to keep, and must not depend on the clock.
+    if (server_.get_tls_context()) {
+      CIDREL_RETURN_IF_ERROR(check_certificate_validity(tls_context, server_.get_tls_context()));
+    }
     server_.set_tls_context(std::move(tls_context));
     core_.replace_users(config.users);
     has_users_ = !config.users.empty();

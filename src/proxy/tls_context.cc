@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include <ctime>
+
 #include "config/secrets.h"
 #include "net/tcp_stream.h"
 #include "net/tls_error.h"
@@ -52,9 +54,29 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
     if (SSL_CTX_load_verify_file(context, authority_file.c_str()) != 1) {
       return make_file_error("proxy.tls_client_ca_file", authority_file);
     }
+    // An intermediate authority is trusted without its root, which would admit its siblings too.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
   return owner;
+}
+
+Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context) {
+  if (!context) return {};
+  const X509* certificate = SSL_CTX_get0_certificate(context.get());
+  if (current_context &&
+      X509_cmp(certificate, SSL_CTX_get0_certificate(current_context.get())) == 0) {
+    return {};
+  }
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
+    return make_error("the certificate in proxy.tls_certificate_file has expired");
+  }
+  constexpr time_t kMaxIssuerClockSkewSeconds = 60;
+  time_t latest_start = std::time(nullptr) + kMaxIssuerClockSkewSeconds;
+  if (X509_cmp_time(X509_get0_notBefore(certificate), &latest_start) > 0) {
+    return make_error("the certificate in proxy.tls_certificate_file is not yet valid");
+  }
+  return {};
 }
 
 }  // namespace cidrel

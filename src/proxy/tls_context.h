@@ -15,4 +15,8 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Reads the files that `options` names. Returns null if it names none.
 Result<TlsContext> load_tls_context(const ProxyOptions& options);
 
+// Fails if the certificate of `context` is outside its validity period, unless `current_context`
+// already serves it. Either may be null.
+Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context);
+
 }  // namespace cidrel

@@ -54,3 +54,28 @@ tests:
         exp_alerts:
           - exp_labels: {job: cidrel, severity: critical}
             exp_annotations: {summary: cidrel cannot tolerate the failure of another replica}
+  # All replicas are normal, and the followers lose their link in minute 4.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_replica_can_replace_leader{job="cidrel",node="replica-0"}', values: 0x9}
+      - {series: 'cidrel_replica_can_replace_leader{job="cidrel",node="replica-1"}', values: 1x3 0x5}
+      - {series: 'cidrel_replica_can_replace_leader{job="cidrel",node="replica-2"}', values: 1x3 0x5}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CidrelNoRedundancy, exp_alerts: []}
+      - eval_time: 6m
+        alertname: CidrelNoRedundancy
+        exp_alerts:
+          - exp_labels: {job: cidrel, severity: critical}
+            exp_annotations: {summary: cidrel cannot tolerate the failure of another replica}
+  # Sockets that have not begun TLS fill the port.
+  - interval: 1m
+    input_series:
+      - {series: 'cidrel_proxy_connections{node="proxy-0"}', values: 0x5}
+      - {series: 'cidrel_proxy_client_sockets{node="proxy-0"}', values: 384x5}
+      - {series: 'cidrel_proxy_connection_limit{node="proxy-0"}', values: 384x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CidrelConnectionsNearLimit
+        exp_alerts:
+          - exp_labels: {node: proxy-0, severity: warning}
+            exp_annotations: {summary: proxy-0 is close to its open-file limit}

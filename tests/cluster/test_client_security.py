@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import socket
 import ssl
 
 import pytest
@@ -190,6 +191,43 @@ def test_client_certificate_must_come_from_the_configured_authority(start_cluste
     context = create_client_context(tmp_path, certificate="client")
     with RespClient(cluster.get_client_port(), context) as client:
         assert client.call_command("LOG.TAIL") == 0
+
+
+def test_intermediate_client_authority_admits_only_its_own_clients(start_cluster, tmp_path):
+    create_certificate(tmp_path, "root")
+    for name in ("trusted", "sibling"):
+        create_certificate(tmp_path, name)
+        run_command("openssl", "x509", "-in", f"{name}.crt", "-out", f"{name}.crt",
+                    "-CA", "root.crt", "-CAkey", "root.key", "-ext", "basicConstraints",
+                    cwd=tmp_path)
+        create_certificate(tmp_path, f"{name}-client", name)
+    cluster = start_tls_cluster(start_cluster, tmp_path,
+                                "--set", f"proxy.tls_client_ca_file={tmp_path}/trusted.crt")
+    context = create_client_context(tmp_path, certificate="sibling-client")
+    with pytest.raises(ssl.SSLError), RespClient(cluster.get_client_port(), context) as client:
+        client.call_command("LOG.APPEND", "id", "x")
+    context = create_client_context(tmp_path, certificate="trusted-client")
+    with RespClient(cluster.get_client_port(), context) as client:
+        assert client.call_command("LOG.TAIL") == 0
+
+
+def test_expired_certificate_does_not_replace_a_valid_one(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    create_certificate(tmp_path, "server")
+    run_command("openssl", "x509", "-in", "server.crt", "-out", "server.crt", "-days", -1,
+                "-CA", "ca.crt", "-CAkey", "ca.key", cwd=tmp_path)
+    for arguments in [("config", "check", "--name", "proxy-0"), ("reload",)]:
+        result = cluster.run_with_config(*arguments, check=False)
+        assert result.returncode == 1 and "has expired" in result.stderr
+    with RespClient(cluster.get_client_port(), create_client_context(tmp_path)) as client:
+        assert client.call_command("LOG.TAIL") == 0
+
+
+def test_socket_without_a_handshake_counts_toward_the_limit(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    with socket.create_connection(("127.0.0.1", cluster.get_client_port())):
+        wait_until(lambda: cluster.get_metric("proxy-0", "proxy_client_sockets") == 1)
+    wait_until(lambda: cluster.get_metric("proxy-0", "proxy_client_sockets") == 0)
 
 
 def test_sighup_replaces_the_certificate_and_keeps_connections(start_cluster, tmp_path):

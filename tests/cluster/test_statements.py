@@ -322,6 +322,15 @@ def test_binary_account_in_a_sql_ascii_database(postgres, start_cluster, monkeyp
     assert json.loads(result.stdout)["closing_balance"] == 100
 
 
+def test_statement_in_a_database_with_another_date_style(postgres, start_cluster, monkeypatch):
+    monkeypatch.setenv("PGDATESTYLE", "German")
+    cluster = start_cluster("--replicas", 1)
+    run_example(cluster, "init")
+    project_writes(cluster, ("LEDGER.CREDIT", "deposit", "alice", 100))
+    result = run_example(cluster, "statement", "alice", "2000-01-01", "infinity")
+    assert json.loads(result.stdout)["closing_balance"] == 100
+
+
 def test_rewind_on_a_trimmed_log_in_a_repeated_hour(postgres, start_cluster, create_cluster,
                                                     tmp_path):
     execute_sql("ALTER DATABASE postgres SET timezone = 'Europe/Berlin'")

@@ -173,6 +173,20 @@ TEST_P(PartialFailureScenario, FollowersThatAreCutOffDoNotCountAsRedundancy) {
   for (const ReplicaIndex index : {3, 4}) EXPECT_EQ(get_metric(index, "replica_is_normal"), 0);
 }
 
+TEST_P(PartialFailureScenario, FollowersWithoutALinkCannotReplaceTheLeader) {
+  options_.replica_count = 3;
+  start_cluster();
+  world_.run_for(1s);
+  for (const ReplicaIndex index : {1, 2}) {
+    EXPECT_EQ(get_metric(index, "replica_can_replace_leader"), 1);
+  }
+  get_network().add_rule({.sources = get_replica_mask(1), .destinations = get_replica_mask(2)});
+  world_.run_for(1s);
+  for (const ReplicaIndex index : {0, 1, 2}) {
+    EXPECT_EQ(get_metric(index, "replica_can_replace_leader"), 0);
+  }
+}
+
 TEST_P(PartialFailureScenario, HandoverDelayIsTheSameInSeparateIncidents) {
   options_.replica_count = 3;
   options_.replica.protocol.slow_leader_timeout = 200ms;
