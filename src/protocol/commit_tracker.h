@@ -21,6 +21,7 @@ class CommitTracker {
   }
 
   bool has_result() const { return result_.has_value(); }
+  LogIndex get_index() const { return result_->index; }
   const Bytes& get_results() const { return result_->results; }
 
   // The commit rule. `sync_points` are the replicas' durable sync points in the same view. They are

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPersistInterval = 100ms;
 constexpr Duration kLateAnswerTimeout = 2 * kIdleHeartbeatInterval;
+constexpr Duration kProbeTimeout = kIdleProbeInterval + 25ms;
 
 ReplicaMask get_answered_peers(const ReplicaContext& context) {
   return context.peers.select([](const Peer& peer) { return peer.has_answered; });
@@ -16,7 +17,8 @@ ReplicaMask get_answered_peers(const ReplicaContext& context) {
 
 DiskMarks::DiskMarks(ReplicaContext& context)
     : context_(context),
-      start_mark_{context.metadata.get_incarnation(), context.wal.get_last_sequence()} {}
+      start_mark_{context.metadata.get_incarnation(), context.wal.get_last_sequence()},
+      probe_deadline_(context.now.monotonic + kProbeTimeout) {}
 
 void DiskMarks::record_peer_mark(ReplicaIndex peer, DiskMark mark) {
   const DiskMark recorded = context_.metadata.get().peer_marks[peer];
@@ -72,6 +74,9 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
     answer_deadline_ = std::min(answer_deadline_, context_.now.monotonic + kLateAnswerTimeout);
     if (context_.now.monotonic < answer_deadline_) return Verdict::kPending;
   }
+  // The peers may have been rolled back too.
+  if (context_.may_be_rolled_back && context_.now.monotonic < probe_deadline_)
+    return Verdict::kPending;
   return context_.metadata.get_lineage().is_derived ? Verdict::kNeedsRenewal : Verdict::kCurrent;
 }
 
@@ -170,7 +175,7 @@ std::string DiskMarks::describe_wait() const {
   }
   const uint32_t witness_count = count_replicas(get_witnesses());
   if (witness_count >= context_.quorums.get_fault_limit())
-    return "waiting briefly for further replicas to confirm that this disk is not an old copy";
+    return "waiting briefly for further nodes to confirm that this disk is not an old copy";
   return fmt::format(
       "{} other replicas must confirm that this disk is not an old copy; {} have answered with "
       "complete disks of this log, and {} without",

@@ -57,6 +57,7 @@ class DiskMarks {
   DiskMark start_mark_;
   DiskMark own_mark_;
   DiskMark proxy_mark_;
+  MonotonicTime probe_deadline_;  // After a reboot, a proxy may expose an old disk until then.
   MonotonicTime answer_deadline_ = kNever;  // Until then, further peers may expose an old disk.
   // Records of peers' marks are not advertised, or an idle cluster would write them forever.
   WalSequence last_significant_sequence_;

@@ -32,6 +32,7 @@ Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& 
       grouper_(context, proxies),
       best_quorum_time_(context.now.monotonic) {
   context_.clock.update_reference(context_.now);
+  proxies_.set_leader_start({context_.boot_nonce, view_start_index_});
   tick();
   proxies_.queue_reply_to_all();
 }

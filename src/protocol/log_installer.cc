@@ -64,6 +64,8 @@ void install_view(ReplicaContext& context, uint8_t designated_quorum) {
       "view {}", context.get_view());
   context.metadata.install_view(designated_quorum);
   context.log.install_staged(context.metadata.get());
+  context.may_be_rolled_back = false;
+  context.proxy_commit = {};
   context.raise_commit_view(context.get_view());
 }
 

@@ -327,6 +327,7 @@ void LogMembership::join_log(const LogLineage& lineage) {
   if (lineage.is_renewed && (is_copy || !may_be_upgrade)) context_.metadata.clear_peer_marks();
   context_.metadata.set_lineage(lineage);
   context_.outbox.set_log_id(lineage.id);
+  context_.proxy_commit = {};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     Peer& peer = peers_[replica];
     peer.heartbeat = redact_heartbeat(peer.heartbeat);

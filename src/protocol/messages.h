@@ -45,6 +45,20 @@ struct Submit {
                 payload)
 };
 
+// The log through `index` was committed in `view` or earlier, so each later view begins with it.
+struct KnownCommit {
+  View view;
+  LogIndex index;
+  CIDREL_FIELDS(view, index)
+
+  void merge(const KnownCommit& other) {
+    if (other.index > index) *this = other;
+  }
+};
+
+// The longest time between a proxy's periodic probes.
+inline constexpr Duration kIdleProbeInterval = 250ms;
+
 // Asks for a Reply.
 struct Probe {
   ProxyHeader header;
@@ -53,7 +67,8 @@ struct Probe {
   std::vector<uint64_t> pending_sequences;
   // By replica, the highest of Reply::disk_mark in this log. Only periodic probes have them.
   std::vector<DiskMark> recorded_marks;
-  CIDREL_FIELDS(header, needs_sync, pending_sequences, recorded_marks)
+  KnownCommit known_commit;
+  CIDREL_FIELDS(header, needs_sync, pending_sequences, recorded_marks, known_commit)
 };
 
 // ---- Replica to proxy
@@ -84,6 +99,13 @@ struct SubmitPolicy {
   CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum)
 };
 
+// How the leader began its view.
+struct LeaderStart {
+  uint64_t boot_nonce = 0;
+  LogIndex index;  // The end of the view's first log.
+  CIDREL_FIELDS(boot_nonce, index)
+};
+
 struct Reply {
   uint64_t proxy_incarnation = 0;
   uint8_t replica = 0;
@@ -101,10 +123,11 @@ struct Reply {
   std::optional<SubmitPolicy> policy;  // From the leader only, and not with a large result.
   std::vector<Vote> votes;
   std::vector<BatchResult> results;
-  DiskMark disk_mark;  // 0 unless the sender takes part with a complete disk.
+  DiskMark disk_mark;                       // 0 unless the sender takes part with a complete disk.
+  std::optional<LeaderStart> leader_start;  // From the leader only.
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, has_space, is_far_behind, first_buffered_sequence, newest_sent,
-                echo, policy, votes, results, disk_mark)
+                echo, policy, votes, results, disk_mark, leader_start)
 };
 
 // ---- Replica to replica
@@ -240,10 +263,12 @@ struct ViewChangeLog {
   LogIndex last_index;
   Hash128 last_hash;
   IncarnationVector incarnations;
-  uint8_t designated_quorum = 0;  // Of the last normal view.
-  bool is_resumed_copy = false;   // See Metadata.
+  uint8_t designated_quorum = 0;    // Of the last normal view.
+  bool is_resumed_copy = false;     // See Metadata.
+  bool may_be_rolled_back = false;  // See ReplicaContext.
+  KnownCommit proxy_commit;
   CIDREL_FIELDS(view, last_normal_view, commit_point, sync_point, last_index, last_hash,
-                incarnations, designated_quorum, is_resumed_copy)
+                incarnations, designated_quorum, is_resumed_copy, may_be_rolled_back, proxy_commit)
 };
 
 struct RecoveryRequest {

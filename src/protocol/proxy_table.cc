@@ -169,6 +169,7 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
                                                                      : context_.state;
   reply.view = context_.get_view();
   reply.has_space = context_.execution.has_space();
+  reply.leader_start = leader_start_;
   reply.disk_mark = {};
   if (reply.state == ReplicaState::kNormal || reply.state == ReplicaState::kViewChange)
     reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
@@ -191,6 +192,7 @@ void ProxyTable::reset_view() {
   resent_results_.drop_results_before(kNever);
   is_far_behind_ = false;
   policy_.reset();
+  leader_start_.reset();
 }
 
 void ProxyTable::remove_inactive_proxies() {

@@ -50,6 +50,7 @@ class ProxyTable {
   // A follower may know of commits beyond its own log.
   void set_known_commit_point(LogIndex index) { known_commit_point_ = index; }
   void set_policy(std::optional<SubmitPolicy> policy) { policy_ = policy; }
+  void set_leader_start(LeaderStart start) { leader_start_ = start; }
   // Drops all that refers to the view or role that is ending.
   void reset_view();
 
@@ -87,6 +88,7 @@ class ProxyTable {
   LogIndex known_commit_point_;
   bool is_far_behind_ = false;
   std::optional<SubmitPolicy> policy_;
+  std::optional<LeaderStart> leader_start_;
 };
 
 }  // namespace cidrel

@@ -80,6 +80,8 @@ void Replica::poll_role() {
       resume_from_metadata();
     } else if (progress == ViewChange::Progress::kContradiction) {
       discard_abandoned_state();
+    } else if (progress == ViewChange::Progress::kMissingCommit) {
+      handle_missing_commit();
     }
   } else if (recovery_) {
     const LogInstaller::Progress progress = recovery_->poll();
@@ -291,6 +293,19 @@ void Replica::start_view_change(View view) {
   ++context_.counters.view_changes;
   context_.metadata.set_view(view);
   resume_from_metadata();
+}
+
+void Replica::handle_missing_commit() {
+  const KnownCommit commit = context_.proxy_commit;
+  // Only the logs for a later view must have the entry. Those for this one may predate its commit.
+  if (context_.get_view() <= commit.view)
+    return start_view_change(context_.quorums.get_next_view_of(context_.self, context_.get_view()));
+  // Any of the disks may be the old one. Without this one, the rest need a further disk, or an
+  // accepted loss.
+  start_recovery(fmt::format(
+      "a proxy knows that index {} was committed, but the logs of a majority end at index {}, so "
+      "one of their disks is an old one",
+      commit.index, context_.log.get_last_staged_point().index));
 }
 
 void Replica::start_recovery(std::string_view reason) {

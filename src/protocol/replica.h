@@ -107,6 +107,7 @@ class Replica {
   void resume_from_metadata();
   void join_view_if_later(View view);
   void start_view_change(View view);
+  void handle_missing_commit();
   void start_recovery(std::string_view reason);
   // Catches up with committed prefixes that are no longer in the log of the replica that knows
   // them.

@@ -31,6 +31,7 @@ struct ReplicaIdentity {
   // majority has, so that one replica's file cannot make the cluster forget request IDs.
   uint64_t control_fingerprint = 0;
   DiskTrust disk_trust = DiskTrust::kOriginal;
+  bool lacks_high_water_mark = false;  // As after a reboot, which hides a rollback of the disk.
 };
 
 struct ReplicaCounters {
@@ -83,6 +84,8 @@ struct ReplicaContext {
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
         metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{})),
+        may_be_rolled_back(replica_identity.lacks_high_water_mark &&
+                           !restored.metadata.is_newly_formatted),
         commit_view_(restored.commit_view) {}
 
   View get_view() const { return metadata.get().view; }
@@ -148,6 +151,11 @@ struct ReplicaContext {
   LogIndex catch_up_index;
   bool is_streaming = false;                 // CatchUp, while pages arrive.
   MonotonicTime next_transfer_request_time;  // request_state_transfer().
+
+  // Only other nodes can expose a rollback of this disk in place. install_view() clears it.
+  bool may_be_rolled_back;
+  // The highest that a proxy has reported for this log. install_view() and join_log() clear it.
+  KnownCommit proxy_commit;
 
  private:
   View commit_view_;

@@ -85,6 +85,7 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe
   note_proxy_message(source, probe.header);
   if (context_.self < probe.recorded_marks.size())
     disk_marks_.note_proxy_mark(probe.recorded_marks[context_.self]);
+  context_.proxy_commit.merge(probe.known_commit);
   proxies_.drop_delivered_results(probe.header.incarnation, probe.pending_sequences);
   proxies_.queue_reply(probe.header.incarnation);
   if (probe.needs_sync) note_waiting_batch();

@@ -4,13 +4,13 @@
 
 #include "base/assert.h"
 #include "base/coverage.h"
+#include "base/logging.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kBusyProbeInterval = 10ms;
 constexpr Duration kSearchProbeInterval = 50ms;
-constexpr Duration kIdleProbeInterval = 250ms;
 constexpr Duration kBusyPeriod = 100ms;
 constexpr Duration kLeaderTimeout = 1s;
 constexpr Duration kSyncRequestInterval = 100us;
@@ -160,10 +160,16 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
   monitor_.note_reply(now, *reply, source.value == reply->replica);
   monitor_.note_commit_position(now.monotonic, *reply, known_position_);
-  if (!is_normal || reply->view < view_) return;
+  if (!is_normal || reply->view < view_ || !witness_.get_loss_description().empty()) return;
+  const bool was_view_verified = witness_.is_verified(reply->view);
+  if (reply->leader_start && !witness_.verify_leader(reply->view, *reply->leader_start)) {
+    leader_receive_time_.reset();
+    return log_event(LogLevel::kError, "commits_lost", "{}", describe_unavailability());
+  }
 
   const bool is_new_view = reply->view > view_;
-  known_position_ = std::max(known_position_, reply->commit_position);
+  if (witness_.is_verified(reply->view))
+    known_position_ = std::max(known_position_, reply->commit_position);
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
     leader_receive_time_ = now.monotonic;
@@ -173,7 +179,7 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
   reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
-  record_evidence(*reply);
+  record_evidence(*reply, was_view_verified);
 }
 
 void Submitter::enter_log() {
@@ -183,6 +189,7 @@ void Submitter::enter_log() {
   outbox_.set_log_id(get_log_id());
   known_position_ = {};
   disk_marks_ = {};
+  witness_ = {};
   leader_receive_time_.reset();
   enter_view({});
   // The leader may have answered before the majority was complete.
@@ -202,13 +209,14 @@ void Submitter::enter_view(View view) {
   }
 }
 
-void Submitter::record_evidence(const Reply& reply) {
+void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
   bool has_advanced = reply.durable_sync_point > sync_points_[reply.replica];
   if (has_advanced) sync_points_[reply.replica] = reply.durable_sync_point;
   if (reply.commit_point > commit_point_) {
     commit_point_ = reply.commit_point;
     has_advanced = true;
   }
+  witness_.record_commit(view_, commit_point_);
 
   // Votes come first, so that a result and its vote in one reply are judged together.
   for (const Vote& vote : reply.votes) {
@@ -229,12 +237,14 @@ void Submitter::record_evidence(const Reply& reply) {
     batch.tracker.add_result(result);
     commit_if_decided(found);
   }
-  if (has_advanced) {
+  if (has_advanced || was_view_verified != witness_.is_verified(view_)) {
     for (auto batch = pending_.begin(); batch != pending_.end();) batch = commit_if_decided(batch);
   }
 }
 
 Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterator batch) {
+  // A follower may report a view before its leader does.
+  if (!witness_.is_verified(view_)) return std::next(batch);
   const CommitTracker& tracker = batch->second.tracker;
   std::optional<CommitPath> path = tracker.decide(quorums_, sync_points_);
   if (!path && tracker.is_covered_by(commit_point_)) path = CommitPath::kSlow;
@@ -242,6 +252,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     needs_sync_ |= tracker.has_mismatch();
     return std::next(batch);
   }
+  witness_.record_commit(view_, tracker.get_index());
   const Duration latency = now_.monotonic - batch->second.submit_time;
   if (overdue_probe_timer_.get_attempt_count() > 0 && batch == pending_.begin()) {
     const MonotonicTime next_probe_time = now_.monotonic + get_probe_spacing(kResendRoundInterval);
@@ -366,6 +377,7 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
   }
   if (relay_) destinations |= get_mask(*relay_);
   Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
+  probe.known_commit = witness_.get_commit();
   for (const auto& [sequence, batch] : pending_) {
     if (probe.pending_sequences.size() == kMaxListedSequences) break;
     probe.pending_sequences.push_back(sequence);
@@ -420,6 +432,8 @@ bool Submitter::has_quorum() const {
 }
 
 std::string Submitter::describe_unavailability() const {
+  if (const std::string& loss = witness_.get_loss_description(); !loss.empty())
+    return loss + "; this proxy refuses their log until it is restarted";
   return fmt::format("{}; {}", has_leader() ? "a leader answers" : "no leader answers",
                      monitor_.describe_replicas(now_.monotonic));
 }

@@ -7,6 +7,7 @@
 
 #include "base/metrics.h"
 #include "protocol/commit_tracker.h"
+#include "protocol/commit_witness.h"
 #include "protocol/log_selector.h"
 #include "protocol/options.h"
 #include "protocol/replica_monitor.h"
@@ -103,7 +104,7 @@ class Submitter {
   Duration get_probe_spacing(Duration minimum) const;
   void enter_log();
   void enter_view(View view);
-  void record_evidence(const Reply& reply);
+  void record_evidence(const Reply& reply, bool was_view_verified);
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
@@ -124,6 +125,7 @@ class Submitter {
 
   LogSelector log_selector_;
   PerReplica<DiskMark> disk_marks_{};  // See Probe::recorded_marks.
+  CommitWitness witness_;
   View view_;
   PerReplica<LogIndex> sync_points_{};
   LogIndex commit_point_;

@@ -57,7 +57,9 @@ ViewChangeLog ViewChange::describe_log() const {
           .last_hash = log.get_point(log.get_last_index()).hash,
           .incarnations = metadata.incarnations,
           .designated_quorum = metadata.designated_quorum,
-          .is_resumed_copy = metadata.is_resumed_copy};
+          .is_resumed_copy = metadata.is_resumed_copy,
+          .may_be_rolled_back = context_.may_be_rolled_back,
+          .proxy_commit = context_.proxy_commit};
 }
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }
@@ -70,6 +72,7 @@ void ViewChange::handle_log(ReplicaIndex source, const ViewChangeLog& log) {
   if (log.sync_point > log.last_index) return;
   if (!logs_[source]) note_progress();
   logs_[source] = log;
+  context_.proxy_commit.merge(log.proxy_commit);
 }
 
 void ViewChange::handle_sync(ReplicaIndex source, const Sync& sync) {
@@ -145,6 +148,11 @@ ViewChange::Progress ViewChange::poll_candidate() {
       rebuild_->doubtful != 0 ? choose_suffix_of_copies() : choose_suffix();
     }
     if (are_copies_ambiguous_ || !stage_suffix()) return Progress::kPending;
+    // Without a reboot, no proxy may hold up a view change.
+    if (rebuild_->may_be_rolled_back &&
+        context_.log.get_last_staged_point().index < context_.proxy_commit.index) {
+      return Progress::kMissingCommit;
+    }
     propose_renewal();
     install_view(context_, choose_designated_quorum(context_));
     rebuild_.reset();
@@ -190,6 +198,7 @@ void ViewChange::select_logs() {
   }
   for_each_replica(members, [&](ReplicaIndex replica) {
     const ViewChangeLog& log = *logs_[replica];
+    rebuild.may_be_rolled_back |= log.may_be_rolled_back;
     if (log.last_normal_view != logs_[best]->last_normal_view) return;
     rebuild.logs[replica] = log;
     if (!contains_replica(witnesses, replica)) return;

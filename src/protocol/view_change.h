@@ -21,6 +21,7 @@ class ViewChange {
     kLead,    // The new log is installed and durable.
     kFollow,  // The new log is installed.
     kContradiction,
+    kMissingCommit,  // The candidate's new log would end before ReplicaContext::proxy_commit.
   };
 
   explicit ViewChange(ReplicaContext& context);
@@ -56,6 +57,7 @@ class ViewChange {
     PerReplica<std::unique_ptr<LogFetcher>> suffix_fetchers;
     std::vector<std::pair<OrderKey, ReplicaIndex>> suffix_keys;  // With a replica that holds each.
     std::vector<BatchPointer> own_suffix_batches;
+    bool may_be_rolled_back = false;  // Holds for any member.
     bool has_chosen_suffix = false;
     std::deque<OrderKey> chosen_keys;
     std::deque<ReplicaIndex> chosen_holders;

@@ -208,6 +208,8 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
           .second.value;
   is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete &&
                !restored.metadata.is_newly_formatted;
+  // A start that ended before the peers had judged the disk has left a mark, but no owner.
+  origin.was_mark_missing_ = mark == HighWaterMark() || owner_id == 0;
   origin.mark_id_ = record.mark_id;
   origin.path_owner_ = map_mark(file_system, get_owner_name(path, instance_name));
   // A renamed directory takes its ownership along.

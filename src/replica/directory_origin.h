@@ -34,6 +34,8 @@ class DirectoryOrigin {
                                       const RestoredReplica& restored, uint64_t boot_nonce);
 
   DiskTrust get_trust() const { return trust_; }
+  // Whether no mark was found at the start, as after a reboot.
+  bool was_mark_missing() const { return was_mark_missing_; }
   // Call it before any message that depends on `durable_sequence` leaves. After a rollback, the
   // mark keeps describing the lost disk until `is_participating`.
   void set_high_water_mark(WalSequence durable_sequence, bool is_participating);
@@ -42,6 +44,7 @@ class DirectoryOrigin {
   void claim_path();
 
   DiskTrust trust_ = DiskTrust::kOriginal;
+  bool was_mark_missing_ = false;
   uint64_t generation_ = 0;
   std::unique_ptr<SharedMemory> mark_;
   uint64_t mark_id_ = 0;

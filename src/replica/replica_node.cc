@@ -80,8 +80,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       DirectoryOrigin::open(storage.file_system, storage.directory, identity.get_instance_name(),
                             node->wal_->get_last_sequence(), restored, storage.boot_nonce));
   const ReplicaIdentity replica_identity{
-      storage.replica_index, storage.replica_count, storage.boot_nonce,
-      compute_checksum(encode_values(options.storage.dedup_retention)), node->origin_.get_trust()};
+      storage.replica_index,     storage.replica_count,
+      storage.boot_nonce,        compute_checksum(encode_values(options.storage.dedup_retention)),
+      node->origin_.get_trust(), node->origin_.was_mark_missing()};
   node->held_index_ = restored.held_index;
   if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
     node->log_salvager_

@@ -7,6 +7,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+import redis
 
 from harness import wait_until
 from test_release_data import check_credits, old_cluster  # noqa: F401
@@ -177,6 +178,28 @@ def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_pat
     restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True)
     cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
     assert read_balance(cluster) == 10
+
+
+@pytest.mark.release_only
+def test_proxy_exposes_a_rollback_of_all_disks_across_a_reboot(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+    names = cluster.list_node_names("replicas")
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data", tmp_path / "copy")
+    cluster.start()
+    assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
+    mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text() for name in names)
+    cluster.kill_nodes(*names)
+    roll_back_in_place(tmp_path / "copy", cluster.directory / "data")
+    for path in re.findall(r"/dev/shm/cidrel-mark-\w+", mappings):
+        Path(path).unlink()
+    for name in names:
+        cluster.start_node(name)
+    # A proxy that is stalled during the replicas' wait refuses their log afterwards.
+    wait_until(lambda: sum(get_state(cluster, name) == "recovering" for name in names) >= 2
+               or "commits_lost" in cluster.read_log("proxy-0"))
+    with pytest.raises(redis.ResponseError, match="TIMEOUT"):
+        read_balance(cluster)
 
 
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):

@@ -60,6 +60,8 @@ class Cluster {
   bool accept_loss(ReplicaMask unreachable = 0);
   // Call it after rolling all disks back. The invariants then cover only later logs.
   void abandon_served_logs();
+  // Call it after a rollback that the replica itself cannot detect, which breaks its votes.
+  void reset_invariants() { invariants_.emplace(world_, options_.replica_count); }
   // Whether the replica holds a log that the last accept_loss() knew nothing of. It must then stop.
   bool has_unrelated_log(const ReplicaHost& replica) const;
   void mark_log_unrelated(LogId id) { unrelated_log_ids_.insert(id); }

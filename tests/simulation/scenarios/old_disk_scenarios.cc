@@ -10,6 +10,10 @@ class OldDiskScenario : public Scenario {
   // Takes `images_`, commits X on replicas 0 to 2 only, and stops all replicas.
   void commit_after_copying_disks() {
     start_cluster();
+    if (drops_replies_of_replica_2_) {
+      reply_rule_ =
+          get_network().add_rule({.sources = get_replica_mask(2), .types = kMessageTypes<Reply>});
+    }
     first_image_ = get_replica(2).get_disk().copy_image();
     commit_credits(0, "bob", 3);
     wait_for_convergence();
@@ -19,8 +23,17 @@ class OldDiskScenario : public Scenario {
     for (ReplicaHost& replica : cluster_->get_replicas()) {
       images_[replica.get_index()] = replica.get_disk().copy_image();
     }
+    for (int count = extra_view_change_count_; count > 0; --count) move_leadership_to(count % 2);
     ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
     for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+  }
+
+  void roll_back_disk_that_no_proxy_hears() {
+    drops_replies_of_replica_2_ = true;
+    commit_after_copying_disks();
+    get_network().remove_rule(reply_rule_);
+    get_replica(2).restore_disk(images_[2]);
+    cluster_->reset_invariants();
   }
 
   void move_disk(ReplicaHost& replica) {
@@ -44,7 +57,10 @@ class OldDiskScenario : public Scenario {
     EXPECT_EQ(parse_reply(wait_for_reply(read)).balance, 10);
   }
 
-  DiskImage first_image_;  // Of replica 2.
+  bool drops_replies_of_replica_2_ = false;
+  RuleId reply_rule_ = 0;
+  int extra_view_change_count_ = 0;  // Between `images_` and X.
+  DiskImage first_image_;            // Of replica 2.
   PerReplica<DiskImage> images_;
   LogId first_log_id_;
 };
@@ -94,6 +110,78 @@ TEST_P(OldDiskScenario, ProxyExposesARollbackAcrossAReboot) {
   get_replica(2).restore_disk(images_[2]);
   world_.run_for(2s);
   expect_refusal_without_replica_0({2, 3, 4});
+}
+
+// The proxies still count on their leader, and so probe least often.
+TEST_P(OldDiskScenario, ProxyExposesARollbackOfAllDisks) {
+  verifies_history_ = false;
+  commit_after_copying_disks();
+  for (ReplicaHost& replica : cluster_->get_replicas())
+    replica.restore_disk(images_[replica.get_index()]);
+  world_.run_for(120ms);
+  cluster_->start_all();
+  world_.run_for(2s);
+  ASSERT_EQ(cluster_->find_leader(), nullptr);
+  ASSERT_TRUE(cluster_->accept_loss());
+  wait_for_convergence();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "bob"}).balance, 3);
+}
+
+TEST_P(OldDiskScenario, ViewChangeWaitsForTheHolderOfAProxysCommit) {
+  roll_back_disk_that_no_proxy_hears();
+  const Attempt& read = send_command(0, {"LEDGER.BALANCE", "alice"});
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  world_.run_for(2s);
+  ASSERT_FALSE(read.is_finished);
+  get_replica(0).start();
+  EXPECT_EQ(parse_reply(wait_for_reply(read)).balance, 10);
+}
+
+TEST_P(OldDiskScenario, AcceptedLossOverridesAProxysCommit) {
+  verifies_history_ = false;
+  roll_back_disk_that_no_proxy_hears();
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  world_.run_for(2s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "bob"}).balance, 3);
+}
+
+TEST_P(OldDiskScenario, ProxysCommitCountsInAViewThatTheDisksHaveForgotten) {
+  extra_view_change_count_ = 3;
+  roll_back_disk_that_no_proxy_hears();
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  world_.run_for(2s);
+  ASSERT_EQ(cluster_->find_leader(), nullptr);
+  get_replica(0).start();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 10);
+}
+
+TEST_P(OldDiskScenario, ViewThatBeganWithoutAProxysCommitIsRefusedByThatProxy) {
+  verifies_history_ = false;
+  roll_back_disk_that_no_proxy_hears();
+  for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
+  cluster_->get_proxy(1).start();
+  const RuleId rule = get_network().add_rule({.sources = get_proxy_mask(0)});
+  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+  // The log grows beyond the index of X.
+  commit_credits(1, "bob", 10);
+  get_network().remove_rule(rule);
+  EXPECT_THAT(wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply,
+              testing::AllOf(testing::StartsWith("-TIMEOUT"), testing::HasSubstr("old disks")));
+}
+
+TEST_P(OldDiskScenario, ProxysCommitHoldsUpNoViewChangeWithoutAReboot) {
+  start_cluster();
+  Bytes buffer;
+  const Probe probe{.header = {.incarnation = 1}, .known_commit = {.index = {1000}}};
+  for (ReplicaIndex index = 1; index < options_.replica_count; ++index) {
+    cluster_->get_proxy(0).inject_message(
+        PeerId{index}, encode_message(probe, get_replica(0).get_status().lineage.id, buffer));
+  }
+  get_replica(0).crash();
+  commit_credits(0, "bob", 1);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
 // Replicas 3 and 4 know nothing of the accepted loss, and would confirm the original disk.
