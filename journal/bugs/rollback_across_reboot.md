@@ -10,8 +10,8 @@
 - **Review:** The argument left out the proxies, which usually outlive the reboot and have seen the later state. Replies
   now carry the disk's mark, and periodic probes return it. A proxy without a leader probes every 50 ms, so a restart
   that waits for a missing peer hears it. `OldDiskScenario.ProxyExposesARollbackAcrossAReboot` shows that. The process
-  tests of the open case now restart their proxy. A proxy that still reaches a leader probes every 250 ms when idle, and
-  can come too late.
+  tests of the open case now restart their proxy. Two gaps of that fix have their own entries:
+  [the race](rollback_of_all_disks_outruns_proxy_mark.md) and [the unheard replica](proxy_that_saw_write_misses_rollback.md).
 - **Cost:** A reply has 12 more bytes. A restart waits 100 ms longer while a peer is down. An upgrade from copied directories of 0.1.0 needs all
   replicas.
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
