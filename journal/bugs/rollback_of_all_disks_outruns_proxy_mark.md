@@ -11,4 +11,4 @@
   `MarksOfAReturningOriginalDoNotMakeTheCopiesOld`, which restart processes without a reboot. A wait of 300 ms outlasted the
   stall that `ReplicaThatHasExecutedItsLogLeadsAfterARestartOfAll` injects, so the margin is 25 ms instead of 50.
 - **Tests:** `OldDiskScenario.ProxyExposesARollbackOfAllDisks` and
-  `test_proxy_exposes_a_rollback_of_all_disks_across_a_reboot`.
+  `test_paused_proxy_refuses_a_log_that_was_rolled_back`.

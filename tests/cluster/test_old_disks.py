@@ -4,6 +4,7 @@ import filecmp
 import os
 import re
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -181,7 +182,7 @@ def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_pat
 
 
 @pytest.mark.release_only
-def test_proxy_exposes_a_rollback_of_all_disks_across_a_reboot(start_cluster, tmp_path):
+def test_paused_proxy_refuses_a_log_that_was_rolled_back(start_cluster, tmp_path):
     cluster = start_cluster("--replicas", 3, "--proxies", 1)
     names = cluster.list_node_names("replicas")
     cluster.stop()
@@ -189,15 +190,15 @@ def test_proxy_exposes_a_rollback_of_all_disks_across_a_reboot(start_cluster, tm
     cluster.start()
     assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
     mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text() for name in names)
+    cluster.signal_node("proxy-0", signal.SIGSTOP)
     cluster.kill_nodes(*names)
     roll_back_in_place(tmp_path / "copy", cluster.directory / "data")
     for path in re.findall(r"/dev/shm/cidrel-mark-\w+", mappings):
         Path(path).unlink()
     for name in names:
         cluster.start_node(name)
-    # A proxy that is stalled during the replicas' wait refuses their log afterwards.
-    wait_until(lambda: sum(get_state(cluster, name) == "recovering" for name in names) >= 2
-               or "commits_lost" in cluster.read_log("proxy-0"))
+    cluster.wait_until_ready(*names)
+    cluster.signal_node("proxy-0", signal.SIGCONT)
     with pytest.raises(redis.ResponseError, match="TIMEOUT"):
         read_balance(cluster)
 
