@@ -50,6 +50,8 @@ TEST_P(LargeResultScenario, ResendRepeatsTheFirstResultAfterManyCommits) {
   const double first_count = count_executed_reads();
   const RuleId rule = drop_large_results();
   const Attempt& last_read = send_reads(100);
+  // The credits use another connection, so they could be ordered before the reads.
+  wait_until("the reads' execution", [&] { return count_executed_reads() - first_count >= 100; });
   commit_credits(1, "other", 300);
   get_network().remove_rule(rule);
   EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);

@@ -178,8 +178,11 @@ TEST_P(LossScenario, DiscardKeepsReferencedAndRecentEntriesAsOrphans) {
   world_.run_for(200ms);
   std::map<Position, Position> last_positions;
   for (const std::string& path : replica.get_disk().list_files()) {
-    if (!path.ends_with(kOrphanSuffix)) continue;
     const size_t offset = path.rfind('/') + 1;
+    // Both logs have the first 10 positions. An orphan with only those goes once they are stored.
+    const auto stored = parse_segment_name(path.substr(offset));
+    if (stored && stored->last <= Position{10}) last_positions.emplace(stored->first, stored->last);
+    if (!path.ends_with(kOrphanSuffix)) continue;
     const auto range = parse_segment_name(path.substr(offset, path.rfind('.') - offset));
     if (range) last_positions[range->first] = range->last;
   }
