@@ -1,18 +1,24 @@
-# A program with changed logic rewrites acknowledged replies (open)
+# A program with changed logic rewrote acknowledged replies (partly open)
 
 Found by a tester model. After a clean stop, all nodes started a new version of an own state machine, with the same name.
 An acknowledged `not_found` became `ok`, and the command took effect.
 
-**Cause.** A start executes the log after the checkpoint again, and has no recorded replies to compare. A restore or a
-rebuild does compare them.
+**Cause.** A start executes the log after the checkpoint again, and had no recorded replies to compare.
 
-**Why it is open.** The manual now forbids changing what a command does, but nothing detects it. No fix was tried in code.
+**Fix.** `StateHashLog` records the state hash after each executed entry with a write. A replay that gets another hash
+for the same log stops before it commits that entry, and so does a `restore` from the data directory. A transferred or
+rebuilt checkpoint clears the records, because it may lack request IDs that `accept-loss` has given up.
 
-- Detection needs a durable hash of each reply before it is sent. A replica flushes a batch before it executes it, so
-  every commit would need a second flush.
-- A checkpoint at a clean stop would cover the reported case. It helps neither after a crash, nor on a replica that stops
-  before it learns of the last commit, which would then diverge. It also changes every stop of every cluster, and there
-  was no time to test that.
+**Cost.** 24 bytes for each entry, a background write at most every 2 ms, and a flush each second. The effect on latency
+was not measured. A nondeterministic state machine no longer restarts unnoticed.
 
-**Test.** `ChangedProgramTest.KnownIssueReplayWithChangedLogicRewritesAnAcknowledgedReply` is an expected failure. It
-replays one entry on the storage, without processes.
+**Rejected.** A checkpoint at each clean stop does not help after a crash. One hash for the end of the log fails too
+late, when changed replies are in the history or in a checkpoint.
+
+**Still open.** No reply waits for its record. A crash loses the records of the last milliseconds, and a power loss
+those since the last flush. A follower also has none for entries that it had not yet executed, which includes all that
+it missed while it was stopped. Closing this needs a majority to execute and flush before each reply. Refusing every
+changed program after a crash would also refuse the one that fixes the crash.
+
+**Tests.** `ChangedProgramTest` and `test_program_with_changed_logic_cannot_replay_acknowledged_writes`.
+`KnownIssueChangedLogicRewritesAReplyFromJustBeforeACrash` is an expected failure.

@@ -78,6 +78,7 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
   CIDREL_ASSIGN_OR_RETURN(
       const auto stored_log,
       SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
+  CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
   {
     OfflineStorage storage;
     CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));

@@ -31,7 +31,7 @@ bool is_expected_name(std::string_view name) {
          name.starts_with(kManifestCopyName) || name.starts_with(kFoundingRecordFileName) ||
          name == kWalDirectoryName || name == kCheckpointDirectoryName ||
          name == kHistoryDirectoryName || name == kStagingDirectoryName ||
-         name == kLostAndFoundName;
+         name == kLostAndFoundName || name.starts_with(kStateHashFilePrefix);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "protocol/quorum.h"
-#include "state/state_machine.h"
+#include "state/argument_layout.h"
 #include "storage/state_file.h"
 
 namespace cidrel {
@@ -19,25 +19,6 @@ Result<std::optional<Bytes>> read_if_intact(FileSystem& file_system, const std::
   if (content) return *std::move(content);
   if (indicates_damage(content.get_error())) return std::nullopt;
   return content.get_error();
-}
-
-// Flags are left out: they follow the arguments in a byte that is absent unless one is set.
-void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::string& prefix,
-                          ClusterSettings& layouts) {
-  for (const CommandSpec& command : commands) {
-    std::vector<std::string> words;
-    if (command.has_request_id()) words.emplace_back("request_id");
-    for (const ArgumentSpec& argument : command.arguments) {
-      if (argument.type == ArgumentType::kFlag) continue;
-      const std::string type = argument.type == ArgumentType::kBytes     ? "bytes"
-                               : argument.type == ArgumentType::kInteger ? "integer"
-                                                                         : "operations";
-      words.push_back(argument.is_optional() ? "[" + type + "]" : type);
-    }
-    const std::string name = prefix + std::to_string(command.opcode);
-    layouts.push_back({name, fmt::format("({})", fmt::join(words, " "))});
-    add_argument_layouts(command.operations, name + "_operation_", layouts);
-  }
 }
 
 }  // namespace
@@ -68,7 +49,8 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
                       mismatch);
   }
   ClusterSettings layouts;
-  add_argument_layouts(state_machine.list_commands(), "opcode_", layouts);
+  for (const ArgumentLayout& layout : list_argument_layouts(state_machine))
+    layouts.push_back({layout.name, layout.types});
   if (const std::string mismatch =
           describe_mismatch("this program", layouts, "the directory", stored);
       !mismatch.empty()) {

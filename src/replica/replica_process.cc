@@ -216,6 +216,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   execution_thread->start(node->get_storage_server());
   const Status status = runtime->run(service);
   execution_thread->stop();
+  node->get_application().close_state_hash_log();
   CIDREL_RETURN_IF_ERROR(status);
   return node->close();
 }

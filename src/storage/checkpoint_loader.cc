@@ -17,6 +17,15 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
                              manifest.key_fingerprint, key_fingerprint),
                  EPROTO};
   }
+  for (const ArgumentLayout& stored : manifest.argument_layouts) {
+    const auto layout = std::ranges::find(argument_layouts, stored.name, &ArgumentLayout::name);
+    if (layout == argument_layouts.end() || layout->types == stored.types) continue;
+    return Error{fmt::format("the checkpoint was written with other arguments of a command: it has "
+                             "{} {}, but this program has {}; restore them, and give the changed "
+                             "command a new opcode and name",
+                             stored.name, stored.types, layout->types),
+                 EPROTO};
+  }
   return {};
 }
 

@@ -15,11 +15,14 @@ namespace cidrel {
 struct StateIdentity {
   std::string state_machine_name;
   uint64_t key_fingerprint = 0;
+  std::vector<ArgumentLayout> argument_layouts;
 
   static StateIdentity create(const StateMachine& state_machine, const KeyHasher& hasher) {
-    return {std::string(state_machine.get_name()), hasher.get_key_fingerprint()};
+    return {std::string(state_machine.get_name()), hasher.get_key_fingerprint(),
+            list_argument_layouts(state_machine)};
   }
-  // Fails with EPROTO if `manifest` belongs to another state machine or request ID key.
+  // Fails with EPROTO if `manifest` belongs to another state machine or request ID key, or if an
+  // opcode had other argument types.
   Status check_manifest(const Manifest& manifest) const;
 };
 

@@ -34,8 +34,8 @@ Result<Manifest> decode_manifest(ByteView encoded) {
   const Manifest empty;
   if (version < 2) fields += encode_values(empty.dedup_window, empty.streams, empty.log_id);
   if (version < 3) {
-    fields +=
-        encode_values(empty.branches, empty.branch_view, empty.inherited_ranges, empty.closed_pins);
+    fields += encode_values(empty.branches, empty.branch_view, empty.inherited_ranges,
+                            empty.closed_pins, empty.argument_layouts);
   }
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||

@@ -8,6 +8,7 @@
 #include "dedup/dedup_index.h"
 #include "disk/block_file.h"
 #include "history/log_branches.h"
+#include "state/argument_layout.h"
 #include "state/closed_pins.h"
 #include "state/state_summary.h"
 #include "state/stream_table.h"
@@ -34,8 +35,11 @@ struct Manifest {
   std::optional<View> branch_view;   // Of the last branch, unless a restore has ended that.
   InheritedRanges inherited_ranges;  // They differ between replicas.
   ClosedPins closed_pins;            // Likewise.
+  // Of the program that took the checkpoint.
+  std::vector<ArgumentLayout> argument_layouts;
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
-                dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins)
+                dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins,
+                argument_layouts)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }

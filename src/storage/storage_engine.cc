@@ -162,6 +162,9 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
   }
   std::unique_ptr<StorageEngine> storage(new StorageEngine(
       environment, options, dedup_options, history_options, std::move(store), std::move(history)));
+  storage->state_hash_log_ = std::make_unique<StateHashLog>(
+      environment.file_system, environment.directory, storage->identity_.key_fingerprint,
+      manifest.get_index(), environment.runner_factory);
   storage->install_state(manifest, std::move(checkpoint.table));
   for (const CheckpointFile& file : checkpoint.damaged_files) {
     storage->lifecycle_ = StorageLifecycle::kRepairing;
@@ -279,15 +282,19 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     CIDREL_PROBE("storage.execution_blocked");
     return false;
   }
+  const Position previous_position = executor_.get_executed().position;
   if (!executor_.execute(point, payload, results, deduplication_)) return false;
-  if (!executor_.has_skipped_unknown_command()) return true;
-  // The program that accepted the batch could decode it, and may have acknowledged its writes.
-  roll_back(point.index - 1);
-  fatal_status_ = make_error(
-      "the log entry at index {} has a command or a batch version that this program of state "
-      "machine {:?} cannot decode; start the program that wrote the log",
-      point.index, identity_.state_machine_name);
-  return false;
+  if (executor_.has_skipped_unknown_command()) {
+    // The program that accepted the batch could decode it, and may have acknowledged its writes.
+    fatal_status_ = make_error(
+        "the log entry at index {} has a command or a batch version that this program of state "
+        "machine {:?} cannot decode; start the program that wrote the log",
+        point.index, identity_.state_machine_name);
+  } else if (executor_.get_executed().position != previous_position) {
+    fatal_status_ = state_hash_log_->check_and_record(executor_.get_executed());
+  }
+  if (!fatal_status_) roll_back(point.index - 1);
+  return fatal_status_.is_ok();
 }
 
 bool StorageEngine::accepts_payload(ByteView payload) const {
@@ -363,7 +370,8 @@ void StorageEngine::start_checkpoint() {
                                   .branches = history_->get_branches({{1}, get_commit_position()}),
                                   .branch_view = branch_view_,
                                   .inherited_ranges = history_->get_inherited_ranges(),
-                                  .closed_pins = executor_.get_closed_pins()});
+                                  .closed_pins = executor_.get_closed_pins(),
+                                  .argument_layouts = identity_.argument_layouts});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
@@ -401,6 +409,8 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
     store_->retire_files(fetched.new_files);
     return;
   }
+  // The checkpoint may lack request IDs that `accept-loss` has given up.
+  state_hash_log_->clear_records();
   transferred_ = fetched;
   is_publishing_transferred_ = true;
   checkpointer_.publish_transferred(
@@ -510,6 +520,7 @@ void StorageEngine::discard_state() {
   // This blocks for one directory sync. The replica's next records describe another log, and a
   // restart must never combine them with the old checkpoint.
   if (Status status = store_->unpublish(); !status) fatal_status_ = std::move(status);
+  state_hash_log_->clear_records();
   exchange_.cancel_transfer();
   drop_transferred_checkpoint();
   install_state(Manifest(), std::make_unique<StateTable>());
@@ -543,11 +554,13 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   supply_spare_chunk();
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime history_time, history_->poll(now));
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time, checkpointer_.poll(now));
+  const MonotonicTime hash_log_time = state_hash_log_->poll(now, get_checkpoint().point.index);
   if (is_execution_blocked_ && can_execute()) {
     is_execution_blocked_ = false;
     return now;
   }
-  return std::min({history_time, checkpoint_time, exchange_time, next_maintenance_time_});
+  return std::min(
+      {history_time, checkpoint_time, exchange_time, hash_log_time, next_maintenance_time_});
 }
 
 void StorageEngine::run_maintenance(MonotonicTime now) {

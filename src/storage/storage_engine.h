@@ -11,6 +11,7 @@
 #include "storage/checkpoint_rebuilder.h"
 #include "storage/checkpointer.h"
 #include "storage/space_monitor.h"
+#include "storage/state_hash_log.h"
 
 namespace cidrel {
 
@@ -82,6 +83,8 @@ class StorageEngine final : public Application, private CommitObserver {
   bool prepare_discard() override { return history_->prepare_discard(); }
   void discard_state() override;
 
+  // For a clean stop, once execution has ended. Blocks.
+  void close_state_hash_log() { state_hash_log_->close_files(); }
   // For a restore: see Deduplication::kDisabled.
   void disable_deduplication() { deduplication_ = Deduplication::kDisabled; }
 
@@ -146,6 +149,7 @@ class StorageEngine final : public Application, private CommitObserver {
   Checkpointer checkpointer_;
   CheckpointExchange exchange_;
   CheckpointRebuilder rebuilder_;
+  std::unique_ptr<StateHashLog> state_hash_log_;
 
   Deduplication deduplication_ = Deduplication::kEnabled;
   View commit_view_;

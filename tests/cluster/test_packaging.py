@@ -88,10 +88,12 @@ def test_git_clone_builds_and_runs_payments(user_directory):
     run_payments_without_root(user_directory / "prefix/bin/cidrel", user_directory)
 
 
-def build_example(example_name, tmp_path):
+def build_example(example_name, tmp_path, edit_source=lambda text: text):
     prefix, source, build = (tmp_path / name for name in ("prefix", "source", "build"))
     run_command("cmake", "--install", BINARY.parent, "--prefix", prefix)
     shutil.copytree(REPOSITORY / "examples" / example_name, source)
+    for path in source.glob("*.cc"):
+        path.write_text(edit_source(path.read_text()))
     run_command("cmake", "-S", source, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}")
     run_command("cmake", "--build", build)
     shutil.rmtree(prefix)
@@ -140,3 +142,21 @@ def test_key_value_example_runs_against_the_installed_library(create_cluster, tm
     assert send_command("KV.GET", "size") == [5, b"ok", b"x" * 4096]
     assert send_command("KV.DELETE", "request-6", "color") == [6, b"ok"]
     assert send_command("KV.GET", "color") == [6, b"not_found"]
+
+
+@pytest.mark.slow
+def test_program_with_changed_logic_cannot_replay_acknowledged_writes(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.command = (build_example("key_value", tmp_path / "original"),)
+    changed_program = build_example(
+        "key_value", tmp_path / "changed",
+        lambda text: text.replace("return kNotFound;", "return kStatusOk;"))
+    command = ("KV.CAS", "request-1", "color", "red", "blue")
+    cluster.start("--replicas", 1, "--proxies", 1)
+    assert cluster.connect_client().execute_command(*command) == [1, b"not_found"]
+    cluster.stop()
+    result = run_command(changed_program, "replica", "--config", cluster.config_path,
+                         "--name", "replica-0", check=False, timeout=60)
+    assert result.returncode == 1 and "start the program that wrote the log" in result.stderr
+    cluster.start()
+    assert cluster.connect_client().execute_command(*command) == [1, b"not_found"]

@@ -32,9 +32,9 @@ class BackupTest : public testing::Test, public StorageHarness {
   Result<StateSummary> restore_source(const RestoreSource& source, std::string cluster_id = "new",
                                       ByteView key = kRequestIdKey) {
     const DirectoryIdentity identity{std::move(cluster_id), 0, 3};
-    return restore_data_directory(
-        file_system, source,
-        {"/restored", identity, ledger, Bytes(key), options, scheduler.get_random().draw_bits()});
+    return restore_data_directory(file_system, source,
+                                  {"/restored", identity, *state_machine, Bytes(key), options,
+                                   scheduler.get_random().draw_bits()});
   }
   Result<VerificationReport> verify_directory(const std::string& path) {
     CIDREL_ASSIGN_OR_RETURN(const StoredState state, identify_stored_state(file_system, path));
@@ -63,6 +63,33 @@ TEST_F(BackupTest, RestoreKeepsTheStateTheRequestIdsAndTheLog) {
     const std::string line = draw_command(scheduler.get_random(), 4000, 100);
     ASSERT_EQ(commit_line(line), reference.execute_line(line));
   }
+}
+
+TEST_F(BackupTest, RestoreRefusesOtherArgumentsOfACommandThatTheLogLacks) {
+  struct ChangedLedger final : Ledger {
+    std::vector<CommandSpec> list_commands() const override {
+      std::vector<CommandSpec> specs = Ledger::list_commands();
+      specs.front().arguments.push_back(specs.front().arguments.back());
+      return specs;
+    }
+  } const changed_ledger;
+  commit_line("LEDGER.CREDIT id account 1");
+  write_checkpoint();
+  EXPECT_EQ(reference.execute_line("LEDGER.CREDIT id account 1"), "1 ok 1 0");
+  const RestoreSource source = back_up_storage(Position{2});
+  state_machine = &changed_ledger;
+  const Result<StateSummary> refused = restore_source(source);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.get_error().message, HasSubstr("it has opcode_16 (request_id bytes"));
+  state_machine = &ledger;
+  ASSERT_TRUE(restore_source(source));
+
+  directory = "/restored";
+  own_cluster_id = "new";
+  state_machine = &changed_ledger;
+  const Status status = open_storage();
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("other arguments of a command"));
 }
 
 TEST_F(BackupTest, RestoresAnEmptyCluster) {

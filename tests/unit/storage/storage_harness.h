@@ -21,7 +21,7 @@ struct StorageHarness {
         storage, StorageEngine::open({.file_system = file_system,
                                       .runner_factory = runner_factory,
                                       .peers = peers,
-                                      .state_machine = ledger,
+                                      .state_machine = *state_machine,
                                       .directory = directory,
                                       .cluster_id = own_cluster_id,
                                       .request_id_key = Bytes(request_id_key),
@@ -112,6 +112,7 @@ struct StorageHarness {
   simulation::SimulatedRpcServers servers;
   simulation::SimulatedRpcClient peers{scheduler, servers};
   Ledger ledger;
+  const StateMachine* state_machine = &ledger;
   CommandTable commands{ledger};
   ReplicaNodeOptions options = ReplicaNodeOptions::make_tiny();
   std::string own_cluster_id = "test";
