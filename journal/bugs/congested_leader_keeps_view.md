@@ -3,8 +3,15 @@
 - **Found by:** A tester model.
 - **Symptom:** With 200 ms of delay and 25% loss towards the leader, it keeps its view, and pipelined and large writes time
   out. So do those of [a proxy](congested_leader_link_is_not_relayed.md) behind such a link.
-- **Cause:** The round trip (250 ms) and the loss (35%) have separate limits, but their costs multiply.
-- **Why it is open:** No fix was tried. An overloaded leader also has long round trips and loses datagrams, so lower limits
-  need measurements under overload, for which there was no time.
-- **Test:** `PoorLinkScenario.KnownIssueLinkBelowBothLimitsIsNotAvoided` expects the failure, for a proxy's link and for
-  all links. It shows that commits keep using the link, not the timeouts.
+- **Cause:** The round trip (then 250 ms) and the loss (35%) have separate limits, but their costs multiply.
+- **Partial fix:** The limit on the round trip is 100 ms, which covers the symptom. Six runs
+  [at full load](overload_outlasts_its_cause.md#at-full-load) had no view change beyond those of their faults and of
+  handovers from a slow leader.
+- **Cost:** A leader that is over 100 ms from a majority resigns even without loss, if a follower is much nearer.
+- **Why it is open:** Shorter links still fail. With pipelines of 200 KB, 25% loss gave errors for 45 to 48% of the writes at
+  200 ms, 9 to 20% at 95 ms, 4 to 7% at 45 ms, and none at 20 ms. An overloaded leader also has such round trips and loses
+  datagrams, and a relay doubles its input. A limit on the product must therefore tell its socket's drops from the
+  link's, which was not tried.
+- **Tests:** `PoorLinkScenario.LinkWithModerateDelayAndLossIsAvoided` was the expected failure at 200 ms.
+  `KnownIssueLinkBelowBothLimitsIsNotAvoided` expects it at 80 ms, for a proxy's link and for all links. It shows that
+  commits keep using the link, not the timeouts.

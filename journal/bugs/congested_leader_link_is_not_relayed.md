@@ -6,6 +6,5 @@
 - **Fix:** It also relays once the round trip has exceeded 250 ms for a second, and four times that of a majority plus
   50 ms. It then skips followers that are as distant.
 - **Cost:** The leader gets such a proxy's batches twice, and they carry no deadline.
-- **Limits:** A lossy link with a round trip below 250 ms is not avoided, since an overloaded leader looks the same. So
-  200 ms with 30% loss remains open: a rerun had 1,146 errors in 15 s.
+- **Limits:** 200 ms with 30% loss still had 1,146 errors in 15 s, so the limit [is now 100 ms](congested_leader_keeps_view.md).
 - **Test:** `PoorLinkScenario.ProxyRelaysAroundACongestedLinkToTheLeader`.

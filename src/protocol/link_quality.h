@@ -11,7 +11,7 @@ inline constexpr Duration kRoundTripTolerance = 50ms;
 // A burst that overflows a socket buffer is shorter.
 inline constexpr Duration kPoorLinkTimeout = 1s;
 // The queues of an overloaded leader are shorter.
-inline constexpr Duration kPoorRoundTrip = 250ms;
+inline constexpr Duration kPoorRoundTrip = 100ms;
 
 // The longest round trip that is comparable to `round_trip`.
 constexpr Duration add_round_trip_tolerance(Duration round_trip) {

@@ -16,6 +16,20 @@ class PoorLinkScenario : public Scenario {
                                    .delay = delay});
   }
 
+  // The link to the leader is that of proxy 0 with seed 1, and otherwise that of every node.
+  void start_cluster_with_poor_link(Duration delay) {
+    start_cluster();
+    const HostMask sources = GetParam() == 1 ? get_proxy_mask(0) : kAllHosts;
+    // The failure detectors adapt to a delay that grows gradually.
+    for (int step = 0; step < delay / 10ms; ++step) {
+      add_delay(sources, get_replica_mask(0), 10ms);
+      commit_credits(0, "alice", 5);
+      world_.run_for(300ms);
+    }
+    get_network().add_rule(
+        {.sources = sources, .destinations = get_replica_mask(0), .probability = 0.15});
+  }
+
   // Returns the time that 20 commits take, one after the other.
   Duration measure_commits(uint32_t proxy_index) {
     const MonotonicTime start_time = world_.get_time();
@@ -61,24 +75,23 @@ TEST_P(PoorLinkScenario, LeaderWithLossyAndSlowLinksIsReplaced) {
         const ReplicaHost* leader = cluster_->find_leader();
         return leader != nullptr && !contains_replica(zone, leader->get_index());
       },
-      4s);
+      2500ms);
   const uint64_t view_count = cluster_->get_view_count();
-  world_.run_for(2s);
+  EXPECT_LE(view_count, 3u);
+  EXPECT_LT(measure_commits(0), 50ms);
+  EXPECT_LT(workload_->measure_longest_gap(2s), 100ms);
   EXPECT_EQ(cluster_->get_view_count(), view_count);
+}
+
+TEST_P(PoorLinkScenario, LinkWithModerateDelayAndLossIsAvoided) {
+  start_cluster_with_poor_link(200ms);
+  EXPECT_LT(measure_commits(0), 500ms);
 }
 
 // An expected failure: see journal/bugs/congested_leader_keeps_view.md.
 TEST_P(PoorLinkScenario, KnownIssueLinkBelowBothLimitsIsNotAvoided) {
-  start_cluster();
-  const HostMask sources = GetParam() == 1 ? get_proxy_mask(0) : kAllHosts;
-  // The failure detectors adapt to a delay that grows gradually.
-  for (int step = 0; step < 20; ++step) {
-    add_delay(sources, get_replica_mask(0), 10ms);
-    commit_credits(0, "alice", 5);
-    world_.run_for(300ms);
-  }
-  get_network().add_rule(
-      {.sources = sources, .destinations = get_replica_mask(0), .probability = 0.15});
+  start_cluster_with_poor_link(80ms);
+  commit_credits(0, "alice", 40);
   const Duration duration = measure_commits(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 500ms), "duration");
 }
