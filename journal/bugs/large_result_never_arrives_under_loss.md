@@ -9,3 +9,8 @@ fragments of different attempts did not add up.
 `protocol.max_uncommitted_bytes`. Cost: one more copy of each such result.
 
 **Test.** `LargeResultScenario.ResendRepeatsTheFirstResultAfterManyCommits`.
+
+**Regression.** A rerun of all scripts showed the bug again, in 4 of 4 runs; it held before 076e9b6. That commit put the
+disk's mark into every reply. The mark advances with each flush, so the resends were different messages again. The test
+above counts executions, and missed this. Now only the ordinary reply, which follows each large result, has the mark.
+`LargeResultScenario.ResentResultsAreIdenticalMessages` compares the bytes, so it covers any later field too.

@@ -126,8 +126,8 @@ void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
   session->buffered_sequences.erase(result.sequence);
 }
 
-// Without timestamps and indexes, the copies are nearly always the same message, so their fragments
-// add up at the proxy. Otherwise all of them would have to arrive in one attempt.
+// Without timestamps, indexes and marks, the copies are nearly always the same message, so their
+// fragments add up at the proxy. Otherwise all of them would have to arrive in one attempt.
 void ProxyTable::send_result_alone(const Session& session, const BatchResult& result) {
   CIDREL_PROBE("protocol.result_sent_alone");
   Reply reply{.proxy_incarnation = session.reply.proxy_incarnation, .results = {result}};
@@ -147,6 +147,7 @@ void ProxyTable::send_reply(Session& session) {
   reply.durable_sync_point = durable_sync_point_;
   reply.commit_point = std::max(context_.log.get_commit_point(), known_commit_point_);
   reply.commit_position = context_.execution.get_commit_position();
+  reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
   reply.is_far_behind = is_far_behind_;
   reply.first_buffered_sequence.reset();
   if (!session.buffered_sequences.empty())
@@ -170,9 +171,8 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
   reply.view = context_.get_view();
   reply.has_space = context_.execution.has_space();
   reply.leader_start = leader_start_;
-  reply.disk_mark = {};
-  if (reply.state == ReplicaState::kNormal || reply.state == ReplicaState::kViewChange)
-    reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
+  if (reply.state != ReplicaState::kNormal && reply.state != ReplicaState::kViewChange)
+    reply.disk_mark = {};
   if (session.address) context_.outbox.send(*session.address, reply);
   if (session.relay && policy_) {
     const Bytes encoded(context_.outbox.encode(reply));

@@ -1,5 +1,7 @@
 // Reads whose results are much larger than their commands.
 
+#include <set>
+
 #include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -56,6 +58,24 @@ TEST_P(LargeResultScenario, ResendRepeatsTheFirstResultAfterManyCommits) {
   get_network().remove_rule(rule);
   EXPECT_EQ(parse_reply(wait_for_reply(last_read)).position, 2);
   EXPECT_EQ(count_executed_reads() - first_count, 100);
+}
+
+// Only the fragments of identical messages add up.
+TEST_P(LargeResultScenario, ResentResultsAreIdenticalMessages) {
+  start_cluster_with_hold();
+  const auto messages = std::make_shared<std::multiset<Bytes>>();
+  get_network().add_observer([messages](HostIndex, HostMask, const Message& message) {
+    const Reply* reply = std::get_if<Reply>(&message);
+    if (reply != nullptr && !reply->results.empty() && reply->results.front().results.size() > 4096)
+      messages->insert(encode_values(*reply));
+  });
+  drop_large_results();
+  send_reads(100);
+  wait_until("the first result", [&] { return !messages->empty(); });
+  commit_credits(1, "other", 300);
+  const size_t message_count = messages->size();
+  wait_until("another resend", [&] { return messages->size() > message_count; });
+  EXPECT_EQ(messages->count(*messages->begin()), messages->size());
 }
 
 TEST_P(LargeResultScenario, DeliveredResultsDoNotDisplaceOneThatWasResent) {
