@@ -71,7 +71,7 @@ Result<Config> apply_settings(Config config, const std::vector<std::string>& set
 }
 
 Status save_config(const Config& config) {
-  return write_text_file(config.path, format_config(config), 0644);
+  return write_resolved_text_file(config.path, format_config(config), 0644);
 }
 
 }  // namespace cidrel

@@ -72,4 +72,19 @@ Status check_port_conflicts(const Config& config) {
   return make_error("{}: these addresses use the same port of one host:{}", config.path, conflicts);
 }
 
+Status check_address_families(const Config& config) {
+  std::string ipv4_node;
+  std::string ipv6_node;
+  for (const NodeConfig& node : config.list_nodes()) {
+    CIDREL_ASSIGN_OR_RETURN(const HostPort endpoint, parse_host_port(node.address));
+    boost::system::error_code error;
+    const ip::address address = ip::make_address(endpoint.host, error);
+    if (!error) (address.is_v4() ? ipv4_node : ipv6_node) = node.name;
+  }
+  if (ipv4_node.empty() || ipv6_node.empty()) return {};
+  return make_error(
+      "{}: the address of {} is IPv4 and that of {} is IPv6; all nodes need one family",
+      config.path, ipv4_node, ipv6_node);
+}
+
 }  // namespace cidrel

@@ -58,7 +58,7 @@ Result<std::vector<Bytes>> load_keys(const std::string& path, size_t key_size, s
 Status save_keys(const std::string& path, const std::vector<Bytes>& keys) {
   std::string text;
   for (const Bytes& key : keys) text += encode_hexadecimal(key) + '\n';
-  return write_text_file(path, text, kSecretMode);
+  return write_resolved_text_file(path, text, kSecretMode);
 }
 
 Status create_key_if_missing(const std::string& path, size_t key_size) {

@@ -83,4 +83,11 @@ Status write_text_file(const std::string& path, std::string_view text, mode_t mo
   return {};
 }
 
+Status write_resolved_text_file(const std::string& path, std::string_view text, mode_t mode) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::weakly_canonical(path, error);
+  if (error) return make_system_error(error.value(), "cannot write {}", path);
+  return write_text_file(target.string(), text, mode);
+}
+
 }  // namespace cidrel

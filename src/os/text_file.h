@@ -20,4 +20,7 @@ std::string_view remove_line_ending(std::string_view text);
 // file, except for access by others that `mode` does not allow.
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode);
 
+// Like write_text_file(), but replaces the target if `path` is a symbolic link.
+Status write_resolved_text_file(const std::string& path, std::string_view text, mode_t mode);
+
 }  // namespace cidrel

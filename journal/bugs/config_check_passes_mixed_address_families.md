@@ -1,0 +1,10 @@
+# `config check` passed IPv4 and IPv6 nodes in one cluster
+
+- **Found by:** A tester model, on ce4c524.
+- **Symptom:** The one replica with an IPv6 address never joined.
+- **Cause:** A node resolves its peers only in its own family, and the check compared no families.
+- **Fix:** It refuses mixed literals, and names a node of each family. Host names are not resolved.
+- **Cost:** None.
+- **Test:** `AddressFamiliesTest.NodeAddressesNeedOneFamily` covers the new function; the tester's script failed before
+  the fix.
+- **Tried without success:** Nothing.
