@@ -26,35 +26,57 @@ OfflineStorage::Parameters make_parameters(FileSystem& file_system, const Restor
           history_options};
 }
 
-// The unsynced suffix is left out, because the leader may have ordered it differently.
-Status execute_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                              LogPoint point, OfflineStorage& storage) {
-  const auto is_continued_by = [&point](const LogPoint& previous) {
-    if (previous.index == point.index && previous.hash == point.hash) return true;
-    log_event(LogLevel::kWarning, "log_incomplete",
-              "the write-ahead log does not continue at index {}", point.index + 1);
-    return false;
-  };
-  while (point.index < restored.log.base.index) {
-    const Result<LogPage> page =
-        stored_log.read_page(point.index + 1, restored.log.base.index, kLogPageBytes);
+bool is_same_prefix(const LogPoint& left, const LogPoint& right) {
+  return left.index == right.index && left.hash == right.hash;
+}
+
+}  // namespace
+
+Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
+                            const SyncedEntryVisitor& visit) {
+  while (point.index < last_index) {
+    const Result<LogPage> page = stored_log.read_page(point.index + 1, last_index, kLogPageBytes);
     if (!page && !indicates_absent_entry(page.get_error())) return page.get_error();
     const auto entries = page ? page->decode_entries() : std::nullopt;
-    if (!is_continued_by(entries ? page->range.previous : restored.log.base)) return {};
+    if (!entries || !is_same_prefix(page->range.previous, point)) return {};
     for (const LogPageEntry& entry : *entries) {
-      CIDREL_RETURN_IF_ERROR(storage.commit_entry(
-          point = entry.point, std::make_shared<const Bytes>(entry.payload), page->range.view));
+      CIDREL_RETURN_IF_ERROR(
+          visit({std::exchange(point, entry.point), entry.point,
+                 std::make_shared<const Bytes>(entry.payload), page->range.view}));
     }
-  }
-  if (!is_continued_by(restored.log.base)) return {};
-  for (const KeyedBatch& entry : restored.log.synced) {
-    point = extend_point(point, entry.key);
-    CIDREL_RETURN_IF_ERROR(storage.commit_entry(point, entry.batch->payload, restored.commit_view));
   }
   return {};
 }
 
-}  // namespace
+Status visit_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                            LogPoint point, const SyncedEntryVisitor& visit) {
+  CIDREL_RETURN_IF_ERROR(visit_stored_entries(stored_log, point, restored.log.base.index, visit));
+  if (!is_same_prefix(restored.log.base, point)) {
+    log_event(LogLevel::kWarning, "log_incomplete",
+              "the write-ahead log does not continue at index {}", point.index + 1);
+    return {};
+  }
+  for (const KeyedBatch& entry : restored.log.synced) {
+    const LogPoint previous = std::exchange(point, extend_point(point, entry.key));
+    CIDREL_RETURN_IF_ERROR(visit({previous, point, entry.batch->payload, restored.commit_view}));
+  }
+  return {};
+}
+
+Result<HistorySource> execute_log_entries(
+    FileSystem& file_system, const RestoreTarget& target,
+    const std::function<Status(const SyncedEntryVisitor&)>& visit_entries) {
+  {
+    OfflineStorage storage;
+    CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
+    CIDREL_RETURN_IF_ERROR(visit_entries([&storage](const SyncedEntry& entry) {
+      return storage.commit_entry(entry.point, entry.payload, entry.view);
+    }));
+    CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
+  }
+  return open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
+                                target.identity.cluster_id);
+}
 
 Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const HistorySource& history,
                                            const Manifest& manifest, const std::string& directory,
@@ -79,18 +101,35 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
       const auto stored_log,
       SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
   CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
-  {
-    OfflineStorage storage;
-    CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
-    CIDREL_RETURN_IF_ERROR(
-        execute_synced_entries(restored, *stored_log, manifest.summary.point, storage));
-    CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
-  }
   CIDREL_ASSIGN_OR_RETURN(
       HistorySource history,
-      open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
-                             target.identity.cluster_id));
+      execute_log_entries(file_system, target, [&](const SyncedEntryVisitor& visit) {
+        return visit_synced_entries(restored, *stored_log, manifest.summary.point, visit);
+      }));
   return LoggedWrites{std::move(history), restored.metadata.is_complete};
+}
+
+Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,
+                                  Position last_position, const DedupWindow& window,
+                                  const RestoreTarget& target) {
+  OfflineStorage::Parameters parameters =
+      make_parameters(file_system, target, kTemporaryHistoryBytes);
+  parameters.storage_options.source_dedup_window = window;
+  parameters.storage_options.dedup_retention = {};
+  OfflineStorage storage;
+  CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
+  if (window.may_expire_ids() && window.get_first_change_position() <= last_position) {
+    const Position position = window.get_first_change_position();
+    DedupWindow replayed_window;
+    replayed_window.set_retention(window.get_retention(), position, window.get_first_expiry());
+    if (replayed_window.encode_record() != window.encode_record())
+      return make_error("the deduplication window has changed since it was first set");
+    CIDREL_RETURN_IF_ERROR(storage.replay_through(history, position));
+    CIDREL_RETURN_IF_ERROR(
+        storage.set_dedup_retention(window.get_retention(), window.get_first_expiry()));
+  }
+  CIDREL_RETURN_IF_ERROR(storage.replay_through(history, last_position));
+  return storage.publish_checkpoint();
 }
 
 Status replay_history(FileSystem& file_system, const HistorySource& history, Position last_position,

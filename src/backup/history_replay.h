@@ -1,8 +1,12 @@
 #pragma once
 
+#include "backup/log_alignment.h"
 #include "backup/restore.h"
 
 namespace cidrel {
+
+// Nothing reads that history, but a smaller limit makes smaller segments and more flushes.
+inline constexpr uint64_t kTemporaryHistoryBytes = uint64_t{16} << 20;
 
 // Opens the storage in `target.directory`, executes the writes of `history` that follow its
 // checkpoint, through `last_position`, and publishes a checkpoint there. `retention_bytes` limits
@@ -10,11 +14,31 @@ namespace cidrel {
 Status replay_history(FileSystem& file_system, const HistorySource& history, Position last_position,
                       const RestoreTarget& target, uint64_t retention_bytes = 0);
 
+// The same from position 1, under the source's deduplication `window` instead of the target's.
+// Fails if that window has changed since it was first set, at or before `last_position`.
+Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,
+                                  Position last_position, const DedupWindow& window,
+                                  const RestoreTarget& target);
+
 // Builds the files of `manifest` in the new `directory`, from position 1 of `history`. Returns the
 // manifest that names them. Blocks.
 Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const HistorySource& history,
                                            const Manifest& manifest, const std::string& directory,
                                            const RestoreTarget& target);
+
+using SyncedEntryVisitor = std::function<Status(const SyncedEntry&)>;
+
+// Visits the entries after `point`, and advances it, up to `last_index` or an unreadable entry.
+Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
+                            const SyncedEntryVisitor& visit);
+// The same through the last synced entry. The leader may have ordered later ones differently.
+Status visit_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                            LogPoint point, const SyncedEntryVisitor& visit);
+// Opens the storage in `target.directory`, executes the entries that `visit_entries` supplies, and
+// returns its history. Blocks.
+Result<HistorySource> execute_log_entries(
+    FileSystem& file_system, const RestoreTarget& target,
+    const std::function<Status(const SyncedEntryVisitor&)>& visit_entries);
 
 struct LoggedWrites {
   HistorySource history;

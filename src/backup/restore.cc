@@ -1,6 +1,7 @@
 #include "backup/restore.h"
 
 #include "backup/history_replay.h"
+#include "backup/manifest_inference.h"
 #include "backup/restore_directory.h"
 #include "backup/source_agreement.h"
 #include "backup/untagged_history.h"
@@ -14,8 +15,6 @@ namespace {
 
 // Of the entries that only the source's archive has, a target with an archive keeps these on disk.
 constexpr uint64_t kLocalEntryCount = 256;
-// Nothing reads that history, but a smaller limit makes smaller segments and more flushes.
-constexpr uint64_t kTemporaryHistoryBytes = uint64_t{16} << 20;
 
 // A checkpoint from which a replay starts.
 struct ReplayBase {
@@ -40,6 +39,12 @@ HistorySource limit_source(HistorySource source, Position last_position) {
     const uint64_t entry_count = PositionRange{request.from, last_position}.get_count();
     request.max_count = std::min<uint64_t>(request.max_count, entry_count);
     return entry_count == 0 ? HistoryPage() : source(request);
+  };
+}
+
+HistorySource skip_entries(HistorySource source, Position last_position) {
+  return [source = std::move(source), last_position](const HistoryReadRequest& request) {
+    return request.from > last_position ? source(request) : HistoryPage();
   };
 }
 
@@ -318,9 +323,22 @@ Status append_orphans(FileSystem& file_system, const StoredState& stored, const 
             "given up",
             last + 1, range.last, kOrphanSuffix);
   joined.stored_range.last = range.last;
-  joined.source = chain_sources(joined.source, [orphans, last](const HistoryReadRequest& request) {
-    return request.from > last ? orphans(request) : HistoryPage();
-  });
+  joined.source = chain_sources(joined.source, skip_entries(orphans, last));
+  return {};
+}
+
+// Continues `joined` with a write-ahead log that no manifest precedes.
+Status append_aligned_writes(FileSystem& file_system, const RestoreSource& source,
+                             RestoreTarget target, JoinedHistory& joined) {
+  target.directory = join_path(join_path(target.directory, kWalReplayDirectoryName), "aligned");
+  Position& last = joined.stored_range.last;
+  CIDREL_ASSIGN_OR_RETURN(
+      const HistorySource logged,
+      replay_log_without_manifest(file_system, *source.stored,
+                                  chain_sources(joined.source, source.archive), last, target));
+  CIDREL_ASSIGN_OR_RETURN(const PositionRange range, find_range(logged, kMaxPosition));
+  joined.source =
+      chain_sources(joined.source, skip_entries(logged, std::exchange(last, range.last)));
   return {};
 }
 
@@ -338,8 +356,19 @@ Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const Restor
   if (logged_range.last + 1 >= range.first) range.first = std::min(range.first, logged_range.first);
   range.last = std::max(range.last, logged_range.last);
   joined.source = chain_sources(joined.source, logged.history);
-  if (!logged.is_log_complete && source.position.value_or(kMaxPosition) > range.last)
+  const auto needs_later_writes = [&] {
+    return !logged.is_log_complete && source.position.value_or(kMaxPosition) > range.last;
+  };
+  if (needs_later_writes())
     CIDREL_RETURN_IF_ERROR(append_orphans(file_system, *source.stored, prefix, target, joined));
+  if (needs_later_writes() && prefix.last_position == Position() &&
+      logged_range.last < range.last) {
+    if (const Status status = append_aligned_writes(file_system, source, target, joined); !status) {
+      log_event(LogLevel::kWarning, "log_incomplete",
+                "cannot use the write-ahead log without a manifest: {}",
+                status.get_error().message);
+    }
+  }
   return joined;
 }
 

@@ -72,12 +72,20 @@ def test_restore_without_manifests_reads_a_log_that_starts_at_index_1(start_clus
     assert read_log(target) == entries
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="only a manifest has the stream table that the log's entries need")
-def test_restore_without_manifests_reads_a_trimmed_log(start_cluster):
-    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000")
+def send_pipelined_credits(cluster, count):
+    pipeline = cluster.connect_client().pipeline(transaction=False)
+    for _ in range(count):
+        pipeline.execute_command("LEDGER.CREDIT", os.urandom(16), "pipelined", 1)
+    pipeline.execute()
+
+
+def create_source_without_manifests(start_cluster, *options):
+    """Returns a stopped cluster whose write-ahead log is trimmed, and its entries."""
+    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000",
+                           *options)
     directory = source.get_data_directory("replica-0")
     first_segment = min(directory.glob("wal/segment-*"))
+    send_credits(source, 1, 10)
 
     def is_log_trimmed_after_writes():
         append_large_entries(source, 50)
@@ -85,9 +93,34 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster):
 
     wait_until(is_log_trimmed_after_writes)
     wait_until(lambda: source.get_metric("replica-0", "checkpoints_pending") == 0)
-    send_credits(source, 1, 20)
-    tail = source.connect_client().execute_command("LOG.TAIL")
+    send_credits(source, 1, 20)  # The first 10 are retries, unless their IDs have expired.
+    send_pipelined_credits(source, 2000)
+    entries = read_log(source)
     source.stop()
     for name in ("manifest-copy", "checkpoint/manifest"):
         (directory / name).unlink()
-    restore_replicas(create_target(start_cluster, source), "--from", directory, "--position", tail)
+    return source, entries
+
+
+def check_restored_entries(start_cluster, source, entries):
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", source.get_data_directory("replica-0"),
+                     "--position", len(entries))
+    target.start()
+    assert read_log(target) == entries
+
+
+@pytest.mark.parametrize("window", [0, 100])
+def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
+    source, entries = create_source_without_manifests(
+        start_cluster, "--set", f"dedup.retention_commands={window}")
+    check_restored_entries(start_cluster, source, entries)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="only the manifests and the state files have the deduplication window")
+def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_cluster):
+    source, entries = create_source_without_manifests(start_cluster)
+    for path in source.get_data_directory("replica-0").glob("checkpoint/*"):
+        path.unlink()
+    check_restored_entries(start_cluster, source, entries)

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/log_point.h"
+#include "history/history_read.h"
+#include "state/prepared_batch.h"
+#include "state/stream_table.h"
+
+// Only a manifest records the position and the stream table at an index of the write-ahead log.
+// Without one, they follow from the writes that both that log and the history have.
+
+namespace cidrel {
+
+struct SyncedEntry {
+  LogPoint previous;
+  LogPoint point;
+  SharedBytes payload;
+  View view;  // In which it was known to be committed.
+};
+
+struct LogAlignment {
+  Position position;                     // The tail before `entries`.
+  std::vector<StreamRecord> streams;     // An estimate of the stream table at that point.
+  std::span<const SyncedEntry> entries;  // Not empty.
+};
+
+// Returns where an execution of the consecutive `entries` can start. If that execution reproduces
+// `history` through `last_position`, its later writes are also the source's: the returned entries
+// end before the first write that an error in `streams` could affect. Returns nothing if the common
+// writes prove no start. Blocks.
+Result<std::optional<LogAlignment>> align_log(std::span<const SyncedEntry> entries,
+                                              const HistorySource& history, Position last_position,
+                                              BatchPreparer& preparer);
+
+}  // namespace cidrel

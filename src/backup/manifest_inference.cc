@@ -1,0 +1,195 @@
+#include "backup/manifest_inference.h"
+
+#include <algorithm>
+#include <set>
+
+#include "backup/history_replay.h"
+#include "base/logging.h"
+#include "storage/state_file_format.h"
+#include "wal/segmented_log.h"
+#include "wal/segmented_wal.h"
+
+namespace cidrel {
+namespace {
+
+// The sealed entries that are read. They only lengthen the comparison with the history.
+constexpr uint64_t kMaxSealedEntryCount = 4096;
+
+// Finds the chunks of the unsealed segments that no later record has discarded.
+class ChunkFinder : public WalReplayHandler {
+ public:
+  void handle_record(WalSequence /*sequence*/, ByteView record) override {
+    const std::optional<LogRange> range = decode_chunk_range(record);
+    if (!range) return;
+    if (last_index == LogIndex()) first_index = range->previous.index + 1;
+    last_index = range->last.index;
+  }
+  void handle_gap() override {}
+
+  LogIndex first_index;
+  LogIndex last_index;
+};
+
+Result<std::vector<SyncedEntry>> read_remaining_entries(FileSystem& file_system,
+                                                        const StoredState& source,
+                                                        const LogBranches& branches) {
+  const std::string directory = join_path(source.directory, kWalDirectoryName);
+  ChunkFinder chunks;
+  CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, directory, chunks));
+  CIDREL_ASSIGN_OR_RETURN(const auto log, SegmentedLog::open(file_system, directory));
+  LogIndex first{std::max(chunks.first_index.value, kMaxSealedEntryCount + 1) -
+                 kMaxSealedEntryCount};
+  for (LogIndex last = chunks.last_index; first < last;) {
+    const LogIndex middle = first + (last - first) / 2;
+    if (log->read_page(middle, middle, 1)) {
+      last = middle;
+    } else {
+      first = middle + 1;
+    }
+  }
+  CIDREL_ASSIGN_OR_RETURN(const LogPage page, log->read_page(first, first, 1));
+  std::vector<SyncedEntry> entries;
+  const auto append_entry = [&entries](const SyncedEntry& entry) {
+    entries.push_back(entry);
+    return Status();
+  };
+  Manifest stored_end{.summary = {.point = page.range.previous}, .branches = branches};
+  LogPoint& point = stored_end.summary.point;
+  CIDREL_RETURN_IF_ERROR(visit_stored_entries(*log, point, chunks.last_index, append_entry));
+  if (entries.empty()) return entries;
+  stored_end.view = entries.back().view;
+  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored,
+                          source.replay_wal(file_system, stored_end));
+  CIDREL_RETURN_IF_ERROR(visit_synced_entries(restored, *log, point, append_entry));
+  return entries;
+}
+
+// The history lacks the deduplication window, but a state file has it, unless none was ever set.
+Result<DedupWindow> read_dedup_window(FileSystem& file_system, const std::string& directory) {
+  CIDREL_ASSIGN_OR_RETURN(auto names, file_system.list_directory(directory));
+  std::erase_if(names, [](const std::string& name) {
+    return name == kManifestFileName || name.ends_with(kTemporarySuffix);
+  });
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decompressor(ZSTD_createDCtx(),
+                                                                          ZSTD_freeDCtx);
+  std::set<Bytes> records;
+  for (const std::string& name : names) {
+    if (!name.starts_with("state-")) continue;
+    CIDREL_ASSIGN_OR_RETURN(
+        const BlockFileReader reader,
+        BlockFileReader::open(file_system, join_path(directory, name), kStateFileFormat));
+    CIDREL_ASSIGN_OR_RETURN(const StateFileIndex index, read_state_file_index(reader));
+    StateFileCursor cursor(reader, find_block_offset(index, 0), kBulkChunkBytes, *decompressor);
+    CIDREL_RETURN_IF_ERROR(cursor.advance());
+    for (const auto& mutation = cursor.get_current();
+         mutation && mutation->get_key() <= kDedupWindowKey;) {
+      if (mutation->get_key() == kDedupWindowKey)
+        records.emplace(mutation->get_record().get_value());
+      CIDREL_RETURN_IF_ERROR(cursor.advance());
+    }
+  }
+  if (!names.empty() && records.empty()) return DedupWindow();
+  if (records.size() == 1) {
+    if (auto window = DedupWindow::decode_record(*records.begin())) return *std::move(window);
+  }
+  return make_error("the files in {} do not determine dedup.retention_commands", directory);
+}
+
+// The state files may be older than a control batch among the `skipped_entries`.
+Status check_window_unchanged(std::span<const SyncedEntry> skipped_entries,
+                              const DedupWindow& window, BatchPreparer& preparer) {
+  PreparedBatch batch;
+  for (const SyncedEntry& entry : skipped_entries) {
+    preparer.prepare_batch(entry.payload, batch);
+    for (const PreparedMember& member : batch.members) {
+      if (member.header.kind == BatchKind::kControl &&
+          (member.forced_expiry || member.retention != window.get_retention()))
+        return make_error("the deduplication window changes at index {}", entry.point.index);
+    }
+  }
+  return {};
+}
+
+Result<LogBranches> read_branches(const HistorySource& history, PositionRange range) {
+  LogBranches branches;
+  while (range.get_count() > 0) {
+    CIDREL_ASSIGN_OR_RETURN(const HistoryPage page, read_next_entries(history, range));
+    branches.append_branches(page.branches);
+    range.first = range.first + page.entry_count;
+  }
+  return branches;
+}
+
+Result<Hash128> hash_entries(const HistorySource& history, PositionRange range) {
+  Hash128 hash;
+  CIDREL_RETURN_IF_ERROR(visit_history(history, range, [&](Position, const HistoryEntry& entry) {
+    hash = compute_hash128(encode_values(hash, entry));
+    return Status();
+  }));
+  return hash;
+}
+
+// Turns the checkpoint that a replay of the history has written into the one before `alignment`.
+Status align_checkpoint(FileSystem& file_system, const std::string& directory,
+                        const LogAlignment& alignment, const LogBranches& branches) {
+  CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
+  const SyncedEntry& first = alignment.entries.front();
+  manifest.summary.point = first.previous;
+  manifest.view = first.view;
+  manifest.streams = alignment.streams;
+  if (const LogBranch branch = branches.find_branch(alignment.position + 1); branch.log_tag != 0) {
+    manifest.branches.append_branches({{branch}});
+    manifest.branch_view = first.point.key.view;
+  }
+  return write_manifest(file_system, directory, manifest);
+}
+
+}  // namespace
+
+Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
+                                                  const StoredState& source,
+                                                  const HistorySource& history,
+                                                  Position last_position,
+                                                  const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(const DedupWindow window,
+                          read_dedup_window(file_system, source.get_checkpoint_directory()));
+  CIDREL_ASSIGN_OR_RETURN(const LogBranches branches, read_branches(history, {{1}, last_position}));
+  CIDREL_ASSIGN_OR_RETURN(const auto entries,
+                          read_remaining_entries(file_system, source, branches));
+  const CommandTable commands(target.state_machine);
+  const KeyHasher hasher(target.request_id_key);
+  BatchPreparer preparer(commands, hasher);
+  CIDREL_ASSIGN_OR_RETURN(const auto alignment,
+                          align_log(entries, history, last_position, preparer));
+  if (!alignment) return make_error("it has too few writes in common with the history");
+  CIDREL_RETURN_IF_ERROR(
+      check_window_unchanged({entries.data(), alignment->entries.data()}, window, preparer));
+
+  CIDREL_RETURN_IF_ERROR(
+      replay_history_with_window(file_system, history, alignment->position, window, target));
+  CIDREL_RETURN_IF_ERROR(align_checkpoint(
+      file_system, join_path(target.directory, kCheckpointDirectoryName), *alignment, branches));
+  CIDREL_ASSIGN_OR_RETURN(
+      HistorySource logged,
+      execute_log_entries(file_system, target, [&](const SyncedEntryVisitor& visit) -> Status {
+        for (const SyncedEntry& entry : alignment->entries) CIDREL_RETURN_IF_ERROR(visit(entry));
+        return {};
+      }));
+  const PositionRange common_range{alignment->position + 1, last_position};
+  CIDREL_ASSIGN_OR_RETURN(const Hash128 expected_hash, hash_entries(history, common_range));
+  CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, hash_entries(logged, common_range));
+  if (hash != expected_hash) {
+    return make_error("it does not reproduce the positions {} to {} of the history",
+                      common_range.first, common_range.last);
+  }
+  if (const LogIndex index = alignment->entries.back().point.index;
+      index != entries.back().point.index) {
+    log_event(LogLevel::kWarning, "log_incomplete",
+              "without a manifest, the outcome of a pipelined write at index {} is unknown, so the "
+              "source ends before it",
+              index + 1);
+  }
+  return logged;
+}
+
+}  // namespace cidrel
