@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/logging.h"
 #include "disk/memory_file.h"
@@ -96,6 +97,14 @@ Status ForkAudit::check_range(const ArchiveForks& forks, PositionRange range) {
   if (range.first > last_position ||
       is_accepted(get_log_id(forks), std::min(last_position, range.last)))
     return {};
+  if (const std::scoped_lock lock(mutex_);
+      unproven_.log_id == get_log_id(forks) && range.first <= unproven_.last_position) {
+    return Error{
+        fmt::format("the archived positions through {} may be another log's, since a fork "
+                    "of release 0.2.0 leads to them and nothing remains to compare them with",
+                    unproven_.last_position),
+        kUnavailableObjectError};
+  }
   request_audit();
   return make_error("the archived positions through {} are being compared with this log's state",
                     last_position);
@@ -137,6 +146,16 @@ Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
     }
   }
   CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
+  // A failed lookup means a damaged run, whose repair needs these entries.
+  if (!parent_id && comparison == Comparison::kUnavailable && first && *first <= last &&
+      (!find_write_hash_ || find_write_hash_(last))) {
+    CIDREL_ASSIGN_OR_RETURN(const bool is_ambiguous, has_ambiguous_forks(runner));
+    if (is_ambiguous) {
+      const std::scoped_lock lock(mutex_);
+      unproven_ = subject;
+      return {};
+    }
+  }
   if (parent_id) {
     log_event(LogLevel::kWarning, "history_fork_replaced",
               "the archived positions through {} are now read from the log {:016x}, which matches "
@@ -154,6 +173,20 @@ Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
     if (comparison == Comparison::kUnavailable) return {};
   }
   return archive_.add_fork(create_audit_result(log_id, last, parent_id.value_or(log_id)), &runner);
+}
+
+Result<bool> ForkAudit::has_ambiguous_forks(TaskRunner& runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, archive_.list_log_ids(&runner));
+  std::set<uint64_t> earlier_ids;
+  for (const uint64_t id : ids) {
+    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(id, &runner));
+    for (const ArchiveFork& fork : forks) {
+      if (!fork.first_inherited_position && !fork.is_placeholder)
+        earlier_ids.insert({fork.log_id, fork.parent_id});
+    }
+  }
+  earlier_ids.erase(0);
+  return earlier_ids.size() > 1;
 }
 
 Result<std::optional<uint64_t>> ForkAudit::find_parent(const Subject& subject,

@@ -53,6 +53,8 @@ class ForkAudit {
   // Fails if the replica stops, or leaves the subject's log.
   Status check_cancellation(const Subject& subject, TaskRunner& runner) const;
   Result<Hash128> sum_page(Position first_position, const HistoryPage& page) const;
+  // Tells whether release 0.2.0 has begun several logs, so that it could choose a wrong parent.
+  Result<bool> has_ambiguous_forks(TaskRunner& runner) const;
   bool is_accepted(uint64_t log_id, Position last_position) const;
 
   HistoryArchive& archive_;
@@ -63,6 +65,7 @@ class ForkAudit {
   std::atomic<bool> is_requested_ = false;
   mutable std::mutex mutex_;
   Subject accepted_;  // The last audit that found no difference, with or without proof.
+  Subject unproven_;  // The last audit of ambiguous forks that had nothing to compare.
 };
 
 }  // namespace cidrel

@@ -209,14 +209,25 @@ TEST_F(ForkAuditTest, OutageOfTheStoreDecidesNothing) {
   expect_own_entry({700});
 }
 
-// Expected to fail: the sum needs position 1, and no record remains.
-TEST_F(ForkAuditTest, KnownIssueWrongForkIsFollowedOnceObjectsAndRequestIdsHaveExpired) {
+// The sum needs position 1, and no record remains.
+TEST_F(ForkAuditTest, WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired) {
   options.archive.has_expiry = true;
   upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{501}, {1100}});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
   ASSERT_TRUE(open_replica(0));
   const Result<HistoryPage> page = read_entry({700});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->entry_count > 0), "entry_count");
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.get_error().message, HasSubstr("through 1000 may be another log's"));
+  expect_own_entry(kForkPosition);
+  EXPECT_EQ(count_audit_results(), 0);
+}
+
+TEST_F(ForkAuditTest, OnlyForkIsFollowedWithoutProof) {
+  options.archive.has_expiry = true;
+  upload_log(0, {{301}, kInheritedRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
 }
 
 }  // namespace
