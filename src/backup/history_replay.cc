@@ -33,7 +33,7 @@ bool is_same_prefix(const LogPoint& left, const LogPoint& right) {
 }  // namespace
 
 Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
-                            const SyncedEntryVisitor& visit) {
+                            const WalEntryVisitor& visit) {
   while (point.index < last_index) {
     const Result<LogPage> page = stored_log.read_page(point.index + 1, last_index, kLogPageBytes);
     if (!page && !indicates_absent_entry(page.get_error())) return page.get_error();
@@ -48,28 +48,37 @@ Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogInd
   return {};
 }
 
-Status visit_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                            LogPoint point, const SyncedEntryVisitor& visit) {
+Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                         LogPoint point, const WalEntryVisitor& visit) {
   CIDREL_RETURN_IF_ERROR(visit_stored_entries(stored_log, point, restored.log.base.index, visit));
   if (!is_same_prefix(restored.log.base, point)) {
     log_event(LogLevel::kWarning, "log_incomplete",
               "the write-ahead log does not continue at index {}", point.index + 1);
     return {};
   }
-  for (const KeyedBatch& entry : restored.log.synced) {
-    const LogPoint previous = std::exchange(point, extend_point(point, entry.key));
-    CIDREL_RETURN_IF_ERROR(visit({previous, point, entry.batch->payload, restored.commit_view}));
+  for (const auto* entries : {&restored.log.synced, &restored.log.unsynced}) {
+    for (const KeyedBatch& entry : *entries) {
+      const LogPoint previous = std::exchange(point, extend_point(point, entry.key));
+      CIDREL_RETURN_IF_ERROR(visit({previous, point, entry.batch->payload, restored.commit_view}));
+    }
+  }
+  if (!restored.log.unsynced.empty()) {
+    log_event(LogLevel::kWarning, "log_incomplete",
+              "the leader had not confirmed the order of the last {} batches of the write-ahead "
+              "log. They are included, since they may be acknowledged fast commits; prefer the "
+              "leader's directory if it exists",
+              restored.log.unsynced.size());
   }
   return {};
 }
 
 Result<HistorySource> execute_log_entries(
     FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const SyncedEntryVisitor&)>& visit_entries) {
+    const std::function<Status(const WalEntryVisitor&)>& visit_entries) {
   {
     OfflineStorage storage;
     CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
-    CIDREL_RETURN_IF_ERROR(visit_entries([&storage](const SyncedEntry& entry) {
+    CIDREL_RETURN_IF_ERROR(visit_entries([&storage](const WalEntry& entry) {
       return storage.commit_entry(entry.point, entry.payload, entry.view);
     }));
     CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
@@ -103,10 +112,11 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
   CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
   CIDREL_ASSIGN_OR_RETURN(
       HistorySource history,
-      execute_log_entries(file_system, target, [&](const SyncedEntryVisitor& visit) {
-        return visit_synced_entries(restored, *stored_log, manifest.summary.point, visit);
+      execute_log_entries(file_system, target, [&](const WalEntryVisitor& visit) {
+        return visit_wal_entries(restored, *stored_log, manifest.summary.point, visit);
       }));
-  return LoggedWrites{std::move(history), restored.metadata.is_complete};
+  return LoggedWrites{std::move(history), restored.metadata.is_complete,
+                      restored.lineage.value_or(LogLineage()).id};
 }
 
 Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,

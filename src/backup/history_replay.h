@@ -26,23 +26,24 @@ Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const Histor
                                            const Manifest& manifest, const std::string& directory,
                                            const RestoreTarget& target);
 
-using SyncedEntryVisitor = std::function<Status(const SyncedEntry&)>;
+using WalEntryVisitor = std::function<Status(const WalEntry&)>;
 
 // Visits the entries after `point`, and advances it, up to `last_index` or an unreadable entry.
 Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
-                            const SyncedEntryVisitor& visit);
-// The same through the last synced entry. The leader may have ordered later ones differently.
-Status visit_synced_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                            LogPoint point, const SyncedEntryVisitor& visit);
+                            const WalEntryVisitor& visit);
+// The same through the last entry. A fast commit is acknowledged while it is still unsynced.
+Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                         LogPoint point, const WalEntryVisitor& visit);
 // Opens the storage in `target.directory`, executes the entries that `visit_entries` supplies, and
 // returns its history. Blocks.
 Result<HistorySource> execute_log_entries(
     FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const SyncedEntryVisitor&)>& visit_entries);
+    const std::function<Status(const WalEntryVisitor&)>& visit_entries);
 
 struct LoggedWrites {
   HistorySource history;
   bool is_log_complete = false;
+  LogId log_id;
 };
 
 // Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the synced

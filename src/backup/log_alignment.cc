@@ -40,7 +40,7 @@ struct CommandGroup {
   }
 };
 
-std::vector<CommandGroup> list_command_groups(std::span<const SyncedEntry> entries,
+std::vector<CommandGroup> list_command_groups(std::span<const WalEntry> entries,
                                               BatchPreparer& preparer, WriteMatches& matches) {
   std::vector<CommandGroup> groups;
   PreparedBatch batch;
@@ -125,7 +125,7 @@ std::vector<StreamRecord> estimate_streams(std::span<const CommandGroup> groups)
 
 }  // namespace
 
-Result<std::optional<LogAlignment>> align_log(std::span<const SyncedEntry> entries,
+Result<std::optional<LogAlignment>> align_log(std::span<const WalEntry> entries,
                                               const HistorySource& history, Position last_position,
                                               BatchPreparer& preparer) {
   WriteMatches matches;

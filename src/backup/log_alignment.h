@@ -14,7 +14,7 @@
 
 namespace cidrel {
 
-struct SyncedEntry {
+struct WalEntry {
   LogPoint previous;
   LogPoint point;
   SharedBytes payload;
@@ -22,16 +22,16 @@ struct SyncedEntry {
 };
 
 struct LogAlignment {
-  Position position;                     // The tail before `entries`.
-  std::vector<StreamRecord> streams;     // An estimate of the stream table at that point.
-  std::span<const SyncedEntry> entries;  // Not empty.
+  Position position;                  // The tail before `entries`.
+  std::vector<StreamRecord> streams;  // An estimate of the stream table at that point.
+  std::span<const WalEntry> entries;  // Not empty.
 };
 
 // Returns where an execution of the consecutive `entries` can start. If that execution reproduces
 // `history` through `last_position`, its later writes are also the source's: the returned entries
 // end before the first write that an error in `streams` could affect. Returns nothing if the common
 // writes prove no start. Blocks.
-Result<std::optional<LogAlignment>> align_log(std::span<const SyncedEntry> entries,
+Result<std::optional<LogAlignment>> align_log(std::span<const WalEntry> entries,
                                               const HistorySource& history, Position last_position,
                                               BatchPreparer& preparer);
 

@@ -30,9 +30,9 @@ class ChunkFinder : public WalReplayHandler {
   LogIndex last_index;
 };
 
-Result<std::vector<SyncedEntry>> read_remaining_entries(FileSystem& file_system,
-                                                        const StoredState& source,
-                                                        const LogBranches& branches) {
+Result<std::vector<WalEntry>> read_remaining_entries(FileSystem& file_system,
+                                                     const StoredState& source,
+                                                     const LogBranches& branches) {
   const std::string directory = join_path(source.directory, kWalDirectoryName);
   ChunkFinder chunks;
   CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, directory, chunks));
@@ -48,8 +48,8 @@ Result<std::vector<SyncedEntry>> read_remaining_entries(FileSystem& file_system,
     }
   }
   CIDREL_ASSIGN_OR_RETURN(const LogPage page, log->read_page(first, first, 1));
-  std::vector<SyncedEntry> entries;
-  const auto append_entry = [&entries](const SyncedEntry& entry) {
+  std::vector<WalEntry> entries;
+  const auto append_entry = [&entries](const WalEntry& entry) {
     entries.push_back(entry);
     return Status();
   };
@@ -60,7 +60,7 @@ Result<std::vector<SyncedEntry>> read_remaining_entries(FileSystem& file_system,
   stored_end.view = entries.back().view;
   CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored,
                           source.replay_wal(file_system, stored_end));
-  CIDREL_RETURN_IF_ERROR(visit_synced_entries(restored, *log, point, append_entry));
+  CIDREL_RETURN_IF_ERROR(visit_wal_entries(restored, *log, point, append_entry));
   return entries;
 }
 
@@ -96,10 +96,10 @@ Result<DedupWindow> read_dedup_window(FileSystem& file_system, const std::string
 }
 
 // The state files may be older than a control batch among the `skipped_entries`.
-Status check_window_unchanged(std::span<const SyncedEntry> skipped_entries,
-                              const DedupWindow& window, BatchPreparer& preparer) {
+Status check_window_unchanged(std::span<const WalEntry> skipped_entries, const DedupWindow& window,
+                              BatchPreparer& preparer) {
   PreparedBatch batch;
-  for (const SyncedEntry& entry : skipped_entries) {
+  for (const WalEntry& entry : skipped_entries) {
     preparer.prepare_batch(entry.payload, batch);
     for (const PreparedMember& member : batch.members) {
       if (member.header.kind == BatchKind::kControl &&
@@ -133,7 +133,7 @@ Result<Hash128> hash_entries(const HistorySource& history, PositionRange range) 
 Status align_checkpoint(FileSystem& file_system, const std::string& directory,
                         const LogAlignment& alignment, const LogBranches& branches) {
   CIDREL_ASSIGN_OR_RETURN(Manifest manifest, read_manifest(file_system, directory));
-  const SyncedEntry& first = alignment.entries.front();
+  const WalEntry& first = alignment.entries.front();
   manifest.summary.point = first.previous;
   manifest.view = first.view;
   manifest.streams = alignment.streams;
@@ -171,8 +171,8 @@ Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
       file_system, join_path(target.directory, kCheckpointDirectoryName), *alignment, branches));
   CIDREL_ASSIGN_OR_RETURN(
       HistorySource logged,
-      execute_log_entries(file_system, target, [&](const SyncedEntryVisitor& visit) -> Status {
-        for (const SyncedEntry& entry : alignment->entries) CIDREL_RETURN_IF_ERROR(visit(entry));
+      execute_log_entries(file_system, target, [&](const WalEntryVisitor& visit) -> Status {
+        for (const WalEntry& entry : alignment->entries) CIDREL_RETURN_IF_ERROR(visit(entry));
         return {};
       }));
   const PositionRange common_range{alignment->position + 1, last_position};

@@ -296,6 +296,7 @@ struct JoinedHistory {
   HistorySource source;
   PositionRange stored_range;  // Of --from.
   PositionRange range;         // It starts before `stored_range` only as far as --log-from asks.
+  LogId log_id;                // Of the write-ahead log, if that was read.
 };
 
 // A start sets aside the segments after its checkpoint, and a discard those of a replaced log. So
@@ -356,6 +357,7 @@ Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const Restor
   if (logged_range.last + 1 >= range.first) range.first = std::min(range.first, logged_range.first);
   range.last = std::max(range.last, logged_range.last);
   joined.source = chain_sources(joined.source, logged.history);
+  joined.log_id = logged.log_id;
   const auto needs_later_writes = [&] {
     return !logged.is_log_complete && source.position.value_or(kMaxPosition) > range.last;
   };
@@ -370,6 +372,22 @@ Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const Restor
     }
   }
   return joined;
+}
+
+// An archive has only committed entries. So if it holds the log of `extended` itself, a later
+// leader has replaced the entries that differ.
+bool is_superseded_by_archive(const JoinedHistory& extended, const RestoreSource& source,
+                              Position position, const RestoreTarget& target) {
+  if (source.archive_log_id == 0 || extended.log_id != LogId{source.archive_log_id}) return false;
+  const Result<bool> is_equal = compare_sources(
+      extended.source, {}, source.archive, std::min(position, extended.stored_range.last),
+      create_entry_hasher(target.state_machine, target.request_id_key));
+  return !is_equal || !*is_equal;
+}
+
+bool is_range_readable(const HistorySource& source, PositionRange range) {
+  return visit_history(source, range, [](Position, const HistoryEntry&) { return Status(); })
+      .is_ok();
 }
 
 Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
@@ -390,21 +408,24 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   const Position position = source.position.value_or(kMaxPosition);
   const Position& stored_last = joined.stored_range.last;
   // The archive may hold another log's writes at the positions that only the write-ahead log has.
-  // Earlier releases also trimmed entries after their checkpoint.
-  const bool is_log_needed =
-      position > stored_last || joined.stored_range.first > prefix.last_position + 1;
-  if (source.stored && !source.stored->backup && is_log_needed) {
+  // It also has the entries after the checkpoint whose segments are trimmed, missing or damaged.
+  if (source.stored && !source.stored->backup &&
+      (position > stored_last || joined.stored_range.first > prefix.last_position + 1 ||
+       !is_range_readable(joined.source, {prefix.last_position + 1, position}))) {
     const Result<JoinedHistory> extended =
         append_logged_writes(file_system, source, prefix, target, joined);
     const bool is_archived = position <= archived.last;
     if (!extended && (!is_archived || extended.get_error().error_number != ENOENT)) return extended;
     if (!extended)
       log_event(LogLevel::kWarning, "log_incomplete", "{}", extended.get_error().message);
-    // If only the archive has `position`, its log has replaced any uncommitted entries.
-    if (extended && (!is_archived || position <= extended->stored_range.last)) joined = *extended;
+    if (extended &&
+        (!is_archived || !is_superseded_by_archive(*extended, source, position, target)))
+      joined = *extended;
   }
   joined.range = {joined.stored_range.first, std::max(stored_last, archived.last)};
   if (archived.get_count() > 0) joined.range.first = std::min(joined.range.first, archived.first);
+  if ((source.stored ? joined.range.first : archived.first) > source.history_from)
+    CIDREL_RETURN_IF_ERROR(source.oldest_object_status);
   if (source.stored && source.archive && source.position) {
     // A data directory's checkpoint may be newer than what remains of its history.
     const Position common_position =

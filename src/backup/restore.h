@@ -18,6 +18,8 @@ struct RestoreSource {
   std::optional<Position> position;
   // Entries before this position are left out, except those after the source's checkpoint.
   Position history_from{1};
+  uint64_t archive_log_id = 0;  // The log that `archive` reads, or 0 if it has no ID.
+  Status oldest_object_status;  // See ArchivedLog.
 };
 
 struct RestoreTarget {

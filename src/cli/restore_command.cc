@@ -43,9 +43,12 @@ Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArgument
                         source.stored->directory, source.cluster_id, config.cluster_id);
     }
     source.cluster_id = config.cluster_id;
-    CIDREL_ASSIGN_OR_RETURN(
-        source.archive, open_history_archive(file_system, config.history.archive, config.cluster_id,
-                                             arguments.log_id));
+    CIDREL_ASSIGN_OR_RETURN(const ArchivedLog log,
+                            open_archived_log(file_system, config.history.archive,
+                                              config.cluster_id, arguments.log_id));
+    source.oldest_object_status = log.oldest_object_status;
+    source.archive = log.source;
+    source.archive_log_id = log.id;
   }
   return source;
 }

@@ -70,9 +70,9 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
       summary.last_position);
 }
 
-Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
-                                           const std::string& cluster_id,
-                                           const std::optional<std::string>& log_id) {
+Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,
+                                      const std::string& cluster_id,
+                                      const std::optional<std::string>& log_id) {
   std::optional<uint64_t> id;
   if (log_id) {
     const char* const end = log_id->data() + log_id->size();
@@ -89,8 +89,9 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
   if (last_position == Position())
     return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
+  Status oldest_object_status;
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
-    CIDREL_RETURN_IF_ERROR(check_oldest_objects(*archive, log, last_position));
+    oldest_object_status = check_oldest_objects(*archive, log, last_position);
   PositionRange expired_gap;
   if (options.has_expiry) {
     CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
@@ -116,7 +117,18 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
         }
       },
       last_position);
-  return restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location());
+  return ArchivedLog{
+      log.id, restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location()),
+      oldest_object_status};
+}
+
+Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
+                                           const std::string& cluster_id,
+                                           const std::optional<std::string>& log_id) {
+  CIDREL_ASSIGN_OR_RETURN(ArchivedLog log,
+                          open_archived_log(file_system, options, cluster_id, log_id));
+  CIDREL_RETURN_IF_ERROR(log.oldest_object_status);
+  return std::move(log.source);
 }
 
 HistorySource restrict_to_one_log(HistorySource source, LogPrefix prefix, std::string name) {

@@ -31,6 +31,15 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,
                                            const std::string& cluster_id,
                                            const std::optional<std::string>& log_id = std::nullopt);
+struct ArchivedLog {
+  uint64_t id = 0;
+  HistorySource source;
+  Status oldest_object_status;  // An Error if that object is lost. Its entries count as trimmed.
+};
+// The same, for a caller that may not need the oldest entries.
+Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,
+                                      const std::string& cluster_id,
+                                      const std::optional<std::string>& log_id);
 // Reads from a running cluster, trying `replicas` in order until one has the requested position.
 HistorySource create_cluster_history_source(PeerRpcClient& client,
                                             std::vector<ReplicaIndex> replicas);

@@ -24,11 +24,9 @@ def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_c
     wait_until(lambda: source.get_metric("replica-0", "history_unarchived_entries") < 10)
     target = create_target(start_cluster, source)
     arguments = ("--from", original, "--archive-of", source.config_path, "--log-id", log_id)
-    result = restore_replicas(target, *arguments, "--position", 10, check=False)
-    assert result.returncode == 1 and "hold different writes" in result.stderr
-    # Only the archive has a later position, or any position once wal/ is gone.
-    restore_replicas(target, *arguments, "--position", 11)
-    shutil.rmtree(target.directory / "data")
+    for position in (10, 11):
+        result = restore_replicas(target, *arguments, "--position", position, check=False)
+        assert result.returncode == 1 and "hold different writes" in result.stderr
     shutil.rmtree(original / "wal")
     restore_replicas(target, *arguments, "--position", 10)
 
@@ -94,3 +92,45 @@ def test_restore_takes_trimmed_entries_after_the_checkpoint_from_the_log(start_c
         restore_replicas(target, "--from", directory, "--position", position)
         target.start()
         assert len(read_log(target)) == position
+
+
+SMALL_SEGMENTS = ("--set", "log.segment_bytes=262144")
+
+
+@pytest.mark.parametrize("damage", ["missing", "truncated"])
+def test_log_replaces_an_unreadable_segment_after_the_checkpoint(start_cluster, damage):
+    source = start_cluster(*SINGLE_NODE, *SMALL_SEGMENTS)
+    directory = source.get_data_directory("replica-0")
+    append_large_entries(source, 30)
+    wait_until(lambda: len(list(directory.glob("history/*.segment"))) >= 3)
+    entries = read_log(source)
+    source.stop()
+    paths = sorted(directory.glob("history/*.segment"))
+    paths[1].write_bytes(b"")
+    if damage == "missing":
+        paths[1].unlink()
+    position = int(paths[2].name[:20])
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", directory, "--position", position)
+    target.start()
+    assert read_log(target) == entries[:position]
+
+
+@pytest.mark.parametrize("object_index", [0, 1])
+def test_log_replaces_a_lost_object_of_the_archive(start_cluster, tmp_path, object_index):
+    source = start_cluster(*SINGLE_NODE, *SMALL_SEGMENTS,
+                           "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    append_large_entries(source, 30)
+    source.stop()
+    copy = shutil.copytree(source.get_data_directory("replica-0"), tmp_path / "copy",
+                           ignore=shutil.ignore_patterns("*.segment"))
+    source.start()
+    append_large_entries(source, 30)
+    wait_until(lambda: source.get_metric("replica-0", "history_unarchived_entries") < 10)
+    entries = read_log(source)
+    source.stop()
+    sorted((tmp_path / "archive").rglob("*.segment"))[object_index].unlink()
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", copy, "--archive-of", source.config_path, "--position", 40)
+    target.start()
+    assert read_log(target) == entries[:40]

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include "backup/history_replay.h"
+#include "ledger/ledger.h"
+#include "support/simulated_file_system.h"
+#include "wal/segmented_log.h"
+
+namespace cidrel {
+namespace {
+
+// Each entry of the log has one write. The history has kTrimmedCount earlier writes.
+class LogAlignmentTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kTrimmedCount = 10;
+
+  LogAlignmentTest() {
+    const std::vector<ByteView> words{"id"};
+    EXPECT_TRUE(commands.encode_command(*spec, words, command));
+  }
+
+  void append_entry(uint64_t known_position, std::optional<StreamSegment> segment = {}) {
+    BatchBuilder builder;
+    if (segment) builder.begin_segment(*segment);
+    builder.add_command(*spec, command);
+    if (segment) builder.end_segment();
+    const BatchHeader header{.known_position = {known_position},
+                             .wall_time_us = std::ssize(entries) + 1};
+    entries.push_back({.payload = std::make_shared<const Bytes>(builder.finish(header))});
+  }
+  void append_common_entry(uint64_t known_position, std::optional<StreamSegment> segment = {}) {
+    append_entry(known_position, segment);
+    history_times.push_back(std::ssize(entries));
+  }
+  size_t count_aligned_entries() {
+    const HistorySource history = [this](const HistoryReadRequest& request) -> Result<HistoryPage> {
+      return HistoryPage{
+          .entry_count = 1,
+          .entries = encode_values(HistoryEntry{history_times[request.from.value - 1], command})};
+    };
+    BatchPreparer preparer(commands, hasher);
+    const auto alignment = *align_log(entries, history, {history_times.size()}, preparer);
+    if (!alignment) return 0;
+    EXPECT_EQ(alignment->position, Position{kTrimmedCount});
+    return alignment->entries.size();
+  }
+
+  const Ledger ledger;
+  const CommandTable commands{ledger};
+  const KeyHasher hasher{"0123456789abcdef"};
+  const CommandSpec* spec = commands.find_command("REQUEST.CANCEL");
+  Bytes command;
+  std::vector<WalEntry> entries;
+  std::vector<int64_t> history_times = std::vector<int64_t>(kTrimmedCount);
+};
+
+TEST_F(LogAlignmentTest, BatchThatMayBeACopyProvesNoStart) {
+  append_common_entry(10);
+  append_entry(11);
+  EXPECT_EQ(count_aligned_entries(), 0);
+}
+
+TEST_F(LogAlignmentTest, StreamWithACommonWriteContinues) {
+  append_common_entry(10);
+  append_common_entry(11, {{.stream_id = 1, .first_sequence = 5, .is_dependent = true}});
+  append_entry(11, {{.stream_id = 1, .first_sequence = 6, .is_dependent = true}});
+  EXPECT_EQ(count_aligned_entries(), 3);
+}
+
+TEST_F(LogAlignmentTest, EndsBeforeASegmentThatDependsOnTrimmedEntries) {
+  append_common_entry(10);
+  append_common_entry(11);
+  append_entry(12, {{.stream_id = 1}});
+  append_entry(12, {{.stream_id = 2, .first_sequence = 6, .is_dependent = true}});
+  EXPECT_EQ(count_aligned_entries(), 3);
+}
+
+TEST_F(LogAlignmentTest, EndsBeforeASegmentThatATrimmedGenerationMaySupersede) {
+  append_common_entry(10);
+  append_common_entry(11);
+  append_entry(9, {{.stream_id = 1}});
+  EXPECT_EQ(count_aligned_entries(), 2);
+}
+
+TEST(WalEntriesTest, UnsyncedFastCommitIsIncluded) {
+  simulation::Scheduler scheduler(1);
+  simulation::SimulatedFileSystem file_system(scheduler);
+  RestoredReplica restored{.pool = std::make_unique<BatchPool>()};
+  restored.log.synced.push_back({{.batch_id = {1, 1}}, restored.pool->intern({1, 1}, "synced ")});
+  restored.log.unsynced.push_back({{.batch_id = {1, 2}}, restored.pool->intern({1, 2}, "fast")});
+  Bytes payloads;
+  ASSERT_TRUE(visit_wal_entries(restored, **SegmentedLog::open(file_system, "/wal"), {},
+                                [&](const WalEntry& entry) {
+                                  payloads += *entry.payload;
+                                  return Status();
+                                }));
+  EXPECT_EQ(payloads, "synced fast");
+}
+
+}  // namespace
+}  // namespace cidrel
