@@ -35,8 +35,9 @@ TEST(PortConflictsTest, ComparesTheAddressesThatEachMachineBinds) {
 }
 
 TEST(AddressFamiliesTest, NodeAddressesNeedOneFamily) {
-  Config config{.replicas = {{.address = "192.0.2.1:1"}},
-                .proxies = {{.address = "192.0.2.2:1", .client_address = "[::]:2"}}};
+  Config config{
+      .replicas = {{.name = "replica-0", .address = "192.0.2.1:1"}},
+      .proxies = {{.name = "proxy-0", .address = "192.0.2.2:1", .client_address = "[::]:2"}}};
   EXPECT_TRUE(check_address_families(config).is_ok());
   config.proxies.front().address = "[2001:db8::2]:1";
   EXPECT_FALSE(check_address_families(config).is_ok());
