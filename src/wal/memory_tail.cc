@@ -71,6 +71,30 @@ Result<bool> MemoryTail::restore(FileSystem& file_system, const std::string& nam
   return true;
 }
 
+std::string MemoryTail::get_saved_name(const std::string& name, uint64_t token) {
+  return fmt::format("{}-{:016x}", name, token);
+}
+
+Status MemoryTail::save_copy(FileSystem& file_system, const std::string& name) {
+  auto memory = file_system.map_shared_memory(name, std::nullopt);
+  if (!memory && memory.get_error().error_number == ENOENT) return {};
+  CIDREL_RETURN_IF_ERROR(memory);
+  if ((*memory)->get_bytes().size() <= sizeof(Header)) return {};
+  const MemoryTail tail(*std::move(memory));
+  Header header = *tail.header_;
+  const uint64_t size = header.end_offset - header.start_offset;
+  if (header.token == 0 || size > tail.ring_.size()) return {};
+  // A ring is never empty.
+  CIDREL_ASSIGN_OR_RETURN(
+      auto saved_memory,
+      file_system.map_shared_memory(get_saved_name(name, header.token), sizeof(Header) + size + 1));
+  MemoryTail copy(std::move(saved_memory));
+  copy.header_->flushed_sequence = header.flushed_sequence;
+  copy.write_ring(copy.header_->end_offset, tail.read_ring(header.start_offset, size));
+  publish_value(copy.header_->token, header.token);
+  return {};
+}
+
 void MemoryTail::append(WalSequence sequence, ByteView header, ByteView body) {
   last_sequence_ = sequence;
   const RecordPrefix prefix{sequence.value, header.size() + body.size()};

@@ -24,6 +24,10 @@ class MemoryTail {
   static Result<bool> restore(FileSystem& file_system, const std::string& name, uint64_t token,
                               WalSequence last_sequence, std::vector<Bytes>& records);
 
+  // Copies the unflushed part of the tail `name`, if there is one, to get_saved_name().
+  static Status save_copy(FileSystem& file_system, const std::string& name);
+  static std::string get_saved_name(const std::string& name, uint64_t token);
+
   // A record that does not fit is skipped. It and later ones are durable once it has been flushed.
   void append(WalSequence sequence, ByteView header, ByteView body);
   // Lets a flush of the records appended so far free their space.

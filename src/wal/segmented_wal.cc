@@ -53,16 +53,27 @@ Status retire_memory_tail(FileSystem& file_system, const std::string& tail_name,
   return {};
 }
 
+// For a tail that this log has not used. Its own directory may return to this path, as after a
+// start on a volume that was not mounted.
+Status retire_foreign_tail(FileSystem& file_system, const std::string& tail_name,
+                           SegmentStore& store) {
+  if (const Status saved = MemoryTail::save_copy(file_system, tail_name); !saved)
+    log_event(LogLevel::kWarning, "wal_tail_not_saved", "{}", saved.get_error().message);
+  return retire_memory_tail(file_system, tail_name, store);
+}
+
 // Moves the previous run's unflushed records to the disk, or records their loss there.
 Status recover_memory_tail(const WalEnvironment& environment, const std::string& tail_name,
                            SegmentStore& store, WalDecoder& decoder, WalEncoder& encoder) {
   FileSystem& file_system = environment.file_system;
   const uint64_t token = store.get_manifest().tail_token;
-  if (token == 0) return retire_memory_tail(file_system, tail_name, store);
+  if (token == 0) return retire_foreign_tail(file_system, tail_name, store);
   const std::optional<std::string>& previous_directory = environment.previous_directory;
-  for (const std::string& name :
-       {tail_name, previous_directory ? get_tail_name(environment, *previous_directory) : tail_name,
-        get_legacy_tail_name(environment)}) {
+  const std::string previous_name =
+      previous_directory ? get_tail_name(environment, *previous_directory) : tail_name;
+  for (const std::string& name : {tail_name, previous_name, get_legacy_tail_name(environment),
+                                  MemoryTail::get_saved_name(tail_name, token),
+                                  MemoryTail::get_saved_name(previous_name, token)}) {
     std::vector<Bytes> records;
     CIDREL_ASSIGN_OR_RETURN(
         const bool is_complete,
@@ -84,7 +95,7 @@ Status recover_memory_tail(const WalEnvironment& environment, const std::string&
   encoder.append_gap();
   decoder.report_gap();
   CIDREL_RETURN_IF_ERROR(drain_encoder(store, encoder));
-  return retire_memory_tail(file_system, tail_name, store);
+  return retire_foreign_tail(file_system, tail_name, store);
 }
 
 class OpenWal final : public SegmentedWal {

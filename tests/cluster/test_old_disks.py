@@ -155,6 +155,26 @@ def test_renamed_directory_keeps_its_memory_tail(start_cluster, has_link):
 
 
 @pytest.mark.release_only
+def test_start_on_an_empty_directory_keeps_the_memory_tail_of_the_original(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, "--set", "durability=memory")
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
+    cluster.kill_nodes(HOLDER)
+    directory = cluster.get_data_directory(HOLDER)
+    original = directory.rename(directory.with_name("original"))
+    for _ in range(2):
+        cluster.start_node(HOLDER)
+        assert get_state(cluster, HOLDER) == "recovering"
+        cluster.kill_nodes(HOLDER)
+    replace_directory(original, directory)
+    log_size = len(cluster.read_log(HOLDER))
+    cluster.start_node(HOLDER)
+    assert get_state(cluster, HOLDER) != "recovering"
+    cluster.wait_until_ready()
+    assert "wal_tail_lost" not in cluster.read_log(HOLDER)[log_size:]
+    assert read_balance(cluster) == 10
+
+
+@pytest.mark.release_only
 def test_majority_without_its_memory_tails_refuses_service(start_cluster):
     cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set", "durability=memory")
     cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)
