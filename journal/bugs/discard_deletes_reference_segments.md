@@ -8,6 +8,8 @@
 - **Fix:** Before it changes anything, the replica executes its committed entries, writes them to full segments, and
   converts its reference segments.
 - **Cost:** It joins the new log later by the time of that copy, and waits while the disk has no room for it.
-- **Limits:** A reference segment that is damaged, or that no hash ties to the log, is still deleted.
+- **Second fix:** A tester model noted that damaged and unlinked reference segments were still deleted. So were orphaned
+  ones. Their readable blocks now become full orphans, which need a proof before any use. The tests are
+  `DiscardKeepsTheIntactBlocksOfADamagedSegment` and `DiscardKeepsTheEntriesOfOrphanedReferences`.
 - **Tests:** `LossScenario.DiscardKeepsReferencedAndRecentEntriesAsOrphans`,
   `ReferenceSegmentTest.PreparedDiscardKeepsReferencedEntriesAsOrphans` and `DamagedSegmentDoesNotBlockADiscard`.

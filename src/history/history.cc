@@ -521,7 +521,10 @@ class OpenHistory final : public History {
     while (segment && (!segment->referenced_log || segment->is_damaged || segment->is_unlinked)) {
       segment = catalog_.find_at_or_after(segment->range.last + 1);
     }
-    if (!segment) return false;
+    if (!segment) {
+      CIDREL_RETURN_IF_ERROR(catalog_.orphan_referenced_entries(options_.block_bytes));
+      return false;
+    }
     CIDREL_ASSIGN_OR_RETURN(
         const SegmentInfo copy,
         copy_to_segment(std::bind_front(&SegmentCatalog::read, &catalog_), segment->range,

@@ -124,6 +124,8 @@ class SegmentCatalog {
   Result<bool> adopt_orphaned_entries(Position last_position, uint64_t block_bytes);
   // Precedes clear(). A reference segment is of no use without its log.
   Status orphan_full_segments();
+  // Copies the readable blocks of the reference segments, orphans included, into full orphans.
+  Status orphan_referenced_entries(uint64_t block_bytes);
   // While set, a failed read is not damage, because the log has given up its entries.
   void set_discarding(bool is_discarding) { is_discarding_ = is_discarding; }
   // Deletes every segment but the full orphans, and resets the bounds.
@@ -210,6 +212,8 @@ class SegmentCatalog {
   void erase_entry(Position last_position);
   Result<std::vector<SegmentInfo>> list_orphans() const;
   Status retain_log_of_orphans();
+  Status orphan_readable_blocks(const SegmentInfo& segment, const std::string& path,
+                                uint64_t block_bytes);
   Result<SegmentInfo> copy_orphaned_entries(const SegmentInfo& orphan, PositionRange range,
                                             uint64_t block_bytes);
   bool is_inherited(Position position) const;

@@ -80,6 +80,41 @@ Status SegmentCatalog::orphan_full_segments() {
   return {};
 }
 
+Status SegmentCatalog::orphan_referenced_entries(uint64_t block_bytes) {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+  for (std::string_view name : names) {
+    const std::string path = join_path(directory_, name);
+    if (name.ends_with(kOrphanSuffix)) name.remove_suffix(kOrphanSuffix.size());
+    const auto segment = SegmentInfo::parse_name(name);
+    if (!segment || !segment->referenced_log) continue;
+    // An unreadable file must not block the discard.
+    Status status = orphan_readable_blocks(*segment, path, block_bytes);
+    if (!status && is_resource_exhaustion(status.get_error())) return status;
+  }
+  return {};
+}
+
+Status SegmentCatalog::orphan_readable_blocks(const SegmentInfo& segment, const std::string& path,
+                                              uint64_t block_bytes) {
+  CIDREL_ASSIGN_OR_RETURN(auto file,
+                          file_system_.open_file(path, OpenMode::kRead, Caching::kDirect));
+  CIDREL_ASSIGN_OR_RETURN(const SegmentReader reader,
+                          SegmentReader::open(std::move(file), path, segment, log_));
+  const HistorySource source = [&](const HistoryReadRequest& request) {
+    return read_with_hashes(std::bind_front(&SegmentReader::read, &reader), request, hasher_);
+  };
+  Position from = segment.range.first;
+  for (const SegmentBlock& block : reader.get_blocks()) {
+    if (block.last_position < from) continue;
+    const Result<SegmentInfo> copy = copy_to_segment(
+        source, {from, segment.range.last}, file_system_, directory_,
+        {.block_bytes = block_bytes, .max_raw_bytes = UINT64_MAX, .name_suffix = kOrphanSuffix});
+    if (!copy && is_resource_exhaustion(copy.get_error())) return copy.get_error();
+    from = (copy ? copy->range.last : block.last_position) + 1;
+  }
+  return {};
+}
+
 Result<bool> SegmentCatalog::adopt_orphaned_entries(Position last_position, uint64_t block_bytes) {
   if (get_orphaned_position() == Position() || !hasher_) return false;
   CIDREL_ASSIGN_OR_RETURN(const auto orphans, list_orphans());

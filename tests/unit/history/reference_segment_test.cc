@@ -226,6 +226,26 @@ TEST_F(ReferenceSegmentTest, DamagedSegmentDoesNotBlockADiscard) {
   EXPECT_EQ(count_files(".references"), 1);
 }
 
+TEST_F(ReferenceSegmentTest, DiscardKeepsTheIntactBlocksOfADamagedSegment) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  log.damaged_index = 226;
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->prepare_discard(); }));
+  EXPECT_EQ(count_files(".references"), 1);
+  EXPECT_EQ(count_files(".segment.orphan"), 1);
+}
+
+TEST_F(ReferenceSegmentTest, DiscardKeepsTheEntriesOfOrphanedReferences) {
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  replicas[0].checkpoint_position = {};
+  ASSERT_TRUE(open_replica(0));
+  ASSERT_TRUE(wait_until([&] { return replicas[0].history->prepare_discard(); }));
+  log.first_index = 1000;
+  bool is_discarded = false;
+  replicas[0].history->discard([&] { is_discarded = true; });
+  ASSERT_TRUE(wait_until([&] { return is_discarded; }));
+  EXPECT_EQ(replicas[0].history->get_orphaned_position(), Position{500});
+}
+
 TEST_F(ReferenceSegmentTest, StartFindsMissingLogSegments) {
   ASSERT_TRUE(open_replica(0) && commit_through(1000));
   log.first_index = 400;
