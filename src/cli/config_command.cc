@@ -1,14 +1,13 @@
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/config_check.h"
 #include "config/config.h"
-#include "config/port_conflicts.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
 #include "history/object_store.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
-#include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 
 namespace cidrel {
@@ -41,10 +40,7 @@ Status check_node_settings(const Config& config, const std::string& name) {
 
 Status check_config(const std::string& path, const std::optional<std::string>& name) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
-  CIDREL_RETURN_IF_ERROR(check_port_conflicts(config));
-  // The memory of the replica's host is unknown here.
-  ReplicaNodeOptions options = extract_replica_options(config);
-  CIDREL_RETURN_IF_ERROR(apply_memory_budget(uint64_t{1} << 40, options));
+  CIDREL_RETURN_IF_ERROR(check_shared_settings(config));
   if (name) {
     CIDREL_RETURN_IF_ERROR(check_node_settings(config, *name));
   } else {

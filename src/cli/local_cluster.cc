@@ -10,12 +10,14 @@
 
 #include "cli/cluster_layout.h"
 #include "cli/cluster_status.h"
+#include "cli/config_check.h"
 #include "cli/format_command.h"
 #include "cli/local_nodes.h"
 #include "clock/software_clock.h"
 #include "config/address.h"
 #include "config/secrets.h"
 #include "net/socket_address.h"
+#include "proxy/tls_context.h"
 
 namespace cidrel {
 namespace {
@@ -68,6 +70,12 @@ Status check_ports_free(const Config& config) {
   return {};
 }
 
+// Runs before the settings are saved, so that a retry may omit a wrong --set.
+Status check_local_settings(const Config& config) {
+  CIDREL_RETURN_IF_ERROR(load_tls_context(config.proxy));
+  return check_shared_settings(config);
+}
+
 Status initialize_directory(const Config& config) {
   for (ReplicaIndex index = 0; index < config.replicas.size(); ++index) {
     CIDREL_RETURN_IF_ERROR(format_data_directory(config, index));
@@ -88,6 +96,7 @@ Result<Config> create_cluster(const LocalClusterOptions& options) {
                              options.base_port.value_or(kDefaultBasePort),
                              assign_zones(replica_count), assign_zones(proxy_count)};
   CIDREL_ASSIGN_OR_RETURN(Config config, generate_config(layout, collect_settings(options)));
+  CIDREL_RETURN_IF_ERROR(check_local_settings(config));
   CIDREL_RETURN_IF_ERROR(check_ports_free(config));
   const fs::path data_root = fs::path(options.directory) / layout.data_root;
   const bool had_data_root = is_present(data_root);
@@ -124,6 +133,7 @@ Result<Config> reopen_cluster(const LocalClusterOptions& options) {
                         node.name);
     }
   }
+  CIDREL_RETURN_IF_ERROR(check_local_settings(config));
   CIDREL_RETURN_IF_ERROR(save_config(config));
   return config;
 }
@@ -144,6 +154,13 @@ Result<Config> open_cluster(const LocalClusterOptions& options) {
 bool is_node_paused(const Config& config, const std::string& name) {
   const auto process = find_node_process(config.get_directory(), name);
   return process && process->is_paused();
+}
+
+// A copy of this directory has the same ports and keys, so its nodes may answer instead.
+bool is_foreign_node(const Config& config, const nlohmann::json& status) {
+  if (!is_node_reachable(status)) return false;
+  const auto process = find_node_process(config.get_directory(), status["name"]);
+  return !process || process->get_pid() != status.value("pid", 0);
 }
 
 Error describe_failed_start(const Config& config, const std::vector<nlohmann::json>& statuses) {
@@ -175,7 +192,9 @@ Status start_nodes_until_serving(const Config& config) {
         fetch_node_statuses(*client, nodes, kStatusTimeout);
     const auto first_proxy = statuses.begin() + std::ssize(config.replicas);
     const MonotonicTime now = read_monotonic_time();
-    if (std::all_of(first_proxy, statuses.end(), is_node_ready)) {
+    if (std::all_of(first_proxy, statuses.end(), is_node_ready) &&
+        std::ranges::none_of(statuses,
+                             [&](const auto& status) { return is_foreign_node(config, status); })) {
       grace_deadline = std::min(grace_deadline, now + kReplicaGracePeriod);
       if (now >= grace_deadline || std::ranges::all_of(statuses, is_node_ready)) return {};
     }
@@ -222,7 +241,8 @@ Status start_local_node(const std::string& directory, const std::string& name) {
     CIDREL_RETURN_IF_ERROR(launcher.ensure_running(node));
     if (read_monotonic_time() > deadline || is_node_paused(config, name)) return {};
     std::this_thread::sleep_for(kPollInterval);
-    if (is_node_reachable(fetch_node_statuses(*client, {node}, kStatusTimeout)[0])) return {};
+    const nlohmann::json status = fetch_node_statuses(*client, {node}, kStatusTimeout)[0];
+    if (is_node_reachable(status) && !is_foreign_node(config, status)) return {};
   }
 }
 

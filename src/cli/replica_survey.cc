@@ -60,6 +60,9 @@ Result<ReplicaIndex> wait_for_leader(AdminClient& client, const Config& config, 
     }
     std::this_thread::sleep_for(20ms);
   }
+  if (minimum_view == View{})
+    return make_error("no replica became the leader within {} s; see `cidrel status`",
+                      kTimeout / 1s);
   return make_error("no replica led view {} or a later one within {} s; see `cidrel status`",
                     minimum_view, kTimeout / 1s);
 }

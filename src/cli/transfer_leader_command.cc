@@ -25,6 +25,16 @@ Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
   const std::optional<ReplicaIndex> leader = find_leader(statuses);
+  const auto member_count = std::ranges::count_if(statuses, [](const auto& status) {
+    return status && status->state != ReplicaState::kRecovering &&
+           status->state != ReplicaState::kDiverged;
+  });
+  if (2 * member_count < std::ssize(statuses)) {
+    return make_error(
+        "{} of {} replicas are reachable with complete disks, and a leader needs {}; see `cidrel "
+        "status`",
+        member_count, statuses.size(), statuses.size() / 2 + 1);
+  }
   const auto is_changing_view = [](const std::optional<ReplicaStatus>& status) {
     return status && status->state == ReplicaState::kViewChange;
   };

@@ -36,7 +36,8 @@ def run_with_private_cluster(directory, function):
     run_in_namespaces(call_and_stop)
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="0.1.0 stored no key fingerprint before a checkpoint")
+@pytest.mark.xfail(strict=True, raises=KnownIssue,
+                   reason="0.1.0 stored no key fingerprint before a checkpoint")
 def test_original_key_is_accepted_after_a_checkpoint_under_a_wrong_key(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1,
                             "--set", "storage.checkpoint_interval_bytes=65536")

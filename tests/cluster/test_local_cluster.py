@@ -217,3 +217,25 @@ def test_200_proxies_serve(start_cluster):
     cluster = start_cluster("--proxies", 200)
     assert [append_entry(cluster, index, index) for index in range(200)] == list(range(1, 201))
     assert len(cluster.get_status()) == 205
+
+
+def test_copy_of_a_running_directory_does_not_start(start_cluster, create_cluster):
+    original = start_cluster("--replicas", 1, "--proxies", 1)
+    original.stop()
+    copy = create_cluster()
+    shutil.copytree(original.directory, copy.directory, dirs_exist_ok=True)
+    original.start()
+    for arguments in (("start",), ("start-node", "replica-0")):
+        result = copy.run_with_directory(*arguments, check=False)
+        assert result.returncode == 1 and "in use" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("setting", ["proxy.tls_certificate_file=missing.pem",
+                                     "storage.memory_limit_bytes=1000000"])
+def test_unusable_setting_is_not_saved(start_cluster, setting):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    cluster.stop()
+    saved_text = cluster.config_path.read_text()
+    key_arguments = ("--set", "proxy.tls_key_file=missing.key") if "tls" in setting else ()
+    assert cluster.start("--set", setting, *key_arguments, check=False).returncode == 1
+    assert cluster.config_path.read_text() == saved_text
