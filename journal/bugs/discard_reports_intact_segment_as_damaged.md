@@ -6,5 +6,6 @@
   with the same range.
 - **Fix:** A scrub ignores its failure if the catalog has been cleared since it began.
 - **Cost:** None.
-- **Test:** None. The script held in the one run with this fix. Making the discard wait for the scrub failed: the old
+- **Test:** `DiscardTest.SlowScrubOfADiscardedSegmentReportsNoDamage`.
+- **Tried without success:** Making the discard wait for the scrub failed: the old
   segments then outlived the checkpoint for seconds, and a restore from that directory took the abandoned writes.

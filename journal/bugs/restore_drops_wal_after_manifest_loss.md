@@ -1,13 +1,21 @@
-# Without both manifests, `restore` cannot use `wal/` (open)
+# Without both manifests, `restore` could not use a trimmed `wal/`
 
 - **Found by:** A tester model.
-- **Symptom:** With both manifests damaged, the source ended at position 700 of 800, although `wal/` was intact. It works
-  only while that log starts at index 1 (`test_restore_without_manifests_reads_a_log_that_starts_at_index_1`).
-- **Cause:** The log holds batches, and not their outcomes. Only a manifest has the state from which they execute.
-- **Fix:** None. `restore` warns that the source may end early, and the runbook says so.
-- **Test:** `test_restore_without_manifests_reads_a_trimmed_log`, an expected failure.
-- **Considered, and not built:** Executing the remaining log on a state that is rebuilt from the history. The index could
-  be found by content, but whether a command executes also depends on the stream table and the deduplication window,
-  which the history lacks. A wrong guess would give acknowledged writes other positions or replies, and nothing could
-  detect that. Stopping at the first uncertain batch recovers nothing, since any segment may be of a superseded
-  generation.
+- **Symptom:** With both manifests damaged, the source ended at position 700 of 800, although `wal/` was intact.
+- **Cause:** The log holds batches, and not their outcomes. Those depend on the position, the stream table and the
+  deduplication window at the log's start, which only a manifest recorded.
+- **Fix:** The restore infers all three.
+  - *Position:* a write's command and proxy time identify its batch, so the writes that the log and the history share
+    align them. The history is executed up to the first one, and the log from there. It must reproduce every common entry.
+  - *Streams:* a batch whose known position follows that start was built after it, so every segment that could supersede it
+    is in the log. A slot is exact from such a segment on, if that is independent or has a common write. The restore ends
+    before the first write in any other slot, and warns.
+  - *Window:* the state files have its record.
+- **Cost:** One more execution of the history, and the unsealed log and up to 4096 sealed entries in memory.
+- **Tests:** `test_restore_without_manifests_reads_a_trimmed_log`, an expected failure before, and `LogAlignmentTest`. Six
+  runs with three replicas and six pipelining clients restored every entry, two of them after a start had orphaned the history.
+- **Open:** The restore only warns if the state files are damaged or gone too, if the window has changed since it was first
+  set, or if the log shares fewer than two batches with the history. A guess could give acknowledged writes other
+  replies. `test_restore_without_manifests_and_state_files_reads_a_trimmed_log` shows the first case. If only the state file
+  with the window is missing, the window counts as unset, and only the common entries check that.
+- **Rejected:** A third copy of the manifest, which only changes the count of files to lose.

@@ -8,3 +8,4 @@
   tell it from a diverged disk, since a renewed log keeps the tag.
 - **Test:** `test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log`. Its second part fails with the
   earlier code.
+- **Later:** That rule [dropped acknowledged writes](restore_silently_drops_diverged_wal.md), and was replaced with its test.

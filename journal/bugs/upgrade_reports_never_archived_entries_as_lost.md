@@ -6,4 +6,7 @@
 - **Cause:** 0.1.0 recorded nothing that tells those positions from lost ones.
 - **Fix:** None in the code, since the other answer lets consumers skip lost entries, and hid them for good. The upgrade
   step now names this case. With `log.archive_expires` for the first start only, the script held.
-- **Test:** None.
+- **The reverse:** Release 0.2.0 wrote the same fork for an archive that began there as for one that continued log 0. If all
+  of log 0 is absent at the upgrade, its positions therefore give `TRIMMED`, and `verify` passes.
+- **Tests:** `KnownIssueUpgradeReportsNeverArchivedEntriesAsLost` and
+  `KnownIssueLogThatIsWhollyAbsentAtTheUpgradeCountsAsTrimmed`, both expected failures.

@@ -15,10 +15,16 @@ A lookup also prefers proven forks to guessed ones.
 replica downloads the entries of those releases once, without saving its progress, and the inherited ones time out
 meanwhile. I did not measure a large archive. If no log matches, the correct entries before the divergence are hidden too.
 
-**Open.** With an unavailable entry and expired request IDs there is nothing to compare, and the entries are served.
-Refusing them would hide the old entries of every sound archive with a lifecycle rule and a deduplication window.
-`KnownIssueWrongForkIsFollowedOnceObjectsAndRequestIdsHaveExpired` shows it. A restore from an archive that no replica has
-audited has no hash to compare with either.
+**Without proof.** With an unavailable entry and expired request IDs, a wrong fork and a sound one leave the same files,
+apart from the entries in question. So no rule serves exactly the sound ones. If the forks of 0.2.0 name several logs, which
+takes a restore, an `accept-loss` or a stale replica, the entries now give `ERR`. That also hides those of a sound
+`accept-loss`, until they expire. A single fork to log 0 is a plain upgrade, whose entries must stay readable.
+`WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired`, an expected failure before, and
+`OnlyForkIsFollowedWithoutProof` show both.
+
+**Open.** Unproven entries are still served if log 0 is from a restore whose cluster never started, and so left no fork, or
+if a damaged run prevents the comparison, since its repair needs them. The tools have no state to compare with, and follow
+every fork without a stored result. `KnownIssueToolsFollowAWrongForkThatNoAuditCanProve` shows that.
 
 **Tests.** `ForkAuditTest`, and `test_entries_of_an_earlier_restore_are_not_served` with files that 0.2.0 wrote.
 `WrongForkOfAnEarlierReleaseIsNotFollowed` and five others failed with a build that audits nothing.

@@ -217,7 +217,9 @@ class OpenHistory final : public History {
   }
 
   bool prepare_discard() override {
-    if (!preserved_position_) {
+    // An earlier preparation may not have been followed by a discard.
+    if (preserved_position_ != get_last_position()) {
+      is_discard_prepared_ = false;
       preserved_position_ = get_last_position();
       writer_.forbid_references_through(kMaxPosition);
       request_sync();
@@ -261,7 +263,8 @@ class OpenHistory final : public History {
       repair_job_.start_step([this](TaskRunner& /*runner*/) { return convert_next_segment(); },
                              [this](const Result<bool>& has_converted) {
                                is_discard_prepared_ =
-                                   preserved_position_ && has_converted && !*has_converted;
+                                   preserved_position_ == get_durable_position() && has_converted &&
+                                   !*has_converted;
                              });
     } else if (!is_converting && is_due(repair_job_)) {
       repair_job_.start_step([this, position = get_durable_position()](TaskRunner& runner) {

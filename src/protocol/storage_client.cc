@@ -109,6 +109,7 @@ uint64_t StorageClient::roll_back(LogIndex index) {
 void StorageClient::set_commit_point(LogIndex index, View view) {
   if (index <= commit_point_ || is_queue_full_) return;
   commit_point_ = index;
+  is_preparing_discard_ = false;  // The replica has kept its log after all.
   queues_.requests.get_staged().push_back({generation_, StorageRequest::Commit{index, view}});
 }
 
@@ -138,7 +139,6 @@ bool StorageClient::prepare_discard() {
 
 void StorageClient::discard_state() {
   restart_at({});
-  is_preparing_discard_ = progress_.is_discard_prepared = false;
   progress_.commit_position = {};
   is_discarding_ = true;
   queues_.requests.get_staged().push_back({generation_, StorageRequest::Discard{}});
@@ -152,6 +152,7 @@ void StorageClient::restart_at(const CheckpointPoint& checkpoint) {
   submitted_index_ = executed_index_ = collected_index_ = commit_point_ = checkpoint.point.index;
   progress_.final_index = checkpoint.point.index;
   progress_.wait_progress.reset();
+  is_preparing_discard_ = progress_.is_discard_prepared = false;
   summary_ = {.checkpoint = checkpoint};
 }
 

@@ -79,7 +79,10 @@ class StorageServer::Implementation {
     stage_event(StorageEvent::Executed{entry.point.index});
   }
 
-  void handle_request(const StorageRequest::Commit& commit) { commit_ = commit; }
+  void handle_request(const StorageRequest::Commit& commit) {
+    is_preparing_discard_ = false;
+    commit_ = commit;
+  }
 
   void handle_request(const StorageRequest::RollBack& rollback) {
     while (!entries_.empty() && entries_.back().point.index > rollback.index) entries_.pop_back();
@@ -114,12 +117,12 @@ class StorageServer::Implementation {
   }
 
   void handle_request(const StorageRequest::Discard&) {
-    is_preparing_discard_ = false;
     application_.discard_state();
     restart_at({});
   }
 
   void restart_at(LogIndex index) {
+    is_preparing_discard_ = false;
     entries_.clear();
     prefetched_count_ = 0;
     executed_index_ = final_index_ = commit_.index = index;

@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+import redis
 from harness import wait_until
 from test_backup import restore_replicas
 from test_restore_damage import append_large_entries
@@ -29,6 +30,29 @@ def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_c
         assert result.returncode == 1 and "hold different writes" in result.stderr
     shutil.rmtree(original / "wal")
     restore_replicas(target, *arguments, "--position", 10)
+
+
+def test_archive_of_the_same_log_replaces_an_uncommitted_write(start_cluster, tmp_path):
+    source = start_cluster("--replicas", 3, "--proxies", 1, *FREQUENT_CHECKPOINTS,
+                           "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    send_credits(source, 1, 10)
+    followers = source.list_followers()
+    [leader] = {f"replica-{index}" for index in range(3)} - set(followers)
+    source.kill_nodes(*followers)
+    with pytest.raises(redis.RedisError):
+        send_credits(source, 11, 11)
+    source.kill_nodes(leader, "proxy-0")
+    for name in (*followers, "proxy-0"):
+        source.start_node(name)
+    source.wait_until_ready(*followers, "proxy-0")
+    append_large_entries(source, 20)
+    entries = read_log(source)
+    wait_until(lambda: source.get_metric(followers[0], "history_unarchived_entries") < 10)
+    target = create_target(start_cluster, source)
+    restore_replicas(target, "--from", source.get_data_directory(leader),
+                     "--archive-of", source.config_path, "--position", 20)
+    target.start()
+    assert read_log(target) == entries[:20]
 
 
 def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):

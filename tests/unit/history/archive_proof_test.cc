@@ -385,6 +385,36 @@ TEST_F(ArchiveProofTest, UpgradeKeepsEntriesBeforeTheFirstForkTrimmed) {
   EXPECT_TRUE(page && page->is_trimmed);
 }
 
+// Expected to fail: the files equal those of an archive that has lost its oldest objects.
+TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsNeverArchivedEntriesAsLost) {
+  replicas[0].log.id = 0;
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  write_bounds_of_earlier_release(0, 2100);
+  remove_objects(".fork");
+  replicas[0].log.id = 7;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
+  const Result<HistoryPage> page = get_source(0)({Position{1}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+}
+
+// Expected to fail: the files equal those of UpgradeKeepsEntriesBeforeTheFirstForkTrimmed.
+TEST_F(ArchiveProofTest, KnownIssueLogThatIsWhollyAbsentAtTheUpgradeCountsAsTrimmed) {
+  replicas[0].log.id = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 500));
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  replicas[0].log.id = 7;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  write_bounds_of_earlier_release(0, 2000);
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 501, 0);
+  for (const std::string& path : paths) ASSERT_TRUE(archive_disk.remove_file(path));
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  const Result<HistoryPage> page = get_source(0)({Position{1}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->is_trimmed), "is_trimmed");
+}
+
 TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2500) && wait_for_trim(0, 2000));
   replicas[1].log = {.id = 8, .replaced_ids = {7}};

@@ -222,6 +222,16 @@ TEST_F(ForkAuditTest, WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired)
   EXPECT_EQ(count_audit_results(), 0);
 }
 
+// Expected to fail: the audit stores no result without proof.
+TEST_F(ForkAuditTest, KnownIssueToolsFollowAWrongForkThatNoAuditCanProve) {
+  options.archive.has_expiry = true;
+  upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{501}, {1100}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0) && !read_entry({700}));
+  const Result<HistoryPage> page = (*open_archive())({{700}, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->entry_count > 0), "entry_count");
+}
+
 TEST_F(ForkAuditTest, OnlyForkIsFollowedWithoutProof) {
   options.archive.has_expiry = true;
   upload_log(0, {{301}, kInheritedRange.last});

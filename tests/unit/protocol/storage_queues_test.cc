@@ -49,6 +49,10 @@ class RecordingApplication : public Application {
     load_checkpoint(*std::exchange(transferred_index, std::nullopt));
     return checkpoint;
   }
+  bool prepare_discard() override {
+    ++preparation_count;
+    return true;
+  }
   void discard_state() override { load_checkpoint({}); }
 
   void load_checkpoint(LogIndex index) {
@@ -63,6 +67,7 @@ class RecordingApplication : public Application {
   View commit_view;
   LogIndex blocked_index;
   uint64_t wait_progress = 0;
+  uint64_t preparation_count = 0;
   bool is_space_available = true;
   std::optional<LogIndex> transferred_index;
   Result<MonotonicTime> poll_result = kNever;
@@ -102,6 +107,20 @@ class StorageQueuesTest : public testing::Test {
   StorageServer server_{application_, [this] { wake_client_(); }};
   StorageClient client_{server_.get_queues()};
 };
+
+TEST_F(StorageQueuesTest, CommitEndsThePreparationOfADiscard) {
+  EXPECT_FALSE(client_.prepare_discard());
+  execute_all();
+  EXPECT_TRUE(client_.prepare_discard());
+  application_.preparation_count = 0;
+  submit_entry("a");
+  client_.set_commit_point({1}, {});
+  execute_all();
+  EXPECT_EQ(application_.preparation_count, 0);
+  EXPECT_FALSE(client_.prepare_discard());
+  execute_all();
+  EXPECT_TRUE(client_.prepare_discard());
+}
 
 TEST_F(StorageQueuesTest, StartsAtTheCheckpoint) {
   application_.load_checkpoint({7});
