@@ -20,8 +20,12 @@ raising the floor is unsafe for two reasons:
 **Tests.** `test_window_that_is_set_during_nospace_expires_old_request_ids`, `ForcedExpiryTest`,
 `ForcedExpiryPropertyTest` and `RequestIdExpiryTest.ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuild`.
 
-**Still open.** An old hold that closed just before the first window keeps all later IDs
-(`test_ids_after_a_recently_closed_hold_expire_during_nospace` is expected to fail). Renewing its record without a window
-was not built, because a damaged run could then no longer be rebuilt from its own positions. A checkpoint of an earlier
+**Second fix.** One old hold that closed just before the first window kept all later IDs. `ClosedPins` now keeps the records
+of the 64 longest holds. The `ForcedExpiry` carries those that its floor passes, and lookups treat them as records of the
+index. That adds about 4 KB to a manifest. Renewing each record without a window was rejected, because a damaged run could
+then no longer be rebuilt from its own positions. The test is `test_ids_after_a_recently_closed_hold_expire_during_nospace`.
+
+**Still open.** A hold that is not among those 64 still keeps the IDs from its opening on
+(`KnownIssueManyOldHoldsThatHaveJustClosedKeepLaterIds` is expected to fail). A checkpoint of an earlier
 release counts as such a hold at position 1, and no safe rule can do better once the history is trimmed: a record has no
 opcode, so nothing shows which IDs were holds.

@@ -1,4 +1,4 @@
-# A checkpoint of 0.1.0 with a window cannot be rebuilt at the first start (open)
+# A checkpoint of 0.1.0 with a window could not be rebuilt at the first start (partly open)
 
 Found by a tester model. 0.1.0 ran with `dedup.retention_commands`, and its state files were damaged on every replica
 before this release first started. The replay of the history did not yield the manifest's hash.
@@ -6,7 +6,12 @@ before this release first started. The replay of the history did not yield the m
 **Cause.** That hash covers the window's record, which a manifest of version 1 lacks. A start copies the record into the
 manifest, but only from intact state files.
 
-There was no time for a fix.
+**Fix.** The manifest has the window's size, and its floor or else the configuration gives the batch age. The table's hash
+is a sum, so the rebuild tries each position at which the window may have been set, until the hash matches. This costs a
+second replay.
 
-**Test.** `RequestIdExpiryTest.KnownIssueCheckpointWhoseManifestLacksTheWindowIsNotRebuilt` is an expected failure. It
-first rebuilds the same checkpoint with the window's record in its manifest.
+**Still open.** A window or batch age that was changed later has more unknowns than a search can try. Accepting another
+record could make the write-ahead log's retries execute again.
+
+**Tests.** `RequestIdExpiryTest.CheckpointWhoseManifestLacksTheWindowIsRebuilt`, and the expected failure
+`KnownIssueCheckpointIsNotRebuiltWithoutTheRecordOfAChangedWindow`.

@@ -1,4 +1,4 @@
-# A checkpoint of an earlier release with a reused hold ID cannot be rebuilt (open)
+# A checkpoint of an earlier release with a reused hold ID could not be rebuilt (partly open)
 
 Found by a tester model. Under 0.2.0, holds reused expired IDs, and `dedup.max_batch_age_commands` was then lowered. After
 the upgrade and before any new write, every replica's state files were damaged, and the replay did not yield the
@@ -8,7 +8,14 @@ manifest's hash.
 `superseded_position`, and neither the history nor that manifest says which holds had one. The first checkpoint after a
 new write has the new hash, and can be rebuilt.
 
-**Why it is open.** No fix was tried in code. Accepting the replay without the table's hash would drop the only check of
-its result, and the rebuilt replica would differ in its state hash from an intact one that returns.
+**Fix.** After such a mismatch, a second replay drops no ID, so every reusing hold gets that position. With one change of
+the batch age, a single unknown decides which of them the source had: the position of the change. The rebuild sorts the
+holds by it, and removes their superseded positions until the hash matches. That replay needs space for all IDs.
 
-**Test.** `RequestIdExpiryTest.KnownIssueCheckpointOfAnEarlierReleaseWithAReusedIdIsNotRebuilt` is an expected failure.
+**Rejected.** Accepting the replay without the table's hash would drop the only check of its result, and the rebuilt
+replica would differ in its state hash from an intact one that returns.
+
+**Still open.** The search can fail after several changes, or if a reused ID was within one batch of the floor.
+
+**Tests.** `RequestIdExpiryTest.CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfTheBatchAge`, and the expected failure
+`KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge`.

@@ -94,7 +94,7 @@ Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const Histor
   CheckpointStore store(file_system, directory, target.unique_seed);
   OfflineStorage::Parameters parameters = make_parameters(file_system, target, 0);
   parameters.directory = join_path(directory, "replay");
-  return rebuild_checkpoint(std::move(parameters), history, manifest, store);
+  return rebuild_checkpoint(parameters, history, manifest, store);
 }
 
 Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,

@@ -15,6 +15,11 @@ Position subtract_saturating(Position position, uint64_t count) {
   return position - std::min(position.value, count);
 }
 
+size_t get_max_change_count(const ForcedExpiry& expiry) {
+  return kMaxChangeCount -
+         std::min(kMaxChangeCount, encode_values(expiry.kept_records).size() / 24);
+}
+
 }  // namespace
 
 std::optional<DedupWindow> DedupWindow::decode_record(ByteView value) {
@@ -66,13 +71,15 @@ bool DedupWindow::may_precede_forced_expiry(Position known_position, LogIndex kn
 
 void DedupWindow::force_expiry(const ForcedExpiry& expiry, Position tail, LogIndex index) {
   if (retention_.window_commands == 0 || expiry.floor <= get_floor(tail) ||
-      expiry.min_known_position > tail ||
+      expiry.min_known_position > tail || changes_.size() > get_max_change_count(expiry) ||
       expiry.floor > subtract_saturating(expiry.min_known_position, retention_.window_commands)) {
     return;
   }
-  forced_ = {{expiry.floor, std::max(expiry.min_known_position, forced_.expiry.min_known_position)},
+  forced_ = {{expiry.floor, std::max(expiry.min_known_position, forced_.expiry.min_known_position),
+              expiry.kept_records},
              tail,
              index};
+  std::ranges::stable_sort(forced_.expiry.kept_records, {}, &UnpinnedRecord::key);
 }
 
 void DedupWindow::set_retention(const DedupRetention& retention, Position tail,
@@ -109,7 +116,7 @@ void DedupWindow::prune_changes() {
   while (changes_.size() > 1 && changes_[1].threshold < floor_at_last_change_) {
     changes_.erase(changes_.begin());
   }
-  while (changes_.size() > kMaxChangeCount) {
+  while (changes_.size() > get_max_change_count(forced_.expiry)) {
     // The oldest change's batches get threshold 0. The floor voids them, unless it was 0 already.
     floor_at_last_change_ = changes_[1].threshold;
     changes_.erase(changes_.begin());

@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/codec.h"
 #include "base/types.h"
+#include "state/closed_pins.h"
 #include "state/record.h"
 
 namespace cidrel {
@@ -27,7 +29,9 @@ struct DedupRetention {
 struct ForcedExpiry {
   Position floor;               // Every threshold is at least this.
   Position min_known_position;  // A batch that knew less is void. It is at least floor + window.
-  CIDREL_FIELDS(floor, min_known_position)
+  // Of pins that the floor would drop too early. They count as records of the index.
+  std::vector<UnpinnedRecord> kept_records;
+  CIDREL_FIELDS(floor, min_known_position, kept_records)
 };
 
 // When the first window begins to expire request IDs.
@@ -69,6 +73,11 @@ class DedupWindow {
   // The records through this position are invisible to every batch that is not void at `tail` or
   // later, so the index may drop them.
   Position get_floor(Position tail) const;
+  // Those of the last ForcedExpiry, by key. There are none once `floor` has passed them all.
+  std::span<const UnpinnedRecord> get_kept_records(Position floor) const {
+    if (floor >= forced_.tail) return {};
+    return forced_.expiry.kept_records;
+  }
   bool is_void(Position known_position, Position tail) const;
   // Whether the batch at `index` may have had a copy before the last ForcedExpiry, with a lower
   // threshold. See BatchTrailer for `known_index`.

@@ -151,6 +151,7 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
                                       source_window_.get_threshold(member_->header.known_position));
   const bool is_legacy = member_->header.version <= kLastBatchVersionWithoutTrailer;
   transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids(), is_legacy);
+  transaction_.set_kept_records(window_.get_kept_records(executed_.dedup_floor));
   queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
   if (outcome == BatchOutcome::kExecuted && member_->header.kind == BatchKind::kControl) {
@@ -461,6 +462,7 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   rolled_back_write_count_ += executed_.position - summary.position;
   executed_ = summary;
   index_.roll_back(executed_.position);
+  get_closed_pins().roll_back(executed_.position);
   streams_.roll_back(index);
   read_replies_.roll_back(index);
   load_window();
@@ -487,13 +489,17 @@ std::optional<Bytes> Executor::propose_forced_expiry() const {
     return std::nullopt;
   }
   const Position min_known_position = tail - retention.max_batch_age_commands;
-  Position floor = min_known_position - retention.window_commands;
-  if (floor < window_.get_first_change_position()) {
-    floor = transaction_.get_closed_pins().limit_floor(floor);
+  const Position threshold = min_known_position - retention.window_commands;
+  const ClosedPins& closed_pins = transaction_.get_closed_pins();
+  ForcedExpiry expiry{threshold, min_known_position};
+  if (threshold < window_.get_first_change_position())
+    expiry.floor = closed_pins.limit_floor(threshold);
+  if (expiry.floor <= executed_.dedup_floor) return std::nullopt;
+  for (const UnpinnedRecord& record : closed_pins.get_records()) {
+    if (record.pin_position <= expiry.floor && record.close_position > threshold)
+      expiry.kept_records.push_back(record);
   }
-  if (floor <= executed_.dedup_floor) return std::nullopt;
-  return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention,
-                       ForcedExpiry{floor, min_known_position});
+  return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention, expiry);
 }
 
 void Executor::report_metrics(MetricSink& sink) const {

@@ -36,21 +36,28 @@ void Transaction::begin_batch(Position threshold, Position floor, bool may_expir
 
 std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
   may_collide_ = index_.may_collide(key);
-  const auto record = may_collide_ ? index_.find(key) : std::nullopt;
+  auto record = may_collide_ ? index_.find(key) : std::nullopt;
+  for (const UnpinnedRecord& kept :
+       std::ranges::equal_range(kept_records_, key, {}, &UnpinnedRecord::key)) {
+    if ((!record || record->position < kept.close_position) && !is_read_pending(key))
+      record = DedupRecord{kept.close_position, kept.fingerprint, kept.reply};
+  }
   if (record && record->position > threshold_) return decode_index_record(*record);
   if (record && record->position > floor_) superseded_position_ = record->position;
   // Even under a threshold of 0, the index lacks the IDs that `accept-loss` has given up. Earlier
   // releases executed such an ID again.
   if (is_legacy_ && threshold_ == Position{}) return std::nullopt;
   // The index has reserved the outcome of its disk read until the deferred command returns.
-  if (batch_->is_deferrable[command_->begin.requests] != 0 &&
-      find_collision(key) == Collision::kPending) {
-    return std::nullopt;
-  }
+  if (is_read_pending(key)) return std::nullopt;
   const auto pinned = table_->find(make_pinned_key(key));
   if (!pinned) return std::nullopt;
   CIDREL_PROBE("state.request_found_by_pin");
   return decode_pinned_record(*pinned).request;
+}
+
+bool Transaction::is_read_pending(const DedupKey& key) const {
+  return batch_->is_deferrable[command_->begin.requests] != 0 &&
+         find_collision(key) == Collision::kPending;
 }
 
 void Transaction::finish_write(const DedupKey& key, RequestRecord record) {
@@ -135,7 +142,7 @@ void Transaction::unpin(ByteView request_id) {
   if (may_expire_ids_) {
     index_.insert(key, encode_index_record(request, position_, scratch_));
   } else {
-    closed_pins_.add_pin(request.position, position_);
+    closed_pins_.add_request(key, request, position_);
   }
   apply_mutation(make_pinned_key(key), std::nullopt);
 }

@@ -25,6 +25,8 @@ class Transaction final : public StateWriter {
   // index of every replica has those after `floor`. It also sees pinned IDs, unless `is_legacy`
   // and `threshold` is 0.
   void begin_batch(Position threshold, Position floor, bool may_expire_ids, bool is_legacy);
+  // For the current batch. See DedupWindow::get_kept_records().
+  void set_kept_records(std::span<const UnpinnedRecord> records) { kept_records_ = records; }
   ByteView get_redo_log() const { return redo_log_.get_view(); }
   ByteView get_undo_log() const { return undo_log_.get_view(); }
   // Frees both logs if they are large.
@@ -68,6 +70,7 @@ class Transaction final : public StateWriter {
   void unpin(ByteView request_id) override;
 
  private:
+  bool is_read_pending(const DedupKey& key) const;
   TableKey make_key(ByteView key);
   DedupKey hash_request_id(ByteView request_id) const;
 
@@ -84,6 +87,7 @@ class Transaction final : public StateWriter {
   AppendBuffer undo_log_;
   size_t compaction_bytes_ = 0;  // The logs are compacted when they exceed it together.
   ClosedPins closed_pins_;
+  std::span<const UnpinnedRecord> kept_records_;
 
   const PreparedBatch* batch_ = nullptr;
   const PreparedCommand* command_ = nullptr;

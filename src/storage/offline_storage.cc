@@ -1,6 +1,7 @@
 #include "storage/offline_storage.h"
 
 #include "history/history_tools.h"
+#include "storage/legacy_state_search.h"
 
 namespace cidrel {
 namespace {
@@ -10,8 +11,11 @@ constexpr uint64_t kEntriesPerPoll = 1024;
 constexpr uint64_t kStepsPerDiskCheck = 200;
 constexpr uint64_t kMaxStepsWithoutProgress = 1000;
 
+enum class ExpiredIds { kDropped, kKept };
+
 Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySource& history,
-                          const Manifest& manifest) {
+                          const Manifest& manifest, ExpiredIds expired_ids) {
+  CIDREL_RETURN_IF_ERROR(remove_recursively(parameters.file_system, parameters.directory));
   const StateSummary& expected = manifest.summary;
   const DedupWindow window =
       DedupWindow::decode_record(manifest.dedup_window).value_or(DedupWindow());
@@ -27,6 +31,8 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
     CIDREL_RETURN_IF_ERROR(storage.replay_through(history, first_position));
     // The replay must keep every ID after the manifest's floor.
     DedupRetention retention = window.get_retention();
+    if (expired_ids == ExpiredIds::kKept)
+      retention.max_batch_age_commands = expected.position.value;
     DedupWindow replayed_window;
     replayed_window.set_retention(retention, first_position, window.get_first_expiry());
     if (retention.window_commands == 0 ||
@@ -43,9 +49,41 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   return storage.publish_checkpoint();
 }
 
-// Moves the checkpoint files in `directory` to `store`, and appends them to `manifest`.
-Status move_checkpoint_files(const std::string& directory, CheckpointStore& store,
-                             Manifest& manifest) {
+// Returns the table that replay_to_manifest() has written, with `window_record` or without any.
+Result<std::unique_ptr<StateTable>> load_replayed_table(
+    const OfflineStorage::Parameters& parameters, std::optional<ByteView> window_record) {
+  CIDREL_ASSIGN_OR_RETURN(
+      LoadedCheckpoint loaded,
+      load_checkpoint(parameters.file_system,
+                      join_path(parameters.directory, kCheckpointDirectoryName), std::nullopt, 0));
+  AppendBuffer encoding;
+  loaded.table->apply(Mutation::append(encoding, kDedupWindowKey, window_record), nullptr);
+  return std::move(loaded.table);
+}
+
+// For a manifest of release 0.1.0, which has only the window's size and floor. Without a match, it
+// returns the record of a window that was set at position 0.
+Result<Bytes> recover_window_record(const OfflineStorage::Parameters& parameters,
+                                    const HistorySource& history, Manifest manifest) {
+  const StateSummary& summary = manifest.summary;
+  const uint64_t max_batch_age =
+      summary.dedup_floor == Position()
+          ? parameters.storage_options.dedup_retention.max_batch_age_commands
+          : summary.position - summary.dedup_floor - summary.dedup_window_commands;
+  DedupWindow window;
+  window.set_retention({summary.dedup_window_commands, max_batch_age}, {});
+  manifest.dedup_window = window.encode_record();
+  CIDREL_RETURN_IF_ERROR(replay_to_manifest(parameters, history, manifest, ExpiredIds::kDropped));
+  CIDREL_ASSIGN_OR_RETURN(const auto table, load_replayed_table(parameters, std::nullopt));
+  return find_window_record(*table, summary, max_batch_age,
+                            [&] { return !history({kMaxPosition, 1}); })
+      .value_or(manifest.dedup_window);
+}
+
+// Moves the checkpoint files in `directory` to `store`, and appends them to `manifest`. With a
+// window, a further file has its record and `mutations`.
+Status move_checkpoint_files(const std::string& directory, ByteView mutations,
+                             CheckpointStore& store, Manifest& manifest) {
   FileSystem& file_system = store.get_file_system();
   CIDREL_ASSIGN_OR_RETURN(const Manifest replayed, read_manifest(file_system, directory));
   for (const auto& [files, prefix] :
@@ -62,6 +100,7 @@ Status move_checkpoint_files(const std::string& directory, CheckpointStore& stor
     MutationBuffer buffer;
     buffer.append(
         Mutation::append(encoding, kDedupWindowKey, manifest.dedup_window).get_encoding());
+    buffer.append(mutations);
     CIDREL_ASSIGN_OR_RETURN(CheckpointFile file, write_state_file(buffer, {store}));
     manifest.state_files.push_back(std::move(file));
   }
@@ -69,6 +108,46 @@ Status move_checkpoint_files(const std::string& directory, CheckpointStore& stor
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(store.get_directory()));
   CIDREL_RETURN_IF_ERROR(load_state_table(file_system, store.get_directory(), manifest, {}));
   return {};
+}
+
+Result<Manifest> rebuild_files(const OfflineStorage::Parameters& parameters,
+                               const HistorySource& history, Manifest manifest,
+                               ExpiredIds expired_ids, CheckpointStore& store) {
+  CIDREL_RETURN_IF_ERROR(replay_to_manifest(parameters, history, manifest, expired_ids));
+  Bytes mutations;
+  if (expired_ids == ExpiredIds::kKept) {
+    CIDREL_ASSIGN_OR_RETURN(const auto table,
+                            load_replayed_table(parameters, manifest.dedup_window));
+    mutations =
+        find_superseded_position_mutations(
+            *table, DedupWindow::decode_record(manifest.dedup_window).value_or(DedupWindow()),
+            manifest.summary.table_hash)
+            .value_or("");
+  }
+  manifest.state_files.clear();
+  manifest.dedup_files.clear();
+  const Status status = move_checkpoint_files(
+      join_path(parameters.directory, kCheckpointDirectoryName), mutations, store, manifest);
+  if (status) return manifest;
+  store.retire_files(manifest.list_files());
+  return status.get_error();
+}
+
+Result<Manifest> rebuild_files_of_any_release(const OfflineStorage::Parameters& parameters,
+                                              const HistorySource& history, Manifest manifest,
+                                              CheckpointStore& store) {
+  if (manifest.dedup_window.empty() && manifest.summary.dedup_window_commands != 0) {
+    CIDREL_ASSIGN_OR_RETURN(manifest.dedup_window,
+                            recover_window_record(parameters, history, manifest));
+  }
+  Result<Manifest> rebuilt =
+      rebuild_files(parameters, history, manifest, ExpiredIds::kDropped, store);
+  const bool may_hash_superseded_positions =
+      !manifest.dedup_window.empty() &&
+      manifest.branches.find_branch(manifest.summary.position).log_tag == 0;
+  if (rebuilt || rebuilt.get_error().error_number != EBADMSG || !may_hash_superseded_positions)
+    return rebuilt;
+  return rebuild_files(parameters, history, manifest, ExpiredIds::kKept, store);
 }
 
 }  // namespace
@@ -175,24 +254,16 @@ Status OfflineStorage::run_until(const std::function<bool()>& condition) {
   return {};
 }
 
-Result<Manifest> rebuild_checkpoint(OfflineStorage::Parameters parameters,
+Result<Manifest> rebuild_checkpoint(const OfflineStorage::Parameters& parameters,
                                     const HistorySource& history, Manifest manifest,
                                     CheckpointStore& store) {
   if (const Position position = manifest.summary.position; position != Position()) {
     CIDREL_RETURN_IF_ERROR(read_next_entries(history, {Position{1}, Position{1}}));
   }
-  const std::string directory = parameters.directory;
-  manifest.state_files.clear();
-  manifest.dedup_files.clear();
-  Status status = remove_recursively(store.get_file_system(), directory);
-  if (status) status = replay_to_manifest(std::move(parameters), history, manifest);
-  if (status) {
-    status = move_checkpoint_files(join_path(directory, kCheckpointDirectoryName), store, manifest);
-  }
-  std::ignore = remove_recursively(store.get_file_system(), directory);
-  if (status) return manifest;
-  store.retire_files(manifest.list_files());
-  return status.get_error();
+  Result<Manifest> rebuilt =
+      rebuild_files_of_any_release(parameters, history, std::move(manifest), store);
+  std::ignore = remove_recursively(store.get_file_system(), parameters.directory);
+  return rebuilt;
 }
 
 }  // namespace cidrel

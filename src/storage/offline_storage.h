@@ -51,7 +51,7 @@ class OfflineStorage {
 // Builds the state of `manifest` from position 1 of `history`, in the temporary directory
 // `parameters.directory`. Returns `manifest` with new files, which are durable in `store` and have
 // the manifest's hashes.
-Result<Manifest> rebuild_checkpoint(OfflineStorage::Parameters parameters,
+Result<Manifest> rebuild_checkpoint(const OfflineStorage::Parameters& parameters,
                                     const HistorySource& history, Manifest manifest,
                                     CheckpointStore& store);
 

@@ -236,6 +236,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   replace_table(std::move(table), manifest.summary);
   executor_.get_streams() = StreamTable(manifest.streams);
   executor_.get_closed_pins() = manifest.closed_pins;
+  executor_.get_closed_pins().roll_back(manifest.summary.position);
   executor_.set_source_window(options_.source_dedup_window);
   dedup_index_.reset(manifest.dedup_files);
   dedup_index_.expire_through(manifest.summary.dedup_floor, manifest.summary.dedup_window_commands);

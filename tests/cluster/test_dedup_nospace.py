@@ -8,10 +8,6 @@ from test_no_space import UNREACHABLE_RESERVE
 pytestmark = pytest.mark.release_only
 
 
-class RequestIdsAreKept(Exception):
-    pass
-
-
 def set_window_during_nospace(start_cluster, *, hold_number):
     """Appends 1,000 entries, and opens a hold before entry `hold_number` that closes at the end."""
     cluster = start_cluster("--replicas", 3, "--proxies", 1)
@@ -43,10 +39,7 @@ def test_window_that_is_set_during_nospace_expires_old_request_ids(start_cluster
         assert client.call_command("LOG.APPEND", "new", "x") == [1004, b"ok"]
 
 
-@pytest.mark.xfail(raises=RequestIdsAreKept, strict=True,
-                   reason="the floor must stay below the hold, which closed before the window")
 def test_ids_after_a_recently_closed_hold_expire_during_nospace(start_cluster):
     cluster = set_window_during_nospace(start_cluster, hold_number=1)
     with RespClient(cluster.get_client_port()) as client:
-        if client.call_command("REQUEST.GET", 500) is not None:
-            raise RequestIdsAreKept()
+        assert client.call_command("REQUEST.GET", 500) is None

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/state/ledger_executor.h"
 #include "unit/state/random_commands.h"
@@ -85,10 +86,44 @@ TEST_F(ForcedExpiryTest, HoldKeepsItsIdWhileOpenAndForAWindowAfterItClosed) {
   append_entries(4);
   set_retention(10, 20);
   ASSERT_TRUE(force_expiry());
-  EXPECT_EQ(executor.get_committed().dedup_floor, Position{39});
+  EXPECT_EQ(executor.get_committed().dedup_floor, Position{70});
   EXPECT_EQ(execute_current_line("LEDGER.HOLD late a 1"), "40 ok 100 2");
   EXPECT_EQ(execute_current_line("LEDGER.HOLD open a 1"), "2 ok 100 1");
   EXPECT_EQ(execute_current_line("REQUEST.GET early"), "null");
+  EXPECT_EQ(execute_current_line("LEDGER.HOLD late a 2"), "IDCONFLICT");
+
+  const SharedBytes retry = build_current_batch({"LEDGER.HOLD late a 1"});
+  append_entries(11);
+  EXPECT_THAT(execute_payload(retry), ElementsAre("40 ok 100 2"));
+  EXPECT_EQ(execute_current_line("LOG.APPEND late x"), "112 ok");
+  EXPECT_THAT(execute_payload(retry), ElementsAre("TIMEOUT"));
+}
+
+TEST_F(ForcedExpiryTest, KeepsNoRecordOfAHoldThatWasRolledBack) {
+  execute_line("LEDGER.CREDIT c a 100");
+  execute_payload(build_current_batch({"LEDGER.HOLD h a 1", "LEDGER.RELEASE r h"}));
+  executor.roll_back(get_executed_index() - 1);
+  append_entries(31);
+  set_retention(10, 20);
+  ASSERT_TRUE(force_expiry());
+  ASSERT_EQ(executor.get_committed().dedup_floor, Position{2});
+  EXPECT_EQ(execute_current_line("REQUEST.GET h"), "null");
+}
+
+// An expected failure: see journal/bugs/dedup_retention_does_not_end_nospace.md.
+TEST_F(ForcedExpiryTest, KnownIssueManyOldHoldsThatHaveJustClosedKeepLaterIds) {
+  execute_line("LEDGER.CREDIT c a 100");
+  Lines replies;
+  while (replies.size() <= ClosedPins::kMaxRecordCount)
+    replies.push_back(execute_line(fmt::format("LEDGER.HOLD h{} a 1", replies.size())));
+  append_entries(500);
+  for (size_t number = 0; number < replies.size(); ++number)
+    execute_line(fmt::format("LEDGER.RELEASE r{0} h{0}", number));
+  set_retention(100, 20);
+  ASSERT_TRUE(force_expiry());
+  for (size_t number = 0; number < replies.size(); ++number)
+    EXPECT_EQ(execute_current_line(fmt::format("LEDGER.HOLD h{} a 1", number)), replies[number]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(execute_current_line("REQUEST.GET id300"), "null"), "300 ok");
 }
 
 TEST_F(ForcedExpiryTest, RollbackUndoesIt) {
@@ -130,8 +165,12 @@ TEST(ClosedPinsTest, FloorNeverDropsARecentlyClosedPinAndTheSummaryStaysSmall) {
   std::vector<std::pair<Position, Position>> pins;
   for (uint64_t close = 1000; close < 100'000; close += 2) {
     pins.emplace_back(Position{close - random.draw_log_uniform(1, 900)}, Position{close});
-    closed_pins.add_pin(pins.back().first, pins.back().second);
   }
+  // A displaced record is added long after its close.
+  for (size_t index = 0; index < pins.size(); index += 7)
+    std::swap(pins[index], pins[random.draw_below(pins.size())]);
+  for (const auto& [pin_position, close_position] : pins)
+    closed_pins.add_pin(pin_position, close_position);
   EXPECT_LT(encode_values(closed_pins).size(), 4096U);
   for (uint64_t position = 2000; position < 100'000; position += 997) {
     const Position floor = closed_pins.limit_floor({position});

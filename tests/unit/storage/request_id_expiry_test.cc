@@ -39,6 +39,19 @@ class RequestIdExpiryTest : public testing::Test, public StorageHarness {
     ASSERT_TRUE(open_storage());
     run_for(1s);
   }
+  // With damaged state, and a manifest as release 0.1.0 wrote it.
+  void restart_without_window_record(Manifest manifest) {
+    close_storage();
+    manifest.dedup_window.clear();
+    ASSERT_TRUE(write_manifest(file_system, "/data/checkpoint", manifest));
+    ASSERT_TRUE(write_manifest(file_system, "/data", manifest, kManifestCopyName));
+    restart_with_damaged_state(manifest);
+  }
+  void commit_legacy_hold(int id_number) {
+    commit_payload(build_payload(commands, {fmt::format("LEDGER.HOLD id{} a 1", id_number)},
+                                 {.version = kLastBatchVersionWithoutTrailer,
+                                  .known_position = storage->get_commit_position()}));
+  }
   void rebuild_state() {
     write_checkpoint();
     const Manifest manifest = get_manifest();
@@ -88,30 +101,69 @@ TEST_F(RequestIdExpiryTest, HashAfterAWriteOfAnEarlierReleaseCoversTheSuperseded
   EXPECT_EQ(hashes[1], hashes[3]);
 }
 
+TEST_F(RequestIdExpiryTest, CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfTheBatchAge) {
+  const simulation::DiskImage empty_disk = file_system.copy_image();
+  for (const auto& [first_age, second_age] : {std::pair(1000U, 5U), {45U, 5U}, {25U, 1000U}}) {
+    SCOPED_TRACE(first_age);
+    close_storage();
+    file_system.restore_image(empty_disk);
+    restart_with_retention({10, first_age});
+    commit_credits(100);
+    for (const int number : {30, 80, 10, 50, 60}) commit_legacy_hold(number);
+    restart_with_retention({10, second_age});
+    commit_credits(20);
+    for (const int number : {20, 112, 90}) commit_legacy_hold(number);
+    ASSERT_NO_FATAL_FAILURE(rebuild_state());
+  }
+}
+
 // An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
-TEST_F(RequestIdExpiryTest, KnownIssueCheckpointOfAnEarlierReleaseWithAReusedIdIsNotRebuilt) {
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
+  restart_with_retention({10, 5});
+  commit_credits(50);
+  commit_legacy_hold(30);
   restart_with_retention({10, 1000});
-  commit_credits(100);
-  commit_payload(
-      build_payload(commands, {"LEDGER.HOLD id30 a 1"},
-                    {.version = kLastBatchVersionWithoutTrailer, .known_position = {100}}));
+  commit_credits(50);
+  commit_legacy_hold(40);
   restart_with_retention({10, 5});
   write_checkpoint();
   ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(get_manifest()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
 }
 
+TEST_F(RequestIdExpiryTest, CheckpointWhoseManifestLacksTheWindowIsRebuilt) {
+  const simulation::DiskImage empty_disk = file_system.copy_image();
+  for (const DedupRetention retention : {DedupRetention{5000, 5000}, {10, 20}}) {
+    for (const int change_position : {0, 37}) {
+      SCOPED_TRACE(fmt::format("{} at {}", retention.window_commands, change_position));
+      close_storage();
+      file_system.restore_image(empty_disk);
+      options.storage.dedup_retention = {5000, 5000};
+      ASSERT_TRUE(open_storage());
+      commit_credits(change_position);
+      commit_payload(std::make_shared<const Bytes>(encode_values(
+          BatchHeader{.version = kLastBatchVersionWithoutTrailer, .kind = BatchKind::kControl},
+          retention)));
+      commit_credits(100 - change_position);
+      commit_legacy_hold(80);
+      write_checkpoint();
+      const Manifest manifest = get_manifest();
+      ASSERT_NO_FATAL_FAILURE(restart_without_window_record(manifest));
+      ASSERT_EQ(storage->describe_damage(), "");
+      EXPECT_EQ(storage->get_committed_summary(), manifest.summary);
+      EXPECT_EQ(get_manifest().dedup_window, manifest.dedup_window);
+    }
+  }
+}
+
 // An expected failure: see journal/bugs/first_start_cannot_rebuild_checkpoint_with_window.md.
-TEST_F(RequestIdExpiryTest, KnownIssueCheckpointWhoseManifestLacksTheWindowIsNotRebuilt) {
-  restart_with_retention({5000, 5000});
-  commit_credits(100);
+TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltWithoutTheRecordOfAChangedWindow) {
+  for (const uint64_t window_commands : {5000U, 6000U}) {
+    restart_with_retention({window_commands, 5000});
+    commit_credits(50);
+  }
   ASSERT_NO_FATAL_FAILURE(rebuild_state());
-  Manifest manifest = get_manifest();
-  close_storage();
-  manifest.dedup_window.clear();  // As in a manifest of release 0.1.0.
-  ASSERT_TRUE(write_manifest(file_system, "/data/checkpoint", manifest));
-  ASSERT_TRUE(write_manifest(file_system, "/data", manifest, kManifestCopyName));
-  ASSERT_NO_FATAL_FAILURE(restart_with_damaged_state(manifest));
+  ASSERT_NO_FATAL_FAILURE(restart_without_window_record(get_manifest()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(storage->describe_damage(), ""), "the manifest's hash");
 }
 
@@ -128,12 +180,28 @@ TEST_F(RequestIdExpiryTest, ForcedExpiryFreesRunsWithoutAWriteAndSurvivesARebuil
   EXPECT_EQ(commit_lookup("LOG.APPEND new x"), "NOSPACE");
   commit_control_payload();
   run_for(200ms);
-  EXPECT_EQ(get_manifest().summary.dedup_floor, Position{300});
+  EXPECT_EQ(get_manifest().summary.dedup_floor, Position{382});
   EXPECT_LT(sum_file_sizes(get_manifest().dedup_files), run_bytes / 2);
 
   ASSERT_NO_FATAL_FAILURE(rebuild_state());
   EXPECT_EQ(commit_lookup("LEDGER.HOLD h a 1"), "301 ok 300 1");
   EXPECT_EQ(commit_lookup("REQUEST.GET id300"), "null");
+}
+
+TEST_F(RequestIdExpiryTest, ForcedExpiryKeepsNoHoldThatWasUncommittedAtTheCheckpoint) {
+  ASSERT_TRUE(open_storage());
+  commit_credits(10);
+  ASSERT_TRUE(storage->execute({executed_index + 1},
+                               build_payload(commands, {"LEDGER.HOLD h a 1", "LEDGER.RELEASE r h"}),
+                               nullptr));
+  write_checkpoint();
+  ASSERT_TRUE(open_storage());
+  commit_credits(21);
+  restart_with_retention({10, 10});
+  commit_lookup("LOG.TAIL");
+  commit_control_payload();
+  ASSERT_EQ(storage->get_committed_summary().dedup_floor, Position{11});
+  EXPECT_EQ(commit_lookup("REQUEST.GET h"), "null");
 }
 
 TEST_F(RequestIdExpiryTest, LowerBatchAgeFreesRunsWithoutAWrite) {
