@@ -35,6 +35,7 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
     if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
     CIDREL_RETURN_IF_ERROR(verify_block_file(file_system, join_path(directory, name)));
   }
+  CIDREL_RETURN_IF_ERROR(StateHashLog::verify_files(file_system, directory));
   return verify_wal_manifest(file_system,
                              join_path(join_path(directory, kWalDirectoryName), "manifest"));
 }

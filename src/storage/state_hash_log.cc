@@ -60,6 +60,28 @@ StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory
   std::ranges::sort(stored_records_, {}, &HashRecord::index);
 }
 
+Status StateHashLog::verify_files(FileSystem& file_system, const std::string& directory) {
+  const Bytes zero_record = encode_values(HashRecord());
+  const size_t record_bytes = zero_record.size();
+  for (const size_t file_index : {0U, 1U}) {
+    const std::string path = get_file_path(directory, file_index);
+    const Result<Bytes> content = read_whole_file(file_system, path);
+    if (!content && content.get_error().error_number == ENOENT) continue;
+    CIDREL_RETURN_IF_ERROR(content);
+    ByteReader reader(*content);
+    HashRecord record;
+    for (size_t offset = 0; reader.read(record); offset += record_bytes) {
+      // A power loss keeps or drops each sector independently.
+      const bool spans_sectors = offset % kSectorBytes + record_bytes > kSectorBytes;
+      if (record.checksum == record.compute_own_checksum() || spans_sectors ||
+          encode_values(record) == zero_record)
+        continue;
+      return make_system_error(EBADMSG, "{} has a damaged record at offset {}", path, offset);
+    }
+  }
+  return {};
+}
+
 Status StateHashLog::check_and_record(const StateSummary& summary) {
   const LogPoint& point = summary.point;
   // A replay of the history has no keys, and compares the replies themselves.

@@ -26,6 +26,9 @@ class StateHashLog {
   StateHashLog(FileSystem& file_system, const std::string& directory, uint64_t key_fingerprint,
                LogIndex checkpoint_index, TaskRunnerFactory& runner_factory);
 
+  // Fails if a file in `directory` has damage that no interrupted write explains. Blocks.
+  static Status verify_files(FileSystem& file_system, const std::string& directory);
+
   // Fails if an earlier process had another state after the same log. Otherwise records `summary`.
   Status check_and_record(const StateSummary& summary);
   // Starts a due write, and returns the time of the next one.
