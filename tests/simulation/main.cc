@@ -91,6 +91,7 @@ class SeedRunner {
     // CPU time, since a busy host must not fail a seed. SIGPROF ends the process.
     const itimerval timeout{.it_value = {.tv_sec = arguments_.timeout_seconds}};
     setitimer(ITIMER_PROF, &timeout, nullptr);
+    alarm(10 * arguments_.timeout_seconds);  // For a seed that blocks without using the CPU.
     const auto counts_before = get_probe_hit_counts();
     const std::clock_t start_clock = std::clock();
     const SeedResult result =
