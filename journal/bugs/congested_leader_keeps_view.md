@@ -4,7 +4,8 @@
 - **Symptom:** With 200 ms of delay and 25% loss towards the leader, it keeps its view, and pipelined and large writes time
   out. So do those of [a proxy](congested_leader_link_is_not_relayed.md) behind such a link.
 - **Cause:** The round trip (then 250 ms) and the loss (35%) have separate limits, but their costs multiply.
-- **Partial fix:** The limit on the round trip is 100 ms, which covers the symptom. Six runs
+- **Partial fix:** The limit on the round trip is 100 ms, and the symptom's link then caused no error in
+  29,000 writes. Six runs
   [at full load](overload_outlasts_its_cause.md#at-full-load) had no view change beyond those of their faults and of
   handovers from a slow leader.
 - **Cost:** A leader that is over 100 ms from a majority resigns even without loss, if a follower is much nearer.

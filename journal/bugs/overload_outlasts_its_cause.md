@@ -18,6 +18,7 @@
   disk or link alone exceeds the clients' timeout, a proxy commits as little as half of its earlier rate of attempts, and
   refuses the rest.
 - **Limit:** Reads have no request ID, so a load without writes gives no evidence.
+  `RetryStormScenario.KnownIssueRetriesOfReadsProlongAnOverload` expects that failure.
 - **Test:** `RetryStormScenario`. Its two tests of backlogs and short outages are guards, and passed before too.
 - **Failed attempts:** An earlier simulation had no retries on open connections, and so recovered. Taking the latency at
   the smallest window for that of the disk let the proxies raise each other's limits, until the overload was back.
@@ -40,3 +41,17 @@ second offers 263,000/s, with a leader that is cut off and a later crash.
 **Still open:** The second load, and one run of the first, ended with a backlog, and their rates swing widely from second
 to second. I did not find out whether that is only the machine's capacity. The second load's longest gap, at the crash,
 has grown; its cause was not examined.
+
+Three more runs of each load followed the fixes for [duplicates](pipeline_with_duplicates_refuses_itself.md) and
+[jitter](catch_up_limit_never_ends_with_jitter.md). None had a violation.
+
+| Measure | First | Second |
+|---|---|---|
+| Acknowledged, thousands/s | 97, 96, 98 | 261, 258, 263 |
+| Median latency, ms | 23, 9, 3 | 915, 181, 15 |
+| The same in the last second | 401, 685, 250 | 223, 643, 3 |
+| `OVERLOADED`, millions | 3.3, 3.0, 0.9 | 4.0, 2.5, 2.6 |
+| Longest gap between acknowledged writes, ms | 83, 116, 49 | 311, 58, 66 |
+
+So five of six runs still ended with a backlog. The leader limited the rate for a lagging replica in each. Without that
+limit, six of six did too, so it is not the only cause; but that host was busier, and the figures are not comparable.

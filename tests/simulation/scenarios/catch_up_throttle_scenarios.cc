@@ -1,5 +1,7 @@
 // The leader limits the log's growth for a lagging replica that the redundancy depends on.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/logging.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -69,12 +71,16 @@ class CatchUpThrottleScenario : public Scenario {
   void expect_catch_up_under_load(int timeout_seconds, uint64_t min_entry_count) {
     EXPECT_GE(append_entries_for(4s), 999u);
     ASSERT_GT(count_lag_entries(), 250u);
-    for (int second = 4;
-         second < timeout_seconds && !(is_subject_ready() && count_lag_entries() < 125); ++second) {
-      EXPECT_GE(append_entries_for(1s), min_entry_count) << "in second " << second;
+    bool has_caught_up = false;
+    for (int second = 4; second < timeout_seconds && !has_caught_up; ++second) {
+      uint64_t entry_count = 0;
+      for (int step = 0; step < 50; ++step) {
+        entry_count += append_entries_for(20ms);
+        has_caught_up |= is_subject_ready() && count_lag_entries() < 125;
+      }
+      EXPECT_GE(entry_count, min_entry_count) << "in second " << second;
     }
-    EXPECT_TRUE(is_subject_ready());
-    EXPECT_LT(count_lag_entries(), 125u);
+    EXPECT_TRUE(has_caught_up);
     EXPECT_EQ(event_counts_["catch_up_limit_started"], 1);
   }
   uint64_t count_lag_entries() {
@@ -84,6 +90,12 @@ class CatchUpThrottleScenario : public Scenario {
     append_entries_for(5s);
     EXPECT_GE(append_entries_for(1s), 249u);
     EXPECT_FALSE(is_subject_ready());
+  }
+  // An expected failure: see journal/bugs/rebuilt_replica_never_catches_up.md.
+  void expect_failure_to_catch_up_under_load() {
+    append_entries_for(10s);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_subject_ready()), "is_subject_ready");
+    wait_until("replica 2 to be ready without load", [&] { return is_subject_ready(); }, 300s);
   }
   void TearDown() override {
     get_subject().get_disk().set_read_time_per_byte({});
@@ -159,6 +171,29 @@ TEST_P(CatchUpThrottleScenario, LimitThatDoesNotShortenTheLagIsAbandoned) {
 TEST_P(CatchUpThrottleScenario, VerySlowReplicaDoesNotLimitTheRate) {
   rebuild_subject_with_backlog(5us);
   expect_full_rate_despite_lag();
+}
+
+TEST_P(CatchUpThrottleScenario, KnownIssueSpareReplicaLagsUntilTheLoadEnds) {
+  options_.replica_count = 5;
+  rebuild_subject_with_backlog(1us);
+  expect_failure_to_catch_up_under_load();
+}
+
+TEST_P(CatchUpThrottleScenario, KnownIssueVerySlowReplicaLagsUntilTheLoadEnds) {
+  rebuild_subject_with_backlog(5us);
+  expect_failure_to_catch_up_under_load();
+}
+
+// An expected failure: see journal/bugs/readiness_flaps_under_catch_up_limit.md.
+TEST_P(CatchUpThrottleScenario, KnownIssueReadinessFlapsUnderTheLimit) {
+  rebuild_subject_with_backlog(1us);
+  expect_catch_up_under_load(10, 125);
+  int unready_count = 0;
+  for (int step = 0; step < 250; ++step) {
+    append_entries_for(20ms);
+    unready_count += is_subject_ready() ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unready_count, 0), "unready_count");
 }
 
 TEST_P(CatchUpThrottleScenario, LimitEndsWhenTheReplicaStalls) {

@@ -48,12 +48,12 @@ class RetryStormScenario : public Scenario {
     Scenario::TearDown();
   }
 
-  // Sends `rate` new commands of 1 KB a second.
+  // Sends `rate` new commands a second. A write has 1 KB.
   Outcomes offer_load(int rate, Duration duration) {
     outcomes_ = {};
     for (const MonotonicTime end_time = world_.get_time() + duration;
          world_.get_time() < end_time;) {
-      send_attempt(add_write(1000));
+      send_attempt(is_reading_ ? add_read() : add_write(1000));
       if (retry_timeout_) schedule_retry(commands_.back(), *retry_timeout_);
       world_.run_for(Duration(1s) / rate);
     }
@@ -109,14 +109,24 @@ class RetryStormScenario : public Scenario {
   }
 
   std::optional<Duration> retry_timeout_ = 150ms;
+  bool is_reading_ = false;
+  std::deque<Command> commands_;
 
  private:
   ProxyHost& get_proxy_of(size_t connection_index) {
     return cluster_->get_proxy(connection_index % options_.proxy_count);
   }
-  Command& add_write(size_t data_bytes) {
+  Bytes draw_bytes(size_t min_size) {
     Bytes data;
-    while (data.size() < data_bytes) data += encode_values(world_.get_random().draw_bits());
+    while (data.size() < min_size) data += encode_values(world_.get_random().draw_bits());
+    return data;
+  }
+  Command& add_read() {
+    commands_.push_back({check::encode_command({"REQUEST.GET", draw_bytes(64)}), commands_.size()});
+    return commands_.back();
+  }
+  Command& add_write(size_t data_bytes) {
+    const Bytes data = draw_bytes(data_bytes);
     const std::string id = std::to_string(commands_.size());
     commands_.push_back({check::encode_command({"LOG.APPEND", id, data}), commands_.size()});
     return commands_.back();
@@ -147,7 +157,6 @@ class RetryStormScenario : public Scenario {
   }
 
   std::vector<std::shared_ptr<Connection>> connections_;
-  std::deque<Command> commands_;
   std::map<const Attempt*, Command*> commands_by_attempt_;
   Outcomes outcomes_;
   bool is_stopped_ = false;
@@ -164,6 +173,23 @@ TEST_P(RetryStormScenario, QueuesInTheReplicasEndAfterThePeak) {
   // All windows together take 650 ms to commit.
   options_.replica.protocol.max_in_flight_bytes = 256 << 10;
   expect_recovery_after_peak();
+}
+
+// An expected failure: see journal/bugs/overload_outlasts_its_cause.md.
+TEST_P(RetryStormScenario, KnownIssueRetriesOfReadsProlongAnOverload) {
+  is_reading_ = true;
+  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+  start_cluster_on_slow_disks();
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(40ms, 5us);
+  const auto count_backlog_after_peak = [&](std::optional<Duration> retry_timeout) {
+    retry_timeout_ = retry_timeout;
+    offer_load(4000, 2s);
+    offer_load(800, 10s);
+    return std::ranges::count(commands_, false, &Command::is_acknowledged);
+  };
+  ASSERT_LT(count_backlog_after_peak(std::nullopt), 200);
+  const int64_t backlog_count = count_backlog_after_peak(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_count, 200), "backlog_count");
 }
 
 TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
