@@ -85,7 +85,7 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe
   note_proxy_message(source, probe.header);
   if (context_.self < probe.recorded_marks.size())
     disk_marks_.note_proxy_mark(probe.recorded_marks[context_.self]);
-  context_.proxy_commit.merge(probe.known_commit);
+  if (!leader_) context_.proxy_commit.merge(probe.known_commit);
   proxies_.drop_delivered_results(probe.header.incarnation, probe.pending_sequences);
   proxies_.queue_reply(probe.header.incarnation);
   if (probe.needs_sync) note_waiting_batch();
@@ -162,6 +162,8 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
       source == context_.get_leader() && heartbeat.view == context_.get_view();
   if (is_from_leader && peer.is_participating()) leader_timer_.note_message();
   if (is_from_leader && heartbeat.is_leading) inputs_.last_policy = heartbeat.policy;
+  // Proxies repeat their reports, unless they refuse this leader's log.
+  if (is_from_leader && heartbeat.is_leading) context_.proxy_commit = {};
   // An echo from before a pause would count it as a round trip, and delay the next view change.
   detect_own_pause();
   if (peer.has_answered && heartbeat.echo && heartbeat.echo->sent >= resume_time_) {

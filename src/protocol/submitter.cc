@@ -377,13 +377,15 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
   }
   if (relay_) destinations |= get_mask(*relay_);
   Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
-  probe.known_commit = witness_.get_commit();
+  // The replicas have resumed without this evidence, so it would only make intact disks look old.
+  const bool is_log_refused = !witness_.get_loss_description().empty();
+  if (!is_log_refused) probe.known_commit = witness_.get_commit();
   for (const auto& [sequence, batch] : pending_) {
     if (probe.pending_sequences.size() == kMaxListedSequences) break;
     probe.pending_sequences.push_back(sequence);
   }
   if (pending_.size() < kMaxListedSequences) probe.pending_sequences.push_back(last_sequence_ + 1);
-  if (includes_marks)
+  if (includes_marks && !is_log_refused)
     probe.recorded_marks.assign(disk_marks_.begin(),
                                 disk_marks_.begin() + quorums_.get_replica_count());
   outbox_.multicast(destinations, probe);

@@ -1,5 +1,7 @@
 // Old and moved disks that the reachable peers' records cannot expose.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -34,6 +36,18 @@ class OldDiskScenario : public Scenario {
     get_network().remove_rule(reply_rule_);
     get_replica(2).restore_disk(images_[2]);
     cluster_->reset_invariants();
+  }
+
+  void resume_without_proxy_0(int credit_count) {
+    verifies_history_ = false;
+    roll_back_disk_that_no_proxy_hears();
+    for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
+    cluster_->get_proxy(1).start();
+    const RuleId rule = get_network().add_rule({.sources = get_proxy_mask(0)});
+    for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+    wait_for_leader_after(View{});
+    commit_credits(1, "bob", credit_count);
+    get_network().remove_rule(rule);
   }
 
   void move_disk(ReplicaHost& replica) {
@@ -158,17 +172,29 @@ TEST_P(OldDiskScenario, ProxysCommitCountsInAViewThatTheDisksHaveForgotten) {
 }
 
 TEST_P(OldDiskScenario, ViewThatBeganWithoutAProxysCommitIsRefusedByThatProxy) {
-  verifies_history_ = false;
-  roll_back_disk_that_no_proxy_hears();
-  for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
-  cluster_->get_proxy(1).start();
-  const RuleId rule = get_network().add_rule({.sources = get_proxy_mask(0)});
-  for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
   // The log grows beyond the index of X.
-  commit_credits(1, "bob", 10);
-  get_network().remove_rule(rule);
+  resume_without_proxy_0(10);
   EXPECT_THAT(wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply,
               testing::AllOf(testing::StartsWith("-TIMEOUT"), testing::HasSubstr("old disks")));
+}
+
+TEST_P(OldDiskScenario, RefusingProxyDoesNotDisturbALaterReboot) {
+  resume_without_proxy_0(0);
+  world_.run_for(1s);
+  ReplicaHost& leader = *cluster_->find_leader();
+  const View view = leader.get_status().view;
+  leader.lose_power();
+  leader.start();
+  wait_for_leader_after(view);
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "bob"}).balance, 3);
+}
+
+TEST_P(OldDiskScenario, KnownIssueLateProxyInAHigherViewAcceptsARollback) {
+  extra_view_change_count_ = 3;
+  resume_without_proxy_0(10);
+  for (const ReplicaIndex index : {4, 3, 2}) move_leadership_to(index);
+  const Bytes reply = wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.starts_with("-TIMEOUT")), "TIMEOUT");
 }
 
 TEST_P(OldDiskScenario, ProxysCommitHoldsUpNoViewChangeWithoutAReboot) {
