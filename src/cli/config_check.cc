@@ -8,6 +8,7 @@ namespace cidrel {
 
 Status check_shared_settings(const Config& config) {
   CIDREL_RETURN_IF_ERROR(check_port_conflicts(config));
+  CIDREL_RETURN_IF_ERROR(check_data_directory_conflicts(config));
   CIDREL_RETURN_IF_ERROR(check_address_families(config));
   // The memory of the replica's host is unknown here.
   ReplicaNodeOptions options = extract_replica_options(config);

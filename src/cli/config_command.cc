@@ -20,10 +20,17 @@ Status check_archive_directory(const std::string& directory) {
   return make_system_error(errno, "log.archive_dir {} is not a writable directory", directory);
 }
 
+// `format` creates a missing directory, and the replica may run as another user.
+Status check_data_directory(const NodeConfig& replica) {
+  if (access((replica.data_directory + "/.").c_str(), F_OK) == 0 || errno != ENOTDIR) return {};
+  return make_error("data_dir {} of {} is not a directory", replica.data_directory, replica.name);
+}
+
 // Checks the settings that only node `name` reads. Their files may exist only on its host.
 Status check_node_settings(const Config& config, const std::string& name) {
   CIDREL_ASSIGN_OR_RETURN(const NodeConfig node, config.find_node(name));
   if (node.is_replica()) {
+    CIDREL_RETURN_IF_ERROR(check_data_directory(node));
     CIDREL_RETURN_IF_ERROR(load_key_ring(config));
     CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
     const auto file_system = create_posix_file_system();

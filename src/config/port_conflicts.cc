@@ -1,6 +1,8 @@
 #include "config/port_conflicts.h"
 
 #include <boost/asio/ip/address.hpp>
+#include <filesystem>
+#include <map>
 
 #include "config/address.h"
 
@@ -40,17 +42,21 @@ bool has_conflict(const Listener& first, const Listener& second) {
          covers_address(other_address, address);
 }
 
+Result<std::string> get_machine_name(const NodeConfig& node) {
+  CIDREL_ASSIGN_OR_RETURN(const HostPort address, parse_host_port(node.address));
+  return get_bound_address(address.host).is_loopback() ? std::string("localhost") : address.host;
+}
+
 Result<std::vector<Listener>> list_listeners(const Config& config) {
   std::vector<Listener> listeners;
   for (const NodeConfig& node : config.list_nodes()) {
-    CIDREL_ASSIGN_OR_RETURN(HostPort machine, parse_host_port(node.address));
-    if (get_bound_address(machine.host).is_loopback()) machine.host = "localhost";
+    CIDREL_ASSIGN_OR_RETURN(const std::string machine, get_machine_name(node));
     for (const auto& [key, text] : {std::pair{"address", node.address},
                                     {"client_address", node.client_address},
                                     {"metrics_address", node.metrics_address}}) {
       if (text.empty()) continue;
       CIDREL_ASSIGN_OR_RETURN(const HostPort address, parse_host_port(text));
-      listeners.push_back({fmt::format("{} {} of {}", key, text, node.name), machine.host,
+      listeners.push_back({fmt::format("{} {} of {}", key, text, node.name), machine,
                            get_bound_address(address.host), address.port});
     }
   }
@@ -70,6 +76,19 @@ Status check_port_conflicts(const Config& config) {
   }
   if (conflicts.empty()) return {};
   return make_error("{}: these addresses use the same port of one host:{}", config.path, conflicts);
+}
+
+Status check_data_directory_conflicts(const Config& config) {
+  std::map<std::pair<std::string, std::filesystem::path>, std::string> names_by_location;
+  for (const NodeConfig& replica : config.replicas) {
+    CIDREL_ASSIGN_OR_RETURN(const std::string machine, get_machine_name(replica));
+    const auto path = (std::filesystem::path(replica.data_directory) / "").lexically_normal();
+    const auto [entry, is_new] = names_by_location.try_emplace({machine, path}, replica.name);
+    if (is_new) continue;
+    return make_error("{}: {} and {} run on one host with the same data_dir {}", config.path,
+                      entry->second, replica.name, replica.data_directory);
+  }
+  return {};
 }
 
 Status check_address_families(const Config& config) {

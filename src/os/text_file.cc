@@ -87,6 +87,13 @@ Status write_resolved_text_file(const std::string& path, std::string_view text, 
   std::error_code error;
   const std::filesystem::path target = std::filesystem::weakly_canonical(path, error);
   if (error) return make_system_error(error.value(), "cannot write {}", path);
+  // The target may be on an unmounted volume, where a new file would hide or replace it.
+  if (std::filesystem::is_symlink(target, error)) {
+    return make_error(
+        "cannot write {}: it is a symbolic link to {}, which does not exist; restore that file, or "
+        "remove the link",
+        path, std::filesystem::read_symlink(target, error).string());
+  }
   return write_text_file(target.string(), text, mode);
 }
 

@@ -20,7 +20,8 @@ std::string_view remove_line_ending(std::string_view text);
 // file, except for access by others that `mode` does not allow.
 Status write_text_file(const std::string& path, std::string_view text, mode_t mode);
 
-// Like write_text_file(), but replaces the target if `path` is a symbolic link.
+// Like write_text_file(), but replaces the target if `path` is a symbolic link. Fails if that
+// target does not exist.
 Status write_resolved_text_file(const std::string& path, std::string_view text, mode_t mode);
 
 }  // namespace cidrel

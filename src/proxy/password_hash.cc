@@ -33,8 +33,13 @@ bool verify_password(const std::string& hash, ByteView password) {
 
 bool is_password_hash(const std::string& hash) {
   initialize_sodium();
-  return crypto_pwhash_str_needs_rehash(hash.c_str(), crypto_pwhash_OPSLIMIT_INTERACTIVE,
-                                        crypto_pwhash_MEMLIMIT_INTERACTIVE) >= 0;
+  const int result = crypto_pwhash_str_needs_rehash(
+      hash.c_str(), crypto_pwhash_OPSLIMIT_INTERACTIVE, crypto_pwhash_MEMLIMIT_INTERACTIVE);
+  if (result != 0) return result > 0;
+  // The format allows any digest of 16 bytes or more, so a truncated hash may parse. With the cost
+  // parameters of hash_password(), the digest has 32 bytes.
+  constexpr size_t kDigestBase64Length = 43;
+  return hash.size() - hash.rfind('$') - 1 >= kDigestBase64Length;
 }
 
 }  // namespace cidrel

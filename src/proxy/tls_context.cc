@@ -2,7 +2,10 @@
 
 #include <openssl/ssl.h>
 
+#include <algorithm>
 #include <ctime>
+#include <optional>
+#include <vector>
 
 #include "config/secrets.h"
 #include "net/tcp_stream.h"
@@ -13,6 +16,46 @@ namespace {
 
 Error make_file_error(std::string_view key, const std::string& path) {
   return make_error("cannot load {} {:?}: {}", key, path, take_tls_error());
+}
+
+using Certificates = std::vector<const X509*>;
+
+// In the order of proxy.tls_certificate_file.
+Certificates list_chain(const TlsContext& context) {
+  if (!context) return {};
+  Certificates certificates = {SSL_CTX_get0_certificate(context.get())};
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context.get(), &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    certificates.push_back(sk_X509_value(chain, index));
+  }
+  return certificates;
+}
+
+// The store owns the certificates, and never drops one.
+Certificates list_authorities(const TlsContext& context) {
+  if (!context) return {};
+  STACK_OF(X509)* stack = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context.get()));
+  Certificates certificates;
+  while (X509* certificate = sk_X509_pop(stack)) {
+    certificates.push_back(certificate);
+    X509_free(certificate);
+  }
+  sk_X509_free(stack);
+  return certificates;
+}
+
+bool contains_certificate(const Certificates& certificates, const X509* certificate) {
+  return std::ranges::any_of(certificates,
+                             [&](const X509* other) { return X509_cmp(certificate, other) == 0; });
+}
+
+std::optional<std::string_view> describe_invalidity(const X509* certificate) {
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) return "has expired";
+  constexpr time_t kMaxIssuerClockSkewSeconds = 60;
+  time_t latest_start = std::time(nullptr) + kMaxIssuerClockSkewSeconds;
+  if (X509_cmp_time(X509_get0_notBefore(certificate), &latest_start) > 0) return "is not yet valid";
+  return std::nullopt;
 }
 
 }  // namespace
@@ -62,21 +105,24 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
 }
 
 Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context) {
-  if (!context) return {};
-  const X509* certificate = SSL_CTX_get0_certificate(context.get());
-  if (current_context &&
-      X509_cmp(certificate, SSL_CTX_get0_certificate(current_context.get())) == 0) {
-    return {};
+  const Certificates current_chain = list_chain(current_context);
+  size_t number = 0;
+  for (const X509* certificate : list_chain(context)) {
+    ++number;
+    if (contains_certificate(current_chain, certificate)) continue;
+    if (const auto problem = describe_invalidity(certificate)) {
+      return make_error("certificate {} in proxy.tls_certificate_file {}", number, *problem);
+    }
   }
-  if (X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0) {
-    return make_error("the certificate in proxy.tls_certificate_file has expired");
-  }
-  constexpr time_t kMaxIssuerClockSkewSeconds = 60;
-  time_t latest_start = std::time(nullptr) + kMaxIssuerClockSkewSeconds;
-  if (X509_cmp_time(X509_get0_notBefore(certificate), &latest_start) > 0) {
-    return make_error("the certificate in proxy.tls_certificate_file is not yet valid");
-  }
-  return {};
+  // A bundle may keep expired authorities beside a valid one.
+  const Certificates authorities = list_authorities(context);
+  const Certificates current_authorities = list_authorities(current_context);
+  const auto is_acceptable = [&](const X509* certificate) {
+    return contains_certificate(current_authorities, certificate) ||
+           !describe_invalidity(certificate);
+  };
+  if (authorities.empty() || std::ranges::any_of(authorities, is_acceptable)) return {};
+  return make_error("each certificate in proxy.tls_client_ca_file has expired or is not yet valid");
 }
 
 }  // namespace cidrel

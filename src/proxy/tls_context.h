@@ -15,8 +15,8 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Reads the files that `options` names. Returns null if it names none.
 Result<TlsContext> load_tls_context(const ProxyOptions& options);
 
-// Fails if the certificate of `context` is outside its validity period, unless `current_context`
-// already serves it. Either may be null.
+// Fails if a certificate in the chain of `context`, or each of its client authorities, is outside
+// its validity period. Certificates that `current_context` already uses pass. Either may be null.
 Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context);
 
 }  // namespace cidrel

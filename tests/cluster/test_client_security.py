@@ -41,6 +41,17 @@ def create_certificate(directory, name, authority=None):
                 "-keyout", f"{name}.key", "-out", f"{name}.crt", *signing_options, cwd=directory)
 
 
+def sign_certificate(directory, name, authority, *options):
+    """Replaces NAME.crt with a certificate for the same key that `authority` has signed."""
+    run_command("openssl", "x509", "-in", f"{name}.crt", "-out", f"{name}.crt",
+                "-CA", f"{authority}.crt", "-CAkey", f"{authority}.key", *options, cwd=directory)
+
+
+def create_intermediate_authority(directory, name, root, *options):
+    create_certificate(directory, name)
+    sign_certificate(directory, name, root, "-ext", "basicConstraints", *options)
+
+
 def create_client_context(directory, authority="ca", certificate=None):
     context = ssl.create_default_context(cafile=directory / f"{authority}.crt")
     if certificate:
@@ -196,10 +207,7 @@ def test_client_certificate_must_come_from_the_configured_authority(start_cluste
 def test_intermediate_client_authority_admits_only_its_own_clients(start_cluster, tmp_path):
     create_certificate(tmp_path, "root")
     for name in ("trusted", "sibling"):
-        create_certificate(tmp_path, name)
-        run_command("openssl", "x509", "-in", f"{name}.crt", "-out", f"{name}.crt",
-                    "-CA", "root.crt", "-CAkey", "root.key", "-ext", "basicConstraints",
-                    cwd=tmp_path)
+        create_intermediate_authority(tmp_path, name, "root")
         create_certificate(tmp_path, f"{name}-client", name)
     cluster = start_tls_cluster(start_cluster, tmp_path,
                                 "--set", f"proxy.tls_client_ca_file={tmp_path}/trusted.crt")
@@ -211,16 +219,54 @@ def test_intermediate_client_authority_admits_only_its_own_clients(start_cluster
         assert client.call_command("LOG.TAIL") == 0
 
 
+def assert_reload_is_refused(cluster, client_context, expected_error):
+    for arguments in [("config", "check", "--name", "proxy-0"), ("reload",)]:
+        result = cluster.run_with_config(*arguments, check=False)
+        assert result.returncode == 1 and expected_error in result.stderr
+    with RespClient(cluster.get_client_port(), client_context) as client:
+        assert client.call_command("LOG.TAIL") == 0
+
+
 def test_expired_certificate_does_not_replace_a_valid_one(start_cluster, tmp_path):
     cluster = start_tls_cluster(start_cluster, tmp_path)
     create_certificate(tmp_path, "server")
-    run_command("openssl", "x509", "-in", "server.crt", "-out", "server.crt", "-days", -1,
-                "-CA", "ca.crt", "-CAkey", "ca.key", cwd=tmp_path)
-    for arguments in [("config", "check", "--name", "proxy-0"), ("reload",)]:
-        result = cluster.run_with_config(*arguments, check=False)
-        assert result.returncode == 1 and "has expired" in result.stderr
-    with RespClient(cluster.get_client_port(), create_client_context(tmp_path)) as client:
-        assert client.call_command("LOG.TAIL") == 0
+    sign_certificate(tmp_path, "server", "ca", "-days", -1)
+    assert_reload_is_refused(cluster, create_client_context(tmp_path), "has expired")
+
+
+def test_expired_intermediate_certificate_does_not_replace_a_valid_chain(start_cluster, tmp_path):
+    def renew_server_certificate():
+        create_certificate(tmp_path, "server", "issuer")
+        with open(tmp_path / "server.crt", "a") as file:
+            file.write((tmp_path / "issuer.crt").read_text())
+
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    create_intermediate_authority(tmp_path, "issuer", "ca")
+    renew_server_certificate()
+    reload_proxy(cluster)
+    create_intermediate_authority(tmp_path, "issuer", "ca", "-days", -1)
+    renew_server_certificate()
+    assert_reload_is_refused(cluster, create_client_context(tmp_path),
+                             "certificate 2 in proxy.tls_certificate_file has expired")
+
+    # An expired certificate that is already in use blocks no other change.
+    cluster.stop()
+    cluster.start()
+    renew_server_certificate()
+    reload_proxy(cluster)
+
+
+def test_expired_client_authority_does_not_replace_a_valid_one(start_cluster, tmp_path):
+    create_certificate(tmp_path, "clients")
+    create_certificate(tmp_path, "client", "clients")
+    path = tmp_path / "clients.crt"
+    cluster = start_tls_cluster(start_cluster, tmp_path,
+                                "--set", f"proxy.tls_client_ca_file={path}")
+    create_intermediate_authority(tmp_path, "clients", "ca", "-days", -1)
+    assert_reload_is_refused(cluster, create_client_context(tmp_path, certificate="client"),
+                             "proxy.tls_client_ca_file has expired")
+    path.write_text(path.read_text() + (tmp_path / "ca.crt").read_text())
+    reload_proxy(cluster)
 
 
 def test_socket_without_a_handshake_counts_toward_the_limit(start_cluster, tmp_path):

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 from harness import BINARY, REPOSITORY, run_cidrel, run_command
-from test_client_security import create_certificate
+from test_client_security import create_certificate, format_user, hash_password
 
 pytestmark = pytest.mark.release_only
 
@@ -96,6 +96,56 @@ def test_archive_url_with_credentials_is_refused_without_quoting_it(tmp_path):
 def test_config_check_refuses_unusable_settings(tmp_path, key, value):
     result = check_config(initialize_config(tmp_path, f"{key}={value}"), "replica-0")
     assert result.returncode == 1 and key in result.stderr
+
+
+@pytest.mark.parametrize("file_name", ["cluster.keys", "request-id.key", "proxy.keys"])
+def test_init_does_not_replace_a_dangling_symbolic_link(tmp_path, file_name):
+    link = tmp_path / "secrets" / file_name
+    link.parent.mkdir()
+    link.symlink_to(tmp_path / "unmounted" / file_name)
+    result = run_cidrel("init", "--dir", tmp_path, "--replica", "127.0.0.1,a", check=False)
+    assert result.returncode == 1 and f"unmounted/{file_name}, which does not" in result.stderr
+    assert link.is_symlink() and not link.exists()
+    link.unlink()
+    initialize_config(tmp_path)
+
+
+def test_key_add_writes_the_target_of_a_symbolic_link(tmp_path):
+    config_path = initialize_config(tmp_path)
+    link = tmp_path / "secrets/cluster.keys"
+    target = link.rename(tmp_path / "target")
+    link.symlink_to(target)
+    run_cidrel("key", "add", "--config", config_path)
+    assert link.is_symlink() and len(target.read_text().split()) == 2
+
+
+def test_config_check_refuses_each_truncation_of_a_password_hash(tmp_path):
+    config_path = initialize_config(tmp_path)
+    text = config_path.read_text()
+    password_hash = hash_password("secret")
+    for length in range(password_hash.rindex("$"), len(password_hash) + 1):
+        config_path.write_text(text + format_user("alice", password_hash[:length], "admin"))
+        result = check_config(config_path, "proxy-0")
+        assert ("password_hash" in result.stderr) == (length < len(password_hash)), length
+    assert result.returncode == 0
+
+
+@pytest.mark.parametrize("second_host, old_text, new_text, expected_error", [
+    ("127.0.0.1", 'data/replica-1"', 'data/replica-0"', "same data_dir"),
+    ("127.0.0.2", 'data/replica-1"', 'data/./replica-0/"', "same data_dir"),
+    ("192.0.2.1", 'data/replica-1"', 'data/replica-0"', ""),
+    ("127.0.0.1", 'data/replica-1"', 'cluster.toml"', "is not a directory"),
+    ("127.0.0.1", 'data/replica-1"', 'cluster.toml/data"', "is not a directory"),
+    ("127.0.0.2", '"127.0.0.2:', '"[::1]:', "one family")])
+def test_config_check_of_a_replica(tmp_path, second_host, old_text, new_text, expected_error):
+    run_cidrel("init", "--dir", tmp_path, "--data-root", tmp_path / "data",
+               *(f"--replica={host},a" for host in ("127.0.0.1", second_host, "127.0.0.1")))
+    config_path = tmp_path / "cluster.toml"
+    assert check_config(config_path, "replica-1").returncode == 0
+    assert old_text in config_path.read_text()
+    config_path.write_text(config_path.read_text().replace(old_text, new_text))
+    result = check_config(config_path, "replica-1")
+    assert result.returncode == (1 if expected_error else 0) and expected_error in result.stderr
 
 
 def test_unwritable_output_is_a_failure(tmp_path):

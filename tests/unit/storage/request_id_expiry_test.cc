@@ -117,6 +117,14 @@ TEST_F(RequestIdExpiryTest, CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfT
   }
 }
 
+TEST_F(RequestIdExpiryTest, CheckpointOfAnEarlierReleaseIsRebuiltRightAfterAChangeOfTheBatchAge) {
+  restart_with_retention({10, 1000});
+  commit_credits(100);
+  commit_legacy_hold(30);
+  restart_with_retention({10, 5});
+  rebuild_state();
+}
+
 // An expected failure: see journal/bugs/rebuild_fails_for_checkpoint_of_earlier_release.md.
 TEST_F(RequestIdExpiryTest, KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge) {
   restart_with_retention({10, 5});
@@ -154,6 +162,14 @@ TEST_F(RequestIdExpiryTest, CheckpointWhoseManifestLacksTheWindowIsRebuilt) {
       EXPECT_EQ(get_manifest().dedup_window, manifest.dedup_window);
     }
   }
+}
+
+TEST_F(RequestIdExpiryTest, CheckpointOfCurrentBatchesWhoseManifestLacksTheWindowIsRebuilt) {
+  restart_with_retention({5000, 5000});
+  commit_credits(100);
+  ASSERT_NO_FATAL_FAILURE(rebuild_state());
+  ASSERT_NO_FATAL_FAILURE(restart_without_window_record(get_manifest()));
+  EXPECT_EQ(storage->describe_damage(), "");
 }
 
 // An expected failure: see journal/bugs/first_start_cannot_rebuild_checkpoint_with_window.md.
