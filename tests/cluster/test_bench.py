@@ -1,16 +1,22 @@
 """`cidrel bench`, `cidrel check`, and the scripts around them."""
 
+import contextlib
 import json
 import os
 import shutil
+import select
 import signal
+import socket
+import socketserver
 import subprocess
+import threading
 import time
 
 import pytest
 
 from harness import BINARY, REPOSITORY, reserve_port_range, run_cidrel, run_command, wait_until
-from test_client_security import format_user, hash_password, start_tls_cluster
+from test_client_security import (create_certificate, create_intermediate_authority, format_user,
+                                  hash_password, start_tls_cluster)
 
 SMALL_LOAD = ("--rate", 1000, "--connections", 12, "--workers", 2, "--wait", "sleep",
               "--warmup", 0.2, "--client-timeout", 60, "--tolerate-lag")
@@ -220,6 +226,53 @@ def test_uses_tls_and_a_password(start_cluster, tmp_path):
     assert "certificate verify failed" in result.stderr
     password_path.write_text("wrong\n")
     assert "WRONGPASS" in run_cidrel("bench", *by_name, *credentials, check=False).stderr
+
+
+def test_trusts_an_intermediate_authority_without_its_root(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    for name in ("issuer", "sibling"):
+        create_intermediate_authority(tmp_path, name, "ca")
+    create_certificate(tmp_path, "server", "issuer")
+    cluster.run_with_config("reload")
+    arguments = ("--address", f"localhost:{cluster.get_client_port()}", "--tls-ca")
+    assert run_bench(tmp_path, *arguments, tmp_path / "issuer.crt")["check"]["log_entries"] > 0
+    result = run_cidrel("bench", *arguments, tmp_path / "sibling.crt", check=False)
+    assert "certificate verify failed" in result.stderr
+
+
+@contextlib.contextmanager
+def run_delaying_relay(target_port, delay_seconds):
+    """Yields a port whose TCP connections reach `target_port` after `delay_seconds`."""
+    def relay_connection(client, *_):
+        time.sleep(delay_seconds)
+        with contextlib.suppress(OSError), \
+                socket.create_connection(("127.0.0.1", target_port)) as target:
+            while True:
+                source = select.select([client, target], [], [])[0][0]
+                if not (data := source.recv(65536)):
+                    return
+                (target if source is client else client).sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), relay_connection) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
+
+
+@pytest.mark.release_only
+def test_reports_the_resources_of_a_node_that_answers_slowly(start_cluster, tmp_path):
+    """The delay exceeds the 500 ms of the benchmark's other administrative calls."""
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    address = cluster.read_config()["proxies"][0]["address"]
+    config_path = cluster.directory / "relayed.toml"
+    with run_delaying_relay(int(address.rpartition(":")[2]), 0.6) as port:
+        config_path.write_text(
+            cluster.config_path.read_text().replace(f'"{address}"', f'"127.0.0.1:{port}"'))
+        result = run_bench(tmp_path, "--config", config_path)
+    assert result["nodes"]["proxy-0"]["status"] and result["nodes"]["proxy-0"]["metrics"]
+    assert result["processes"]["proxy-0"]["resident_bytes"]
 
 
 def test_names_an_unreachable_proxy():
