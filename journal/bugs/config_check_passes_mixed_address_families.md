@@ -5,6 +5,6 @@
 - **Cause:** A node resolves its peers only in its own family, and the check compared no families.
 - **Fix:** It refuses mixed literals, and names a node of each family. Host names are not resolved.
 - **Cost:** None.
-- **Test:** `AddressFamiliesTest.NodeAddressesNeedOneFamily` covers the new function; the tester's script failed before
-  the fix.
+- **Test:** `AddressFamiliesTest.NodeAddressesNeedOneFamily` and `test_config_check_of_a_replica`. Both fail without the
+  comparison.
 - **Tried without success:** Nothing.

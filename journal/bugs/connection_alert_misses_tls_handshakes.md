@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `test_socket_without_a_handshake_counts_toward_the_limit`, and a case in `alerts_test.yml`.
 - **Tried without success:** Nothing.
+- **Review:** Its case in `alerts_test.yml` fails with the earlier rule.

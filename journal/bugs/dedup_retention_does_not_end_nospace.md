@@ -29,3 +29,6 @@ then no longer be rebuilt from its own positions. The test is `test_ids_after_a_
 (`KnownIssueManyOldHoldsThatHaveJustClosedKeepLaterIds` is expected to fail). A checkpoint of an earlier
 release counts as such a hold at position 1, and no safe rule can do better once the history is trimmed: a record has no
 opcode, so nothing shows which IDs were holds.
+
+**Review.** A second model read the changed tests. The two higher floors are still exact, and the holds below them must
+still answer. `ClosedPinsTest` had lost the case of pins in the order of their closes, and now runs both orders.

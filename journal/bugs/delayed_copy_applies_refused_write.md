@@ -17,3 +17,7 @@ shown only in `DedupWindowTest.ResubmissionGetsNoConflictIfItsFirstBatchCouldExe
 
 That test fails if the executor ignores the position, and `BatchingTest.ResubmissionNamesWhatItsFirstBatchKnew` if the
 proxy does not set it.
+
+**Review.** The tester's script demanded `NOSPACE` for the deferred write. A second model's copy also accepts `TIMEOUT`
+for it, demands `NOSPACE` for two writes that were never deferred, and checks that no refused write executes, even after
+space is freed. It showed the bug in 5 of 6 runs of 0.2.0, and in none of 6 with the fix.

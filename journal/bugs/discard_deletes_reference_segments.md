@@ -13,3 +13,6 @@
   `DiscardKeepsTheIntactBlocksOfADamagedSegment` and `DiscardKeepsTheEntriesOfOrphanedReferences`.
 - **Tests:** `LossScenario.DiscardKeepsReferencedAndRecentEntriesAsOrphans`,
   `ReferenceSegmentTest.PreparedDiscardKeepsReferencedEntriesAsOrphans` and `DamagedSegmentDoesNotBlockADiscard`.
+- **Review:** The scenario was later changed to accept a stored full segment within positions 1 to 10, which both logs
+  share. A second model found it as strict: the 400 abandoned positions still need orphans, and all three seeds fail if
+  a discard is not prepared.

@@ -15,3 +15,6 @@ record could make the write-ahead log's retries execute again.
 
 **Tests.** `RequestIdExpiryTest.CheckpointWhoseManifestLacksTheWindowIsRebuilt`, and the expected failure
 `KnownIssueCheckpointIsNotRebuiltWithoutTheRecordOfAChangedWindow`.
+
+**Review.** A second model found that the case of the replaced expected failure had no test left. It passes, as
+`CheckpointOfCurrentBatchesWhoseManifestLacksTheWindowIsRebuilt`.

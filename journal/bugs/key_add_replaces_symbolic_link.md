@@ -6,6 +6,6 @@
 - **Fix:** Secret files and the configuration of `cluster start` are written at the link's target. A backup's key is
   not, because nothing has read that path first.
 - **Cost:** None.
-- **Test:** `TextFileTest.ResolvedWriteKeepsASymbolicLink` covers the new function; the tester's script failed before
-  the fix.
+- **Test:** `TextFileTest.ResolvedWriteKeepsASymbolicLink` and `test_key_add_writes_the_target_of_a_symbolic_link`. Both
+  fail if the link is not resolved.
 - **Tried without success:** Nothing.

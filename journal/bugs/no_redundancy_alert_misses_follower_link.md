@@ -9,3 +9,4 @@
 - **Cost:** None.
 - **Test:** `PartialFailureScenario.FollowersWithoutALinkCannotReplaceTheLeader`, and a case in `alerts_test.yml`.
 - **Tried without success:** Nothing.
+- **Review:** Its case in `alerts_test.yml` fails with the earlier rule.

@@ -14,3 +14,5 @@
   wrote at once after a `reload` that exited with 1, and now waits for the revocation, which is asynchronous. After an
   exit status of 0, the tests write at once, also during and just after a one-way cut.
 - **Rejected:** Polling the file, which would apply half-written edits.
+- **Review:** A second model read the commit that restored those checks, and found that it removes none. It repeats
+  `reload` only when the proxy was reported as down, which other cases cover.

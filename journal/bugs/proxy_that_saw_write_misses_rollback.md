@@ -15,3 +15,5 @@
 - **Limits:** If the probes come too late, only that proxy refuses. One that also misses a further view change can be deceived
   by a log that has grown meanwhile.
 - **Tests:** The five scenarios `OldDiskScenario.*ProxysCommit*`.
+- **Review:** A second model read the changes to `OldDiskScenario`. Both new settings of its fixture are off by default,
+  and only new scenarios reset the invariants, so the earlier ones are as strict.

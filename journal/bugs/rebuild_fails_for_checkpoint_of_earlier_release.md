@@ -19,3 +19,6 @@ replica would differ in its state hash from an intact one that returns.
 
 **Tests.** `RequestIdExpiryTest.CheckpointOfAnEarlierReleaseIsRebuiltAfterAChangeOfTheBatchAge`, and the expected failure
 `KnownIssueCheckpointIsNotRebuiltAfterTwoChangesOfTheBatchAge`.
+
+**Review.** A second model found that the case of the replaced expected failure, with no write after the change, had no
+test left. It passes, as `CheckpointOfAnEarlierReleaseIsRebuiltRightAfterAChangeOfTheBatchAge`.

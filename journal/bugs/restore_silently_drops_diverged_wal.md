@@ -11,3 +11,5 @@
 - **Tests:** `test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log`, whose second part had asserted the bug,
   `test_archive_of_the_same_log_replaces_an_uncommitted_write`, `test_log_replaces_a_lost_object_of_the_archive` and
   `test_log_replaces_an_unreadable_segment_after_the_checkpoint`.
+- **Review:** A second model found the changed test stricter: it requires the refusal at both positions. The third test
+  covers the restore that it once allowed.

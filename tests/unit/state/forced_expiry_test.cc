@@ -159,7 +159,7 @@ TEST(ForcedExpiryPropertyTest, SecondCopyOfABatchHasNoEffect) {
   EXPECT_GT(expiry_count, 30);
 }
 
-TEST(ClosedPinsTest, FloorNeverDropsARecentlyClosedPinAndTheSummaryStaysSmall) {
+void check_floors_and_summary_size(bool is_reordered) {
   Random random(1);
   ClosedPins closed_pins;
   std::vector<std::pair<Position, Position>> pins;
@@ -167,7 +167,7 @@ TEST(ClosedPinsTest, FloorNeverDropsARecentlyClosedPinAndTheSummaryStaysSmall) {
     pins.emplace_back(Position{close - random.draw_log_uniform(1, 900)}, Position{close});
   }
   // A displaced record is added long after its close.
-  for (size_t index = 0; index < pins.size(); index += 7)
+  for (size_t index = 0; is_reordered && index < pins.size(); index += 7)
     std::swap(pins[index], pins[random.draw_below(pins.size())]);
   for (const auto& [pin_position, close_position] : pins)
     closed_pins.add_pin(pin_position, close_position);
@@ -178,6 +178,13 @@ TEST(ClosedPinsTest, FloorNeverDropsARecentlyClosedPinAndTheSummaryStaysSmall) {
     for (const auto& [pin_position, close_position] : pins) {
       ASSERT_TRUE(close_position.value <= position || pin_position > floor) << position;
     }
+  }
+}
+
+TEST(ClosedPinsTest, FloorNeverDropsARecentlyClosedPinAndTheSummaryStaysSmall) {
+  for (const bool is_reordered : {false, true}) {
+    SCOPED_TRACE(is_reordered);
+    check_floors_and_summary_size(is_reordered);
   }
 }
 

@@ -1,0 +1,12 @@
+# `config check` and `reload` accepted an expired intermediate certificate
+
+- **Found by:** A tester model, as a lead. The test confirmed it.
+- **Symptom:** `config check --name` exited with 0 for a chain that no client can verify. So it did for a
+  `proxy.tls_client_ca_file` whose only authority had expired.
+- **Cause:** [The check of the validity period](reload_accepts_expired_certificate.md) read only the first certificate.
+- **Fix:** It covers the whole chain, and requires one valid client authority. A certificate that the proxy already uses
+  passes, and a start does not check.
+- **Cost:** An expired cross-signed certificate that clients would bypass must be removed from a new chain.
+- **Test:** `test_expired_intermediate_certificate_does_not_replace_a_valid_chain` and
+  `test_expired_client_authority_does_not_replace_a_valid_one`. Both fail with the earlier code.
+- **Tried without success:** Nothing.
