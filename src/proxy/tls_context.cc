@@ -25,7 +25,7 @@ Certificates list_chain(const TlsContext& context) {
   if (!context) return {};
   Certificates certificates = {SSL_CTX_get0_certificate(context.get())};
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), &chain);
+  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
   for (int index = 0; index < sk_X509_num(chain); ++index) {
     certificates.push_back(sk_X509_value(chain, index));
   }

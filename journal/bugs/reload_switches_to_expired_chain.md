@@ -1,6 +1,6 @@
 # `config check` and `reload` accepted an expired intermediate certificate
 
-- **Found by:** A tester model, as a lead. The test confirmed it.
+- **Found by:** Two tester models.
 - **Symptom:** `config check --name` exited with 0 for a chain that no client can verify. So it did for a
   `proxy.tls_client_ca_file` whose only authority had expired.
 - **Cause:** [The check of the validity period](reload_accepts_expired_certificate.md) read only the first certificate.
