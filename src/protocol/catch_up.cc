@@ -15,7 +15,8 @@ constexpr Duration kSubscriptionDelay = 4 * kIdleHeartbeatInterval;
 
 }  // namespace
 
-void request_state_transfer(ReplicaContext& context, LogIndex minimum_index) {
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
+                            ReplicaMask unresponsive_sources) {
   if (!context.is_due(context.next_transfer_request_time)) return;
   context.next_transfer_request_time = context.now.monotonic + 10ms;
   const ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
@@ -29,7 +30,9 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index) {
         return peer.heartbeat.checkpoint_index >= minimum_index && !peer.heartbeat.is_lagging;
       });
   std::vector<ReplicaIndex> sources;
-  for (const ReplicaMask group : {candidates & preferred, candidates & ~preferred}) {
+  const ReplicaMask responsive = candidates & ~unresponsive_sources;
+  for (const ReplicaMask group :
+       {responsive & preferred, responsive & ~preferred, candidates & ~responsive}) {
     for_each_replica(group, [&](ReplicaIndex replica) { sources.push_back(replica); });
   }
   if (sources.empty()) return;
@@ -108,7 +111,8 @@ std::optional<LogPage> CatchUp::poll(bool is_requested) {
   const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
   if (needs_checkpoint_) {
     request_state_transfer(
-        context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index));
+        context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index),
+        stream_->get_unresponsive_sources());
   }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);

@@ -6,8 +6,10 @@
 
 namespace cidrel {
 
-// Asks the application for the checkpoint of a peer, at or after `minimum_index`.
-void request_state_transfer(ReplicaContext& context, LogIndex minimum_index);
+// Asks the application for the checkpoint of a peer, at or after `minimum_index`. The peers in
+// `unresponsive_sources` are asked last.
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
+                            ReplicaMask unresponsive_sources);
 
 // Fetches the committed entries that have left the memory of the replica whose log is being copied.
 // They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every

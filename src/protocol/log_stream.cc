@@ -78,6 +78,8 @@ void LogStream::collect_read(size_t slot_index) {
     if (error_number == ETIMEDOUT) {
       slot.has_timeout = true;
       *unresponsive_sources_ |= get_mask(slot.source);
+      // Otherwise each unresponsive holder would add a call timeout to each round.
+      if (is_refused_by_responsive_holders(slot)) slot.failed_round_count += kMaxTransientRounds;
     } else if (error_number != ENOENT && error_number != EBADMSG) {
       slot.has_transient_failure = true;
     }
@@ -91,6 +93,13 @@ void LogStream::collect_read(size_t slot_index) {
       (range.last.index - range.previous.index) * page_bytes_ * 7 / 8 / page->entries.size(), 1);
   slot.page = *std::move(page);
   split_slot(slot_index, range.last.index);
+}
+
+bool LogStream::is_refused_by_responsive_holders(const Slot& slot) const {
+  const ReplicaMask responsive_holders =
+      find_holders(slot.first_index) & ~*unresponsive_sources_ & ~get_mask(context_.self);
+  return responsive_holders != 0 && (responsive_holders & ~slot.failed_sources) == 0 &&
+         !slot.has_transient_failure;
 }
 
 // A call that the network drops fails only after seconds, even if the peer's heartbeats arrive.

@@ -20,6 +20,7 @@ class LogStream {
 
   // Whether no live replica could provide the next page. The stream keeps trying.
   bool is_unavailable() const;
+  ReplicaMask get_unresponsive_sources() const { return *unresponsive_sources_; }
   // An estimate, from the pages so far.
   uint64_t get_entries_per_page() const { return entries_per_page_; }
   uint64_t estimate_entry_count(uint64_t byte_count) const {
@@ -46,6 +47,8 @@ class LogStream {
   uint64_t choose_page_bytes(uint64_t entry_bytes) const;
   ReplicaMask find_holders(LogIndex index) const;
   void collect_read(size_t slot_index);
+  // Whether a peer has answered that it lacks the page, and every other holder is unresponsive.
+  bool is_refused_by_responsive_holders(const Slot& slot) const;
   void abandon_overdue_read(Slot& slot);
   void abandon_overtaken_read();
   // Moves the entries after `last_index`, if any, to a new slot.

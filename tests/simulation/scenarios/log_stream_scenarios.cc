@@ -326,5 +326,20 @@ TEST_P(LogStreamScenario, TrimmedLogFallsBackToACheckpoint) {
   EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
 }
 
+TEST_P(LogStreamScenario, SourcesThatDropOnlyCallsDelayACheckpointByOneCallTimeout) {
+  options_.replica.wal.catch_up_bytes = 0;
+  start_cluster();
+  start_load_without_log_reads(2);
+  get_replica(4).crash();
+  advance_past_memory();
+  workload_->stop();
+  const RuleId cut =
+      get_network().add_rule({.sources = get_replica_mask(1, 2), .types = 0, .drops_calls = true});
+  get_replica(4).start();
+  wait_until(
+      "a checkpoint", [&] { return count_probe_hits("protocol.checkpoint_adopted") > 0; }, 6s);
+  get_network().remove_rule(cut);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
