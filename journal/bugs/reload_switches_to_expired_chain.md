@@ -10,3 +10,5 @@
 - **Test:** `test_expired_intermediate_certificate_does_not_replace_a_valid_chain` and
   `test_expired_client_authority_does_not_replace_a_valid_one`. Both fail with the earlier code.
 - **Tried without success:** Nothing.
+- **Sibling:** A tester model saw that a reload from plaintext skipped the check, as if it were a start.
+  `test_expired_certificate_does_not_replace_plaintext` fails with that code.

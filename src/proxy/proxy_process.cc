@@ -54,6 +54,7 @@ class ProxyService : public NodeService {
 
   Status start_serving() {
     CIDREL_RETURN_IF_ERROR(reload_config(runtime_.get_config()));
+    has_started_ = true;
     return server_.listen(address_);
   }
 
@@ -106,8 +107,8 @@ class ProxyService : public NodeService {
           "add another user, or restart the proxy to serve without users");
     }
     CIDREL_ASSIGN_OR_RETURN(TlsContext tls_context, load_tls_context(config.proxy));
-    // A start has no certificate to keep, and must not depend on the clock.
-    if (server_.get_tls_context()) {
+    // A start has no settings to keep, and must not depend on the clock.
+    if (has_started_) {
       CIDREL_RETURN_IF_ERROR(check_certificate_validity(tls_context, server_.get_tls_context()));
     }
     server_.set_tls_context(std::move(tls_context));
@@ -132,6 +133,7 @@ class ProxyService : public NodeService {
   ClientServer server_;
   MonotonicTime drain_end_time_ = kNever;
   bool has_users_ = false;
+  bool has_started_ = false;
 };
 
 // Otherwise each page of LOG.READ is mapped, faulted in, and unmapped on the event loop.

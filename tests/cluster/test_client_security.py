@@ -234,6 +234,16 @@ def test_expired_certificate_does_not_replace_a_valid_one(start_cluster, tmp_pat
     assert_reload_is_refused(cluster, create_client_context(tmp_path), "has expired")
 
 
+def test_expired_certificate_does_not_replace_plaintext(small_cluster, tmp_path):
+    create_certificate(tmp_path, "ca")
+    create_certificate(tmp_path, "server")
+    sign_certificate(tmp_path, "server", "ca", "-days", -1)
+    with small_cluster.config_path.open("a") as file:
+        file.write(f'\n[proxy]\ntls_certificate_file = "{tmp_path}/server.crt"\n'
+                   f'tls_key_file = "{tmp_path}/server.key"\n')
+    assert_reload_is_refused(small_cluster, None, "has expired")
+
+
 def test_expired_intermediate_certificate_does_not_replace_a_valid_chain(start_cluster, tmp_path):
     def renew_server_certificate():
         create_certificate(tmp_path, "server", "issuer")
