@@ -275,20 +275,22 @@ Duration LogReader::compute_overdue_age(const Group& group) const {
   return min_age + std::min(2 * expected_duration, 2 * min_age);
 }
 
+bool LogReader::is_responsive(ReplicaIndex source, const Submitter& submitter) const {
+  return !contains_replica(unresponsive_sources_, source) && submitter.is_reachable(source);
+}
+
 // A call cannot be interrupted, so its readers move to a new group. Lost probes move them only
 // once, because they must not keep a slow fetch, such as one from the archive, from ever
 // completing. An overdue call moves them for as long as another source is responsive.
 void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter) {
   if (active_fetch_count_ == 0) return;
-  const auto is_responsive = [&](ReplicaIndex source) {
-    return !contains_replica(unresponsive_sources_, source) && submitter.is_reachable(source);
-  };
+  const auto is_alternative = [&](ReplicaIndex source) { return is_responsive(source, submitter); };
   for (Worker& worker : workers_) {
     if (!worker.group || now < worker.start_time + kStalledFetchAge) continue;
     const bool is_overdue = now >= worker.start_time + compute_overdue_age(*worker.group);
     if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
     if ((worker.group->is_replacement || submitter.is_reachable(worker.source)) &&
-        !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_responsive))) {
+        !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_alternative))) {
       continue;
     }
     const GroupPointer group = worker.group;
@@ -314,6 +316,20 @@ std::vector<ReplicaIndex> LogReader::list_required_deniers(const Submitter& subm
     return contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source);
   });
   return direct_sources.size() >= majority_ ? direct_sources : sources;
+}
+
+// A call that hangs keeps its thread. So if the first of `sources` is responsive, this removes each
+// unresponsive one that has a running call, unless that is overdue and the replica answers probes.
+// An overdue call counts even if it has been abandoned, since it may be the replica's only one.
+void LogReader::limit_unresponsive_calls(MonotonicTime now, const Submitter& submitter,
+                                         std::vector<ReplicaIndex>& sources) {
+  if (sources.empty() || !is_responsive(sources.front(), submitter)) return;
+  for (const Worker& worker : workers_) {
+    if (!worker.is_busy || is_responsive(worker.source, submitter)) continue;
+    const bool is_overdue = now >= worker.start_time + compute_overdue_age({});
+    if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
+    if (!is_overdue || !submitter.is_reachable(worker.source)) std::erase(sources, worker.source);
+  }
 }
 
 void LogReader::detach_group(Worker& worker) {
@@ -364,9 +380,9 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
                        (replica + kMaxReplicas - archive_source_) % kMaxReplicas);
     });
   }
-  std::ranges::stable_partition(sources, [&](ReplicaIndex replica) {
-    return !contains_replica(unresponsive_sources_, replica) && submitter.is_reachable(replica);
-  });
+  std::ranges::stable_partition(
+      sources, [&](ReplicaIndex replica) { return is_responsive(replica, submitter); });
+  limit_unresponsive_calls(now, submitter, sources);
   group->quorum_sources = list_required_deniers(submitter);
   group->start_time = kNever;
   // Lost probes do not abandon a replacement's call, so it must not begin while the proxy is

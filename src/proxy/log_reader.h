@@ -88,8 +88,11 @@ class LogReader {
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
   Duration compute_overdue_age(const Group& group) const;
+  bool is_responsive(ReplicaIndex source, const Submitter& submitter) const;
   void abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter);
   std::vector<ReplicaIndex> list_required_deniers(const Submitter& submitter) const;
+  void limit_unresponsive_calls(MonotonicTime now, const Submitter& submitter,
+                                std::vector<ReplicaIndex>& sources);
   void detach_group(Worker& worker);
   Worker* find_idle_worker();
   static ReplicaIndex choose_source(MonotonicTime now, const Group& group,

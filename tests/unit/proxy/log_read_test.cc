@@ -160,6 +160,31 @@ TEST_F(LogReadTest, IsTrimmedAtAProxyThatRelays) {
   }
 }
 
+TEST_F(LogReadTest, CallsToUnreachableReplicasDoNotOccupyEveryThread) {
+  update_applications([](auto& application) { application.oldest_position = {5}; });
+  silent_replicas_ = unlinked_replicas_ = get_mask(0);
+  // More distinct ranges than threads.
+  std::vector<ConnectionId> readers;
+  for (int count = 1; count <= 20; ++count) {
+    send_command(readers.emplace_back(connect_client()), {"LOG.READ", "3", std::to_string(count)});
+  }
+  scheduler_.run_for(2s);
+  for (const ConnectionId id : readers) EXPECT_THAT(clients_[id].received, StartsWith("-TRIMMED"));
+}
+
+// Their denial is required, because they answer probes.
+TEST_F(LogReadTest, TrimmedReadsThatWaitForSilentReplicasDelayNoOtherRead) {
+  update_applications([](auto& application) { application.oldest_position = {5}; });
+  silent_replicas_ = get_mask(1) | get_mask(2);
+  for (int count = 1; count <= 40; ++count)
+    send_command(connect_client(), {"LOG.READ", "3", std::to_string(count)});
+  scheduler_.run_for(2500ms);
+  for (int round = 0; round < 4; ++round) {
+    send_command(reader_, {"LOG.READ", "5", "1"});
+    EXPECT_EQ(receive_bytes(reader_, 500ms), format_entries(5, 5));
+  }
+}
+
 TEST_F(LogReadTest, TimesOutWhileItsFetchIsBlockedOrQueued) {
   are_calls_dropped_ = true;
   // More distinct ranges than threads.
