@@ -22,9 +22,18 @@ takes a restore, an `accept-loss` or a stale replica, the entries now give `ERR`
 `WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired`, an expected failure before, and
 `OnlyForkIsFollowedWithoutProof` show both.
 
-**Open.** Unproven entries are still served if log 0 is from a restore whose cluster never started, and so left no fork, or
-if a damaged run prevents the comparison, since its repair needs them. The tools have no state to compare with, and follow
-every fork without a stored result. `KnownIssueToolsFollowAWrongForkThatNoAuditCanProve` shows that.
+**The tools.** They have no state to compare with, and at first followed such a fork although the replicas refused it.
+A replica now records its refusal as an `.unproven` object, and `restore` and `verify` refuse the same entries until an
+audit result covers them. `ToolsDoNotFollowAForkThatNoAuditCanProve` and `ToolsFollowAnUnprovenForkOnceAnAuditHasProof`
+fail without that. Refusing every unaudited fork was rejected: the archive of a lost 0.2.0 cluster could not be restored.
+
+**Open.** Unproven entries are still served if log 0 is from a restore whose cluster never started, and so left no fork
+(`KnownIssueOnlyForkIsFollowedToAnotherLogWithoutProof`), or if a damaged run prevents the comparison, since its repair needs
+them. The tools follow every fork until a replica has audited it.
+
+The entries of one sound `accept-loss` give `ERR` without proof
+(`KnownIssueCorrectForkOfAnAcceptedLossGivesAnErrorWithoutProof`). Trusting a fork to the only replaced log is unsound:
+0.2.0 wrote the same fork [after it had trimmed without the archive](reenabled_archive_serves_abandoned_writes.md).
 
 **Tests.** `ForkAuditTest`, and `test_entries_of_an_earlier_restore_are_not_served` with files that 0.2.0 wrote.
 `WrongForkOfAnEarlierReleaseIsNotFollowed` and five others failed with a build that audits nothing.

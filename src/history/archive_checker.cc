@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "history/archive_inheritance.h"
+
 namespace cidrel {
 
 Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
@@ -118,14 +120,18 @@ Status check_archive_copy(const HistoryArchive& archive, const CatalogSummary& s
     CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(id, nullptr));
     PositionRange range{summary.dropped_position + 1, summary.archived_position};
     if (has_expiry || !summary.archived_log_id) {
-      CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, nullptr));
-      range.first = std::max(range.first, std::min(oldest.value_or(kMaxPosition), range.last));
+      CIDREL_ASSIGN_OR_RETURN(const Position dropped_position,
+                              infer_dropped_position(archive, forks, summary, has_expiry, nullptr));
+      range.first = std::max(range.first, std::min(dropped_position + 1, range.last));
     }
     CIDREL_ASSIGN_OR_RETURN(missing, archive.find_missing_position(forks, range, nullptr));
     if (!missing) return {};
   }
-  return make_error("{} lacks position {} of its log", archive.get_location(),
-                    missing.value_or(summary.archived_position));
+  const bool may_predate_archive = !summary.archived_log_id && missing == Position{1};
+  return make_error(
+      "{} lacks position {} of its log{}", archive.get_location(),
+      missing.value_or(summary.archived_position),
+      may_predate_archive ? " (if the old archive lacks it too, set log.archive_expires)" : "");
 }
 
 }  // namespace cidrel

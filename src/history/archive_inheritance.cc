@@ -32,6 +32,17 @@ Result<ArchiveForks> find_proven_forks(const HistoryArchive& archive, const Cata
   return archive.find_forks(log_id, runner, create_proven_fork(summary, log_id));
 }
 
+// The entries before the oldest object count as lost, unless they expire or a fork begins there.
+Result<Position> infer_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
+                                        const CatalogSummary& summary, bool has_expiry,
+                                        TaskRunner* runner) {
+  CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, runner));
+  const Position absent_position = oldest.value_or(kMaxPosition) - 1;
+  const bool is_dropped =
+      has_expiry || (oldest && HistoryArchive::find_recorded_position(forks, *oldest) == oldest);
+  return is_dropped ? absent_position : std::min(absent_position, summary.dropped_position);
+}
+
 Status ArchiveInheritance::identify_archived_log(const LogIdentity& log, TaskRunner* runner) {
   const CatalogSummary summary = catalog_.get_summary();
   if (summary.archived_log_id) return {};
@@ -48,14 +59,9 @@ Status ArchiveInheritance::identify_archived_log(const LogIdentity& log, TaskRun
     CIDREL_ASSIGN_OR_RETURN(const bool is_match, holds_trimmed_entries(forks, runner));
     if (!is_match) continue;
     CIDREL_RETURN_IF_ERROR(expose_hidden_objects(log, forks, runner));
-    // The earlier release did not record which entries it had trimmed without an archive. Those
-    // before the oldest object count as lost, unless they expire or a fork begins there.
-    CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
-    const Position absent_position = oldest.value_or(kMaxPosition) - 1;
-    const bool is_dropped =
-        has_expiry_ || (oldest && HistoryArchive::find_recorded_position(forks, *oldest) == oldest);
-    return catalog_.set_archived_log_id(
-        id, is_dropped ? absent_position : std::min(absent_position, summary.dropped_position));
+    CIDREL_ASSIGN_OR_RETURN(const Position dropped_position,
+                            infer_dropped_position(archive_, forks, summary, has_expiry_, runner));
+    return catalog_.set_archived_log_id(id, dropped_position);
   }
   const Position newest_trimmed = summary.first_position - 1;
   if (newest_trimmed > summary.dropped_position && !has_expiry_)

@@ -14,6 +14,12 @@ ArchiveFork create_proven_fork(const CatalogSummary& summary, uint64_t log_id);
 Result<ArchiveForks> find_proven_forks(const HistoryArchive& archive, const CatalogSummary& summary,
                                        uint64_t log_id, TaskRunner* runner);
 
+// For a `summary` of an earlier release, which did not record what it had trimmed without an
+// archive. Returns the last position that `forks` need not lead to. Blocks.
+Result<Position> infer_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
+                                        const CatalogSummary& summary, bool has_expiry,
+                                        TaskRunner* runner);
+
 // Writes one replica's forks. Calls block, and must not overlap.
 class ArchiveInheritance {
  public:

@@ -99,11 +99,7 @@ Status ForkAudit::check_range(const ArchiveForks& forks, PositionRange range) {
     return {};
   if (const std::scoped_lock lock(mutex_);
       unproven_.log_id == get_log_id(forks) && range.first <= unproven_.last_position) {
-    return Error{
-        fmt::format("the archived positions through {} may be another log's, since a fork "
-                    "of release 0.2.0 leads to them and nothing remains to compare them with",
-                    unproven_.last_position),
-        kUnavailableObjectError};
+    return HistoryArchive::make_unproven_error(unproven_.last_position);
   }
   request_audit();
   return make_error("the archived positions through {} are being compared with this log's state",
@@ -151,9 +147,10 @@ Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
       (!find_write_hash_ || find_write_hash_(last))) {
     CIDREL_ASSIGN_OR_RETURN(const bool is_ambiguous, has_ambiguous_forks(runner));
     if (is_ambiguous) {
-      const std::scoped_lock lock(mutex_);
+      std::unique_lock lock(mutex_);
       unproven_ = subject;
-      return {};
+      lock.unlock();
+      return archive_.add_unproven_marker(log_id, last, &runner);
     }
   }
   if (parent_id) {

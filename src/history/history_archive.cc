@@ -126,10 +126,17 @@ std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
                      fork.is_audit_result ? kAuditSuffix : ".fork");
 }
 
-Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
+std::string HistoryArchive::get_unproven_marker_key(uint64_t log_id, Position end_position) const {
+  return fmt::format("{}/forks/{:016x}-{:020}.unproven", cluster_id_, log_id, end_position.value);
+}
+
+Result<std::vector<std::string>> HistoryArchive::list_fork_keys(TaskRunner* runner) const {
   const std::string directory = join_path(cluster_id_, "forks");
-  CIDREL_ASSIGN_OR_RETURN(const auto keys,
-                          store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
+  return store_->list_keys(directory, directory + "/0", kMaxForkCount, runner);
+}
+
+Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const auto keys, list_fork_keys(runner));
   ArchiveForks forks;
   for (const std::string& key : keys) {
     ArchiveFork fork{.is_audit_result = key.ends_with(kAuditSuffix)};
@@ -211,6 +218,37 @@ Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) c
 
 Status HistoryArchive::add_fork(const ArchiveFork& fork, TaskRunner* runner) {
   return store_->put_object(get_fork_key(fork), "\n", runner);
+}
+
+Status HistoryArchive::add_unproven_marker(uint64_t log_id, Position last_position,
+                                           TaskRunner* runner) {
+  return store_->put_object(get_unproven_marker_key(log_id, last_position + 1), "\n", runner);
+}
+
+Result<Position> HistoryArchive::find_last_unproven_position(const ArchiveForks& forks) const {
+  const Position unaudited_position = find_last_unaudited_position(forks);
+  if (unaudited_position == Position()) return Position();
+  CIDREL_ASSIGN_OR_RETURN(const auto keys, list_fork_keys(nullptr));
+  Position last_end_position{1};
+  for (const std::string& key : keys) {
+    uint64_t log_id = 0;
+    Position end_position;
+    char separator = 0;
+    std::istringstream(key.substr(key.rfind('/') + 1)) >> std::hex >> log_id >> separator >>
+        std::dec >> end_position.value;
+    if (get_unproven_marker_key(log_id, end_position) == key &&
+        std::ranges::count(forks, log_id, &ArchiveFork::log_id) > 0) {
+      last_end_position = std::max(last_end_position, end_position);
+    }
+  }
+  return std::min(last_end_position - 1, unaudited_position);
+}
+
+Error HistoryArchive::make_unproven_error(Position last_position) {
+  return {fmt::format("the archived positions through {} may be another log's, since a fork of "
+                      "release 0.2.0 leads to them and nothing remains to compare them with",
+                      last_position),
+          kUnavailableObjectError};
 }
 
 Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveForks& forks,

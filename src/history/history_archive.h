@@ -68,6 +68,13 @@ class HistoryArchive {
   // The caller has proof that the inherited entries are the log's.
   Status add_fork(const ArchiveFork& fork, TaskRunner* runner);
 
+  // Records that a ForkAudit of `log_id` had nothing to compare through `last_position`.
+  Status add_unproven_marker(uint64_t log_id, Position last_position, TaskRunner* runner);
+  // Returns the last position that such a marker covers and no audit result does, or 0.
+  Result<Position> find_last_unproven_position(const ArchiveForks& forks) const;
+  // For a read of such a position. It has kUnavailableObjectError.
+  static Error make_unproven_error(Position last_position);
+
   // Returns the first objects that end at or after `position`, by their last position. They come
   // from one directory, and a log's own precedes its parents'.
   Result<std::vector<ArchiveObject>> list_objects(const ArchiveForks& forks, Position position,
@@ -111,6 +118,8 @@ class HistoryArchive {
  private:
   std::string get_log_directory(uint64_t log_id) const;
   std::string get_fork_key(const ArchiveFork& fork) const;
+  std::string get_unproven_marker_key(uint64_t log_id, Position end_position) const;
+  Result<std::vector<std::string>> list_fork_keys(TaskRunner* runner) const;
   Result<ArchiveForks> list_forks(TaskRunner* runner) const;
 
   const std::shared_ptr<ObjectStore> store_;

@@ -27,9 +27,8 @@ HistorySource bound_source(HistorySource source, Position last_position) {
 }
 
 // The oldest fork records a position that was archived.
-Status check_oldest_objects(const HistoryArchive& archive, const LogIdentity& log,
+Status check_oldest_objects(const HistoryArchive& archive, const ArchiveForks& forks,
                             Position last_position) {
-  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(log.id, nullptr));
   const auto recorded = HistoryArchive::find_recorded_position(forks, last_position);
   if (!recorded) return {};
   const Position first = *recorded;
@@ -40,6 +39,18 @@ Status check_oldest_objects(const HistoryArchive& archive, const LogIdentity& lo
     if (retry_count == kGapRetryCount) return archive.make_loss_error(first);
     std::this_thread::sleep_for(kGapRetryDelay);
   }
+}
+
+// The tools refuse the entries that the replicas refuse. See ForkAudit.
+HistorySource refuse_unproven_entries(HistorySource source, Position last_unproven_position) {
+  return [source = std::move(source),
+          last_unproven_position](const HistoryReadRequest& request) -> Result<HistoryPage> {
+    Result<HistoryPage> page = source(request);
+    if (!page || page->entry_count == 0 || request.from > last_unproven_position) return page;
+    Error error = HistoryArchive::make_unproven_error(last_unproven_position);
+    error.message += "; to use them nevertheless, delete the archive's forks/*.unproven";
+    return error;
+  };
 }
 
 }  // namespace
@@ -89,12 +100,12 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
   if (last_position == Position())
     return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
   Status oldest_object_status;
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
-    oldest_object_status = check_oldest_objects(*archive, log, last_position);
+    oldest_object_status = check_oldest_objects(*archive, forks, last_position);
   PositionRange expired_gap;
   if (options.has_expiry) {
-    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
     CIDREL_ASSIGN_OR_RETURN(expired_gap, archive->find_expired_gap(forks, nullptr));
   }
   const auto reader = std::make_shared<ArchiveReader>(
@@ -117,6 +128,9 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
         }
       },
       last_position);
+  CIDREL_ASSIGN_OR_RETURN(const Position unproven_position,
+                          archive->find_last_unproven_position(forks));
+  source = refuse_unproven_entries(std::move(source), unproven_position);
   return ArchivedLog{
       log.id, restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location()),
       oldest_object_status};

@@ -262,6 +262,31 @@ TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
   EXPECT_THAT(status.get_error().message, HasSubstr("lacks position"));
 }
 
+TEST_F(ArchiveProofTest, MoveAtTheUpgradeToACopyWithoutTheOldestObjectIsRefused) {
+  replicas[0].log.id = 0;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  write_bounds_of_earlier_release(0, 2000);
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk).front()));
+  archive_store = copy_archive("/new");
+  replicas[0].log.id = 7;
+  const Status status = open_replica(0);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("lacks position 1 "));
+  options.archive.has_expiry = true;
+  EXPECT_TRUE(open_replica(0));
+}
+
+TEST_F(ArchiveProofTest, MoveAtTheUpgradeNeedsNoEntryBeforeTheFirstFork) {
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  write_bounds_of_earlier_release(0, 2100);
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 2001, 0);
+  archive_store = copy_archive("/new");
+  EXPECT_TRUE(open_replica(0));
+}
+
 TEST_F(ArchiveProofTest, MoveToACopyWithOnlyTheReplacedLogIsRefused) {
   abandon_archived_entries();
   const auto outdated_copy = copy_archive("/copy");

@@ -222,13 +222,52 @@ TEST_F(ForkAuditTest, WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired)
   EXPECT_EQ(count_audit_results(), 0);
 }
 
-// Expected to fail: the audit stores no result without proof.
-TEST_F(ForkAuditTest, KnownIssueToolsFollowAWrongForkThatNoAuditCanProve) {
+TEST_F(ForkAuditTest, ToolsDoNotFollowAForkThatNoAuditCanProve) {
   options.archive.has_expiry = true;
   upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{501}, {1100}});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
   ASSERT_TRUE(open_replica(0) && !read_entry({700}));
-  const Result<HistoryPage> page = (*open_archive())({{700}, 1});
+  run_for(50ms);
+  const Result<HistorySource> source = open_archive();
+  ASSERT_TRUE(source);
+  const Result<HistoryPage> page = (*source)({{700}, 1});
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.get_error().message, HasSubstr("through 1000 may be another log's"));
+  EXPECT_TRUE((*source)({{300}, 1})->is_trimmed);
+  EXPECT_TRUE(check_entries(*source, {kForkPosition, kLocalRange.last}));
+}
+
+TEST_F(ForkAuditTest, ToolsFollowAnUnprovenForkOnceAnAuditHasProof) {
+  upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{1001}, {1100}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  EXPECT_TRUE(check_entries(*open_archive(), {{301}, kLocalRange.last}));
+  ASSERT_TRUE(open_replica(0) && !read_entry({700}));
+  run_for(50ms);
+  EXPECT_FALSE((*open_archive())({{700}, 1}));
+
+  upload_log(6, {{1}, {300}});
+  ASSERT_TRUE(open_replica(0) && wait_until([&] { return count_audit_results() == 1; }));
+  EXPECT_TRUE(check_entries(*open_archive(), {{1}, kLocalRange.last}));
+}
+
+// Expected to fail: only the inherited entries' content differs from
+// WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired.
+TEST_F(ForkAuditTest, KnownIssueCorrectForkOfAnAcceptedLossGivesAnErrorWithoutProof) {
+  options.archive.has_expiry = true;
+  upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{1001}, {1100}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  ASSERT_TRUE(open_replica(0));
+  const Result<HistoryPage> page = read_entry({700});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->entry_count > 0), "entry_count");
+}
+
+// Expected to fail: only the inherited entries' content differs from the next test.
+TEST_F(ForkAuditTest, KnownIssueOnlyForkIsFollowedToAnotherLogWithoutProof) {
+  options.archive.has_expiry = true;
+  upload_log(0, {{301}, kInheritedRange.last}, /*foreign_range=*/kInheritedRange);
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0));
+  const Result<HistoryPage> page = read_entry({700});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->entry_count > 0), "entry_count");
 }
 
