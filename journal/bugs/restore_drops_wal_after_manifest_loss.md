@@ -10,12 +10,15 @@
   - *Streams:* a batch whose known position follows that start was built after it, so every segment that could supersede it
     is in the log. A slot is exact from such a segment on, if that is independent or has a common write. The restore ends
     before the first write in any other slot, and warns.
-  - *Window:* the state files have its record.
+  - *Window:* the state files have its record. If they are unreadable, the restore assumes that none was ever set. That
+    record is part of the state hash, so one equal hash in `execution-hashes-*` proves it.
 - **Cost:** One more execution of the history, and the unsealed log and up to 4096 sealed entries in memory.
 - **Tests:** `test_restore_without_manifests_reads_a_trimmed_log`, an expected failure before, and `LogAlignmentTest`. Six
   runs with three replicas and six pipelining clients restored every entry, two of them after a start had orphaned the history.
-- **Open:** The restore only warns if the state files are damaged or gone too, if the window has changed since it was first
-  set, or if the log shares fewer than two batches with the history. A guess could give acknowledged writes other
-  replies. `test_restore_without_manifests_and_state_files_reads_a_trimmed_log` shows the first case. If only the state file
+  `test_restore_without_manifests_and_state_files_reads_a_trimmed_log` fails without the proof by hash.
+- **Open:** The restore only warns if a window was set and the state files are damaged or gone too, if the window has changed
+  since it was first set, or if the log shares fewer than two batches with the history. A guess could give acknowledged
+  writes other replies, and the 32-bit hashes are too short to confirm a search over the window's size, batch age and first
+  position. `test_restore_without_a_record_of_the_window_reads_a_trimmed_log` shows the first case. If only the state file
   with the window is missing, the window counts as unset, and only the common entries check that.
 - **Rejected:** A third copy of the manifest, which only changes the count of files to lose.

@@ -30,6 +30,17 @@ bool is_same_prefix(const LogPoint& left, const LogPoint& right) {
   return left.index == right.index && left.hash == right.hash;
 }
 
+// Returns the highest position that had committed before a batch of `payload` was built.
+Position find_known_position(const SharedBytes& payload, BatchPreparer& preparer) {
+  PreparedBatch batch;
+  preparer.prepare_batch(payload, batch);
+  Position position;
+  for (const PreparedMember& member : batch.members) {
+    if (member.is_well_formed) position = std::max(position, member.header.known_position);
+  }
+  return position;
+}
+
 }  // namespace
 
 Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
@@ -59,7 +70,8 @@ Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& store
   for (const auto* entries : {&restored.log.synced, &restored.log.unsynced}) {
     for (const KeyedBatch& entry : *entries) {
       const LogPoint previous = std::exchange(point, extend_point(point, entry.key));
-      CIDREL_RETURN_IF_ERROR(visit({previous, point, entry.batch->payload, restored.commit_view}));
+      CIDREL_RETURN_IF_ERROR(visit({previous, point, entry.batch->payload, restored.commit_view,
+                                    /*is_synced=*/entries == &restored.log.synced}));
     }
   }
   if (!restored.log.unsynced.empty()) {
@@ -74,13 +86,30 @@ Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& store
 
 Result<HistorySource> execute_log_entries(
     FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const WalEntryVisitor&)>& visit_entries) {
+    const std::function<Status(const WalEntryVisitor&)>& visit_entries,
+    const std::function<void(const StateSummary&)>& observe_state) {
+  const CommandTable commands(target.state_machine);
+  const KeyHasher hasher(target.request_id_key);
+  BatchPreparer preparer(commands, hasher);
   {
     OfflineStorage storage;
     CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
-    CIDREL_RETURN_IF_ERROR(visit_entries([&storage](const WalEntry& entry) {
-      return storage.commit_entry(entry.point, entry.payload, entry.view);
-    }));
+    bool has_gap = false;
+    const auto execute_entry = [&](const WalEntry& entry) -> Status {
+      const Position tail = storage.get_storage().get_commit_position();
+      if (!has_gap && !entry.is_synced && find_known_position(entry.payload, preparer) > tail) {
+        has_gap = true;
+        log_event(LogLevel::kWarning, "log_incomplete",
+                  "the write-ahead log lacks a committed write before index {}, so the source ends "
+                  "at position {}; use another replica's directory",
+                  entry.point.index, tail);
+      }
+      if (has_gap) return {};
+      CIDREL_RETURN_IF_ERROR(storage.commit_entry(entry.point, entry.payload, entry.view));
+      if (observe_state) observe_state(storage.get_storage().get_committed_summary());
+      return {};
+    };
+    CIDREL_RETURN_IF_ERROR(visit_entries(execute_entry));
     CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
   }
   return open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),

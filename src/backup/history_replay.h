@@ -35,10 +35,12 @@ Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogInd
 Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
                          LogPoint point, const WalEntryVisitor& visit);
 // Opens the storage in `target.directory`, executes the entries that `visit_entries` supplies, and
-// returns its history. Blocks.
+// returns its history. It ends before an unsynced entry whose proxy knew of more committed writes
+// than precede it. `observe_state` may be empty, and gets the state after each entry. Blocks.
 Result<HistorySource> execute_log_entries(
     FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const WalEntryVisitor&)>& visit_entries);
+    const std::function<Status(const WalEntryVisitor&)>& visit_entries,
+    const std::function<void(const StateSummary&)>& observe_state = {});
 
 struct LoggedWrites {
   HistorySource history;
@@ -46,7 +48,7 @@ struct LoggedWrites {
   LogId log_id;
 };
 
-// Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the synced
+// Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the
 // entries that follow it in the write-ahead log of `source`, up to the first unreadable one.
 // Returns the history of their writes. Blocks.
 Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,

@@ -19,6 +19,7 @@ struct WalEntry {
   LogPoint point;
   SharedBytes payload;
   View view;  // In which it was known to be committed.
+  bool is_synced = true;
 };
 
 struct LogAlignment {

@@ -5,7 +5,9 @@
 
 #include "backup/history_replay.h"
 #include "base/logging.h"
+#include "storage/queued_task_runner.h"
 #include "storage/state_file_format.h"
+#include "storage/state_hash_log.h"
 #include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
 
@@ -151,8 +153,9 @@ Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
                                                   const HistorySource& history,
                                                   Position last_position,
                                                   const RestoreTarget& target) {
-  CIDREL_ASSIGN_OR_RETURN(const DedupWindow window,
-                          read_dedup_window(file_system, source.get_checkpoint_directory()));
+  const Result<DedupWindow> stored_window =
+      read_dedup_window(file_system, source.get_checkpoint_directory());
+  const DedupWindow window = stored_window ? *stored_window : DedupWindow();
   CIDREL_ASSIGN_OR_RETURN(const LogBranches branches, read_branches(history, {{1}, last_position}));
   CIDREL_ASSIGN_OR_RETURN(const auto entries,
                           read_remaining_entries(file_system, source, branches));
@@ -169,12 +172,24 @@ Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
       replay_history_with_window(file_system, history, alignment->position, window, target));
   CIDREL_RETURN_IF_ERROR(align_checkpoint(
       file_system, join_path(target.directory, kCheckpointDirectoryName), *alignment, branches));
-  CIDREL_ASSIGN_OR_RETURN(
-      HistorySource logged,
-      execute_log_entries(file_system, target, [&](const WalEntryVisitor& visit) -> Status {
-        for (const WalEntry& entry : alignment->entries) CIDREL_RETURN_IF_ERROR(visit(entry));
-        return {};
-      }));
+  // A window is a record of the state, and is never deleted. So an equal state hash proves that the
+  // source had none either.
+  QueuedTaskRunnerFactory runner_factory;
+  const StateHashLog source_hashes(file_system, source.directory, /*key_fingerprint=*/0,
+                                   alignment->entries.front().previous.index, runner_factory);
+  bool is_window_proven = stored_window.is_ok();
+  CIDREL_ASSIGN_OR_RETURN(HistorySource logged,
+                          execute_log_entries(
+                              file_system, target,
+                              [&](const WalEntryVisitor& visit) -> Status {
+                                for (const WalEntry& entry : alignment->entries)
+                                  CIDREL_RETURN_IF_ERROR(visit(entry));
+                                return {};
+                              },
+                              [&](const StateSummary& summary) {
+                                is_window_proven |= source_hashes.has_recorded_state(summary);
+                              }));
+  if (!is_window_proven) return stored_window.get_error();
   const PositionRange common_range{alignment->position + 1, last_position};
   CIDREL_ASSIGN_OR_RETURN(const Hash128 expected_hash, hash_entries(history, common_range));
   CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, hash_entries(logged, common_range));

@@ -23,6 +23,11 @@ uint64_t hash_words(std::initializer_list<uint64_t> words) {
       {reinterpret_cast<const char*>(words.begin()), words.size() * sizeof(uint64_t)});
 }
 
+uint32_t hash_state(const StateSummary& summary) {
+  return static_cast<uint32_t>(
+      hash_words({summary.position.value, summary.table_hash.low, summary.request_hash.low}));
+}
+
 }  // namespace
 
 uint32_t StateHashLog::HashRecord::compute_own_checksum() const {
@@ -82,6 +87,12 @@ Status StateHashLog::verify_files(FileSystem& file_system, const std::string& di
   return {};
 }
 
+bool StateHashLog::has_recorded_state(const StateSummary& summary) const {
+  return std::ranges::count(
+             std::ranges::equal_range(stored_records_, summary.point.index, {}, &HashRecord::index),
+             hash_state(summary), &HashRecord::state_hash) > 0;
+}
+
 Status StateHashLog::check_and_record(const StateSummary& summary) {
   const LogPoint& point = summary.point;
   // A replay of the history has no keys, and compares the replies themselves.
@@ -89,8 +100,7 @@ Status StateHashLog::check_and_record(const StateSummary& summary) {
   HashRecord record{
       point.index,
       hash_words({point.hash.low, point.hash.high, summary.log_bytes, key_fingerprint_}),
-      static_cast<uint32_t>(
-          hash_words({summary.position.value, summary.table_hash.low, summary.request_hash.low}))};
+      hash_state(summary)};
   for (const HashRecord& stored :
        std::ranges::equal_range(stored_records_, point.index, {}, &HashRecord::index)) {
     if (stored.log_checksum != record.log_checksum) continue;

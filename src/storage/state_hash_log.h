@@ -29,6 +29,8 @@ class StateHashLog {
   // Fails if a file in `directory` has damage that no interrupted write explains. Blocks.
   static Status verify_files(FileSystem& file_system, const std::string& directory);
 
+  // Returns whether a record has the state of `summary` at its index, whatever log led there.
+  bool has_recorded_state(const StateSummary& summary) const;
   // Fails if an earlier process had another state after the same log. Otherwise records `summary`.
   Status check_and_record(const StateSummary& summary);
   // Starts a due write, and returns the time of the next one.

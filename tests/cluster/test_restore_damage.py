@@ -117,10 +117,26 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
     check_restored_entries(start_cluster, source, entries)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="only the manifests and the state files have the deduplication window")
-def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_cluster):
-    source, entries = create_source_without_manifests(start_cluster)
+def create_source_without_checkpoint(start_cluster, window):
+    source, entries = create_source_without_manifests(
+        start_cluster, "--set", f"dedup.retention_commands={window}")
     for path in source.get_data_directory("replica-0").glob("checkpoint/*"):
         path.unlink()
-    check_restored_entries(start_cluster, source, entries)
+    return source, entries
+
+
+def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_cluster):
+    check_restored_entries(start_cluster, *create_source_without_checkpoint(start_cluster, 0))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True,
+                   reason="only the manifests and the state files have the deduplication window")
+def test_restore_without_a_record_of_the_window_reads_a_trimmed_log(start_cluster):
+    check_restored_entries(start_cluster, *create_source_without_checkpoint(start_cluster, 100))
+
+
+def test_restore_does_not_take_a_lost_window_for_an_unset_one(start_cluster):
+    source, _ = create_source_without_checkpoint(start_cluster, 100)
+    target = create_target(start_cluster, source)
+    result = restore_replicas(target, "--from", source.get_data_directory("replica-0"), check=False)
+    assert "do not determine dedup.retention_commands" in result.stderr

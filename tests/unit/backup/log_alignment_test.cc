@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "backup/history_replay.h"
@@ -94,6 +95,40 @@ TEST(WalEntriesTest, UnsyncedFastCommitIsIncluded) {
                                   return Status();
                                 }));
   EXPECT_EQ(payloads, "synced fast");
+}
+
+// Executes one debit of an empty account as an unsynced entry. Returns the history's last position.
+Position execute_unsynced_debit(Position known_position) {
+  simulation::Scheduler scheduler(1);
+  simulation::SimulatedFileSystem file_system(scheduler);
+  const Ledger ledger;
+  const CommandTable commands(ledger);
+  const CommandSpec& spec = *commands.find_command("LEDGER.DEBIT");
+  Bytes command;
+  EXPECT_TRUE(commands.encode_command(spec, std::vector<ByteView>{"id", "account", "1"}, command));
+  BatchBuilder builder;
+  builder.add_command(spec, command);
+  const WalEntry entry{
+      .point = {.index = {1}},
+      .payload = std::make_shared<const Bytes>(builder.finish({.known_position = known_position})),
+      .is_synced = false};
+  const Result<HistorySource> history = execute_log_entries(
+      file_system,
+      {"/restored", {"new", 0, 1}, ledger, "0123456789abcdef", ReplicaNodeOptions::make_tiny()},
+      [&](const WalEntryVisitor& visit) { return visit(entry); });
+  return (*history)({kMaxPosition, 1})->last_position;
+}
+
+TEST(WalEntriesTest, UnsyncedEntryThatKnewOfAMissingWriteIsNotExecuted) {
+  EXPECT_EQ(execute_unsynced_debit(Position{1}), Position());
+  EXPECT_EQ(execute_unsynced_debit(Position()), Position{1});
+}
+
+// Expected to fail: the leader has ordered a concurrent credit first, which this follower never
+// received. Its files equal those of a follower whose debit is an acknowledged fast commit.
+TEST(WalEntriesTest, KnownIssueUnsyncedEntryOvertakesAConcurrentWriteThatTheFollowerMissed) {
+  const Position last_position = execute_unsynced_debit(Position());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_position, Position()), "last_position");
 }
 
 }  // namespace
