@@ -27,7 +27,7 @@ constexpr Duration kMinAttemptDuration = 4s;
 // A replica with a shorter lag may be waiting for entries, so its rate may be that of the log.
 constexpr Duration kMaxLatency = 2s;
 constexpr Duration kFirstBackoff = 30s;
-constexpr int kMaxBackoffDoublings = 5;
+constexpr Duration kMaxBackoff = 16min;
 // The limit is intermittent while the lag is near its bound.
 constexpr Duration kEndEventDelay = 2s;
 
@@ -115,19 +115,20 @@ void CatchUpThrottle::limit_rate_for(ReplicaIndex replica, Duration elapsed_dura
   const Duration lag = static_cast<int64_t>(estimate_lag_bytes(replica) / (rate / 1000)) * 1ms;
   AttemptHistory& history = histories_[replica];
   if (!history.attempt) {
+    // A lag that returns this late belongs to another incident.
+    if (now > history.backoff_end_time + history.backoff) history.backoff = 0ns;
     history.attempt = {
         rate, std::max(kMinAttemptDuration, kAttemptDurationFactor * (lag - kMaxLagDuration))};
   }
   history.attempt->remaining_duration -= elapsed_duration;
   if (history.attempt->remaining_duration < 0ns ||
       (lag < kMaxLatency && rate < history.attempt->initial_bytes_per_second / 2)) {
-    const Duration backoff =
-        kFirstBackoff * (1 << std::min(history.failure_count++, kMaxBackoffDoublings));
+    history.backoff = std::clamp(2 * history.backoff, kFirstBackoff, kMaxBackoff);
     log_event(LogLevel::kWarning, "catch_up_limit_abandoned",
               "replica {} still lags by {} ms, and causes no limit for the next {} s", replica,
-              lag / 1ms, backoff / 1s);
+              lag / 1ms, history.backoff / 1s);
     history.attempt.reset();
-    history.backoff_end_time = now + backoff;
+    history.backoff_end_time = now + history.backoff;
     return;
   }
   bytes_per_second_ = rate / 4 * 3;

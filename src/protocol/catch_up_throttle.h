@@ -47,7 +47,7 @@ class CatchUpThrottle {
   };
   struct AttemptHistory {
     std::optional<Attempt> attempt;
-    int failure_count = 0;
+    Duration backoff{};  // After the last failed attempt of this incident.
     MonotonicTime backoff_end_time;
   };
 

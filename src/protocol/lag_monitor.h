@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "protocol/replica_context.h"
@@ -26,8 +27,11 @@ class LagMonitor {
     std::optional<WalSequence> barrier;  // Set once the log has reached `commit_point`.
   };
 
+  void add_sample(const Sample& sample);
+
   const ReplicaContext& context_;
-  std::optional<Sample> sample_;
+  // Those that the replica has not reached, and that are recent enough for is_current().
+  std::deque<Sample> samples_;
   std::optional<MonotonicTime> current_time_;  // Of the newest sample that the replica has reached.
 };
 

@@ -71,17 +71,26 @@ class CatchUpThrottleScenario : public Scenario {
   void expect_catch_up_under_load(int timeout_seconds, uint64_t min_entry_count) {
     EXPECT_GE(append_entries_for(4s), 999u);
     ASSERT_GT(count_lag_entries(), 250u);
-    bool has_caught_up = false;
-    for (int second = 4; second < timeout_seconds && !has_caught_up; ++second) {
+    for (int second = 4;
+         second < timeout_seconds && !(is_subject_ready() && count_lag_entries() < 125); ++second) {
       uint64_t entry_count = 0;
       for (int step = 0; step < 50; ++step) {
         entry_count += append_entries_for(20ms);
-        has_caught_up |= is_subject_ready() && count_lag_entries() < 125;
+        // A ready replica lacks less than a second of the full load.
+        EXPECT_TRUE(!is_subject_ready() || count_lag_entries() < 250) << "in second " << second;
       }
       EXPECT_GE(entry_count, min_entry_count) << "in second " << second;
     }
-    EXPECT_TRUE(has_caught_up);
+    EXPECT_TRUE(is_subject_ready());
+    EXPECT_LT(count_lag_entries(), 125u);
     EXPECT_EQ(event_counts_["catch_up_limit_started"], 1);
+  }
+  // As under jitter, the entries take much longer than the fastest heartbeats.
+  RuleId delay_syncs_to_subject() {
+    return get_network().add_rule({.destinations = get_replica_mask(2),
+                                   .types = kMessageTypes<Sync>,
+                                   .action = LinkRule::Action::kDelay,
+                                   .delay = 1s});
   }
   uint64_t count_lag_entries() {
     return attempts_.size() - get_subject().get_status().commit_position.value;
@@ -152,20 +161,35 @@ TEST_P(CatchUpThrottleScenario, DistantReplicaThatKeepsUpDoesNotLimitTheRate) {
   EXPECT_GE(append_entries_for(10s), 2499u);
 }
 
-// As under jitter, the entries take much longer than the fastest heartbeats.
 TEST_P(CatchUpThrottleScenario, LimitThatDoesNotShortenTheLagIsAbandoned) {
   options_.replica.protocol.log_memory_bytes = 8 << 20;
   start_cluster();
-  get_network().add_rule({.destinations = get_replica_mask(2),
-                          .types = kMessageTypes<Sync>,
-                          .action = LinkRule::Action::kDelay,
-                          .delay = 1s});
+  delay_syncs_to_subject();
   EXPECT_GE(append_entries_for(14s), 2400u);
   EXPECT_EQ(event_counts_["catch_up_limit_abandoned"], 1);
   EXPECT_GE(append_entries_for(10s), 2499u);
   EXPECT_GT(count_lag_entries(), 125u);
   EXPECT_EQ(event_counts_["catch_up_limit_started"], 1);
   EXPECT_EQ(event_counts_["catch_up_limit_ended"], 1);
+}
+
+TEST_P(CatchUpThrottleScenario, BackoffDoublesOnlyWithinOneIncident) {
+  options_.replica.protocol.log_memory_bytes = 8 << 20;
+  start_cluster();
+  const auto delay_syncs_until_limit_is_abandoned = [&] {
+    const RuleId rule = delay_syncs_to_subject();
+    const int previous_count = event_counts_["catch_up_limit_abandoned"];
+    append_entries_for(14s);
+    get_network().remove_rule(rule);
+    return event_counts_["catch_up_limit_abandoned"] > previous_count;
+  };
+  ASSERT_TRUE(delay_syncs_until_limit_is_abandoned());
+  world_.run_for(70s);
+  ASSERT_TRUE(delay_syncs_until_limit_is_abandoned());
+  world_.run_for(30s);
+  EXPECT_TRUE(delay_syncs_until_limit_is_abandoned());
+  world_.run_for(30s);
+  EXPECT_FALSE(delay_syncs_until_limit_is_abandoned());
 }
 
 TEST_P(CatchUpThrottleScenario, VerySlowReplicaDoesNotLimitTheRate) {
@@ -184,8 +208,7 @@ TEST_P(CatchUpThrottleScenario, KnownIssueVerySlowReplicaLagsUntilTheLoadEnds) {
   expect_failure_to_catch_up_under_load();
 }
 
-// An expected failure: see journal/bugs/readiness_flaps_under_catch_up_limit.md.
-TEST_P(CatchUpThrottleScenario, KnownIssueReadinessFlapsUnderTheLimit) {
+TEST_P(CatchUpThrottleScenario, ReplicaStaysReadyUnderTheLimit) {
   rebuild_subject_with_backlog(1us);
   expect_catch_up_under_load(10, 125);
   int unready_count = 0;
@@ -193,7 +216,7 @@ TEST_P(CatchUpThrottleScenario, KnownIssueReadinessFlapsUnderTheLimit) {
     append_entries_for(20ms);
     unready_count += is_subject_ready() ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unready_count, 0), "unready_count");
+  EXPECT_EQ(unready_count, 0);
 }
 
 TEST_P(CatchUpThrottleScenario, LimitEndsWhenTheReplicaStalls) {
