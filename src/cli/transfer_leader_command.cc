@@ -1,7 +1,9 @@
 #include <algorithm>
+#include <thread>
 
 #include "cli/command.h"
 #include "cli/replica_survey.h"
+#include "clock/software_clock.h"
 
 namespace cidrel {
 namespace {
@@ -13,6 +15,21 @@ struct TransferArguments {
 
 // A successor that stalls for the leader timeout loses its view to another replica.
 constexpr int kMaxAttemptCount = 3;
+// A new leader refuses a transfer until the successor has reported that it follows.
+constexpr Duration kNewFollowerTimeout = 10s;
+
+// Repeats the request for `retry_duration` while `leader` refuses it.
+Result<nlohmann::json> request_transfer(AdminClient& client, const NodeConfig& leader,
+                                        const nlohmann::json& request, Duration retry_duration) {
+  const MonotonicTime deadline = read_monotonic_time() + retry_duration;
+  while (true) {
+    Result<nlohmann::json> reply = client.call(leader, "transfer_leader", request, 5s);
+    if (reply || reply.get_error().error_number != 0 || read_monotonic_time() >= deadline) {
+      return reply;
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
 
 Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
@@ -50,7 +67,8 @@ Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1
 
   View view = statuses[*leader]->view;
   if (leader != successor) {
-    CIDREL_RETURN_IF_ERROR(client->call(config.replicas[*leader], "transfer_leader", request, 5s));
+    CIDREL_RETURN_IF_ERROR(request_transfer(*client, config.replicas[*leader], request,
+                                            attempt_count > 1 ? kNewFollowerTimeout : 0ns));
     ++view;
   }
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex new_leader, wait_for_leader(*client, config, view));

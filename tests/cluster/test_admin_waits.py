@@ -2,11 +2,13 @@
 
 import contextlib
 import signal
+import subprocess
 import threading
+import time
 
 import pytest
 
-from harness import is_process_running, wait_until
+from harness import BINARY, is_process_running, wait_until
 from test_bench import run_bench
 
 pytestmark = pytest.mark.release_only
@@ -50,6 +52,26 @@ def test_transfer_waits_for_a_briefly_paused_leader(stable_cluster):
     with pause_node(stable_cluster, "replica-0", 2):
         output = stable_cluster.run_with_config("transfer-leader", "replica-0").stdout
     assert output.splitlines()[-1].startswith("replica-0 leads view")
+
+
+def test_transfer_waits_for_a_view_change_and_repeats_one_that_is_superseded(stable_cluster):
+    cluster = stable_cluster
+    # No replica leads for 1 s of a view change, and its leader knows no follower for another 2 s.
+    cluster.inject_fault("network", "all", "all", "--delay-us", 1_000_000)
+    time.sleep(4)  # The heartbeats resume.
+    with subprocess.Popen([BINARY, "transfer-leader", "replica-1", "--config", cluster.config_path],
+                          stdout=subprocess.PIPE, text=True) as superseded_command:
+        try:
+            wait_until(lambda: cluster.get_node_status("replica-0")["view"] > 0)
+            superseded_command.send_signal(signal.SIGSTOP)
+            output = cluster.run_with_config("transfer-leader", "replica-2").stdout
+            assert output.splitlines()[-1].startswith("replica-2 leads view")
+            superseded_command.send_signal(signal.SIGCONT)
+            output, _ = superseded_command.communicate(timeout=120)
+        finally:
+            superseded_command.kill()
+    assert superseded_command.returncode == 0
+    assert output.splitlines()[-1].startswith("replica-1 leads view")
 
 
 def test_bench_kills_a_follower_that_misses_the_first_status_call(stable_cluster, tmp_path):
