@@ -8,5 +8,6 @@
 - **Fix:** The alert also fires if no follower has two-way links to a majority without the leader.
 - **Cost:** None.
 - **Test:** `PartialFailureScenario.FollowersWithoutALinkCannotReplaceTheLeader`, and a case in `alerts_test.yml`.
+  The scenario fails if the metric accepts a one-way link.
 - **Tried without success:** Nothing.
 - **Review:** Its case in `alerts_test.yml` fails with the earlier rule.

@@ -19,6 +19,12 @@
   refuses the rest.
 - **Limit:** Reads have no request ID, so a load without writes gives no evidence.
   `RetryStormScenario.KnownIssueRetriesOfReadsProlongAnOverload` expects that failure.
+- **Limit:** Retries on connections at `proxy.max_pipelined_commands` give no evidence either. With a limit of 8 and 900
+  commands/s, about 300/s were acknowledged after a peak of 1 s, and the backlog kept growing.
+  `KnownIssueRetriesInFullPipelinesProlongAnOverload` expects that. Counting them would again refuse
+  [pipelines with their own duplicates](pipeline_with_duplicates_refuses_itself.md), so it was not tried.
+- **Limit:** Near the capacity, the backlog ends slowly. At 1,000 of about 1,200 commands/s, that of a peak of 1 s lasted
+  for 11 s, and for 4 s without retries. `KnownIssueBacklogOutlastsAPeakNearTheCapacity` expects that.
 - **Test:** `RetryStormScenario`. Its two tests of backlogs and short outages are guards, and passed before too.
 - **Failed attempts:** An earlier simulation had no retries on open connections, and so recovered. Taking the latency at
   the smallest window for that of the disk let the proxies raise each other's limits, until the overload was back.

@@ -10,8 +10,8 @@
 - **Cost:** A slow follower of three, or the faster of two slow ones of five, limits the throughput, down to 3 MB/s by
   default. It was tested only in the simulator.
 - **What remains, by choice:** The leader does not wait for one slow replica of five, as in the symptom, nor for one
-  below 4 MB/s. Clients would lose more than the cluster gains. `SpareReplicaDoesNotLimitTheRate` and
-  `VerySlowReplicaDoesNotLimitTheRate` show that.
+  below 4 MB/s. Clients would lose more than the cluster gains. `KnownIssueSpareReplicaLagsUntilTheLoadEnds` and
+  `KnownIssueVerySlowReplicaLagsUntilTheLoadEnds` expect that failure.
 - **Test:** `CatchUpThrottleScenario`. It replaces two expected failures, whose loads ended before the 4 s. The simulator
   charges no time for execution, so slow reads of the backlog take its place. Both tests of a catch-up fail without the
   limit. They also bound its duration, and the rate that clients keep meanwhile.

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <deque>
+#include <functional>
 
 #include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
@@ -107,10 +108,21 @@ class RetryStormScenario : public Scenario {
     EXPECT_TRUE(
         std::ranges::all_of(commands_.begin(), commands_.end() - 100, &Command::is_acknowledged));
   }
+  // An expected failure: see journal/bugs/overload_outlasts_its_cause.md.
+  void expect_backlog_only_with_retries(Duration retry_timeout,
+                                        const std::function<void()>& offer_peak_and_base_load) {
+    retry_timeout_.reset();
+    offer_peak_and_base_load();
+    ASSERT_LT(std::ranges::count(commands_, false, &Command::is_acknowledged), 200);
+    retry_timeout_ = retry_timeout;
+    offer_peak_and_base_load();
+    const int64_t backlog_count = std::ranges::count(commands_, false, &Command::is_acknowledged);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_count, 200), "backlog_count");
+  }
 
   std::optional<Duration> retry_timeout_ = 150ms;
   bool is_reading_ = false;
-  std::deque<Command> commands_;
+  bool is_stopped_ = false;
 
  private:
   ProxyHost& get_proxy_of(size_t connection_index) {
@@ -158,8 +170,8 @@ class RetryStormScenario : public Scenario {
 
   std::vector<std::shared_ptr<Connection>> connections_;
   std::map<const Attempt*, Command*> commands_by_attempt_;
+  std::deque<Command> commands_;
   Outcomes outcomes_;
-  bool is_stopped_ = false;
 };
 INSTANTIATE_TEST_SUITE_P(, RetryStormScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
@@ -175,21 +187,37 @@ TEST_P(RetryStormScenario, QueuesInTheReplicasEndAfterThePeak) {
   expect_recovery_after_peak();
 }
 
-// An expected failure: see journal/bugs/overload_outlasts_its_cause.md.
 TEST_P(RetryStormScenario, KnownIssueRetriesOfReadsProlongAnOverload) {
   is_reading_ = true;
   options_.replica.protocol.max_in_flight_bytes = 32 << 10;
   start_cluster_on_slow_disks();
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(40ms, 5us);
-  const auto count_backlog_after_peak = [&](std::optional<Duration> retry_timeout) {
-    retry_timeout_ = retry_timeout;
+  expect_backlog_only_with_retries(500ms, [&] {
     offer_load(4000, 2s);
     offer_load(800, 10s);
-    return std::ranges::count(commands_, false, &Command::is_acknowledged);
-  };
-  ASSERT_LT(count_backlog_after_peak(std::nullopt), 200);
-  const int64_t backlog_count = count_backlog_after_peak(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_count, 200), "backlog_count");
+  });
+}
+
+TEST_P(RetryStormScenario, KnownIssueBacklogOutlastsAPeakNearTheCapacity) {
+  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+  start_cluster_on_slow_disks();
+  expect_backlog_only_with_retries(150ms, [&] {
+    offer_load(2400, 1s);
+    offer_load(1000, 6s);
+  });
+}
+
+TEST_P(RetryStormScenario, KnownIssueRetriesInFullPipelinesProlongAnOverload) {
+  options_.replica.protocol.max_in_flight_bytes = 32 << 10;
+  options_.proxy.max_pipelined_commands = 8;
+  start_cluster_on_slow_disks();
+  // With the default limit on pipelines, this backlog ends.
+  expect_backlog_only_with_retries(150ms, [&] {
+    offer_load(2400, 1s);
+    offer_load(800, 7s);
+  });
+  is_stopped_ = true;
+  world_.run_for(20s);
 }
 
 TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
