@@ -1,6 +1,9 @@
 #include "cli/config_check.h"
 
 #include "config/port_conflicts.h"
+#include "config/secrets.h"
+#include "disk/posix_file_system.h"
+#include "history/object_store.h"
 #include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 
@@ -14,6 +17,12 @@ Status check_shared_settings(const Config& config) {
   ReplicaNodeOptions options = extract_replica_options(config);
   CIDREL_RETURN_IF_ERROR(apply_memory_budget(uint64_t{1} << 40, options));
   return {};
+}
+
+Status check_archive_settings(const Config& config, const std::string& replica_name) {
+  const auto file_system = create_posix_file_system();
+  CIDREL_RETURN_IF_ERROR(create_object_store(*file_system, config.history.archive, replica_name));
+  return check_archive_credentials(config);
 }
 
 }  // namespace cidrel

@@ -4,8 +4,6 @@
 #include "cli/config_check.h"
 #include "config/config.h"
 #include "config/secrets.h"
-#include "disk/posix_file_system.h"
-#include "history/object_store.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
 #include "replica/replica_config.h"
@@ -33,9 +31,7 @@ Status check_node_settings(const Config& config, const std::string& name) {
     CIDREL_RETURN_IF_ERROR(check_data_directory(node));
     CIDREL_RETURN_IF_ERROR(load_key_ring(config));
     CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
-    const auto file_system = create_posix_file_system();
-    CIDREL_RETURN_IF_ERROR(create_object_store(*file_system, config.history.archive, name));
-    CIDREL_RETURN_IF_ERROR(check_archive_credentials(config));
+    CIDREL_RETURN_IF_ERROR(check_archive_settings(config, name));
     return check_archive_directory(config.history.archive.directory);
   }
   CIDREL_RETURN_IF_ERROR(load_proxy_key_ring(config));

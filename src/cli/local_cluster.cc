@@ -16,6 +16,7 @@
 #include "clock/software_clock.h"
 #include "config/address.h"
 #include "config/secrets.h"
+#include "net/rpc_client.h"
 #include "net/socket_address.h"
 #include "proxy/tls_context.h"
 
@@ -73,6 +74,7 @@ Status check_ports_free(const Config& config) {
 // Runs before the settings are saved, so that a retry may omit a wrong --set.
 Status check_local_settings(const Config& config) {
   CIDREL_RETURN_IF_ERROR(load_tls_context(config.proxy));
+  CIDREL_RETURN_IF_ERROR(check_archive_settings(config, config.replicas.front().name));
   return check_shared_settings(config);
 }
 
@@ -206,9 +208,10 @@ Status start_nodes_until_serving(const Config& config) {
                       ? kReadyProgress
                       : is_node_reachable(status) + status.value("commit_position", uint64_t{0});
     }
-    // A replica does not answer while it loads its data.
+    // A replica does not answer while it loads its data. One that rejects the key has answered.
     const bool is_loading = std::any_of(statuses.begin(), first_proxy, [&](const auto& status) {
-      return !is_node_reachable(status) && !is_node_paused(config, status["name"]);
+      return !is_node_reachable(status) && !is_node_paused(config, status["name"]) &&
+             !get_node_reason(status).starts_with(kAuthenticationErrorPrefix);
     });
     if (is_loading || progress > best_progress) progress_time = now;
     best_progress = std::max(best_progress, progress);

@@ -231,6 +231,7 @@ def test_copy_of_a_running_directory_does_not_start(start_cluster, create_cluste
 
 
 @pytest.mark.parametrize("setting", ["proxy.tls_certificate_file=missing.pem",
+                                     "log.archive_s3_url=http://127.0.0.1:1/bucket",
                                      "storage.memory_limit_bytes=1000000"])
 def test_unusable_setting_is_not_saved(start_cluster, setting):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)
@@ -239,3 +240,15 @@ def test_unusable_setting_is_not_saved(start_cluster, setting):
     key_arguments = ("--set", "proxy.tls_key_file=missing.key") if "tls" in setting else ()
     assert cluster.start("--set", setting, *key_arguments, check=False).returncode == 1
     assert cluster.config_path.read_text() == saved_text
+
+
+@pytest.mark.release_only
+def test_start_reports_running_replicas_that_reject_its_key(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    key_path = cluster.directory / "secrets/cluster.keys"
+    original_keys = key_path.read_text()
+    key_path.write_text("ab" * 32)
+    result = cluster.start(check=False, timeout=120)
+    assert result.returncode == 1 and "cluster key or version differs" in result.stderr
+    key_path.write_text(original_keys)
+    cluster.start()
