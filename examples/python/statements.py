@@ -178,6 +178,8 @@ def connect_database() -> Database:
     # In a zone with daylight saving time, a day may have 23 hours, and a time may be ambiguous.
     database.execute("SET TIME ZONE 'UTC'")
     database.execute("SET DateStyle = ISO")  # psycopg parses timestamps only in this style.
+    # Otherwise psycopg escapes the elements of a bytea array twice.
+    database.execute("SET standard_conforming_strings = on")
     return database
 
 

@@ -331,6 +331,17 @@ def test_statement_in_a_database_with_another_date_style(postgres, start_cluster
     assert json.loads(result.stdout)["closing_balance"] == 100
 
 
+def test_projection_in_a_database_with_backslash_escapes(postgres, start_cluster):
+    execute_sql("ALTER DATABASE postgres SET standard_conforming_strings = off")
+    cluster = start_cluster("--replicas", 1)
+    run_example(cluster, "init")
+    project_writes(cluster, ("LEDGER.CREDIT", "deposit", "alice", 100))
+    result = run_example(cluster, "statement", "alice", "2000-01-01", "infinity")
+    assert json.loads(result.stdout)["postings"][0]["request_id"] == "deposit"
+    (log_id,), = fetch_rows("SELECT log_id FROM feed_cursor")
+    assert "moved 0 entries" in run_example(cluster, "rewind", log_id).stdout
+
+
 def test_rewind_on_a_trimmed_log_in_a_repeated_hour(postgres, start_cluster, create_cluster,
                                                     tmp_path):
     execute_sql("ALTER DATABASE postgres SET timezone = 'Europe/Berlin'")
