@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -45,9 +46,8 @@ Certificates list_authorities(const TlsContext& context) {
   return certificates;
 }
 
-bool contains_certificate(const Certificates& certificates, const X509* certificate) {
-  return std::ranges::any_of(certificates,
-                             [&](const X509* other) { return X509_cmp(certificate, other) == 0; });
+bool is_same_certificate(const X509* first, const X509* second) {
+  return X509_cmp(first, second) == 0;
 }
 
 std::optional<std::string_view> describe_invalidity(const X509* certificate) {
@@ -109,19 +109,20 @@ Status check_certificate_validity(const TlsContext& context, const TlsContext& c
   size_t number = 0;
   for (const X509* certificate : list_chain(context)) {
     ++number;
-    if (contains_certificate(current_chain, certificate)) continue;
+    if (std::ranges::any_of(current_chain, std::bind_front(is_same_certificate, certificate)))
+      continue;
     if (const auto problem = describe_invalidity(certificate)) {
       return make_error("certificate {} in proxy.tls_certificate_file {}", number, *problem);
     }
   }
   // A bundle may keep expired authorities beside a valid one.
   const Certificates authorities = list_authorities(context);
-  const Certificates current_authorities = list_authorities(current_context);
-  const auto is_acceptable = [&](const X509* certificate) {
-    return contains_certificate(current_authorities, certificate) ||
-           !describe_invalidity(certificate);
-  };
-  if (authorities.empty() || std::ranges::any_of(authorities, is_acceptable)) return {};
+  const auto is_valid = [](const X509* certificate) { return !describe_invalidity(certificate); };
+  if (authorities.empty() || std::ranges::any_of(authorities, is_valid) ||
+      std::ranges::is_permutation(authorities, list_authorities(current_context),
+                                  is_same_certificate)) {
+    return {};
+  }
   return make_error("each certificate in proxy.tls_client_ca_file has expired or is not yet valid");
 }
 

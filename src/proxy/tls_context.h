@@ -16,7 +16,8 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 Result<TlsContext> load_tls_context(const ProxyOptions& options);
 
 // Fails if a certificate in the chain of `context`, or each of its client authorities, is outside
-// its validity period. Certificates that `current_context` already uses pass. Either may be null.
+// its validity period. A certificate that `current_context` already serves passes, and so does an
+// unchanged set of authorities. Either context may be null.
 Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context);
 
 }  // namespace cidrel

@@ -275,7 +275,16 @@ def test_expired_client_authority_does_not_replace_a_valid_one(start_cluster, tm
     create_intermediate_authority(tmp_path, "clients", "ca", "-days", -1)
     assert_reload_is_refused(cluster, create_client_context(tmp_path, certificate="client"),
                              "proxy.tls_client_ca_file has expired")
-    path.write_text(path.read_text() + (tmp_path / "ca.crt").read_text())
+    expired_authority = path.read_text()
+    path.write_text(expired_authority + (tmp_path / "ca.crt").read_text())
+    reload_proxy(cluster)
+    path.write_text(expired_authority)
+    assert_reload_is_refused(cluster, create_client_context(tmp_path, certificate="server"),
+                             "proxy.tls_client_ca_file has expired")
+
+    # An unchanged file blocks no other change.
+    cluster.stop()
+    cluster.start()
     reload_proxy(cluster)
 
 
