@@ -156,16 +156,15 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
     return monitor_.note_reply(now, *reply, source.value == reply->replica);
   }
   disk_marks_[reply->replica] = std::max(disk_marks_[reply->replica], reply->disk_mark);
+  if (!witness_.has_loss() && !witness_.verify_view(quorums_, *reply)) return refuse_log();
   const bool is_normal = reply->state == ReplicaState::kNormal;
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
   monitor_.note_reply(now, *reply, source.value == reply->replica);
   monitor_.note_commit_position(now.monotonic, *reply, known_position_);
-  if (!is_normal || reply->view < view_ || !witness_.get_loss_description().empty()) return;
+  if (!is_normal || reply->view < view_ || witness_.has_loss()) return;
   const bool was_view_verified = witness_.is_verified(reply->view);
-  if (reply->leader_start && !witness_.verify_leader(reply->view, *reply->leader_start)) {
-    leader_receive_time_.reset();
-    return log_event(LogLevel::kError, "commits_lost", "{}", describe_unavailability());
-  }
+  if (reply->leader_start && !witness_.verify_leader(reply->view, *reply->leader_start))
+    return refuse_log();
 
   const bool is_new_view = reply->view > view_;
   if (witness_.is_verified(reply->view))
@@ -180,6 +179,11 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   if (is_new_view) enter_view(reply->view);
   reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
   record_evidence(*reply, was_view_verified);
+}
+
+void Submitter::refuse_log() {
+  leader_receive_time_.reset();
+  log_event(LogLevel::kError, "commits_lost", "{}", describe_unavailability());
 }
 
 void Submitter::enter_log() {
@@ -198,6 +202,7 @@ void Submitter::enter_log() {
 
 void Submitter::enter_view(View view) {
   view_ = view;
+  witness_.enter_view(view);
   sync_points_ = {};
   commit_point_ = {};
   relay_.reset();
@@ -366,6 +371,7 @@ void Submitter::send_probes() {
   const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
   last_probe_time_ = now;
   monitor_.note_probe(now, destinations);
+  witness_.note_probe(now);
   relay_probe_time_ = relay_probe_time_.value_or(now);
   send_probe(destinations, false, /*includes_marks=*/true);
 }
@@ -378,7 +384,7 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
   if (relay_) destinations |= get_mask(*relay_);
   Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
   // The replicas have resumed without this evidence, so it would only make intact disks look old.
-  const bool is_log_refused = !witness_.get_loss_description().empty();
+  const bool is_log_refused = witness_.has_loss();
   if (!is_log_refused) probe.known_commit = witness_.get_commit();
   for (const auto& [sequence, batch] : pending_) {
     if (probe.pending_sequences.size() == kMaxListedSequences) break;
@@ -441,6 +447,7 @@ std::string Submitter::describe_unavailability() const {
 }
 
 std::vector<ReplicaIndex> Submitter::list_read_sources() const {
+  if (witness_.has_loss()) return {};
   return monitor_.list_read_sources(now_.monotonic, get_leader());
 }
 

@@ -70,7 +70,7 @@ class Submitter {
   // A leader and a majority have answered recently.
   bool has_quorum() const;
   std::string describe_unavailability() const;
-  // The normal replicas, the nearest followers first.
+  // The normal replicas, the nearest followers first. Empty while their log is refused.
   std::vector<ReplicaIndex> list_read_sources() const;
   bool is_reachable(ReplicaIndex replica) const {
     return monitor_.is_reachable(now_.monotonic, replica);
@@ -102,6 +102,7 @@ class Submitter {
   void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
   Duration get_resend_timeout() const;
   Duration get_probe_spacing(Duration minimum) const;
+  void refuse_log();
   void enter_log();
   void enter_view(View view);
   void record_evidence(const Reply& reply, bool was_view_verified);

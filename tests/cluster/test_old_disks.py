@@ -202,12 +202,19 @@ def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_pat
 
 
 @pytest.mark.release_only
-def test_paused_proxy_refuses_a_log_that_was_rolled_back(start_cluster, tmp_path):
+@pytest.mark.parametrize("view_change_count", [0, 6])
+def test_paused_proxy_refuses_a_log_that_was_rolled_back(start_cluster, tmp_path,
+                                                         view_change_count):
     cluster = start_cluster("--replicas", 3, "--proxies", 1)
     names = cluster.list_node_names("replicas")
     cluster.stop()
     shutil.copytree(cluster.directory / "data", tmp_path / "copy")
     cluster.start()
+    for _ in range(view_change_count):
+        leader = cluster.wait_for_leader()
+        cluster.stop_node(leader)
+        cluster.start_node(leader)
+        cluster.wait_until_ready()
     assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
     mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text() for name in names)
     cluster.signal_node("proxy-0", signal.SIGSTOP)
@@ -221,6 +228,7 @@ def test_paused_proxy_refuses_a_log_that_was_rolled_back(start_cluster, tmp_path
     cluster.signal_node("proxy-0", signal.SIGCONT)
     with pytest.raises(redis.ResponseError, match="TIMEOUT"):
         read_balance(cluster)
+    wait_until(lambda: "commits_lost" in cluster.read_log("proxy-0"))
 
 
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):

@@ -189,6 +189,16 @@ TEST_P(OldDiskScenario, RefusingProxyDoesNotDisturbALaterReboot) {
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "bob"}).balance, 3);
 }
 
+TEST_P(OldDiskScenario, LateProxyRefusesAMajorityInALowerView) {
+  extra_view_change_count_ = 3;
+  resume_without_proxy_0(10);
+  world_.run_for(kIdleProbeInterval + 10ms);
+  for (const ReplicaIndex index : {4, 3, 2}) move_leadership_to(index);
+  EXPECT_THAT(wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply,
+              testing::AllOf(testing::StartsWith("-TIMEOUT"), testing::HasSubstr("old disks")));
+}
+
+// The views catch up before the next probe of proxy 0.
 TEST_P(OldDiskScenario, KnownIssueLateProxyInAHigherViewAcceptsARollback) {
   extra_view_change_count_ = 3;
   resume_without_proxy_0(10);
