@@ -40,6 +40,7 @@ class Replica {
   bool is_leading() const { return leader_.has_value(); }
   bool is_participating() const;
   bool is_recovering() const { return recovery_.has_value(); }
+  bool is_newly_formatted() const { return context_.metadata.get().is_newly_formatted; }
   // Whether its log is among those that reach the commit point, so that it may have to lead next.
   bool is_in_committing_majority() const;
   ReplicaStatus get_status() const;

@@ -84,6 +84,7 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       storage.boot_nonce,        compute_checksum(encode_values(options.storage.dedup_retention)),
       node->origin_.get_trust(), node->origin_.was_mark_missing()};
   node->held_index_ = restored.held_index;
+  if (!restored.metadata.is_newly_formatted) node->founding_sequence_ = WalSequence{};
   if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
     node->log_salvager_
         .emplace(std::move(restored.fragments), replica_identity, storage.peers,
@@ -148,7 +149,11 @@ void ReplicaNode::publish_log_id() {
   if (id != stored_log_id_.load()) stored_log_id_ = id;
   // No checkpoint or archive object may name an ID that can still change.
   const LogLineage& lineage = replica_->get_lineage();
-  const LogId final_id = lineage.is_derived || lineage.is_renewal_pending() ? LogId{} : id;
+  if (!founding_sequence_ && !replica_->is_newly_formatted())
+    founding_sequence_ = wal_->get_last_sequence();
+  const bool is_founded = founding_sequence_ && wal_->get_durable_sequence() >= *founding_sequence_;
+  const LogId final_id =
+      !is_founded || lineage.is_derived || lineage.is_renewal_pending() ? LogId{} : id;
   if (std::exchange(final_log_id_, final_id) == final_id) return;
   const std::scoped_lock lock(log_identity_mutex_);
   log_identity_.reset();

@@ -91,7 +91,9 @@ class ReplicaNode {
   Status fatal_status_;
   std::string cluster_id_;
   std::atomic<LogId> stored_log_id_;
-  LogId final_log_id_;  // Equal to `stored_log_id_`, or 0 while a renewal is pending.
+  LogId final_log_id_;  // Equal to `stored_log_id_`, or 0 while that can still change.
+  // The write-ahead log has the founder's final ID through this record. Empty until it is chosen.
+  std::optional<WalSequence> founding_sequence_;
   std::mutex log_identity_mutex_;
   std::optional<LogIdentity> log_identity_;  // Of `final_log_id_`.
   std::optional<LogRpcClient> peers_;

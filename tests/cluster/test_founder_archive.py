@@ -4,12 +4,10 @@ import time
 
 import pytest
 
-from test_known_deployment_issues import KnownIssue
+from harness import wait_until
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(strict=True, raises=KnownIssue,
-                   reason="the archiver uses a founder's provisional log_id")
 def test_killed_founder_leaves_no_log_in_the_archive(start_cluster, tmp_path):
     cluster = start_cluster("--replicas", 3, "--proxies", 1, "--set", f"log.archive_dir={tmp_path}")
     cluster.stop()
@@ -23,5 +21,9 @@ def test_killed_founder_leaves_no_log_in_the_archive(start_cluster, tmp_path):
     while time.monotonic() < deadline and set(archive.glob("forks/*.fork")) == earlier_forks:
         time.sleep(0.05)
     cluster.kill_nodes("replica-0")
-    if new_forks := set(archive.glob("forks/*.fork")) - earlier_forks:
-        raise KnownIssue(f"a log that was never founded has the forks {new_forks}")
+    assert set(archive.glob("forks/*.fork")) == earlier_forks
+
+    cluster.start()
+    log_id = cluster.get_node_status("replica-0")["log_id"]
+    new_forks = wait_until(lambda: set(archive.glob("forks/*.fork")) - earlier_forks)
+    assert all(fork.name.startswith(log_id) for fork in new_forks)
