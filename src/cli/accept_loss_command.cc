@@ -62,6 +62,33 @@ Status check_upgraded_logs_agree(const std::vector<nlohmann::json>& statuses) {
   return {};
 }
 
+// A replica that has lost its write-ahead log has no log_id, so plan_loss_acceptance() cannot tell
+// which log its checkpoint comes from.
+Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses) {
+  const auto holds_entries = [](const nlohmann::json& status) {
+    return status.value("last_index", uint64_t{0}) > 0 &&
+           status.value("protocol_state", "") != "diverged";
+  };
+  for (const nlohmann::json& damaged : statuses) {
+    if (!holds_entries(damaged) || !damaged.contains("stored_log")) continue;
+    const LogLineage stored = parse_lineage_fields(damaged.at("stored_log"));
+    for (const nlohmann::json& other : statuses) {
+      if (!holds_entries(other)) continue;
+      const LogLineage lineage = parse_lineage_fields(other.value("stored_log", other));
+      const LogId id = lineage.get_stable_id();
+      if (id == LogId{} || id == stored.id || stored.replaces_log(id) ||
+          lineage.replaces_log(stored.id))
+        continue;
+      return make_error(
+          "{} holds a checkpoint of log_id {:?}, and {} the unrelated log_id {:?}; move away the "
+          "data directories of the log to give up",
+          damaged.value("name", ""), format_log_id(stored.id), other.value("name", ""),
+          format_log_id(id));
+    }
+  }
+  return {};
+}
+
 // A replica reports no status while it loads its disk, which may hold the best log.
 Status check_unreported_replicas(AdminClient& client, const Config& config,
                                  const ReplicaStatuses& statuses) {
@@ -121,7 +148,9 @@ Status accept_loss(const AcceptLossArguments& arguments) {
 
   CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
                           plan_loss_acceptance(statuses, generate_random_integer()));
-  CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(fetch_node_statuses(*client, config.replicas)));
+  const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(*client, config.replicas);
+  CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(node_statuses));
+  CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(confirm_losses(source));

@@ -23,6 +23,8 @@ class LogOrigin {
   // Call it in every iteration. It writes only once a change of the log is durable in `wal`.
   void update_file(const Replica& replica, const WriteAheadLog& wal, const History& history,
                    std::string_view cluster_id);
+  // The log that the directory last held entries of. Its ID is 0 if that is unknown.
+  const LogLineage& get_lineage() const { return lineage_; }
 
  private:
   Status check_wal(RestoredReplica& restored) const;

@@ -80,6 +80,7 @@ class ReplicaNode {
   StorageServer& get_storage_server() const { return *storage_server_; }
   StorageEngine& get_application() const { return *storage_; }
   History& get_history() const { return storage_->get_history(); }
+  const LogOrigin& get_log_origin() const { return log_origin_; }
 
  private:
   ReplicaNode() = default;

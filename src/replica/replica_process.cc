@@ -83,7 +83,12 @@ class ReplicaService final : public NodeService {
   }
 
   void add_status_fields(json& status) const override {
-    add_replica_status_fields(node_.get_status(), status);
+    const ReplicaStatus replica_status = node_.get_status();
+    add_replica_status_fields(replica_status, status);
+    if (const LogLineage& stored = node_.get_log_origin().get_lineage();
+        replica_status.lineage.id == LogId{} && stored.id != LogId{}) {
+      add_lineage_fields(stored, status["stored_log"]);
+    }
     status["data_dir"] = runtime_.get_node_config().data_directory;
   }
 

@@ -218,3 +218,29 @@ def test_segments_of_another_restore_of_the_same_backup_are_refused(start_cluste
     for path in tmp_path.glob("old/replica-0/history/*.segment"):
         shutil.copy(path, directory / "history")
     assert "segment belongs to another log" in get_verify_error(directory)
+
+
+@pytest.mark.release_only
+def test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    directory = cluster.get_data_directory("replica-2")
+    append_until_checkpoint(cluster, "old")
+    cluster.stop()
+    shutil.copytree(directory, tmp_path / "old", ignore=shutil.ignore_patterns("wal"))
+    cluster.reformat_replicas()
+    cluster.start()
+    request_ids = test_log_identity.append_entries(cluster, "new", 3)
+    test_log_identity.wait_for_position(cluster, 3, "replica-0")
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-1"))
+    shutil.rmtree(directory)
+    shutil.move(tmp_path / "old", directory)
+    for name in cluster.list_node_names():
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and "the unrelated log_id" in result.stderr
+
+    test_log_identity.replace_disks(cluster, "replica-2")
+    test_log_identity.accept_loss(cluster)
+    assert test_log_identity.read_request_ids(cluster) == request_ids

@@ -1,0 +1,10 @@
+# `accept-loss` resumed from the checkpoint of an unrelated log
+
+- **Found by:** A model's review of `check_logs_are_related`, confirmed on real processes.
+- **Symptom:** One replica had a directory from before a `format`, without its `wal/`. `accept-loss` chose its longer log,
+  and the last replica of the current log discarded its writes.
+- **Cause:** A replica without a write-ahead log has no `log_id`, so the check for unrelated logs skipped it.
+- **Fix:** Such a replica reports the log that `identity.lineage` names, and `accept-loss` refuses if neither log replaces
+  the other.
+- **Limits:** A directory without that file names no log.
+- **Test:** `test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log`.
