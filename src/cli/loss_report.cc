@@ -50,6 +50,27 @@ void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
   }
 }
 
+// No log entry records that request IDs were given up. So a replica that still has them would
+// answer retries differently from the others.
+Status check_no_replica_keeps_request_ids(const Config& config, const ReplicaStatuses& statuses,
+                                          const CheckpointDamages& damages) {
+  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
+    const std::optional<ReplicaStatus>& status = statuses[index];
+    const std::optional<CheckpointDamage>& damage = damages[index];
+    if (status &&
+        (damage ? damage->stage != Stage::kRepairing : status->commit_position == Position())) {
+      continue;
+    }
+    return make_error(
+        "nothing was changed: {} {}, and may hold request IDs that the others would give up. Let "
+        "it "
+        "run until it has supplied them, or give up its data directory for good and start it on an "
+        "empty one",
+        config.replicas[index].name, status ? "has a state of its own" : "is unreachable");
+  }
+  return {};
+}
+
 }  // namespace
 
 CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config) {
@@ -91,6 +112,7 @@ Status print_losses(const Config& config, const ReplicaStatuses& statuses,
           "directory aside to resume from another log",
           name, damage->description);
     }
+    CIDREL_RETURN_IF_ERROR(check_no_replica_keeps_request_ids(config, statuses, damages));
     fmt::print("It would give up request IDs, whose retries would take effect again: {}.\n",
                damage->description);
   }

@@ -107,8 +107,10 @@ Status StateHashLog::check_and_record(const StateSummary& summary) {
     if (stored.state_hash == record.state_hash) return {};
     return make_error(
         "the log entry at index {} gets other replies or effects than before the restart: the "
-        "state machine has changed, or is not deterministic; start the program that wrote the log",
-        point.index);
+        "state machine has changed or is not deterministic, or `cidrel accept-loss` has given up "
+        "a request ID that the entry retries; start the program that wrote the log, restore a "
+        "backup, or delete {}* to accept the different replies",
+        point.index, join_path(directory_, kStateHashFilePrefix));
   }
   record.checksum = record.compute_own_checksum();
   if (unwritten_records_.size() < kMaxUnwrittenBytes) ByteWriter(unwritten_records_).write(record);

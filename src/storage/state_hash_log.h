@@ -13,7 +13,7 @@ namespace cidrel {
 
 inline constexpr std::string_view kStateHashFilePrefix = "execution-hashes-";
 
-// Records the state hash after each executed entry with a write, so that the replay after a restart
+// Records the state hash after each executed entry, so that the replay after a restart
 // can be compared with the execution whose replies the clients have seen.
 //
 // No reply waits for a record. A missing or damaged one is ignored, and the next one covers its
@@ -35,7 +35,7 @@ class StateHashLog {
   Status check_and_record(const StateSummary& summary);
   // Starts a due write, and returns the time of the next one.
   MonotonicTime poll(MonotonicTime now, LogIndex checkpoint_index);
-  // For a replacement of the state, after which an entry may rightly have another effect.
+  // For a discarded state, after which an entry may rightly have another effect.
   void clear_records();
   // Makes every record durable, and blocks. Later records are not written.
   void close_files();

@@ -283,7 +283,6 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     CIDREL_PROBE("storage.execution_blocked");
     return false;
   }
-  const Position previous_position = executor_.get_executed().position;
   if (!executor_.execute(point, payload, results, deduplication_)) return false;
   if (executor_.has_skipped_unknown_command()) {
     // The program that accepted the batch could decode it, and may have acknowledged its writes.
@@ -291,7 +290,7 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
         "the log entry at index {} has a command or a batch version that this program of state "
         "machine {:?} cannot decode; start the program that wrote the log",
         point.index, identity_.state_machine_name);
-  } else if (executor_.get_executed().position != previous_position) {
+  } else {
     fatal_status_ = state_hash_log_->check_and_record(executor_.get_executed());
   }
   if (!fatal_status_) roll_back(point.index - 1);
@@ -410,8 +409,6 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
     store_->retire_files(fetched.new_files);
     return;
   }
-  // The checkpoint may lack request IDs that `accept-loss` has given up.
-  state_hash_log_->clear_records();
   transferred_ = fetched;
   is_publishing_transferred_ = true;
   checkpointer_.publish_transferred(

@@ -91,7 +91,6 @@ void StorageEngine::handle_rebuild(const std::optional<FetchedCheckpoint>& repla
   if (lifecycle_ == StorageLifecycle::kRepairing) return offer_transferred_checkpoint(*replacement);
   // The live state is ahead of the replacement, and only a start replays the log in between.
   checkpointer_.set_suspended(true);
-  state_hash_log_->clear_records();
   checkpointer_.publish_transferred(replacement->manifest, [this](const Status& status) {
     fatal_status_ = status ? make_error("start the replica again, to load its rebuilt checkpoint")
                            : status.get_error();

@@ -20,15 +20,16 @@ def open_holds(start_cluster):
         return cluster, client.call_pipeline(HOLDS)
 
 
-def lose_request_ids(cluster):
-    cluster.stop()
-    cluster.start("--set=log.retention_bytes=1")
+def trim_history(cluster, position):
     with RespClient(cluster.get_client_port()) as client:
         def append_and_check_trimming():
             client.call_command("LOG.APPEND", client.call_command("LOG.TAIL"), bytes(60_000))
-            return cluster.get_metric("replica-0", "history_first_position") > len(HOLDS) + 1
+            return cluster.get_metric("replica-0", "history_first_position") > position
 
         wait_until(append_and_check_trimming)
+
+
+def damage_request_ids(cluster):
     cluster.stop()
     for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
         flip_bit(path, 20)
@@ -36,6 +37,13 @@ def lose_request_ids(cluster):
     wait_until(lambda: "checkpoint_rebuild_failed" in cluster.read_log("replica-0"))
     wait_until(lambda: "some request IDs" in
                cluster.run_with_config("accept-loss", check=False).stdout)
+
+
+def lose_request_ids(cluster):
+    cluster.stop()
+    cluster.start("--set=log.retention_bytes=1")
+    trim_history(cluster, len(HOLDS) + 1)
+    damage_request_ids(cluster)
     assert "some request IDs of the positions 1 to" in accept_loss(cluster)
 
 

@@ -10,6 +10,7 @@ import pytest
 
 from harness import BINARY, REPOSITORY, Cluster, reserve_port_range, run_command, wait_until
 from resp_client import RespClient, encode_command
+from test_backup import copy_key
 from traffic import RetryingTraffic
 
 pytestmark = pytest.mark.release_only
@@ -158,5 +159,16 @@ def test_program_with_changed_logic_cannot_replay_acknowledged_writes(create_clu
     result = run_command(changed_program, "replica", "--config", cluster.config_path,
                          "--name", "replica-0", check=False, timeout=60)
     assert result.returncode == 1 and "start the program that wrote the log" in result.stderr
+
+    target = create_cluster()
+    target.command = (changed_program,)
+    target.start("--replicas", 1, "--proxies", 1)
+    target.stop()
+    shutil.rmtree(target.directory / "data")
+    copy_key(cluster.directory / "secrets/request-id.key", target)
+    result = target.run_with_config("restore", "--name", "replica-0", "--position", 1, "--from",
+                                    cluster.get_data_directory("replica-0"), check=False)
+    assert result.returncode == 1 and "gets other replies" in result.stderr
+
     cluster.start()
     assert cluster.connect_client().execute_command(*command) == [1, b"not_found"]

@@ -48,6 +48,16 @@ TEST_F(ChangedProgramTest, ReplayWithChangedLogicStopsUntilTheOriginalProgramRet
   }
 }
 
+// The replay gets a new ID in place of the retry, as if the first ID had been given up.
+TEST_F(ChangedProgramTest, ReplayStopsAtAnEntryThatHadNoEffectBefore) {
+  commit_line("LOG.APPEND id1 x");
+  commit_line("LOG.APPEND id1 x");
+  storage->close_state_hash_log();
+  restart_with(ledger);
+  commit_line("LOG.APPEND id1 x");
+  EXPECT_EQ(commit_payload(build_payload(commands, {"LOG.APPEND id2 x"})), std::nullopt);
+}
+
 TEST_F(ChangedProgramTest, CleanStopMakesTheNewestRecordDurable) {
   commit_line("LOG.APPEND first x");
   ASSERT_TRUE(commit_debit());

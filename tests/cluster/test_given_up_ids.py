@@ -1,0 +1,97 @@
+"""Giving up request IDs changes no earlier reply, and leaves all replicas with the same IDs."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from resp_client import RespClient
+from test_known_deployment_issues import KnownIssue
+from test_lost_hold_ids import damage_request_ids, trim_history
+from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, accept_loss,
+                          commit_and_stop, flip_bit, list_credits)
+
+pytestmark = pytest.mark.release_only
+
+
+def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, SHORT_HISTORY,
+                            "--set=storage.checkpoint_interval_bytes=1048576",
+                            "--set=proxy.request_timeout_ms=120000")
+    credits = list_credits(500)
+    with RespClient(cluster.get_client_port()) as client:
+        replies = client.call_pipeline(credits)
+    trim_history(cluster, len(credits))
+    # No checkpoint may cover the retries.
+    cluster.stop()
+    cluster.start("--set=log.retention_bytes=1073741824",
+                  "--set=storage.checkpoint_interval_bytes=67108864")
+    with RespClient(cluster.get_client_port()) as client:
+        assert client.call_pipeline(credits) == replies
+    damage_request_ids(cluster)
+    cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    wait_until(lambda: "gets other replies" in cluster.read_log("replica-0"))
+
+    # The runbook's way to accept the changed replies.
+    wait_until(lambda: not cluster.get_status()["replica-0"].get("protocol_state"))
+    cluster.stop()
+    for path in cluster.get_data_directory("replica-0").glob("execution-hashes-*"):
+        path.unlink()
+    cluster.start()
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
+
+
+def start_majority_without_ids(start_cluster):
+    """Leaves replica-2 stopped and intact. Returns the cluster and the replies of the credits."""
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
+    replies = commit_and_stop(cluster, releases_log=True)
+    for name in ("replica-0", "replica-1"):
+        for path in cluster.get_data_directory(name).glob("checkpoint/dedup-*"):
+            flip_bit(path, 20)
+        cluster.start_node(name)
+    cluster.start_node("proxy-0")
+    for name in ("replica-0", "replica-1"):
+        wait_until(lambda: cluster.get_node_status(name).get("checkpoint_lacks") == "request_ids")
+    return cluster, replies
+
+
+def replace_directory_and_accept_loss(cluster, saved_directory):
+    shutil.move(cluster.get_data_directory("replica-2"), saved_directory)
+    cluster.start_node("replica-2")
+    cluster.get_node_status("replica-2")
+    assert "some request IDs" in accept_loss(cluster)
+
+
+def find_replies(cluster, leader):
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.run_with_config("transfer-leader", leader,
+                                               check=False).returncode == 0)
+    with RespClient(cluster.get_client_port()) as client:
+        return client.call_pipeline([("REQUEST.GET", words[1])
+                                     for words in list_credits(CREDIT_COUNT)])
+
+
+@pytest.mark.parametrize("is_disk_replaced", [False, True])
+def test_ids_are_not_given_up_while_a_replica_is_unreachable(start_cluster, tmp_path,
+                                                             is_disk_replaced):
+    cluster, replies = start_majority_without_ids(start_cluster)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and "replica-2 is unreachable" in result.stderr
+    if is_disk_replaced:
+        replace_directory_and_accept_loss(cluster, tmp_path / "saved")
+        assert find_replies(cluster, "replica-0") == find_replies(cluster, "replica-2")
+    else:
+        cluster.start_node("replica-2")
+        assert find_replies(cluster, "replica-0") == replies
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no log entry records the loss of IDs")
+def test_directory_that_is_put_back_keeps_no_given_up_id(start_cluster, tmp_path):
+    cluster, _ = start_majority_without_ids(start_cluster)
+    replace_directory_and_accept_loss(cluster, tmp_path / "saved")
+    cluster.stop_node("replica-2")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    shutil.move(tmp_path / "saved", cluster.get_data_directory("replica-2"))
+    cluster.start_node("replica-2")
+    if find_replies(cluster, "replica-0") != find_replies(cluster, "replica-2"):
+        raise KnownIssue("the replies of REQUEST.GET depend on the leader")
