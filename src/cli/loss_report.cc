@@ -26,27 +26,24 @@ CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) 
   return damages;
 }
 
-Result<PositionRange> find_archived_range(const Config& config, LogId log_id) {
-  const auto file_system = create_posix_file_system();
-  const auto open_archive = std::bind_front(open_history_archive, std::ref(*file_system),
-                                            config.history.archive, config.cluster_id);
-  Result<HistorySource> archive = open_archive(format_log_id(log_id));
-  // An empty disk names no log, or one that has archived nothing.
-  if (!archive) archive = open_archive(std::nullopt);
-  CIDREL_RETURN_IF_ERROR(archive);
-  return get_history_range(*archive);
-}
-
+// The kept disk may be from before a renewal or an accepted loss, and then knows no later log.
 void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
-  const Result<PositionRange> archived = find_archived_range(config, kept.lineage.id);
-  if (!archived) {
-    fmt::print("Whether the archive holds later writes is unknown: {}\n",
-               archived.get_error().message);
-  } else if (archived->last > kept.commit_position) {
+  const auto logs =
+      list_archived_logs(*create_posix_file_system(), config.history.archive, config.cluster_id);
+  if (!logs) {
+    fmt::print("Whether the archive holds later writes is unknown: {}\n", logs.get_error().message);
+    return;
+  }
+  for (const auto& [id, last_position] : *logs) {
+    // Once the kept log is archived, it covers those of its predecessors' writes that are valid.
+    const bool is_superseded =
+        logs->contains(kept.lineage.id.value) && (id == 0 || kept.lineage.replaces_log({id}));
+    if (is_superseded || last_position <= kept.commit_position) continue;
     fmt::print(
-        "The archive holds the writes through position {}, and it would give up those that it "
-        "does not keep. `cidrel restore --archive-of` recovers them in a new cluster.\n",
-        archived->last);
+        "The archive holds the writes through position {} of the log {:016x}, and it would give up "
+        "those that it does not keep. `cidrel restore --archive-of` with that --log-id recovers "
+        "them in a new cluster.\n",
+        last_position, id);
   }
 }
 

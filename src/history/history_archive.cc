@@ -189,14 +189,22 @@ Result<std::vector<uint64_t>> HistoryArchive::list_log_ids(TaskRunner* runner) c
   return std::vector(ids.begin(), ids.end());
 }
 
-Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) const {
+Result<std::map<uint64_t, Position>> HistoryArchive::find_last_positions() const {
   CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
-  if (log_id && std::ranges::count(ids, *log_id) > 0) return LogIdentity{.id = *log_id};
   std::map<uint64_t, Position> last_positions;
   for (const uint64_t id : ids) {
     CIDREL_ASSIGN_OR_RETURN(const Position position, find_last_position({.id = id}));
     if (position != Position()) last_positions[id] = position;
   }
+  return last_positions;
+}
+
+Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) const {
+  if (log_id) {
+    CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, list_log_ids());
+    if (std::ranges::count(ids, *log_id) > 0) return LogIdentity{.id = *log_id};
+  }
+  CIDREL_ASSIGN_OR_RETURN(auto last_positions, find_last_positions());
   // A log whose entries are all part of a later one is no alternative to that.
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, list_forks(nullptr));
   for (const ArchiveFork& fork : forks) {

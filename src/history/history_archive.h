@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -63,6 +64,8 @@ class HistoryArchive {
                                   std::optional<ArchiveFork> unwritten_fork = {}) const;
   // Returns 0, and the logs that have a directory or a fork.
   Result<std::vector<uint64_t>> list_log_ids(TaskRunner* runner = nullptr) const;
+  // Returns the last position of each log that has an entry, by its ID.
+  Result<std::map<uint64_t, Position>> find_last_positions() const;
   // For a reader that belongs to no log. Without `log_id`, it fails unless one log has every entry.
   Result<LogIdentity> choose_log(std::optional<uint64_t> log_id) const;
   // The caller has proof that the inherited entries are the log's.

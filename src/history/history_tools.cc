@@ -26,6 +26,19 @@ HistorySource bound_source(HistorySource source, Position last_position) {
   };
 }
 
+Result<std::shared_ptr<HistoryArchive>> open_archive(FileSystem& file_system,
+                                                     const ArchiveOptions& options,
+                                                     const std::string& cluster_id) {
+  CIDREL_ASSIGN_OR_RETURN(const auto store,
+                          create_object_store(file_system, options, "", kStoreRetryTimeout));
+  if (!store) return make_error("neither log.archive_dir nor log.archive_s3_url is set");
+  return std::make_shared<HistoryArchive>(store, cluster_id);
+}
+
+Error make_empty_archive_error(const HistoryArchive& archive) {
+  return make_error("the archive {} has no entries; is it mounted?", archive.get_location());
+}
+
 // The oldest fork records a position that was archived.
 Status check_oldest_objects(const HistoryArchive& archive, const ArchiveForks& forks,
                             Position last_position) {
@@ -92,14 +105,10 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
       return make_error("--log-id is {:?}, expected 16 hexadecimal digits", *log_id);
     }
   }
-  CIDREL_ASSIGN_OR_RETURN(const auto store,
-                          create_object_store(file_system, options, "", kStoreRetryTimeout));
-  if (!store) return make_error("neither log.archive_dir nor log.archive_s3_url is set");
-  const auto archive = std::make_shared<HistoryArchive>(store, cluster_id);
+  CIDREL_ASSIGN_OR_RETURN(const auto archive, open_archive(file_system, options, cluster_id));
   CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, archive->choose_log(id));
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
-  if (last_position == Position())
-    return make_error("the archive {} has no entries; is it mounted?", archive->get_location());
+  if (last_position == Position()) return make_empty_archive_error(*archive);
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
   Status oldest_object_status;
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
@@ -143,6 +152,15 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
                           open_archived_log(file_system, options, cluster_id, log_id));
   CIDREL_RETURN_IF_ERROR(log.oldest_object_status);
   return std::move(log.source);
+}
+
+Result<std::map<uint64_t, Position>> list_archived_logs(FileSystem& file_system,
+                                                        const ArchiveOptions& options,
+                                                        const std::string& cluster_id) {
+  CIDREL_ASSIGN_OR_RETURN(const auto archive, open_archive(file_system, options, cluster_id));
+  CIDREL_ASSIGN_OR_RETURN(auto last_positions, archive->find_last_positions());
+  if (last_positions.empty()) return make_empty_archive_error(*archive);
+  return last_positions;
 }
 
 HistorySource restrict_to_one_log(HistorySource source, LogPrefix prefix, std::string name) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "disk/file_system.h"
@@ -40,6 +41,10 @@ struct ArchivedLog {
 Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,
                                       const std::string& cluster_id,
                                       const std::optional<std::string>& log_id);
+// Returns the last position of each archived log, by its ID. Fails if the archive has no entry.
+Result<std::map<uint64_t, Position>> list_archived_logs(FileSystem& file_system,
+                                                        const ArchiveOptions& options,
+                                                        const std::string& cluster_id);
 // Reads from a running cluster, trying `replicas` in order until one has the requested position.
 HistorySource create_cluster_history_source(PeerRpcClient& client,
                                             std::vector<ReplicaIndex> replicas);

@@ -6,7 +6,7 @@ import shutil
 import pytest
 import redis
 
-from harness import wait_until
+from harness import run_command, wait_until
 from test_backup import copy_key, create_restore_target, restore_replicas
 from test_salvage import (CREDIT_COUNT, SHAPE, SMALL_CHECKPOINTS, SURVIVOR, accept_loss,
                           check_credits, commit_and_stop, start_nodes, start_with_last_disk)
@@ -76,6 +76,30 @@ def test_plan_names_the_later_writes_of_the_archive(start_cluster, tmp_path):
     start_nodes(cluster)
     plan = cluster.run_with_config("accept-loss", check=False)
     assert "The archive holds the writes through position 2" in plan.stdout
+
+
+def test_plan_names_the_archived_writes_of_a_later_log(start_cluster, tmp_path):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, f"--set=log.archive_dir={tmp_path}")
+
+    def archive_entries(*positions):
+        for position in positions:
+            cluster.connect_client().execute_command("LOG.APPEND", position, bytes(60_000))
+        wait_until(lambda: any(tmp_path.rglob(f"{positions[-1]:020}-*.segment")), timeout=120)
+        cluster.stop()
+
+    archive_entries(1, 2)
+    data, original = cluster.directory / "data", cluster.directory / "original"
+    data.rename(original)
+    run_command("cp", "-a", original, data)  # A start from copies renews the log_id.
+    cluster.start()
+    archive_entries(3, 4)
+    shutil.rmtree(data)
+    data.mkdir()
+    (original / SURVIVOR).rename(data / SURVIVOR)
+    shutil.rmtree(original)
+    start_nodes(cluster)
+    plan = cluster.run_with_config("accept-loss", check=False)
+    assert "The archive holds the writes through position 4" in plan.stdout
 
 
 @pytest.mark.slow
