@@ -141,6 +141,20 @@ Status ArchiveInheritance::recover_lost_fork(const LogIdentity& log, TaskRunner*
   return {};
 }
 
+Status ArchiveInheritance::record_abandonment(const LogIdentity& log, TaskRunner* runner) {
+  if (is_abandonment_recorded_) return {};
+  const Position first = catalog_.get_summary().dropped_position + 1;
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(log.id, runner));
+  if (const auto recorded = HistoryArchive::find_recorded_position(forks, kMaxPosition);
+      recorded && *recorded < first) {
+    CIDREL_ASSIGN_OR_RETURN(const auto missing,
+                            archive_.find_missing_position(forks, {*recorded, *recorded}, runner));
+    if (missing) CIDREL_RETURN_IF_ERROR(write_fork({log.id, first, 0, first}, runner));
+  }
+  is_abandonment_recorded_ = true;
+  return {};
+}
+
 Result<ArchiveInheritance::Comparison> ArchiveInheritance::compare_entry(
     const ArchiveForks& forks, Position position, const HistorySource& source,
     TaskRunner* runner) const {

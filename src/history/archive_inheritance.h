@@ -37,6 +37,9 @@ class ArchiveInheritance {
   // If the entry before the oldest segment cannot be found, as after the loss of a fork or of the
   // catalog's bounds, looks for it in the logs that `log` replaces. It runs once for each log.
   Status recover_lost_fork(const LogIdentity& log, TaskRunner* runner);
+  // For an abandoned archive that stays in use. If it lacks the oldest position that its forks
+  // record as archived, records the first one that this replica keeps. It runs once.
+  Status record_abandonment(const LogIdentity& log, TaskRunner* runner);
 
  private:
   enum class Comparison { kEqual, kDifferent, kUnavailable };
@@ -53,6 +56,7 @@ class ArchiveInheritance {
   const HistorySource local_source_;
   const bool has_expiry_;
   uint64_t checked_log_id_ = 0;  // By recover_lost_fork().
+  bool is_abandonment_recorded_ = false;
 };
 
 }  // namespace cidrel

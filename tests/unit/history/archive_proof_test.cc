@@ -253,6 +253,19 @@ TEST_F(ArchiveProofTest, MovedReplicaCopiesWhatItsPeersTrimmedToTheOldArchive) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {3000}}));
 }
 
+TEST_F(ArchiveProofTest, ToolsDoNotRequireAbandonedEntriesOnceTheSettingIsRemoved) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  stop_replica(0);
+  remove_objects(".segment");
+  options.archive.abandoned_location = "/archive/cluster";
+  ASSERT_TRUE(open_replica(0));
+  const Position first{get_first_local_position(0)};
+  ASSERT_TRUE(commit_and_archive(0, 3000));
+  const Result<HistorySource> source = open_history_archive(archive_disk, {"/archive"}, "cluster");
+  ASSERT_TRUE(source) << source.get_error().message;
+  EXPECT_EQ(*verify_history(*source), (PositionRange{first, {3000}}));
+}
+
 TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
   ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[3]));
