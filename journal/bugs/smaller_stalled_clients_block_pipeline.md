@@ -8,6 +8,9 @@
   one that never reads is the largest, and can be closed, by the time of the next.
 - **Cost:** The first such pipeline of a connection waits for 10 s, and longer if several are blocked. Unread replies can
   take half of the limit instead of about a quarter.
+- **By choice:** An exemption lasts as long as its connection. In a unit test, five exempt connections that sent pipelines
+  at once passed half of the limit, so the proxy closed the smaller ones that had stalled for 10 s, as it does for any
+  cause. Ending exemptions would instead let only one pipeline complete every 11 s.
 - **Tried without success:** Closing smaller ones too, which closed healthy slow readers.
 - **Tests:** `UnreadRepliesTest.SmallerStalledClientsNeitherBlockALargerPipelineNorAreClosed`, which was the expected
   failure, and `ExemptClientsThatNeverReadGetNoSmallerConnectionClosed`.

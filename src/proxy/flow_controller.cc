@@ -137,7 +137,8 @@ MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load) const
 }
 
 uint64_t FlowController::get_target_batch_bytes() const {
-  const bool is_reduced = window_bytes_ < max_window_bytes_ || delay_limiter_.get_limit();
+  const bool is_reduced =
+      window_bytes_ < max_window_bytes_ || client_timeout_ || delay_limiter_.get_limit();
   return is_reduced ? window_bytes_ / kBatchesPerReducedWindow : kMaxPayloadBytes;
 }
 

@@ -57,6 +57,13 @@ TEST_F(FlowControllerTest, OnlyCommandsSubmittedAfterAReductionRepeatIt) {
   EXPECT_EQ(measure_window(), 4096u);
 }
 
+TEST_F(FlowControllerTest, TimeoutsReduceTheBatchesOfAWindowThatCannotShrink) {
+  FlowController flow(2048);
+  EXPECT_EQ(flow.get_target_batch_bytes(), kMaxPayloadBytes);
+  for (int count = 0; count < 10; ++count) flow.note_timeout(now_ + 100ms, now_, now_);
+  EXPECT_EQ(flow.get_target_batch_bytes(), 512u);
+}
+
 TEST_F(FlowControllerTest, WindowIsRestoredOnceItDelaysNoCommand) {
   time_out_commands(10);
   flow_.update_window(now_ + 900ms, true, {.pending_bytes = 5000});
