@@ -129,9 +129,14 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& source, Po
   Status status;
   if (const ArchiveOptions& archive = target.options.history.archive; archive.is_enabled()) {
     const Position end = std::clamp(first_local_position, range.first, range.last + 1);
-    status = copy_history_to_archive(history, {std::exchange(range.first, end), end - 1},
-                                     file_system, archive, target.identity.cluster_id,
-                                     fmt::format("restore-{}", target.unique_seed));
+    PositionRange archived{std::exchange(range.first, end), end - 1};
+    // Entries of earlier releases have no request hashes, so a later restore can join the disk with
+    // the archive only at an entry that both have.
+    if (archived.get_count() > 0 && branches.find_branch(archived.last).log_tag == 0)
+      archived.last = end;
+    status =
+        copy_history_to_archive(history, archived, file_system, archive, target.identity.cluster_id,
+                                fmt::format("restore-{}", target.unique_seed));
   }
   if (status)
     status = copy_history(history, range, file_system,

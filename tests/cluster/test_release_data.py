@@ -91,6 +91,22 @@ def test_backup_and_archive_restore_whole(old_cluster, start_cluster, tmp_path):
     check_credits(target, 1300)
 
 
+@pytest.mark.release_only
+def test_restored_directory_joins_its_own_archive(old_cluster, start_cluster, tmp_path):
+    (tmp_path / "new-archive").mkdir()
+    restored = create_empty_cluster(start_cluster, tmp_path, "--set=log.retention_bytes=6000",
+                                    f"--set=log.archive_dir={tmp_path / 'new-archive'}")
+    for prefix in (tmp_path / "new-archive").iterdir():  # From the start before the restore.
+        shutil.rmtree(prefix)
+    restore_replicas(restored, "--archive-of", old_cluster.config_path, "--position", 1300)
+    target = create_empty_cluster(start_cluster, tmp_path)
+    restore_replicas(target, "--from", restored.get_data_directory("replica-0"),
+                     "--archive-of", restored.config_path, "--position", 1300)
+    for cluster in (target, restored):
+        cluster.start()
+        check_credits(cluster, 1300)
+
+
 @pytest.mark.parametrize("first_position", [1, 11])
 def test_backup_with_the_history_of_another_log_is_refused(start_cluster, tmp_path, first_position):
     """backups-0.1.0.tar.xz has two logs of one cluster, each backed up with --log-from 1 and 11.
