@@ -29,8 +29,13 @@ Result<std::vector<std::string>> GuardedStore::list_keys(const std::string& pref
                                                          const std::string& start_after,
                                                          size_t max_count, TaskRunner* runner) {
   auto keys = store_->list_keys(prefix, start_after, max_count, runner);
-  if (keys && keys->empty())
-    CIDREL_RETURN_IF_ERROR(check_prefix(prefix.substr(0, prefix.find('/'))));
+  if (const std::string root = prefix.substr(0, prefix.find('/'));
+      keys && keys->empty() && !store_->check_prefix(root)) {
+    CIDREL_RETURN_IF_ERROR(check_prefix(root));
+    // The directory may have appeared during the check.
+    if (store_->check_prefix(root))
+      keys = store_->list_keys(prefix, start_after, max_count, runner);
+  }
   if (keys && !keys->empty()) write_marker();
   return keys;
 }
@@ -46,6 +51,8 @@ Status GuardedStore::check_prefix(const std::string& prefix) {
     is_used = location && *location == get_location();
     if (is_used) write_marker();
   }
+  // A peer may have created the directory since the first check.
+  if (store_->check_prefix(prefix)) return {};
   if (is_used) {
     CIDREL_PROBE("history.archive_unmounted");
     return make_error(

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "disk/posix_file_system.h"
+#include "history/guarded_store.h"
 #include "history/http_client.h"
 #include "support/metric_table.h"
 #include "support/temporary_directory.h"
@@ -51,6 +52,33 @@ class SlowStore final : public ObjectStore {
 
   std::shared_ptr<ObjectStore> store_;
 };
+
+// Uploads the archive's first object while it is being asked whether it has seen one.
+class UploadingPeer final : public PeerRpcClient {
+ public:
+  explicit UploadingPeer(ObjectStore& store) : store_(store) {}
+
+  Result<Bytes> call(ReplicaIndex /*replica*/, std::string_view /*method*/,
+                     ByteView /*request*/) override {
+    CIDREL_RETURN_IF_ERROR(store_.put_object("cluster/first.fork", "\n", nullptr));
+    return store_.get_location();
+  }
+
+ private:
+  ObjectStore& store_;
+};
+
+TEST(GuardedStoreTest, ArchiveThatAPeerCreatesDuringTheCheckIsNotTakenForUnmounted) {
+  simulation::Scheduler scheduler(1);
+  simulation::SimulatedFileSystem disk(scheduler);
+  ASSERT_TRUE(disk.create_directories("/archive"));
+  const std::shared_ptr<ObjectStore> store = create_directory_store(disk, "/archive", "peer");
+  UploadingPeer peer(*store);
+  const auto keys = GuardedStore(store, disk, "/marker", peer, {1, 2})
+                        .list_keys("cluster", "cluster/", /*max_count=*/10, nullptr);
+  ASSERT_TRUE(keys) << keys.get_error().message;
+  EXPECT_THAT(*keys, testing::ElementsAre("cluster/first.fork"));
+}
 
 class ArchiveStoreTest : public testing::Test, protected HistoryHarness {
  protected:
