@@ -266,6 +266,27 @@ TEST_F(ArchiveProofTest, ToolsDoNotRequireAbandonedEntriesOnceTheSettingIsRemove
   EXPECT_EQ(*verify_history(*source), (PositionRange{first, {3000}}));
 }
 
+// Expected to fail: the tools cannot tell an abandoned gap from a later loss.
+TEST_F(ArchiveProofTest, KnownIssueAbandonedGapAfterSurvivingObjectsFailsVerification) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  stop_replica(0);
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  for (const std::string& path : std::span(paths).subspan(1))
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  options.archive.abandoned_location = "/archive/cluster";
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000));
+  const auto verify_archive = [this]() -> Result<PositionRange> {
+    CIDREL_ASSIGN_OR_RETURN(const HistorySource source,
+                            open_history_archive(archive_disk, {"/archive"}, "cluster"));
+    return verify_history(source);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verify_archive()), "verify_archive");
+
+  ASSERT_TRUE(archive_disk.remove_file(paths.front()));
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3100));
+  EXPECT_TRUE(verify_archive());
+}
+
 TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
   ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk)[3]));
@@ -433,6 +454,23 @@ TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsNeverArchivedEntriesAsLost) {
   remove_objects(".fork");
   replicas[0].log.id = 7;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
+  const Result<HistoryPage> page = get_source(0)({Position{1}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+}
+
+// Expected to fail: a lagging replica of 0.2.0 uploaded the positions before the fork to log 0, so
+// the files equal those of an archive of 0.1.0 that has lost its oldest objects.
+TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsEntriesBeforeALateArchiveAsLost) {
+  replicas[0].log.id = 0;
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  replicas[0].log.id = 7;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
+  write_bounds_of_earlier_release(0, 2200);
+  remove_objects(".fork");
+  write_fork_of_earlier_release(7, 2101, 0);
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2300));
   const Result<HistoryPage> page = get_source(0)({Position{1}});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
 }
