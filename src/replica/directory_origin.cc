@@ -10,6 +10,7 @@
 #include "replica/data_directory.h"
 #include "replica/founding_record.h"
 #include "storage/state_file.h"
+#include "storage/storage_engine.h"
 #include "wal/segment_store.h"
 
 namespace cidrel {
@@ -72,6 +73,25 @@ bool is_newer_than_log(FileSystem& file_system, const std::string& directory,
   const auto file = file_system.get_file_origin(join_path(directory, kStateMachineFileName));
   const OrderKey& last_key = log.synced.empty() ? log.base.key : log.synced.back().key;
   return file && file->modification_time > last_key.deadline.time_since_epoch();
+}
+
+// A file or directory that cannot be opened is reported by the component that needs it.
+Status sync_files(FileSystem& file_system, const std::string& directory) {
+  const auto names = file_system.list_directory(directory);
+  if (!names) return {};
+  for (const std::string& name : *names) {
+    const auto file =
+        file_system.open_file(join_path(directory, name), OpenMode::kRead, Caching::kBuffered);
+    if (file) CIDREL_RETURN_IF_ERROR((*file)->sync());
+  }
+  return file_system.sync_directory(directory);
+}
+
+// The program that has written a copy may have left it in the page cache.
+Status sync_copied_directory(FileSystem& file_system, const std::string& directory) {
+  for (const auto name : {kWalDirectoryName, kCheckpointDirectoryName, kHistoryDirectoryName})
+    CIDREL_RETURN_IF_ERROR(sync_files(file_system, join_path(directory, name)));
+  return sync_files(file_system, directory);
 }
 
 Status write_record(FileSystem& file_system, const std::string& directory,
@@ -232,6 +252,9 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
               directory);
     found_trust = DiskTrust::kCopied;
   }
+
+  if (found_trust != DiskTrust::kOriginal)
+    CIDREL_RETURN_IF_ERROR(sync_copied_directory(file_system, directory));
 
   origin.trust_ = std::max(
       found_trust, last_sequence <= record.judged_sequence ? record.trust : DiskTrust::kOriginal);
