@@ -18,6 +18,11 @@ Duration estimate_vote_delay(const ReplicaContext& context, ReplicaIndex followe
       peer.heartbeat.is_lagging || peer.heartbeat.is_leading) {
     return kUnavailableDelay;
   }
+  // A view change can cancel a catch-up, which starts again once the view has a leader.
+  if (peer.heartbeat.state == ReplicaState::kViewChange &&
+      peer.heartbeat.sync_point < context.log.get_base_index()) {
+    return kUnavailableDelay;
+  }
   return peer.round_trip.get_median() / 2 +
          (context.wal.is_flush_awaited() ? peer.heartbeat.delays.flush_time : 0ns);
 }

@@ -217,5 +217,26 @@ TEST_P(PartialFailureScenario, DesignatedQuorumOfANewViewExcludesTheDeadLeader) 
   EXPECT_EQ(cluster_->get_view_count(), view_count + 1);
 }
 
+// After an accepted loss, each view change cancels a catch-up, and so clears `is_lagging`.
+TEST_P(PartialFailureScenario, DesignatedQuorumExcludesAFollowerThatLacksTheTrimmedLog) {
+  options_.replica.protocol.ordering = Ordering::kDeadline;
+  options_.replica.protocol.fast_quorum = FastQuorum::kDesignated;
+  options_.replica.wal.catch_up_bytes = 0;
+  start_cluster();
+  commit_credits(0, "kept", 1600);
+  wait_for_convergence();
+  for (const ReplicaIndex index : {1, 2, 3}) get_replica(index).wipe_disk();
+  cluster_->start_all();
+  delay_links(get_replica_mask(2, 3, 4), kAllHosts, 200us, true);
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  get_replica(1).delay_storage_queue(ReplicaHost::kRequests, 5s);
+  world_.run_for(2s);
+  const size_t view_count = cluster_->get_view_count();
+  world_.run_for(2s);
+  ASSERT_EQ(get_replica(1).get_status().commit_position, Position{});
+  EXPECT_EQ(cluster_->get_view_count(), view_count);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
