@@ -208,6 +208,21 @@ TEST_P(CatchUpThrottleScenario, KnownIssueVerySlowReplicaLagsUntilTheLoadEnds) {
   expect_failure_to_catch_up_under_load();
 }
 
+// An expected failure: see journal/bugs/slow_link_replica_is_not_waited_for.md.
+TEST_P(CatchUpThrottleScenario, KnownIssueReplicaThatAdvancesInBurstsIsNotWaitedFor) {
+  rebuild_subject_with_backlog(1us);
+  for (int burst_index = 0; burst_index < 4; ++burst_index) {
+    append_entries_for(1500ms);
+    get_subject().delay_storage_queue(ReplicaHost::kRequests, 1500ms);
+    append_entries_for(1500ms);
+  }
+  // Its mean rate is above the minimum of 350 KB/s.
+  ASSERT_GT(get_subject().get_status().commit_position.value, 1000u);
+  ASSERT_GT(count_lag_entries(), 250u);
+  const int limit_count = event_counts_["catch_up_limit_started"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(limit_count, 0), "limit_count");
+}
+
 TEST_P(CatchUpThrottleScenario, ReplicaStaysReadyUnderTheLimit) {
   rebuild_subject_with_backlog(1us);
   expect_catch_up_under_load(10, 125);
