@@ -37,8 +37,8 @@ class ArchiveInheritance {
   // If the entry before the oldest segment cannot be found, as after the loss of a fork or of the
   // catalog's bounds, looks for it in the logs that `log` replaces. It runs once for each log.
   Status recover_lost_fork(const LogIdentity& log, TaskRunner* runner);
-  // For an abandoned archive that stays in use. If it lacks the oldest position that its forks
-  // record as archived, records the first one that this replica keeps. It runs once.
+  // For an abandoned archive that stays in use, or its copy. If it lacks the oldest position that
+  // its forks record as archived, records the first one that this replica keeps. It runs once.
   Status record_abandonment(const LogIdentity& log, TaskRunner* runner);
 
  private:

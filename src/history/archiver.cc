@@ -180,7 +180,7 @@ Result<Archiver::Round> Archiver::plan_round(Position due_position, Position las
     if (catalog_.get_summary().archived_log_id != log->id) return round;
   }
   CIDREL_RETURN_IF_ERROR(inheritance_.recover_lost_fork(*log, planner_.runner.get()));
-  if (options_.archive.abandoned_location == archive_.get_location())
+  if (!options_.archive.abandoned_location.empty())
     CIDREL_RETURN_IF_ERROR(inheritance_.record_abandonment(*log, planner_.runner.get()));
   return plan_upload(*log, due_position, last_position, rejection);
 }

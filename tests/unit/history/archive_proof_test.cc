@@ -266,6 +266,18 @@ TEST_F(ArchiveProofTest, ToolsDoNotRequireAbandonedEntriesOnceTheSettingIsRemove
   EXPECT_EQ(*verify_history(*source), (PositionRange{first, {3000}}));
 }
 
+TEST_F(ArchiveProofTest, ToolsDoNotRequireEntriesThatAMoveHasAbandoned) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  stop_replica(0);
+  ASSERT_TRUE(archive_disk.remove_file(list_segments(archive_disk).front()));
+  archive_store = copy_archive("/new");
+  options.archive.abandoned_location = "/archive/cluster";
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000));
+  const Result<HistorySource> source = open_history_archive(archive_disk, {"/new"}, "cluster");
+  ASSERT_TRUE(source) << source.get_error().message;
+  EXPECT_EQ(verify_history(*source)->last, Position{3000});
+}
+
 // Expected to fail: the tools cannot tell an abandoned gap from a later loss.
 TEST_F(ArchiveProofTest, KnownIssueAbandonedGapAfterSurvivingObjectsFailsVerification) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
