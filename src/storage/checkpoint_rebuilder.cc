@@ -159,6 +159,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& at
     if (status && is_damaged(attempt, file)) status = replace_run(file);
   }
 
+  if (incomplete.get_count() > 0) ++manifest.id_loss_count;
   Outcome outcome;
   if (!new_files.empty()) outcome.replacement = {store.pin_manifest(manifest), new_files, true};
   if (!status) {

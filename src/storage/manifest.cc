@@ -37,6 +37,7 @@ Result<Manifest> decode_manifest(ByteView encoded) {
     fields += encode_values(empty.branches, empty.branch_view, empty.inherited_ranges,
                             empty.closed_pins, empty.argument_layouts);
   }
+  if (version < 4) fields += encode_values(empty.id_loss_count);
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

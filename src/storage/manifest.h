@@ -37,9 +37,11 @@ struct Manifest {
   ClosedPins closed_pins;            // Likewise.
   // Of the program that took the checkpoint.
   std::vector<ArgumentLayout> argument_layouts;
+  // How often `accept-loss` has given up request IDs of this state. Not in version 3.
+  uint32_t id_loss_count = 0;
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
                 dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins,
-                argument_layouts)
+                argument_layouts, id_loss_count)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
@@ -51,7 +53,7 @@ struct Manifest {
 };
 
 inline constexpr BlockFormat kManifestFormat{"manifest", 1};
-inline constexpr uint32_t kManifestVersion = 3;  // Of the encoding in the file.
+inline constexpr uint32_t kManifestVersion = 4;  // Of the encoding in the file.
 inline constexpr std::string_view kManifestFileName = "manifest";
 // In the data directory. No peer has the manifest, and without it no file can be repaired.
 inline constexpr std::string_view kManifestCopyName = "manifest-copy";

@@ -44,6 +44,7 @@ class RunSalvager {
         history_(history),
         checkpoint_position_(manifest.summary.position),
         dedup_floor_(manifest.summary.dedup_floor),
+        id_loss_count_(manifest.id_loss_count),
         positions_(positions),
         is_history_sufficient_(is_history_sufficient(history, manifest, positions)),
         writer_(writer) {}
@@ -60,7 +61,7 @@ class RunSalvager {
         has_all_records_ &= fetch_run_records(
             client_, peers_,
             {checkpoint_position_, positions_, static_cast<uint32_t>(first),
-             static_cast<uint32_t>(std::min(last, kPrefixCount - 1)), dedup_floor_},
+             static_cast<uint32_t>(std::min(last, kPrefixCount - 1)), dedup_floor_, id_loss_count_},
             records_);
       }
     }
@@ -116,6 +117,7 @@ class RunSalvager {
   const HistorySource& history_;
   const Position checkpoint_position_;
   const Position dedup_floor_;
+  const uint32_t id_loss_count_;
   const PositionRange positions_;
   const bool is_history_sufficient_;
   RunWriter& writer_;

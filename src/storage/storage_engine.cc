@@ -360,6 +360,7 @@ void StorageEngine::handle_entry(const StateSummary& summary, ByteView mutations
 
 void StorageEngine::start_checkpoint() {
   last_started_index_ = executor_.get_committed().point.index;
+  const CheckpointPin published = store_->pin_published();
   checkpointer_.start_checkpoint({.state_machine_name = identity_.state_machine_name,
                                   .key_fingerprint = identity_.key_fingerprint,
                                   .summary = executor_.get_committed(),
@@ -371,7 +372,8 @@ void StorageEngine::start_checkpoint() {
                                   .branch_view = branch_view_,
                                   .inherited_ranges = history_->get_inherited_ranges(),
                                   .closed_pins = executor_.get_closed_pins(),
-                                  .argument_layouts = identity_.argument_layouts});
+                                  .argument_layouts = identity_.argument_layouts,
+                                  .id_loss_count = published ? published->id_loss_count : 0});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {

@@ -44,15 +44,18 @@ struct ReportDamageRequest {
 };
 
 // Returns the deduplication records of `positions` whose keys begin with one of the first few of
-// the given 32-bit prefixes. Fails unless the published checkpoint has each of them intact.
+// the given 32-bit prefixes. Fails unless the published checkpoint has each of them. If a block
+// with some of them is damaged, the reply names its prefixes instead.
 struct ReadRunRecordsRequest {
   static constexpr std::string_view kMethod = "checkpoint.records";
   Position checkpoint_position;  // Of the caller's checkpoint.
   PositionRange positions;
   uint32_t first_prefix = 0;
   uint32_t last_prefix = 0;
-  Position dedup_floor;  // Of the caller's checkpoint, which needs all later records.
-  CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix, dedup_floor)
+  Position dedup_floor;        // Of the caller's checkpoint, which needs all later records.
+  uint32_t id_loss_count = 0;  // Likewise.
+  CIDREL_FIELDS(checkpoint_position, positions, first_prefix, last_prefix, dedup_floor,
+                id_loss_count)
 };
 
 struct ReleaseCheckpointRequest {

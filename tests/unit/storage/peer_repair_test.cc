@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "dedup/run.h"
+#include "storage/peer_run_records.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {
@@ -25,20 +26,31 @@ class PeerRepairTest : public testing::Test, public ExchangeCluster {
                                  8 * (block.offset + block.size / 2));
   }
 
+  void write_checkpoints_and_trim_history() {
+    local.options.storage.checkpoint_interval_bytes += 1000;
+    local.options.history.retention_bytes = 1;
+    ASSERT_TRUE(local.open_storage());
+    extend_log(600);
+    ASSERT_TRUE(local.replay_log());
+    local.write_checkpoint();
+    checkpoint_peers();
+    run_for(200ms);
+  }
+
+  // Returns whether the peers have supplied all records.
+  bool fetch_all_records(std::vector<ReplicaIndex> sources, std::vector<RunRecord>& records) {
+    const Position position = get_manifest(local)->summary.position;
+    return fetch_run_records(local.peers, sources, {position, {{1}, position}, 0, UINT32_MAX},
+                             records);
+  }
+
   bool is_checkpoint_intact() {
     return load_checkpoint(local.file_system, "/data/checkpoint", std::nullopt, UINT64_MAX).is_ok();
   }
 };
 
 TEST_F(PeerRepairTest, DamagedRunsOfPeersSupplyTheLostRecords) {
-  local.options.storage.checkpoint_interval_bytes += 1000;
-  local.options.history.retention_bytes = 1;
-  ASSERT_TRUE(local.open_storage());
-  extend_log(600);
-  ASSERT_TRUE(local.replay_log());
-  local.write_checkpoint();
-  checkpoint_peers();
-  run_for(200ms);
+  write_checkpoints_and_trim_history();
   damage_run(local, 10);
   damage_run(get_peer(1), 50);
   damage_run(get_peer(2), 90);
@@ -48,6 +60,45 @@ TEST_F(PeerRepairTest, DamagedRunsOfPeersSupplyTheLostRecords) {
   local.run_for(5s);
   EXPECT_EQ(local.storage->describe_damage(), "");
   EXPECT_TRUE(is_checkpoint_intact());
+}
+
+TEST_F(PeerRepairTest, DamagedBlockOfAPeerHidesOnlyItsOwnRecords) {
+  write_checkpoints_and_trim_history();
+  std::vector<RunRecord> all_records;
+  ASSERT_TRUE(fetch_all_records({1}, all_records));
+  damage_run(get_peer(1), 50);
+  damage_run(get_peer(2), 90);
+
+  std::vector<RunRecord> records;
+  EXPECT_FALSE(fetch_all_records({1}, records));
+  EXPECT_GT(records.size(), all_records.size() * 3 / 4);
+  EXPECT_LT(records.size(), all_records.size());
+
+  records.clear();
+  EXPECT_TRUE(fetch_all_records({1, 2}, records));
+  for (auto* list : {&records, &all_records}) std::ranges::sort(*list, {}, &RunRecord::position);
+  EXPECT_EQ(encode_values(records), encode_values(all_records));
+}
+
+TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) {
+  write_checkpoints_and_trim_history();
+  for (const ReplicaIndex index : {1, 2}) disconnect_peer(index);
+  damage_run(local, 10);
+  ASSERT_TRUE(local.open_storage());
+  local.run_for(5s);
+  ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss());
+  local.run_for(5s);
+  ASSERT_EQ(local.storage->describe_damage(), "");
+
+  for (int round = 0; round < 2; ++round) {
+    const Position position = get_manifest(local)->summary.position;
+    ReadRunRecordsRequest request{position, {{1}, position}, 0, UINT32_MAX};
+    EXPECT_FALSE(read_run_records(local.storage->get_checkpoint_store(), request));
+    request.id_loss_count = 1;
+    EXPECT_TRUE(read_run_records(local.storage->get_checkpoint_store(), request));
+    local.commit_line(fmt::format("LOG.APPEND later-{} x", round));
+    local.write_checkpoint();
+  }
 }
 
 TEST_F(PeerRepairTest, DamageFoundByTheLoadAfterATransferIsRepaired) {
