@@ -5,6 +5,7 @@
   and the last replica of the current log discarded its writes.
 - **Cause:** A replica without a write-ahead log has no `log_id`, so the check for unrelated logs skipped it.
 - **Fix:** Such a replica reports the log that `identity.lineage` names, and `accept-loss` refuses if neither log replaces
-  the other.
+  the other. A tester model then found that a log past a renewal still outranked the renewed one, so that is refused too.
 - **Limits:** A directory without that file names no log.
-- **Test:** `test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log`.
+- **Tests:** `test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log` and
+  `test_accept_loss_refuses_a_checkpoint_past_a_renewal`.

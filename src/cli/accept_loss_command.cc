@@ -62,6 +62,21 @@ Status check_upgraded_logs_agree(const std::vector<nlohmann::json>& statuses) {
   return {};
 }
 
+LogLineage parse_stored_lineage(const nlohmann::json& status) {
+  return parse_lineage_fields(status.value("stored_log", status));
+}
+
+// Whether `successor` has all entries of the replica with `status`, or has given them up.
+bool continues_stored_log(const LogLineage& successor, const nlohmann::json& status) {
+  const LogId id = parse_stored_lineage(status).get_stable_id();
+  if (id == LogId{} || id == successor.get_stable_id()) return true;
+  const View view{status.value("last_normal_view", uint64_t{0})};
+  const std::optional<RenewalPoint>& point = successor.renewal_point;
+  if (!point || get_epoch(point->view) > get_epoch(view)) return successor.replaces_log(id);
+  return successor.get_predecessor_id() == id &&
+         !successor.is_past_renewal(view, {status.value("commit_point", uint64_t{0})});
+}
+
 // A replica that has lost its write-ahead log has no log_id, so plan_loss_acceptance() cannot tell
 // which log its checkpoint comes from.
 Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses) {
@@ -71,19 +86,16 @@ Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses
   };
   for (const nlohmann::json& damaged : statuses) {
     if (!holds_entries(damaged) || !damaged.contains("stored_log")) continue;
-    const LogLineage stored = parse_lineage_fields(damaged.at("stored_log"));
+    const LogLineage stored = parse_stored_lineage(damaged);
     for (const nlohmann::json& other : statuses) {
       if (!holds_entries(other)) continue;
-      const LogLineage lineage = parse_lineage_fields(other.value("stored_log", other));
-      const LogId id = lineage.get_stable_id();
-      if (id == LogId{} || id == stored.id || stored.replaces_log(id) ||
-          lineage.replaces_log(stored.id))
-        continue;
+      const LogLineage lineage = parse_stored_lineage(other);
+      if (continues_stored_log(stored, other) || continues_stored_log(lineage, damaged)) continue;
       return make_error(
           "{} holds a checkpoint of log_id {:?}, and {} the unrelated log_id {:?}; move away the "
           "data directories of the log to give up",
           damaged.value("name", ""), format_log_id(stored.id), other.value("name", ""),
-          format_log_id(id));
+          format_log_id(lineage.id));
     }
   }
   return {};

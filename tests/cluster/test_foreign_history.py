@@ -1,6 +1,8 @@
 """Files that an operator has copied from another cluster, log or backup."""
 
+import re
 import shutil
+from pathlib import Path
 
 import pytest
 import redis
@@ -244,3 +246,33 @@ def test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log(start_cluster, tmp
     test_log_identity.replace_disks(cluster, "replica-2")
     test_log_identity.accept_loss(cluster)
     assert test_log_identity.read_request_ids(cluster) == request_ids
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("name_without_wal", ["replica-0", "replica-2"])
+def test_accept_loss_refuses_a_checkpoint_past_a_renewal(start_cluster, tmp_path, name_without_wal):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    names = cluster.list_node_names("replicas")
+    test_log_identity.append_entries(cluster, "base", 3)
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data", tmp_path / "snapshot")
+    cluster.start()
+    append_until_checkpoint(cluster, "old")
+    mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text() for name in names)
+    cluster.stop()
+    shutil.move(cluster.directory / "data", tmp_path / "original")
+    shutil.move(tmp_path / "snapshot", cluster.directory / "data")
+    for path in set(re.findall(r"/dev/shm/cidrel-mark-\w+", mappings)):
+        Path(path).unlink()
+    cluster.start()
+    append_until_checkpoint(cluster, "new")
+    cluster.stop()
+    for name in ("replica-1", "replica-2"):
+        shutil.rmtree(cluster.get_data_directory(name))
+    shutil.move(tmp_path / "original/replica-2", cluster.get_data_directory("replica-2"))
+    shutil.rmtree(cluster.get_data_directory(name_without_wal) / "wal")
+    for name in names:
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and "the unrelated log_id" in result.stderr
