@@ -254,7 +254,8 @@ void Replica::handle_from_replica(ReplicaIndex source, const GroupResults& resul
 }
 
 void Replica::handle_from_replica(ReplicaIndex, const SupplyRequest& request) {
-  answer_supply_request(context_, request);
+  // The syncs would keep a follower that is cut off from the leader from suspecting it too.
+  if (!leadership_.suspects_leader()) answer_supply_request(context_, request);
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const Restamp& restamp) {

@@ -107,6 +107,36 @@ TEST_P(ZoneForwardingScenario, PassiveFollowerStaysCurrentWithoutItsSupplier) {
   }
 }
 
+TEST_P(ZoneForwardingScenario, SuppliedSyncsDoNotKeepALeaderThatReceivesNothing) {
+  get_network().set_conditions({.delay = 10us, .zone_delay = kZoneDelay, .jitter = 0us});
+  start_load_without_log_reads(12);
+  world_.run_for(200ms);
+  workload_->stop();
+  world_.run_for(5ms);
+  // The acknowledgement of the first entry arrives after the sync of the second, and stops the
+  // timer that would replace the supplier. That of the second is lost.
+  get_network().add_rule({.sources = get_replica_mask(4),
+                          .destinations = get_replica_mask(0),
+                          .types = kMessageTypes<SyncAck>,
+                          .action = LinkRule::Action::kDelay,
+                          .delay = 2ms});
+  const LogIndex index = get_replica(4).get_status().sync_point;
+  send_command(2, {"LOG.APPEND", "first", "data"});
+  wait_until("the first entry", [&] { return get_replica(4).get_status().sync_point > index; });
+  world_.run_for(100us);
+  get_network().add_rule({.sources = get_replica_mask(4), .destinations = get_replica_mask(0)});
+  send_command(2, {"LOG.APPEND", "second", "data"});
+  world_.run_for(5ms);
+  get_network().add_rule({.destinations = get_replica_mask(0)});
+  get_network().add_rule({.sources = get_replica_mask(0), .destinations = get_replica_mask(4)});
+  get_replica(2).crash();
+  const uint64_t supply_count = count_probe_hits("protocol.passive_follower_supplied");
+  world_.run_for(20ms);
+  ASSERT_GT(count_probe_hits("protocol.passive_follower_supplied"), supply_count);
+  wait_until("a view change", [&] { return get_replica(4).get_status().view > View{}; }, 1s);
+  commit_credits(0, "alice", 1);
+}
+
 TEST_P(ZoneForwardingScenario, ResponderAnswersNothingThatOnlyItAndTheLeaderHold) {
   commit_credits(0, "alice", 20);
   const RuleId loss =
