@@ -110,6 +110,8 @@ Status add_key(KeyFile& file, const KeyArguments&) {
     return make_error("{} holds {} keys already; retire one first", file.config.key_ring_file,
                       kMaxKeyRingSize);
   }
+  // An unusable file of proxy keys must fail before the key ring changes.
+  CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(file.config));
   file.keys.push_back(generate_random_bytes(kClusterKeyBytes));
   CIDREL_RETURN_IF_ERROR(save_key_ring(file.config, file.keys));
   fmt::print("{}\n", file.list_fingerprints().back());

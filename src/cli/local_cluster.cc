@@ -136,6 +136,8 @@ Result<Config> reopen_cluster(const LocalClusterOptions& options) {
     }
   }
   CIDREL_RETURN_IF_ERROR(check_local_settings(config));
+  CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
+  CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(config));
   CIDREL_RETURN_IF_ERROR(save_config(config));
   return config;
 }

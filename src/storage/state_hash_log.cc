@@ -34,6 +34,14 @@ uint32_t StateHashLog::HashRecord::compute_own_checksum() const {
   return static_cast<uint32_t>(hash_words({index.value, log_checksum, state_hash}));
 }
 
+bool StateHashLog::HashRecord::is_damaged_at(uint64_t offset) const {
+  if (checksum == compute_own_checksum()) return false;
+  const Bytes zero_record = encode_values(HashRecord());
+  // A power loss keeps or drops each sector independently.
+  const bool spans_sectors = offset % kSectorBytes + zero_record.size() > kSectorBytes;
+  return !spans_sectors && encode_values(*this) != zero_record;
+}
+
 StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory,
                            uint64_t key_fingerprint, LogIndex checkpoint_index,
                            TaskRunnerFactory& runner_factory)
@@ -51,7 +59,11 @@ StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory
       continue;
     }
     ByteReader reader(*content);
+    uint64_t end_offset = 0;
     for (HashRecord record; reader.read(record);) {
+      const uint64_t offset =
+          std::exchange(end_offset, content->size() - reader.get_remainder().size());
+      if (record.is_damaged_at(offset)) file.damaged_offsets.push_back(offset);
       if (record.index <= checkpoint_index || record.checksum != record.compute_own_checksum())
         continue;
       stored_records_.push_back(record);
@@ -59,15 +71,16 @@ StateHashLog::StateHashLog(FileSystem& file_system, const std::string& directory
       if (file.last_index < newest_index) continue;
       newest_index = file.last_index;
       file_index_ = file_index;
-      file_offset_ = content->size() - reader.get_remainder().size();
+      file_offset_ = end_offset;
     }
+    if (const size_t count = file.damaged_offsets.size(); count > 0)
+      report_status(make_error("{} has {} damaged records", file.path, count));
   }
   std::ranges::sort(stored_records_, {}, &HashRecord::index);
 }
 
 Status StateHashLog::verify_files(FileSystem& file_system, const std::string& directory) {
-  const Bytes zero_record = encode_values(HashRecord());
-  const size_t record_bytes = zero_record.size();
+  const size_t record_bytes = encode_values(HashRecord()).size();
   for (const size_t file_index : {0U, 1U}) {
     const std::string path = get_file_path(directory, file_index);
     const Result<Bytes> content = read_whole_file(file_system, path);
@@ -76,11 +89,7 @@ Status StateHashLog::verify_files(FileSystem& file_system, const std::string& di
     ByteReader reader(*content);
     HashRecord record;
     for (size_t offset = 0; reader.read(record); offset += record_bytes) {
-      // A power loss keeps or drops each sector independently.
-      const bool spans_sectors = offset % kSectorBytes + record_bytes > kSectorBytes;
-      if (record.checksum == record.compute_own_checksum() || spans_sectors ||
-          encode_values(record) == zero_record)
-        continue;
+      if (!record.is_damaged_at(offset)) continue;
       return make_system_error(EBADMSG, "{} has a damaged record at offset {}", path, offset);
     }
   }
@@ -168,20 +177,27 @@ void StateHashLog::close_files() {
   report_status(write_records(files_[file_index_], file_offset_, unwritten_records_, true));
 }
 
+Status StateHashLog::write_bytes(RecordFile& target, uint64_t offset, ByteView bytes) {
+  if (!target.file) {
+    auto file = file_system_.open_file(target.path, OpenMode::kUpdate, Caching::kBuffered);
+    if (!file && file.get_error().error_number == ENOENT) {
+      file = file_system_.open_file(target.path, OpenMode::kCreate, Caching::kBuffered);
+      if (file) CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+    }
+    CIDREL_ASSIGN_OR_RETURN(target.file, std::move(file));
+  }
+  target.needs_sync = true;
+  return target.file->write_at(offset, bytes);
+}
+
 Status StateHashLog::write_records(RecordFile& target, uint64_t offset, ByteView records,
                                    bool is_sync_due) {
-  if (!records.empty()) {
-    if (!target.file) {
-      auto file = file_system_.open_file(target.path, OpenMode::kUpdate, Caching::kBuffered);
-      if (!file && file.get_error().error_number == ENOENT) {
-        file = file_system_.open_file(target.path, OpenMode::kCreate, Caching::kBuffered);
-        if (file) CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-      }
-      CIDREL_ASSIGN_OR_RETURN(target.file, std::move(file));
-    }
-    target.needs_sync = true;
-    CIDREL_RETURN_IF_ERROR(target.file->write_at(offset, records));
+  // This is tried once, before any new record can take one of these offsets.
+  for (RecordFile& file : files_) {
+    for (const uint64_t damaged_offset : std::exchange(file.damaged_offsets, {}))
+      std::ignore = write_bytes(file, damaged_offset, encode_values(HashRecord()));
   }
+  if (!records.empty()) CIDREL_RETURN_IF_ERROR(write_bytes(target, offset, records));
   for (RecordFile& file : files_) {
     if (is_sync_due && std::exchange(file.needs_sync, false))
       CIDREL_RETURN_IF_ERROR(file.file->sync());
@@ -193,6 +209,7 @@ Status StateHashLog::remove_files() {
   for (RecordFile& file : files_) {
     file.file.reset();
     file.needs_sync = false;
+    file.damaged_offsets.clear();
     CIDREL_RETURN_IF_ERROR(file_system_.remove_file(file.path));
   }
   return file_system_.sync_directory(directory_);

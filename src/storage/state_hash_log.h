@@ -17,8 +17,8 @@ inline constexpr std::string_view kStateHashFilePrefix = "execution-hashes-";
 // can be compared with the execution whose replies the clients have seen.
 //
 // No reply waits for a record. A missing or damaged one is ignored, and the next one covers its
-// entry too. The records alternate between two files, and a file is overwritten once a checkpoint
-// covers all of its records.
+// entry too. The next write erases the damaged ones. The records alternate between two files, and a
+// file is overwritten once a checkpoint covers all of its records.
 class StateHashLog {
  public:
   // Reads the records after `checkpoint_index`, and blocks. Only those that were written with the
@@ -49,15 +49,19 @@ class StateHashLog {
     CIDREL_FIELDS(index, log_checksum, state_hash, checksum)
 
     uint32_t compute_own_checksum() const;
+    // Whether no interrupted write explains its content at `offset` of a file.
+    bool is_damaged_at(uint64_t offset) const;
   };
   struct RecordFile {
     std::string path;
     LogIndex last_index;  // The highest among its records.
-    // Only the runner's tasks use these two.
+    // Only the runner's tasks use these three.
     std::unique_ptr<File> file;
     bool needs_sync = false;
+    std::vector<uint64_t> damaged_offsets;
   };
 
+  Status write_bytes(RecordFile& target, uint64_t offset, ByteView bytes);
   Status write_records(RecordFile& target, uint64_t offset, ByteView records, bool is_sync_due);
   Status remove_files();
   void report_status(const Status& status);

@@ -232,6 +232,8 @@ def test_copy_of_a_running_directory_does_not_start(start_cluster, create_cluste
 
 @pytest.mark.parametrize("setting", ["proxy.tls_certificate_file=missing.pem",
                                      "log.archive_s3_url=http://127.0.0.1:1/bucket",
+                                     "secrets.key_ring_file=missing",
+                                     "secrets.request_id_key_file=missing",
                                      "storage.memory_limit_bytes=1000000"])
 def test_unusable_setting_is_not_saved(start_cluster, setting):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)

@@ -119,6 +119,14 @@ def test_key_add_writes_the_target_of_a_symbolic_link(tmp_path):
     assert link.is_symlink() and len(target.read_text().split()) == 2
 
 
+def test_key_add_adds_no_key_if_the_proxy_keys_cannot_be_written(tmp_path):
+    config_path = initialize_config(tmp_path)
+    (tmp_path / "secrets/proxy.keys").unlink()
+    (tmp_path / "secrets/proxy.keys").symlink_to("missing")
+    assert run_cidrel("key", "add", "--config", config_path, check=False).returncode == 1
+    assert len((tmp_path / "secrets/cluster.keys").read_text().split()) == 1
+
+
 def test_config_check_refuses_each_truncation_of_a_password_hash(tmp_path):
     config_path = initialize_config(tmp_path)
     text = config_path.read_text()

@@ -108,6 +108,23 @@ TEST_F(ChangedProgramTest, RecordOfAnotherLogOrWithDamageIsIgnored) {
   EXPECT_TRUE(commit_debit());
 }
 
+TEST_F(ChangedProgramTest, RestartErasesADamagedRecordAndKeepsTheOthers) {
+  commit_line("LOG.APPEND first x");
+  ASSERT_TRUE(commit_debit());
+  storage->close_state_hash_log();
+  close_storage();
+  const std::string path = "/data/execution-hashes-1";
+  file_system.flip_bit(path, 100);
+  ASSERT_FALSE(StateHashLog::verify_files(file_system, "/data"));
+  restart_with(ledger);
+  storage->close_state_hash_log();
+  close_storage();
+  EXPECT_TRUE(StateHashLog::verify_files(file_system, "/data"));
+  restart_with(changed_ledger_);
+  commit_line("LOG.APPEND first x");
+  EXPECT_EQ(commit_debit(), std::nullopt);
+}
+
 // An expected failure: see journal/bugs/changed_program_replays_acknowledged_commands.md.
 TEST_F(ChangedProgramTest, KnownIssueChangedLogicRewritesAReplyFromJustBeforeACrash) {
   Bytes results;
