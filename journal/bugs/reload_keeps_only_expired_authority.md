@@ -7,5 +7,4 @@
 - **Fix:** Only an unchanged set of authorities is exempt.
 - **Cost:** None.
 - **Test:** `test_expired_client_authority_does_not_replace_a_valid_one`. Its second refusal fails with the earlier code.
-- **Rejected:** Accepting an expired cross-signed root at the end of a chain, which the tester also noted. Without the
-  clients' trust stores, it looks the same as an expired intermediate that they need.
+- **Tried without success:** Nothing.

@@ -105,15 +105,26 @@ Result<TlsContext> load_tls_context(const ProxyOptions& options) {
 }
 
 Status check_certificate_validity(const TlsContext& context, const TlsContext& current_context) {
+  if (!context) return {};
+  const Certificates chain = list_chain(context);
   const Certificates current_chain = list_chain(current_context);
-  size_t number = 0;
-  for (const X509* certificate : list_chain(context)) {
-    ++number;
-    if (std::ranges::any_of(current_chain, std::bind_front(is_same_certificate, certificate)))
-      continue;
-    if (const auto problem = describe_invalidity(certificate)) {
-      return make_error("certificate {} in proxy.tls_certificate_file {}", number, *problem);
-    }
+  const auto is_acceptable = [&](const X509* certificate) {
+    return !describe_invalidity(certificate) ||
+           std::ranges::any_of(current_chain, std::bind_front(is_same_certificate, certificate));
+  };
+  if (!is_acceptable(chain.front())) {
+    return make_error("the certificate in proxy.tls_certificate_file {}",
+                      describe_invalidity(chain.front()).value_or("is invalid"));
+  }
+  // A certificate above the issuer may be a cross-signed root, which clients that trust it skip.
+  Certificates issuers(chain.begin() + 1, chain.end());
+  std::erase_if(issuers, [&](const X509* certificate) {
+    return X509_NAME_cmp(X509_get_subject_name(certificate), X509_get_issuer_name(chain.front())) !=
+           0;
+  });
+  if (!issuers.empty() && std::ranges::none_of(issuers, is_acceptable)) {
+    return make_error("the issuer's certificate in proxy.tls_certificate_file {}",
+                      describe_invalidity(issuers.front()).value_or("is invalid"));
   }
   // A bundle may keep expired authorities beside a valid one.
   const Certificates authorities = list_authorities(context);

@@ -257,13 +257,30 @@ def test_expired_intermediate_certificate_does_not_replace_a_valid_chain(start_c
     create_intermediate_authority(tmp_path, "issuer", "ca", "-days", -1)
     renew_server_certificate()
     assert_reload_is_refused(cluster, create_client_context(tmp_path),
-                             "certificate 2 in proxy.tls_certificate_file has expired")
+                             "issuer's certificate in proxy.tls_certificate_file has expired")
 
     # An expired certificate that is already in use blocks no other change.
     cluster.stop()
     cluster.start()
     renew_server_certificate()
     reload_proxy(cluster)
+
+
+@pytest.mark.parametrize("expired_name", ["ca", "issuer"])
+def test_chain_with_an_expired_cross_signature_is_accepted(start_cluster, tmp_path, expired_name):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    create_certificate(tmp_path, "old-root")
+    create_certificate(tmp_path, "issuer")
+    (tmp_path / "cross.crt").write_text((tmp_path / f"{expired_name}.crt").read_text())
+    sign_certificate(tmp_path, "cross", "old-root", "-ext", "basicConstraints", "-days", -1)
+    sign_certificate(tmp_path, "issuer", "ca", "-ext", "basicConstraints")
+    create_certificate(tmp_path, "server", "issuer")
+    chain = [(tmp_path / f"{name}.crt").read_text() for name in ("server", "issuer", "cross")]
+    (tmp_path / "server.crt").write_text("".join(chain))
+    cluster.run_with_config("config", "check", "--name", "proxy-0")
+    reload_proxy(cluster)
+    with RespClient(cluster.get_client_port(), create_client_context(tmp_path)) as client:
+        assert client.call_command("LOG.TAIL") == 0
 
 
 def test_expired_client_authority_does_not_replace_a_valid_one(start_cluster, tmp_path):
