@@ -119,7 +119,7 @@ void Replica::tick() {
   }
   if (is_participating() && disk_marks_.is_leader_missing_commits()) discard_abandoned_state();
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();
-  if ((is_participating() && !leader_) || recovery_) adopt_trimmed_prefixes();
+  if (is_participating() || recovery_) adopt_trimmed_prefixes();
   compactor_.update(executor_.get_final_index());
   context_.admission.update(now,
                             compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
@@ -317,14 +317,17 @@ void Replica::start_recovery(std::string_view reason) {
 // Adopting a checkpoint skips entries, which the history must then fetch from peers. If every
 // replica that holds an entry did so, one disk would have its only copy. So held entries are run.
 void Replica::adopt_trimmed_prefixes() {
-  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
-    commit_if_held(heartbeat.base_index, heartbeat.base_hash, heartbeat.commit_view);
-  });
-  const CheckpointPoint published = context_.execution.get_summary().checkpoint;
-  commit_if_held(published.point.index, published.point.hash, published.view);
+  if (!leader_) {
+    for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+      const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
+      commit_if_held(heartbeat.base_index, heartbeat.base_hash, heartbeat.commit_view);
+    });
+    const CheckpointPoint published = context_.execution.get_summary().checkpoint;
+    commit_if_held(published.point.index, published.point.hash, published.view);
+  }
 
   if (is_executing_committed_entries()) return;
+  // This ends a leader's role. It cannot wait for a successor, which may need the same checkpoint.
   if (const auto checkpoint = context_.execution.adopt_transferred_checkpoint()) {
     adopt_checkpoint(*checkpoint);
   }

@@ -158,6 +158,34 @@ TEST_P(SalvageScenario, UnexecutedEntriesAreNotGivenUpForACheckpointWithADamaged
   EXPECT_GT(count_probe_hits("history.damage_found"), 0u);
 }
 
+// Replica 1 is elected between the transfer of a replacement checkpoint and its adoption. Replica 2
+// cannot take over, because it needs that checkpoint and the history before it from replica 1.
+TEST_P(SalvageScenario, LeaderAdoptsTheReplacementOfItsDamagedCheckpoint) {
+  options_.replica_count = 3;
+  options_.replica.wal.catch_up_bytes = 0;
+  options_.replica.protocol.log_memory_bytes = 16 << 10;
+  options_.replica.protocol.disk_stall_timeout = 3s;
+  start_cluster();
+  get_replica(2).crash();
+  commit_credits(0, "account", 600);
+  ReplicaHost& subject = get_replica(1);
+  subject.delay_storage_queue(ReplicaHost::kRequests, 1h);
+  commit_credits(0, "account", 300);
+  world_.run_for(100ms);
+  subject.crash();
+  subject.repair_hardware();
+  for (const std::string& path : list_checkpoint_files(1)) subject.delete_file(path);
+  subject.start();
+  wait_until("a transfer", [&] { return subject.collect_metrics().at("transfers_total") > 0; });
+  const RuleId cut = get_network().add_rule({.sources = get_replica_mask(0), .drops_calls = true});
+  get_replica(2).start();
+  wait_until("replica 1 to lead", [&] { return cluster_->find_leader() == &subject; });
+  ASSERT_EQ(count_probe_hits("protocol.checkpoint_adopted"), 0u);
+  commit_credits(0, "account", 1);
+  expect_credits(901);
+  get_network().remove_rule(cut);
+}
+
 TEST_P(SalvageScenario, S25LastDiskHasADamagedDedupRun) {
   commit_and_stop(400);
   flip_random_bit(1, list_checkpoint_files(1).back());
