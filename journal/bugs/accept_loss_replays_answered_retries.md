@@ -1,4 +1,4 @@
-# Giving up request IDs rewrote acknowledged writes
+# Giving up request IDs rewrote acknowledged writes (partly open)
 
 - **Found by:** A tester model.
 - **Symptom:** Clients had retried old IDs after the last checkpoint, and got the original replies. After `accept-loss`
@@ -10,6 +10,8 @@
 - **Cost:** In this case the cluster stays down until the operator restores a backup or deletes the hashes. The latter
   gives the changed replies under the same `log_id`. An entry with only reads now also writes 24 bytes. Not measured.
 - **Rejected:** Reproducing the first execution. Nothing records which commands of the log were retries.
-- **Limits:** Entries [without a hash](changed_program_replays_acknowledged_commands.md) are not checked.
-- **Tests:** `test_replay_without_the_ids_executes_no_answered_retry` and
+- **Still open:** Entries [without a hash](changed_program_replays_acknowledged_commands.md) are not checked. A tester
+  model showed it with a source that had been stopped during the retries, so `accept-loss` now prefers the replica with the
+  newest hash. A lagging or empty replica can still fetch the checkpoint before that source stops, and serve the changed replies.
+- **Tests:** `test_replay_without_the_ids_executes_no_answered_retry`, `test_source_is_a_replica_that_can_check_its_replay` and
   `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`.

@@ -18,7 +18,8 @@ CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) 
   for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
     std::optional<CheckpointDamage>& damage = damages.emplace_back();
     if (!status.contains("checkpoint_damage")) continue;
-    damage = {.description = status.value("checkpoint_damage", "")};
+    damage = {.description = status.value("checkpoint_damage", ""),
+              .hashed_index = {status.value("hashed_index", uint64_t{0})}};
     if (const std::string lack = status.value("checkpoint_lacks", ""); !lack.empty()) {
       damage->stage = lack == "request_ids" ? Stage::kLacksRequestIds : Stage::kLacksState;
     }
@@ -90,7 +91,9 @@ std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& sta
     if (!statuses[index] || statuses[index]->state == ReplicaState::kRecovering) continue;
     if (!damages[index]) return std::nullopt;
     ++complete_count;
-    if (!choice || damages[index]->stage < damages[*choice]->stage) choice = index;
+    if (!choice || std::pair(damages[index]->stage, damages[*choice]->hashed_index) <
+                       std::pair(damages[*choice]->stage, damages[index]->hashed_index))
+      choice = index;
   }
   return 2 * complete_count > statuses.size() ? choice : std::nullopt;
 }

@@ -10,6 +10,7 @@ struct CheckpointDamage {
   enum class Stage { kRepairing, kLacksRequestIds, kLacksState };
   Stage stage = Stage::kRepairing;
   std::string description;
+  LogIndex hashed_index;  // The newest entry whose replay the replica can check.
 };
 
 // Indexed by ReplicaIndex. An unreachable replica, or one with a usable checkpoint, has none.
@@ -19,7 +20,7 @@ using CheckpointDamages = std::vector<std::optional<CheckpointDamage>>;
 CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config);
 
 // If a majority has complete logs, but no reachable replica can execute them: returns the replica
-// whose checkpoint needs the smallest loss.
+// whose checkpoint needs the smallest loss, and among those the one that can check most of the log.
 std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& statuses,
                                                       const CheckpointDamages& damages);
 

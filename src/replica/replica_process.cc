@@ -85,10 +85,7 @@ class ReplicaService final : public NodeService {
   void add_status_fields(json& status) const override {
     const ReplicaStatus replica_status = node_.get_status();
     add_replica_status_fields(replica_status, status);
-    if (const LogLineage& stored = node_.get_log_origin().get_lineage();
-        replica_status.lineage.id == LogId{} && stored.id != LogId{}) {
-      add_lineage_fields(stored, status["stored_log"]);
-    }
+    if (replica_status.lineage.id == LogId{}) add_stored_log_fields(status);
     status["data_dir"] = runtime_.get_node_config().data_directory;
   }
 
@@ -116,6 +113,14 @@ class ReplicaService final : public NodeService {
   }
 
  private:
+  void add_stored_log_fields(json& status) const {
+    LogLineage stored = node_.get_log_origin().get_lineage();
+    // A directory of release 0.2.0 names its log only in the checkpoint.
+    const CheckpointPin manifest = node_.get_application().get_checkpoint_store().pin_published();
+    if (stored.id == LogId{} && manifest) stored.id = {manifest->log_id};
+    if (stored.id != LogId{}) add_lineage_fields(stored, status["stored_log"]);
+  }
+
   // The successor may need this replica's log, so it stays until the new view has started.
   void stop_after_handover(MonotonicTime now) {
     if (node_.get_status().state == ReplicaState::kNormal) return runtime_.stop();

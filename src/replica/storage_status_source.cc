@@ -60,6 +60,7 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
     const auto& failure = storage.get_rebuilder().get_failure();
     status["state"] = "recovering";
     status["checkpoint_damage"] = std::move(damage);
+    status["hashed_index"] = storage.get_hashed_index().value;
     if (failure)
       status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
   }

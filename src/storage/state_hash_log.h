@@ -31,6 +31,10 @@ class StateHashLog {
 
   // Returns whether a record has the state of `summary` at its index, whatever log led there.
   bool has_recorded_state(const StateSummary& summary) const;
+  // The highest index among the records of earlier processes, or 0.
+  LogIndex get_last_stored_index() const {
+    return stored_records_.empty() ? LogIndex() : stored_records_.back().index;
+  }
   // Fails if an earlier process had another state after the same log. Otherwise records `summary`.
   Status check_and_record(const StateSummary& summary);
   // Starts a due write, and returns the time of the next one.

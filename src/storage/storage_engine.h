@@ -83,6 +83,10 @@ class StorageEngine final : public Application, private CommitObserver {
   bool prepare_discard() override { return history_->prepare_discard(); }
   void discard_state() override;
 
+  // The newest entry that the checkpoint or a hash of an earlier process covers.
+  LogIndex get_hashed_index() const {
+    return std::max(get_checkpoint().point.index, state_hash_log_->get_last_stored_index());
+  }
   // For a clean stop, once execution has ended. Blocks.
   void close_state_hash_log() { state_hash_log_->close_files(); }
   // For a restore: see Deduplication::kDisabled.

@@ -223,12 +223,13 @@ def test_segments_of_another_restore_of_the_same_backup_are_refused(start_cluste
 
 
 @pytest.mark.release_only
-def test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log(start_cluster, tmp_path):
+@pytest.mark.parametrize("lost_names", [("wal",), ("wal", "identity.lineage")])
+def test_accept_loss_refuses_a_checkpoint_of_an_unrelated_log(start_cluster, tmp_path, lost_names):
     cluster = start_cluster(*SMALL_CLUSTER)
     directory = cluster.get_data_directory("replica-2")
     append_until_checkpoint(cluster, "old")
     cluster.stop()
-    shutil.copytree(directory, tmp_path / "old", ignore=shutil.ignore_patterns("wal"))
+    shutil.copytree(directory, tmp_path / "old", ignore=shutil.ignore_patterns(*lost_names))
     cluster.reformat_replicas()
     cluster.start()
     request_ids = test_log_identity.append_entries(cluster, "new", 3)

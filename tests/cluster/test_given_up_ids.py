@@ -1,5 +1,6 @@
 """Giving up request IDs changes no earlier reply, and leaves all replicas with the same IDs."""
 
+import re
 import shutil
 
 import pytest
@@ -13,6 +14,9 @@ from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS,
 
 pytestmark = pytest.mark.release_only
 
+NO_CHECKPOINTS = ("--set=log.retention_bytes=1073741824",
+                  "--set=storage.checkpoint_interval_bytes=67108864")
+
 
 def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SHORT_HISTORY,
@@ -24,8 +28,7 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     trim_history(cluster, len(credits))
     # No checkpoint may cover the retries.
     cluster.stop()
-    cluster.start("--set=log.retention_bytes=1073741824",
-                  "--set=storage.checkpoint_interval_bytes=67108864")
+    cluster.start(*NO_CHECKPOINTS)
     with RespClient(cluster.get_client_port()) as client:
         assert client.call_pipeline(credits) == replies
     damage_request_ids(cluster)
@@ -41,17 +44,35 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
 
 
-def start_majority_without_ids(start_cluster):
-    """Leaves replica-2 stopped and intact. Returns the cluster and the replies of the credits."""
+def test_source_is_a_replica_that_can_check_its_replay(start_cluster):
     cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
     replies = commit_and_stop(cluster, releases_log=True)
-    for name in ("replica-0", "replica-1"):
+    cluster.start(*NO_CHECKPOINTS)
+    cluster.stop_node("replica-0")
+    with RespClient(cluster.get_client_port()) as client:
+        assert client.call_pipeline(list_credits(CREDIT_COUNT)) == replies
+    cluster.stop()
+    start_without_ids(cluster, *cluster.list_node_names("replicas"))
+    plan = wait_until(lambda: re.search(
+        r"checkpoint of (replica-\d)", cluster.run_with_config("accept-loss", check=False).stdout))
+    assert plan[1] != "replica-0"
+
+
+def start_without_ids(cluster, *names):
+    for name in names:
         for path in cluster.get_data_directory(name).glob("checkpoint/dedup-*"):
             flip_bit(path, 20)
         cluster.start_node(name)
     cluster.start_node("proxy-0")
-    for name in ("replica-0", "replica-1"):
+    for name in names:
         wait_until(lambda: cluster.get_node_status(name).get("checkpoint_lacks") == "request_ids")
+
+
+def start_majority_without_ids(start_cluster):
+    """Leaves replica-2 stopped and intact. Returns the cluster and the replies of the credits."""
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
+    replies = commit_and_stop(cluster, releases_log=True)
+    start_without_ids(cluster, "replica-0", "replica-1")
     return cluster, replies
 
 
