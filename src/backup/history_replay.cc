@@ -77,8 +77,8 @@ Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& store
   if (!restored.log.unsynced.empty()) {
     log_event(LogLevel::kWarning, "log_incomplete",
               "the leader had not confirmed the order of the last {} batches of the write-ahead "
-              "log. They are included, since they may be acknowledged fast commits; prefer the "
-              "leader's directory if it exists",
+              "log. They are included up to any proven gap, since they may be acknowledged fast "
+              "commits; prefer the leader's directory if it exists",
               restored.log.unsynced.size());
   }
   return {};
