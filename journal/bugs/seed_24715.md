@@ -1,6 +1,6 @@
 # A leader never adopted the replacement of its damaged checkpoint
 
-- **Found by:** The simulator, in seed 24715 on 0ca5ef5.
+- **Found by:** The simulator, in seed 24715 on 0ca5ef5. Seed 32565 on 8167d2e had the same symptom.
 - **Symptom:** Two connected replicas of three committed nothing for 20 s. The leader executed nothing, and the other
   logged `transfer_interrupted` for a call to the third, cut-off replica every 4.3 s. Only the return of that replica
   ended the stall.
