@@ -14,4 +14,5 @@
   model showed it with a source that had been stopped during the retries, so `accept-loss` now prefers the replica with the
   newest hash. A lagging or empty replica can still fetch the checkpoint before that source stops, and serve the changed replies.
 - **Tests:** `test_replay_without_the_ids_executes_no_answered_retry`, `test_source_is_a_replica_that_can_check_its_replay` and
-  `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`.
+  `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`. The expected failure is
+  `test_replica_without_hashes_executes_no_answered_retry`.

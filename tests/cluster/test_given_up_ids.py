@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from resp_client import RespClient
 from test_known_deployment_issues import KnownIssue
+from test_log_identity import replace_disks
 from test_lost_hold_ids import damage_request_ids, trim_history
 from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, accept_loss,
                           commit_and_stop, flip_bit, list_credits)
@@ -44,7 +45,7 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
 
 
-def test_source_is_a_replica_that_can_check_its_replay(start_cluster):
+def lose_ids_after_retries_without_replica_0(start_cluster):
     cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
     replies = commit_and_stop(cluster, releases_log=True)
     cluster.start(*NO_CHECKPOINTS)
@@ -53,9 +54,27 @@ def test_source_is_a_replica_that_can_check_its_replay(start_cluster):
         assert client.call_pipeline(list_credits(CREDIT_COUNT)) == replies
     cluster.stop()
     start_without_ids(cluster, *cluster.list_node_names("replicas"))
+    return cluster
+
+
+def test_source_is_a_replica_that_can_check_its_replay(start_cluster):
+    cluster = lose_ids_after_retries_without_replica_0(start_cluster)
     plan = wait_until(lambda: re.search(
         r"checkpoint of (replica-\d)", cluster.run_with_config("accept-loss", check=False).stdout))
     assert plan[1] != "replica-0"
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it has no hashes of the retries")
+def test_replica_without_hashes_executes_no_answered_retry(start_cluster):
+    cluster = lose_ids_after_retries_without_replica_0(start_cluster)
+    last_index = max(cluster.get_node_status(name)["sync_point"]
+                     for name in ("replica-1", "replica-2"))
+    wait_until(lambda: cluster.get_node_status("replica-0")["sync_point"] >= last_index)
+    replace_disks(cluster, "replica-1", "replica-2")
+    accept_loss(cluster)
+    balance = cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2]
+    if balance != CREDIT_COUNT:
+        raise KnownIssue(f"{CREDIT_COUNT} credits of 1 give the balance {balance}")
 
 
 def start_without_ids(cluster, *names):
