@@ -60,10 +60,10 @@ Status check_no_replica_keeps_request_ids(const Config& config, const ReplicaSta
       continue;
     }
     return make_error(
-        "nothing was changed: {} {}, and may hold request IDs that the others would give up. Let "
-        "it "
-        "run until it has supplied them, or give up its data directory for good and start it on an "
-        "empty one",
+        "nothing was changed: {} {}, and may hold request IDs that the others would give up. If it "
+        "has stopped with `gets other replies`, keep its directory and follow that error. "
+        "Otherwise let it run until it has supplied the IDs, or give up its data directory for "
+        "good and start it on an empty one",
         config.replicas[index].name, status ? "has a state of its own" : "is unreachable");
   }
   return {};

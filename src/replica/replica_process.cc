@@ -115,9 +115,13 @@ class ReplicaService final : public NodeService {
  private:
   void add_stored_log_fields(json& status) const {
     LogLineage stored = node_.get_log_origin().get_lineage();
-    // A directory of release 0.2.0 names its log only in the checkpoint.
+    // A directory of release 0.2.0 names its log only in the checkpoint, and one of 0.1.0 nowhere.
     const CheckpointPin manifest = node_.get_application().get_checkpoint_store().pin_published();
-    if (stored.id == LogId{} && manifest) stored.id = {manifest->log_id};
+    if (stored.id == LogId{} && manifest) {
+      stored = manifest->log_id != 0
+                   ? LogLineage{.id = {manifest->log_id}}
+                   : derive_lineage(runtime_.get_config().cluster_id, get_epoch(manifest->view));
+    }
     if (stored.id != LogId{}) add_lineage_fields(stored, status["stored_log"]);
   }
 

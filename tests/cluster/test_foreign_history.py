@@ -11,6 +11,7 @@ import test_log_identity
 from harness import run_cidrel, wait_until
 from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
 from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
+from test_release_data import extract_release
 
 
 def get_verify_error(directory):
@@ -273,6 +274,32 @@ def test_accept_loss_refuses_a_checkpoint_past_a_renewal(start_cluster, tmp_path
     shutil.move(tmp_path / "original/replica-2", cluster.get_data_directory("replica-2"))
     shutil.rmtree(cluster.get_data_directory(name_without_wal) / "wal")
     for name in names:
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and "the unrelated log_id" in result.stderr
+
+
+@pytest.mark.release_only
+def test_accept_loss_refuses_an_unrelated_checkpoint_of_0_1_0(start_cluster, tmp_path):
+    extract_release(tmp_path)
+    prefix, = (tmp_path / "archive").iterdir()
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    cluster.stop()
+    copy_key(tmp_path / "backup/request-id.key", cluster)
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(cluster.read_config()["cluster_id"], prefix.name))
+    cluster.reformat_replicas()
+    cluster.start()
+    test_log_identity.append_entries(cluster, "new", 3)
+    test_log_identity.wait_for_position(cluster, 3, "replica-0")
+    cluster.stop()
+    for name in ("replica-1", "replica-2"):
+        shutil.rmtree(cluster.get_data_directory(name))
+    # The identity file names a cluster of one replica.
+    shutil.copytree(tmp_path / "data/replica-0", cluster.get_data_directory("replica-2"),
+                    ignore=shutil.ignore_patterns("wal", "identity"))
+    for name in cluster.list_node_names("replicas"):
         cluster.start_node(name)
         cluster.get_node_status(name)
     result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
