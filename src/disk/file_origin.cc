@@ -36,6 +36,7 @@ Result<FileOrigin> read_posix_file_origin(const std::string& path) {
       ::statvfs(path.c_str(), &volume) != 0) {
     return make_system_error(errno, "cannot stat {}", path);
   }
+  if (!S_ISREG(file.stx_mode)) return make_system_error(EINVAL, "{} is not a regular file", path);
   // XFS reports the device's number as its ID.
   const bool has_stable_id = volume.f_fsid != makedev(file.stx_dev_major, file.stx_dev_minor);
   return FileOrigin{

@@ -6,7 +6,7 @@
 
 namespace cidrel {
 
-// FileSystem::get_file_origin() of the real file system.
+// FileSystem::get_file_origin() of the real file system. Fails unless `path` is a regular file.
 Result<FileOrigin> read_posix_file_origin(const std::string& path);
 
 }  // namespace cidrel

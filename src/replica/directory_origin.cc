@@ -80,8 +80,10 @@ Status sync_files(FileSystem& file_system, const std::string& directory) {
   const auto names = file_system.list_directory(directory);
   if (!names) return {};
   for (const std::string& name : *names) {
-    const auto file =
-        file_system.open_file(join_path(directory, name), OpenMode::kRead, Caching::kBuffered);
+    const std::string path = join_path(directory, name);
+    // Only a regular file has an origin. Opening a FIFO would block, and syncing a device fails.
+    if (!file_system.get_file_origin(path)) continue;
+    const auto file = file_system.open_file(path, OpenMode::kRead, Caching::kBuffered);
     if (file) CIDREL_RETURN_IF_ERROR((*file)->sync());
   }
   return file_system.sync_directory(directory);

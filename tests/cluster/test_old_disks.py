@@ -258,3 +258,17 @@ def test_copies_of_all_directories_resume_as_a_new_log(start_cluster, tmp_path, 
     cluster.start()
     assert cluster.get_node_status(HOLDER)["log_id"] != log_id
     assert read_balance(cluster) == 10
+
+
+@pytest.mark.parametrize("create_special_file",
+                         [os.mkfifo, lambda path: path.symlink_to(os.devnull)],
+                         ids=["fifo", "device_link"])
+def test_copied_directory_with_a_special_file_starts(start_cluster, tmp_path, create_special_file):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1)
+    assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
+    cluster.stop()
+    directory = cluster.get_data_directory("replica-0")
+    replace_directory(shutil.copytree(directory, tmp_path / "copy"), directory)
+    create_special_file(directory / "nohup.out")
+    cluster.start()
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[2] == 10
