@@ -13,6 +13,8 @@
 - **Still open:** Entries [without a hash](changed_program_replays_acknowledged_commands.md) are not checked. A tester
   model showed it with a source that had been stopped during the retries, so `accept-loss` now prefers the replica with the
   newest hash. A lagging or empty replica can still fetch the checkpoint before that source stops, and serve the changed replies.
+  `accept-loss` also exits with 0 before its source stops, since it does not wait for the replay. No fix was tried.
 - **Tests:** `test_replay_without_the_ids_executes_no_answered_retry`, `test_source_is_a_replica_that_can_check_its_replay` and
-  `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`. The expected failure is
-  `test_replica_without_hashes_executes_no_answered_retry`.
+  `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`, which fails if an entry without a write has no hash.
+  The expected failures are `test_replica_without_hashes_executes_no_answered_retry` and
+  `test_accept_loss_fails_if_its_source_stops_at_an_answered_retry`.

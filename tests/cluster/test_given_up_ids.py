@@ -19,7 +19,8 @@ NO_CHECKPOINTS = ("--set=log.retention_bytes=1073741824",
                   "--set=storage.checkpoint_interval_bytes=67108864")
 
 
-def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
+def lose_ids_after_retries(start_cluster):
+    """Returns a cluster of one replica, and the commands that were retried."""
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SHORT_HISTORY,
                             "--set=storage.checkpoint_interval_bytes=1048576",
                             "--set=proxy.request_timeout_ms=120000")
@@ -33,6 +34,11 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     with RespClient(cluster.get_client_port()) as client:
         assert client.call_pipeline(credits) == replies
     damage_request_ids(cluster)
+    return cluster, credits
+
+
+def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
+    cluster, credits = lose_ids_after_retries(start_cluster)
     cluster.run_with_config("accept-loss", "--confirm-data-loss")
     wait_until(lambda: "gets other replies" in cluster.read_log("replica-0"))
 
@@ -43,6 +49,15 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
         path.unlink()
     cluster.start()
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it does not wait for the replay")
+def test_accept_loss_fails_if_its_source_stops_at_an_answered_retry(start_cluster):
+    cluster, _ = lose_ids_after_retries(start_cluster)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    if result.returncode == 0:
+        wait_until(lambda: "gets other replies" in cluster.read_log("replica-0"))
+        raise KnownIssue("accept-loss exits with 0, and its source stops")
 
 
 def lose_ids_after_retries_without_replica_0(start_cluster):

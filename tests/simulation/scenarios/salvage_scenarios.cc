@@ -1,5 +1,7 @@
 // Damaged files on more replicas than the cluster tolerates, or on its last disk.
 
+#include <gtest/gtest-spi.h>
+
 #include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -104,6 +106,50 @@ TEST_P(SalvageScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
     ASSERT_EQ(subject.collect_metrics().at("scrub_damaged_files"), 0);
     world_.run_for(100ms);
   }
+}
+
+// One file is damaged, and a follower has its entry in the write-ahead log only. See
+// journal/bugs/seed_40297.md.
+TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntry) {
+  options_.replica_count = 3;
+  options_.replica.wal.catch_up_bytes = 0;
+  verifies_history_ = false;
+  start_cluster();
+  ReplicaHost& leader = get_replica(0);
+  ReplicaHost& follower = get_replica(1);
+  get_replica(2).crash();
+  commit_credits(0, "account", 400);
+
+  // The entry fills a history segment and causes a checkpoint.
+  const Bytes data(2 * options_.replica.storage.checkpoint_interval_bytes, 'x');
+  wait_for_reply(send_command(0, {"LOG.APPEND", "last-copy", data}));
+  const LogIndex entry_index = leader.get_status().last_index;
+  wait_until("the commit", [&] { return leader.get_status().commit_point >= entry_index; });
+  ASSERT_LT(follower.get_status().commit_point, entry_index);
+  follower.crash();
+  world_.run_for(200ms);
+  std::vector<std::string> paths = leader.get_disk().list_files();
+  std::erase_if(paths, [](const std::string& path) {
+    return !path.starts_with("/data/history/00000000000000000401-");
+  });
+  ASSERT_EQ(paths.size(), 1u);
+  leader.truncate_file(paths.front(), 0);
+
+  // The follower answers calls, but learns of no commit until its peers have trimmed their logs.
+  const RuleId rule = get_network().add_rule({.destinations = follower.get_host_mask(),
+                                              .types = kAllMessageTypes & ~kMessageTypes<Probe>});
+  cluster_->start_all();
+  commit_credits(0, "account", 1000);
+  ASSERT_GE(follower.get_status().last_index, entry_index);
+  get_network().remove_rule(rule);
+  wait_until("the follower's catch-up", [&] {
+    return follower.get_status().executed_index >= leader.get_status().last_index;
+  });
+  world_.run_for(1s);
+  const bool has_entry = std::ranges::any_of(cluster_->get_replicas(), [](ReplicaHost& replica) {
+    return replica.get_node()->get_history().get_missing_count() == 0;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_entry), "has_entry");
 }
 
 TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {

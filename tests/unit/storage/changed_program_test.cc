@@ -40,6 +40,7 @@ TEST_F(ChangedProgramTest, ReplayWithChangedLogicStopsUntilTheOriginalProgramRet
     restart_with(changed_ledger_);
     ASSERT_EQ(commit_debit(), std::nullopt);
     EXPECT_THAT(fatal_status.get_error().message, testing::HasSubstr("index 1 gets other replies"));
+    EXPECT_THAT(fatal_status.get_error().message, testing::HasSubstr("execution-hashes-*"));
     EXPECT_EQ(storage->get_committed_summary(), StateSummary());
     restart_with(ledger);
     EXPECT_EQ(commit_debit(), original_replies);
