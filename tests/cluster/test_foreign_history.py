@@ -11,6 +11,7 @@ import test_log_identity
 from harness import run_cidrel, wait_until
 from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
 from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
+from test_known_deployment_issues import KnownIssue
 from test_release_data import extract_release
 
 
@@ -304,3 +305,34 @@ def test_accept_loss_refuses_an_unrelated_checkpoint_of_0_1_0(start_cluster, tmp
         cluster.get_node_status(name)
     result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
     assert result.returncode == 1 and "the unrelated log_id" in result.stderr
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a restored manifest names no log")
+def test_accept_loss_accepts_a_restored_checkpoint_of_its_own_log(start_cluster, tmp_path):
+    source = start_cluster(*SMALL_CLUSTER)
+    append_until_checkpoint(source, "old")
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    source.stop()
+    cluster = create_restore_target(start_cluster)
+    copy_key(source.directory / "secrets/request-id.key", cluster)
+    restore_replicas(cluster, "--from", tmp_path / "backup")
+    directory = cluster.get_data_directory("replica-1")
+    shutil.copytree(directory / "checkpoint", tmp_path / "restored")
+    cluster.start()
+    position = cluster.connect_client().execute_command("LOG.APPEND", "new", "x")[0]
+    test_log_identity.wait_for_position(cluster, position, "replica-0")
+    cluster.stop()
+    # No later checkpoint may name the log, and release 0.2.0 wrote no identity.lineage.
+    shutil.rmtree(directory / "checkpoint")
+    shutil.move(tmp_path / "restored", directory / "checkpoint")
+    (directory / "identity.lineage").unlink()
+    shutil.rmtree(directory / "wal")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    for name in cluster.list_node_names("replicas"):
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    if "the unrelated log_id" in result.stderr:
+        raise KnownIssue(result.stderr)
+    assert result.returncode == 0
