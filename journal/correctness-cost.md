@@ -6,7 +6,7 @@
 |---|---|
 | a204583 | Release 0.2.0 |
 | bdd580a | a204583 plus one large commit with speed work and the first fixes |
-| 50c83b3 | bdd580a plus the correctness fixes up to the measurement. Later commits are not measured |
+| 50c83b3 | bdd580a plus the correctness fixes up to the first measurement |
 
 Each comparison had a fresh virtual machine with 32 AMD EPYC vCPUs that ran nothing else. Both commits were built with
 `scripts/build`, and alternated for three rounds, the older one first. A round ran each row below once, with its
@@ -71,3 +71,33 @@ One `peak` run of bdd580a (1,327 us, 4.7 ms) was invalid, because the generator 
   The manual's previous figures (p50 of 1,458 to 1,786 us for `customer` with `disk`, 844 to 876 us with `memory`, and
   909 to 991 us for `peak`) came from other machines. bdd580a did not reach them here either.
 - Three runs of 4 s cannot show a small cost, nor one in catch-up, restart, archiving or disk faults.
+
+## The last fixes against release 0.2.0
+
+312e1be has all fixes but one to the flush of a copied directory. The method is the same, on another machine. Its host
+withheld up to 0.19 cores from 312e1be, and up to 0.47 from a204583 in rounds 2 and 3. In round 1 it withheld up to 5.5
+cores from a204583, whose medians then reached 306 ms, so its cells have two runs. No command failed.
+
+| Profile | Durability | Commit | p50, us | p99, ms | Gap, ms |
+|---|---|---|---|---|---|
+| `customer` | `disk` | a204583 | 2,851 to 2,916 | 7.7 to 24.9 | |
+| | | 312e1be | 2,130 to 2,523 | 5.7 to 6.6 | |
+| `customer` | `memory` | a204583 | 1,229 to 1,458 | 5.0 to 7.0 | |
+| | | 312e1be | 1,024 to 1,131 | 1.9 to 4.7 | |
+| `peak` | `disk` | a204583 | 1,196 to 1,229 | 6.5 to 21.2 | |
+| | | 312e1be | 1,393 to 1,720 | 4.3 to 6.5 | |
+| `failover` | `disk` | a204583 | 1,360 to 1,425 | 36 | 28 to 29 |
+| | | 312e1be | 1,393 to 1,491 | 16 to 25 | 30 to 38 |
+| `customer`, kill | `memory` | a204583 | 1,065 to 1,098 | 40 to 58 | 30 to 43 |
+| | | 312e1be | 991 to 1,098 | 25 to 27 | 39 to 46 |
+
+As with 50c83b3, `customer` is faster than in 0.2.0, and the p50 of `peak` and the gaps are worse. The execution hashes
+were not measured alone.
+
+The same machine ran two checked loads with early retries and several failovers against 312e1be, three times each. No
+run had a violation. Commits never stopped for a second, but [the backlog](../README.md#known-issues) lasted in all six.
+
+| Load | Offered, 1/s | Achieved, 1/s | Gap between writes, ms | p50, s | p99, s | `OVERLOADED`, millions |
+|---|---|---|---|---|---|---|
+| A stranded leader, 40 proxies | 262,701 | 215,971 to 246,355 | 204 to 418 | 1.2 to 2.6 | 7.6 to 15.4 | 4.7 to 8.0 |
+| Payloads up to 4 KiB, a wiped follower | 99,048 | 78,125 to 90,784 | 103 to 260 | 0.10 to 0.41 | 10.6 to 17.5 | 4.4 to 5.0 |
