@@ -634,5 +634,41 @@ TEST_F(TrimmedRangeTest, DamageThatThePeersHaveTrimmedDoesNotBlockReadiness) {
   EXPECT_TRUE(wait_for_repair(2));
 }
 
+// Replica 0 stops at position 510, inside an object of log 7. It then joins log 8 by a state
+// transfer to position 4000, and its peers have trimmed the entries after 510.
+class GapInsideParentObjectTest : public ArchiveProofTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 510));
+    stop_replica(0);
+    ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 1000));
+    ASSERT_TRUE(open_replica(2) && commit_and_archive(2, 1000));
+    for (Replica& replica : replicas) replica.log = {.id = 8, .replaced_ids = {7}};
+    for (const ReplicaIndex index : {1U, 2U})
+      ASSERT_TRUE(commit_and_archive(index, 4000) && wait_for_trim(index, 3000));
+    ASSERT_TRUE(open_replica(0));
+    transfer_state(0, 4000);
+    ASSERT_TRUE(commit_checkpoint(0, 4010));
+  }
+};
+
+// An expected failure: see journal/bugs/seed_62656.md.
+TEST_F(GapInsideParentObjectTest, KnownIssueForkAndBackfillWaitForEachOther) {
+  const bool is_repaired =
+      wait_until([&] { return get_metric(0, "history_missing_entries") == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+  ASSERT_TRUE(open_replica(0));
+  const bool is_archived = wait_for_archive(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_archived), "is_archived");
+  EXPECT_EQ(get_metric(0, "history_archive_failing"), 1);
+  EXPECT_TRUE(check_entries(get_source(1), {{1}, {4000}}));
+
+  // With a limit above its peers', the replica copies the gap from the archive.
+  options.retention_bytes = kRetentionBytes + 1;
+  ASSERT_TRUE(open_replica(0) && wait_for_repair(0) && wait_for_archive(0));
+  EXPECT_TRUE(wait_for_trim(0, 3000));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+}
+
 }  // namespace
 }  // namespace cidrel
