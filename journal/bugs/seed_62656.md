@@ -1,20 +1,18 @@
-# A replica's fork and its backfill wait for each other
+# A replica's fork and its backfill waited for each other
 
 - **Found by:** The simulator, in seed 62656 on 312e1be.
 - **Symptom:** r2 was down during an accepted loss, joined the new log, and needed a state transfer. It then kept 249
   history entries missing and archived nothing, with `history_archive_failing` at 1. Its repair logged `this replica has
-  yet to record its fork in the archive`. The other replicas went on archiving, and no entry was lost.
+  yet to record its fork in the archive`. It could not trim, even after a restart. No entry was lost.
 - **Cause:** The transfer left a gap after position 231, inside the replaced log's object of the positions 195 to 244,
   and the peers had trimmed the gap. Before it records its fork, `Archiver::plan_inheritance` compares that object with
-  the local entries. It checks only that the first one is readable, so the comparison fails at the gap in every round.
-  `HistoryRepair::give_up_range` would trim the gap, but `ArchiveChecker::find_archived_end` fails without the fork. That
-  error returns before `repair_range` tries to copy the gap from the archive. The archive outages are not needed.
-- **Effect:** The replica cannot trim, so its disk fills. The gap counts as unavailable, which does not block readiness.
-  A restart does not help.
-- **Workaround:** Restart that replica with a `log.retention_bytes` above its peers'. It then copies the gap from the
-  archive, records its fork, and trims. This was tried only in the unit test.
-- **Fix:** None; it was found too late for a change to the archiver. Two candidates, neither tried: end the comparison
-  before the first missing position, as `ArchiveChecker::compare_object` does, or let `repair_range` go on to the archive
-  while the fork is unrecorded.
-- **Test:** `KnownIssueForkAndBackfillWaitForEachOther`, an expected failure. If its gap begins at an object's boundary,
-  the replica recovers by itself.
+  the local entries. It checked only that the first one is readable, so the comparison failed at the gap in every round.
+  `HistoryRepair::give_up_range` would trim the gap, but needs the fork.
+- **Sibling:** The comparison before a trim ended at a gap, but not at an unlinked segment, which becomes readable only
+  once the gap after it is filled. The repair of that gap first compares the earlier segments, so it failed forever too.
+- **Fix:** One rule: a comparison that a repair waits for ends before the first entry that awaits repair. Both use
+  `SegmentCatalog::find_readable_end`. A fork still covers only compared entries.
+- **Cost:** The replica forks at the gap even if a backfill could have filled it, as it already did for a gap at an
+  object's boundary. It may then upload entries that the replaced log has too, unless a peer's fork covers them.
+- **Tests:** `GapInsideParentObjectTest.ReplicaForksBeforeTheGap` and `ComparisonsEndBeforeAnUnlinkedSegment`. The second
+  still failed with only the archiver changed. Seed 62656 passes.

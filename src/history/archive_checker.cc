@@ -67,8 +67,7 @@ Result<Position> ArchiveChecker::compare_object(ArchiveObject object, PositionRa
     return std::min(compared_object_.range.last, object.range.last);
   }
   object.range.first = range.first;
-  if (const auto missing = catalog_.find_missing(range.last + 1, object.range.last))
-    object.range.last = missing->range.first - 1;
+  object.range.last = catalog_.find_readable_end(range.last + 1, object.range.last) - 1;
   CIDREL_ASSIGN_OR_RETURN(object.range.last,
                           archive_.compare_object(object, local_source_, &runner));
   const std::scoped_lock lock(mutex_);

@@ -194,8 +194,13 @@ Result<Archiver::Round> Archiver::plan_inheritance(const LogIdentity& log, Posit
   Round round;
   CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(fork.parent_id, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(round.forks, first, runner));
-  if (!(rejection && rejection->range.contains(first)) && local_source_({first, 1}))
-    round.objects = select_consecutive_objects(objects, first, last_position);
+  if (!(rejection && rejection->range.contains(first)) && local_source_({first, 1})) {
+    // The repair of a gap needs the fork, so the comparison must end before the gap. If `end` is
+    // `first`, that entry is still in memory.
+    const Position end = catalog_.find_readable_end(first, last_position);
+    round.objects =
+        select_consecutive_objects(objects, first, end > first ? end - 1 : last_position);
+  }
   if (!round.objects.empty()) return round;
 
   CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, /*needs_fork=*/true));

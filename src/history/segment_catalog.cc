@@ -427,6 +427,15 @@ std::optional<CatalogEntry> SegmentCatalog::find_missing(Position from, Position
   return std::nullopt;
 }
 
+Position SegmentCatalog::find_readable_end(Position from, Position through) const {
+  while (from <= through) {
+    const auto entry = find_at_or_after(from);
+    if (!entry || entry->range.first > from || entry->is_damaged || entry->is_unlinked) return from;
+    from = entry->range.last + 1;
+  }
+  return through + 1;
+}
+
 Status SegmentCatalog::record_untagged_segment(PositionRange range, const std::string& path) {
   if (!write_untagged_segments_ || get_branches(range).find_branch(range.last).log_tag != 0)
     return {};

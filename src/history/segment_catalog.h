@@ -147,6 +147,9 @@ class SegmentCatalog {
   std::optional<CatalogEntry> find_at_or_after(Position position) const;
   // Returns the first range in [`from`, `through`] that is a damaged segment or in no segment.
   std::optional<CatalogEntry> find_missing(Position from, Position through) const;
+  // Returns the first position from `from` on that is in a damaged or unlinked segment or in none,
+  // or else the position after `through`.
+  Position find_readable_end(Position from, Position through) const;
 
   // Neither a branch nor a hash need tie a segment that ends before the first branch to its log. So
   // this lists the file at `path` as the directory's own, if `range` is such. add_segment() calls

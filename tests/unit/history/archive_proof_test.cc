@@ -634,40 +634,62 @@ TEST_F(TrimmedRangeTest, DamageThatThePeersHaveTrimmedDoesNotBlockReadiness) {
   EXPECT_TRUE(wait_for_repair(2));
 }
 
-// Replica 0 stops at position 510, inside an object of log 7. It then joins log 8 by a state
-// transfer to position 4000, and its peers have trimmed the entries after 510.
+// Replica 0 stops at position 510, inside an object of log 7. Its peers continue as log 8 through
+// position 4000, and trim the entries after 510. Every request hash is zero.
 class GapInsideParentObjectTest : public ArchiveProofTest {
  protected:
+  static constexpr PositionRange kLastSegmentRange{{506}, {510}};  // Of replica 0.
+
   void SetUp() override {
-    ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 510));
+    hasher = [](Position /*position*/, ByteView entries) -> Result<std::vector<Hash128>> {
+      return std::vector<Hash128>(count_entries(entries).value_or(0));
+    };
+    for (Replica& replica : replicas) replica.request_hash = Hash128();
+    ASSERT_TRUE(open_replica(0) && commit_with_hashes(0, 505) && commit_with_hashes(0, 510));
     stop_replica(0);
-    ASSERT_TRUE(open_replica(1) && commit_and_archive(1, 1000));
-    ASSERT_TRUE(open_replica(2) && commit_and_archive(2, 1000));
-    for (Replica& replica : replicas) replica.log = {.id = 8, .replaced_ids = {7}};
     for (const ReplicaIndex index : {1U, 2U})
-      ASSERT_TRUE(commit_and_archive(index, 4000) && wait_for_trim(index, 3000));
-    ASSERT_TRUE(open_replica(0));
-    transfer_state(0, 4000);
-    ASSERT_TRUE(commit_checkpoint(0, 4010));
+      ASSERT_TRUE(open_replica(index) && commit_with_hashes(index, 1000) &&
+                  wait_for_archive(index));
+    for (Replica& replica : replicas) replica.log = {.id = 8, .replaced_ids = {7}};
+    for (const ReplicaIndex index : {1U, 2U}) {
+      ASSERT_TRUE(commit_with_hashes(index, 4000) && wait_for_archive(index) &&
+                  wait_for_trim(index, 3000));
+    }
+  }
+
+  bool commit_with_hashes(ReplicaIndex index, uint64_t last) {
+    History& history = *replicas[index].history;
+    while (history.get_last_position().value < last) {
+      append_through(index, history.get_last_position().value + 1);
+      history.set_request_hash({});
+    }
+    return commit_checkpoint(index, last);
+  }
+
+  void expect_recovery() {
+    ASSERT_TRUE(commit_with_hashes(0, 4010));
+    EXPECT_TRUE(wait_until([&] { return get_metric(0, "history_missing_entries") == 0; }));
+    EXPECT_TRUE(wait_for_archive(0));
+    EXPECT_TRUE(wait_for_trim(0, 3000));
+    EXPECT_EQ(get_metric(0, "history_archive_failing"), 0);
+    for (const ReplicaIndex index : {0U, 1U})
+      EXPECT_TRUE(check_entries(get_source(index), {{1}, {4000}}));
   }
 };
 
-// An expected failure: see journal/bugs/seed_62656.md.
-TEST_F(GapInsideParentObjectTest, KnownIssueForkAndBackfillWaitForEachOther) {
-  const bool is_repaired =
-      wait_until([&] { return get_metric(0, "history_missing_entries") == 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_repaired), "is_repaired");
+TEST_F(GapInsideParentObjectTest, ReplicaForksBeforeTheGap) {
   ASSERT_TRUE(open_replica(0));
-  const bool is_archived = wait_for_archive(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_archived), "is_archived");
-  EXPECT_EQ(get_metric(0, "history_archive_failing"), 1);
-  EXPECT_TRUE(check_entries(get_source(1), {{1}, {4000}}));
+  transfer_state(0, 4000);
+  expect_recovery();
+}
 
-  // With a limit above its peers', the replica copies the gap from the archive.
-  options.retention_bytes = kRetentionBytes + 1;
-  ASSERT_TRUE(open_replica(0) && wait_for_repair(0) && wait_for_archive(0));
-  EXPECT_TRUE(wait_for_trim(0, 3000));
-  EXPECT_TRUE(check_entries(get_source(0), {{1}, {4000}}));
+// After a restart, only the missing position 511 can tie the last segment to log 8.
+TEST_F(GapInsideParentObjectTest, ComparisonsEndBeforeAnUnlinkedSegment) {
+  replicas[0].checkpoint_position = {4000};
+  replicas[0].inherited_ranges = {{.positions = kLastSegmentRange}};
+  ASSERT_TRUE(open_replica(0));
+  ASSERT_FALSE(check_entries(get_source(0, /*is_archive_allowed=*/false), kLastSegmentRange));
+  expect_recovery();
 }
 
 }  // namespace

@@ -55,6 +55,7 @@ class HistoryHarness {
     Position checkpoint_position;
     LogIdentity log;
     LogBranches branches;
+    InheritedRanges inherited_ranges;
     std::optional<Hash128> request_hash;  // At `checkpoint_position`.
     Status status;
   };
@@ -86,7 +87,8 @@ class HistoryHarness {
              static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
              [&replica] { return replica.log; }, replica.stored_log,
              /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{}, find_write_hash},
-            options, replica.checkpoint_position, replica.branches, {}, replica.request_hash));
+            options, replica.checkpoint_position, replica.branches, replica.inherited_ranges,
+            replica.request_hash));
     replica.history->set_checkpoint_position(replica.checkpoint_position);
     replica.history->register_methods(servers.get_server(index));
     return {};
