@@ -37,6 +37,9 @@ constexpr int kOverdueTimeoutDivisor = 5;
 constexpr Duration kFetchDurationRetention = 1min;
 // An overdue fetch may only be slow, and its replacement then shares the link with it.
 constexpr uint64_t kMaxOverduePageBytes = kMaxHistoryPageBytes / 8;
+// Each timeout during a call divides the size of the retry's page by this.
+constexpr uint64_t kTimeoutPageDivisor = 8;
+constexpr size_t kMaxPageLimitCount = 4096;
 
 Bytes encode_error(std::string_view code, std::string_view message) {
   Bytes reply;
@@ -216,8 +219,40 @@ void LogReader::expire_reads(MonotonicTime now) {
     // The retry begins with a replica that may have a better path to the store.
     if (const auto& sources = read.group->loading_sources; !sources.empty())
       archive_source_ = (sources.back() + 1) % kMaxReplicas;
+    // A page of the same size could outlast the timeout of every retry.
+    if (std::ranges::count(workers_, read.group, &Worker::group) > 0)
+      set_page_limit(read.range.from, read.group->max_page_bytes / kTimeoutPageDivisor);
     finish_read(client_id, encode_error("TIMEOUT", message));
   }
+}
+
+uint64_t LogReader::choose_page_bytes(const Group& group) const {
+  if (connections_.is_buffer_memory_low()) return kMinPageBytes;
+  // Each reader gets a copy, and together they must stay far from the eviction limit.
+  uint64_t page_bytes =
+      options_.max_client_buffer_bytes / 32 / std::max<size_t>(group.readers.size(), 1);
+  if (const auto limit = page_limits_.find(group.range.from); limit != page_limits_.end())
+    page_bytes = std::min(page_bytes, limit->second);
+  return std::clamp<uint64_t>(page_bytes, kMinPageBytes,
+                              group.is_overdue ? kMaxOverduePageBytes : kMaxHistoryPageBytes);
+}
+
+void LogReader::set_page_limit(Position from, uint64_t max_bytes) {
+  // Reads that no client continues leave their limits behind. A timeout restores one that is in
+  // use.
+  if (page_limits_.size() == kMaxPageLimitCount) page_limits_.clear();
+  page_limits_[from] = max_bytes;
+}
+
+// Moves the limit of a completed page to the consumer's next one, and doubles it after a fast call.
+// A page that has all of its entries ends the limit.
+void LogReader::advance_page_limit(MonotonicTime now, const Group& group) {
+  if (page_limits_.erase(group.range.from) == 0) return;
+  const uint32_t entry_count = group.fetch->get_entry_count();
+  const Position next = group.range.from + entry_count;
+  if (entry_count == group.range.count || next > group.tail) return;
+  const bool is_fast = now - group.start_time < options_.request_timeout / kOverdueTimeoutDivisor;
+  set_page_limit(next, group.max_page_bytes * (is_fast ? 2 : 1));
 }
 
 void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail) {
@@ -362,15 +397,8 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     if (group->readers.empty()) return;
   }
   if (!group->fetch) {
-    // Each reader gets a copy, and together they must stay far from the eviction limit.
-    const uint64_t page_bytes =
-        connections_.is_buffer_memory_low()
-            ? 0
-            : options_.max_client_buffer_bytes / 32 / std::max<size_t>(group->readers.size(), 1);
-    group->fetch = std::make_unique<LogFetch>(
-        group->range, group->tail,
-        std::clamp<uint64_t>(page_bytes, kMinPageBytes,
-                             group->is_overdue ? kMaxOverduePageBytes : kMaxHistoryPageBytes));
+    group->max_page_bytes = choose_page_bytes(*group);
+    group->fetch = std::make_unique<LogFetch>(group->range, group->tail, group->max_page_bytes);
   }
   std::vector<ReplicaIndex> sources = submitter.list_read_sources();
   // The nearest replica changes often, and each would download the same blocks.
@@ -458,6 +486,7 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   const bool is_denied = fetch.is_denied_by(group->quorum_sources);
   if (group->outcome == LogFetch::Outcome::kComplete) {
     group->reply = fetch.take_reply();
+    advance_page_limit(now, *group);
   } else if (is_denied && fetch.get_oldest_position() && fetch.get_archive_failure().empty()) {
     group->reply = encode_error(
         "TRIMMED", fmt::format("the oldest stored position is {}, which is after the requested one",

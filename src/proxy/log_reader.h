@@ -51,6 +51,7 @@ class LogReader {
     bool is_overdue = false;      // That fetch was overdue, so this one takes a smaller page.
     // The rest is set by the first fetch.
     std::unique_ptr<LogFetch> fetch;
+    uint64_t max_page_bytes = 0;
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
     size_t source_offset = 0;
@@ -83,6 +84,9 @@ class LogReader {
   void wake_readers(MonotonicTime now, Position known_position, bool has_quorum);
   void fail_blocked_readers();
   void expire_reads(MonotonicTime now);
+  uint64_t choose_page_bytes(const Group& group) const;
+  void set_page_limit(Position from, uint64_t max_bytes);
+  void advance_page_limit(MonotonicTime now, const Group& group);
   void join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail);
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
@@ -121,6 +125,8 @@ class LogReader {
   std::multimap<MonotonicTime, GroupPointer> scheduled_groups_;  // By their next attempt.
   std::vector<GroupPointer> fetched_groups_;
   std::deque<GroupPointer> answered_groups_;
+  // The maximum bytes of the next page from each position, after a read has timed out in a call.
+  std::map<Position, uint64_t> page_limits_;
   // Reads before this position come from the archive, and go to `archive_source_` first.
   Position first_local_position_;
   ReplicaIndex archive_source_ = 0;

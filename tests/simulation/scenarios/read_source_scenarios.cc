@@ -1,7 +1,6 @@
 // The replica from which a proxy fetches a LOG.READ, and the duration of that fetch.
 
-#include <gtest/gtest-spi.h>
-
+#include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -27,27 +26,34 @@ TEST_P(Scenario, LogReadsAvoidFollowersWhoseExecutionLags) {
   EXPECT_EQ(count_probe_hits("proxy.log_source_lagging"), 0);
 }
 
-// An expected failure: see journal/bugs/seed_29434.md.
-TEST_P(Scenario, KnownIssuePageThatOutlastsTheTimeoutFailsAtEveryRetry) {
+TEST_P(Scenario, RetryOfAPageThatOutlastsTheTimeoutGetsFewerEntries) {
   options_.replica_count = 3;
   options_.proxy.request_timeout = 50ms;
   options_.replica.history.block_bytes = 64;  // A page then needs thousands of disk reads.
-  verifies_history_ = false;                  // The check reads pages of 10,000 entries.
   start_cluster();
   for (int number = 1; number <= 10'000; ++number) {
     const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", std::to_string(number), "a", "1"});
     if (number % 20 == 0) wait_for_reply(attempt);
   }
   world_.run_for(1s);
-  const auto read_page = [&](ByteView count) {
-    return wait_for_reply(send_command(0, {"LOG.READ", "1", count})).reply;
+  const auto read_page = [&](int64_t from, ByteView count) {
+    return wait_for_reply(send_command(0, {"LOG.READ", std::to_string(from), count})).reply;
   };
-  int timeout_count = 0;
-  for (int attempt = 0; attempt < 5; ++attempt)
-    timeout_count += read_page("10000").starts_with("-TIMEOUT");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(timeout_count, 5), "timeout_count");
+  ASSERT_THAT(read_page(1, "10000"), testing::StartsWith("-TIMEOUT"));
+  int timeout_count = 1;
+  for (int64_t from = 1; from <= 10'000;) {
+    const Bytes reply = read_page(from, "10000");
+    if (reply.starts_with("-TIMEOUT")) {
+      ASSERT_LT(++timeout_count, 5);
+      ASSERT_EQ(from, 1) << "later pages must inherit the reduced size";
+      continue;
+    }
+    const int64_t entry_count = check::RespReader(reply).read_array_header();
+    ASSERT_GT(entry_count, 0) << reply;
+    from += entry_count;
+  }
   world_.run_for(1s);
-  EXPECT_THAT(read_page("1000"), testing::StartsWith("*1000\r\n"));
+  EXPECT_THAT(read_page(1, "1000"), testing::StartsWith("*1000\r\n"));
 }
 
 }  // namespace
