@@ -114,7 +114,8 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
       auto page = own_source_(request);
       if (has_entries(page)) return page;
     }
-    return read_from_peers(request);
+    // Each step of a backfill could otherwise wait for the same peer's timeout.
+    return read_from_peers(request, missing.is_damaged ? 0 : timed_out_mask_.load());
   };
   if (missing.is_damaged) {
     const auto source = [&](const HistoryReadRequest& request) {
@@ -255,6 +256,7 @@ void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
   uint64_t live_mask = 0;
   for (const ReplicaIndex peer : peers) live_mask |= uint64_t{1} << peer;
   silent_mask_ = peers.empty() ? 0 : ~live_mask;
+  timed_out_mask_ = 0;
 }
 
 std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
@@ -272,14 +274,15 @@ std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange rang
   return *std::move(blocks);
 }
 
-Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request) {
+Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
+                                                   uint64_t unresponsive_mask) {
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
   Position dropped_position;
   uint64_t retention_bytes = UINT64_MAX;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
-  const auto is_live = [silent_mask = silent_mask_.load()](ReplicaIndex peer) {
+  const auto is_live = [silent_mask = silent_mask_ | unresponsive_mask](ReplicaIndex peer) {
     return (silent_mask >> peer & 1) == 0;
   };
   std::vector<ReplicaIndex> peers = peers_;
@@ -289,6 +292,11 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
     const uint64_t limit = options_.retention_bytes;
     if (!is_live(peer) && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
     auto page = read_history_from_replica(client_, peer, request);
+    if (!page && page.get_error().error_number == ETIMEDOUT) {
+      timed_out_mask_ |= uint64_t{1} << peer;
+    } else {
+      timed_out_mask_ &= ~(uint64_t{1} << peer);
+    }
     if (page && page->entry_count > 0) {
       if (peer != peers.front()) prefer_peer(peer);
       return page;

@@ -33,7 +33,9 @@ class HistoryRepair {
   void set_live_peers(const std::vector<ReplicaIndex>& peers);
   // The page is trimmed only if enough peers say so for this replica to give the position up.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
-  Result<HistoryPage> read_from_peers(const HistoryReadRequest& request);
+  // The peers in `unresponsive_mask` are treated like those that are not live.
+  Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
+                                      uint64_t unresponsive_mask = 0);
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
   // How many of the missing positions no peer can supply, as of the last step without progress.
@@ -72,6 +74,8 @@ class HistoryRepair {
   const std::vector<ReplicaIndex> peers_;
   std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
   std::atomic<uint64_t> silent_mask_ = 0;    // By ReplicaIndex.
+  // The peers whose last read since set_live_peers() has timed out.
+  std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;
   const HistoryOptions options_;
   const HistorySource archive_source_;

@@ -221,6 +221,33 @@ TEST_F(HistoryTest, StagingAsksNoSilentPeerForWhatTheLiveOnesHaveTrimmed) {
   EXPECT_EQ(call_count, 0);
 }
 
+TEST_F(HistoryTest, BackfillWaitsOnlyOnceForAnUnresponsivePeer) {
+  options.retention_bytes = 40 << 10;
+  start_cluster(4000);
+  run_for(1s);
+  stop_replica(0);
+  int call_count = 0;
+  servers.get_server(0).register_method(kHistoryReadMethod, [&](ByteView) -> Result<Bytes> {
+    ++call_count;
+    return make_system_error(ETIMEDOUT, "the peer is paused");
+  });
+  stop_replica(2);
+  replicas[2].disk.wipe();
+  replicas[2].checkpoint_position = {};
+  options.backfill_bytes_per_second = 20 << 10;
+  ASSERT_TRUE(open_replica(2));
+  transfer_state(2, 4000);
+  ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() < 1000; }));
+
+  // Replica 1 trims entries that the backfill has yet to copy.
+  ASSERT_TRUE(commit_checkpoint(1, 4300));
+  ASSERT_TRUE(wait_until([&] { return get_history(2).get_missing_count() == 0; }));
+  EXPECT_EQ(call_count, 1);
+  const uint64_t first = get_first_local_position(1);
+  EXPECT_EQ(get_first_local_position(2), first);
+  EXPECT_TRUE(check_entries(get_source(2), {{first}, {4000}}));
+}
+
 TEST_F(HistoryTest, StagingGivesUpOnlyWhenEveryPeerLacksTheEntries) {
   start_cluster(500);
   for (ReplicaIndex index = 0; index < 3; ++index) {
