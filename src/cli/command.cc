@@ -134,7 +134,7 @@ int run_cli(int argc, char** argv, const StateMachine& state_machine) {
   } catch (const CLI::RequiredError& error) {
     // CLI11 reports a misspelled subcommand or required option only as a missing one.
     if (const auto arguments = app.remaining(true); !arguments.empty()) {
-      fmt::print(stderr, "Unknown argument '{}'\n", arguments.front());
+      std::fputs(fmt::format("Unknown argument '{}'\n", arguments.front()).c_str(), stderr);
     }
     app.exit(error);
     return 2;

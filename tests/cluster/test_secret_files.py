@@ -166,6 +166,13 @@ def test_unwritable_output_is_a_failure(tmp_path):
         assert result.returncode == 1 and "cannot write" in result.stderr, arguments
 
 
+def test_usage_error_keeps_its_exit_status_without_standard_error():
+    for arguments in (["status", "--confg=x"], ["stauts"], ["status"]):
+        with open("/dev/full", "w") as full_device:
+            result = subprocess.run([BINARY, *arguments], stderr=full_device, timeout=60)
+        assert result.returncode == 2, arguments
+
+
 def test_reload_fails_if_a_proxy_lacks_a_tls_setting(start_cluster, tmp_path):
     cluster = start_tls_cluster(start_cluster, tmp_path)
     cluster.run_with_config("reload")
