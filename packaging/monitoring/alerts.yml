@@ -4,7 +4,7 @@ groups:
   - name: cidrel
     rules:
       - alert: CidrelNoQuorum
-        expr: max by (job) (cidrel_proxy_has_quorum) == 0
+        expr: max by (job) (cidrel_proxy_has_quorum or 0 * up{job=~"cidrel.*"}) == 0
         for: 15s
         labels: {severity: critical}
         annotations:

@@ -79,3 +79,17 @@ tests:
         exp_alerts:
           - exp_labels: {node: proxy-0, severity: warning}
             exp_annotations: {summary: proxy-0 is close to its open-file limit}
+  # The only proxy is down from minute 4.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="other",instance="a"}', values: 0x9}
+      - {series: 'up{job="cidrel",instance="b"}', values: 1x9}
+      - {series: 'up{job="cidrel",instance="c"}', values: 1x3 0x5}
+      - {series: 'cidrel_proxy_has_quorum{job="cidrel",instance="c",node="proxy-0"}', values: 1x3 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CidrelNoQuorum, exp_alerts: []}
+      - eval_time: 6m
+        alertname: CidrelNoQuorum
+        exp_alerts:
+          - exp_labels: {job: cidrel, severity: critical}
+            exp_annotations: {summary: No proxy of cidrel reaches a leader and a majority}
