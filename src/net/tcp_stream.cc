@@ -136,6 +136,19 @@ void TcpStream::record_events(uint32_t events) {
   }
 }
 
+size_t TcpStream::get_buffered_input_bytes() const {
+  if (record_session_) {
+    return record_session_->unread_plaintext.size() +
+           record_session_->records.get_partial_record_bytes();
+  }
+  if (!openssl_session_) return 0;
+  // OpenSSL keeps a buffer for the largest record. "RB" means that it awaits a record's body.
+  const SSL* ssl = openssl_session_->ssl;
+  return SSL_has_pending(ssl) == 1 || std::string_view(SSL_rstate_string(ssl)) == "RB"
+             ? SSL3_RT_MAX_PACKET_SIZE
+             : 0;
+}
+
 Transfer TcpStream::read(std::span<char> buffer) {
   if (Transfer transfer = advance_handshake(); transfer.state != StreamState::kOpen)
     return transfer;

@@ -45,6 +45,8 @@ class TcpStream {
   void record_events(uint32_t events);
   // False if read() is known to block until the next event. It may be true after kBlocked.
   bool is_readable() const { return is_socket_readable_ || has_buffered_input_; }
+  // The memory of received TLS records that read() has not returned.
+  size_t get_buffered_input_bytes() const;
 
   Transfer read(std::span<char> buffer);
   // After kBlocked, the next call must start with the same bytes.

@@ -40,6 +40,7 @@ class TlsRecordLayer {
   Status decrypt_input(ByteView input, Bytes& plaintext);
   // True after the peer's close_notify. Later input is ignored.
   bool has_input_ended() const { return has_input_ended_; }
+  size_t get_partial_record_bytes() const { return partial_record_.size(); }
 
   // Appends records to `output`.
   void encrypt_output(ByteView plaintext, Bytes& output);

@@ -382,6 +382,9 @@ void ClientServer::read_input(Client& client, bool is_offloaded) {
 
 void ClientServer::finish_read(Client& client, const Transfer& transfer, ByteView input) {
   const bool is_open = client.phase == Phase::kOpen;
+  if (is_open) {
+    core_.set_tls_input_bytes(now_, client.connection, client.stream.get_buffered_input_bytes());
+  }
   switch (transfer.state) {
     case StreamState::kOpen:
       if (is_open) core_.handle_input(now_, client.connection, input);

@@ -93,6 +93,7 @@ struct Connection {
   std::list<Bytes> later_outputs;
   size_t output_bytes = 0;             // Of all chunks.
   bool ignores_other_buffers = false;  // See ConnectionTable::exempt_blocked_connection().
+  size_t tls_input_bytes = 0;          // Received, but not yet in `input`.
   size_t charged_buffer_bytes = 0;
   MonotonicTime progress_time;  // When its buffers were last empty, or last shrank.
 

@@ -229,7 +229,8 @@ void ConnectionTable::consume_output(Connection& connection, size_t size) {
 
 void ConnectionTable::update_buffer_charge(Connection& connection) {
   const size_t size =
-      (connection.is_closing ? 0 : connection.input.size()) + connection.output_bytes;
+      (connection.is_closing ? 0 : connection.input.size() + connection.tls_input_bytes) +
+      connection.output_bytes;
   if (connection.charged_buffer_bytes == 0) connection.progress_time = now_;
   buffer_bytes_ += size - std::exchange(connection.charged_buffer_bytes, size);
 }

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kLargeReadBytes = size_t{64} << 10;
 constexpr size_t kSmallReadBytes = size_t{2} << 10;
+// The input that is read behind a waiting LOG.READ, about as much as a default TCP window.
+constexpr size_t kLogReadInputBytes = size_t{128} << 10;
 // Each resumption parses about one large read at most.
 constexpr size_t kMaxResumptionsPerPoll = 8;
 // Otherwise clients without credentials could hold every connection that the proxy may have.
@@ -223,11 +225,24 @@ size_t ProxyCore::get_input_capacity(ConnectionId id) const {
     return connections.is_buffer_memory_low() ? kSmallReadBytes : kLargeReadBytes;
   }
   // A little is read during backpressure too, to notice when a blocked reader goes away.
-  return connection.input.size() < kSmallReadBytes ? kSmallReadBytes : 0;
+  // A close_notify of TLS is found only by reading up to it.
+  const bool is_reading_ahead =
+      connection.log_read != nullptr && !connections.is_buffer_memory_low();
+  return connection.input.size() < (is_reading_ahead ? kLogReadInputBytes : kSmallReadBytes)
+             ? kSmallReadBytes
+             : 0;
 }
 
 void ProxyCore::handle_input(ClockReading now, ConnectionId id, ByteView input) {
   implementation_->process_input(now.monotonic, get_connection(id), input);
+}
+
+void ProxyCore::set_tls_input_bytes(ClockReading now, ConnectionId id, size_t size) {
+  Connection& connection = get_connection(id);
+  if (std::exchange(connection.tls_input_bytes, size) == size) return;
+  implementation_->set_time(now.monotonic);
+  implementation_->connections.record_input(connection, /*has_parsed_command=*/false);
+  implementation_->connections.enforce_buffer_limit();
 }
 
 void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {

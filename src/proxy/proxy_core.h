@@ -60,6 +60,8 @@ class ProxyCore {
   // connection is reported as changed when it ends.
   size_t get_input_capacity(ConnectionId id) const;
   void handle_input(ClockReading now, ConnectionId id, ByteView input);
+  // Charges `size` bytes, which the connection's TLS layer holds, to the buffer limit.
+  void set_tls_input_bytes(ClockReading now, ConnectionId id, size_t size);
   // The client has closed its sending side. Its complete commands are still answered.
   void handle_input_end(ClockReading now, ConnectionId id);
   // The same, reported ahead of the remaining input, which backpressure may keep unread.

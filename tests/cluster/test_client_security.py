@@ -59,6 +59,19 @@ def create_client_context(directory, authority="ca", certificate=None):
     return context
 
 
+def complete_tls_handshake(connection, context):
+    """Returns the session with its input and output, so that the caller transfers the records."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = context.wrap_bio(incoming, outgoing, server_hostname="localhost")
+    while True:
+        try:
+            session.do_handshake()
+            return session, incoming, outgoing
+        except ssl.SSLWantReadError:
+            connection.sendall(outgoing.read())
+            assert incoming.write(connection.recv(65536)) > 0
+
+
 def start_tls_cluster(start_cluster, directory, *options):
     create_certificate(directory, "ca")
     create_certificate(directory, "server", "ca")

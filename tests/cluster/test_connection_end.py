@@ -9,7 +9,7 @@ import pytest
 
 from harness import wait_until
 from resp_client import RespClient, encode_command
-from test_client_security import create_client_context, start_tls_cluster
+from test_client_security import complete_tls_handshake, create_client_context, start_tls_cluster
 
 pytestmark = pytest.mark.release_only
 
@@ -25,6 +25,34 @@ def test_blocked_read_ends_after_a_half_close_behind_unread_commands(start_clust
         client.socket.shutdown(socket.SHUT_WR)
         assert [client.read_reply() for _ in range(101)] == [[]] + [b"x" * 100] * 100
         assert client.has_ended()
+
+
+def test_blocked_read_ends_after_a_tls_half_close_behind_commands(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path, "--set", "proxy.request_timeout_ms=3000")
+    with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 30) as connection:
+        session, incoming, outgoing = complete_tls_handshake(
+            connection, create_client_context(tmp_path))
+        session.write(encode_command("LOG.READ", 1, 1, "BLOCK", 0)
+                      + encode_command("ECHO", "x" * 100) * 500)
+        with pytest.raises(ssl.SSLWantReadError):
+            session.unwrap()
+        connection.sendall(outgoing.read())
+        while records := connection.recv(65536):
+            incoming.write(records)
+        assert session.read(4) == b"*0\r\n"
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError,
+                   reason="TCP does not deliver a close behind a full receive window")
+def test_blocked_read_ends_after_a_half_close_behind_a_full_window(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", "proxy.request_timeout_ms=3000")
+    with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 1) as connection:
+        connection.sendall(encode_command("LOG.READ", 1, 1, "BLOCK", 0))
+        with pytest.raises(TimeoutError):
+            connection.sendall(encode_command("ECHO", "x" * 1000) * 64000)
+        connection.shutdown(socket.SHUT_WR)
+        connection.settimeout(6)
+        assert connection.recv(4) == b"*0\r\n"
 
 
 def test_shutdown_delivers_the_replies_that_a_client_has_not_received(start_cluster):

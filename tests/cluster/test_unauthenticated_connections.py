@@ -2,11 +2,12 @@
 
 import contextlib
 import socket
+import ssl
 
 import pytest
 from harness import BINARY, wait_until
 from resp_client import RespClient, assert_error
-from test_client_security import create_client_context, start_tls_cluster
+from test_client_security import complete_tls_handshake, create_client_context, start_tls_cluster
 from test_memory_limit import read_peak_resident_bytes
 
 pytestmark = pytest.mark.release_only
@@ -31,6 +32,27 @@ def test_stalled_tls_handshakes_stay_within_the_buffer_limit(start_cluster, tmp_
         assert read_peak_resident_bytes(cluster.get_pid("proxy-0")) - initial_bytes < limit_bytes
         assert cluster.get_metric("proxy-0", "proxy_evicted_tls_handshakes_total") > 0
     wait_until(lambda: cluster.get_metric("proxy-0", "proxy_tls_handshakes") == 0)
+
+
+@pytest.mark.parametrize("version", ["TLSv1_2", "TLSv1_3"])
+def test_incomplete_tls_records_count_toward_the_buffer_limit(start_cluster, tmp_path, version):
+    limit_bytes, record_bytes, connection_count = 8 << 20, 16000, 700
+    cluster = start_tls_cluster(start_cluster, tmp_path,
+                                "--set", f"proxy.max_client_buffer_bytes={limit_bytes}")
+    port, context = cluster.get_client_port(), create_client_context(tmp_path)
+    context.maximum_version = ssl.TLSVersion[version]
+    with RespClient(port, context) as client, contextlib.ExitStack() as stack:
+        assert client.call_command("LOG.TAIL") == 0
+        wait_until(lambda: cluster.get_metric("proxy-0", "proxy_client_buffer_bytes") == 0)
+        for _ in range(connection_count):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", port), 60))
+            session, _, outgoing = complete_tls_handshake(connection, context)
+            session.write(b"x" * record_bytes)
+            connection.sendall(outgoing.read()[:-1])
+        wait_until(lambda: cluster.get_metric("proxy-0", "proxy_evicted_connections_total")
+                   >= connection_count - limit_bytes // record_bytes)
+        assert client.call_command("LOG.TAIL") == 0
+    wait_until(lambda: cluster.get_metric("proxy-0", "proxy_client_buffer_bytes") == 0)
 
 
 def test_tls_client_beyond_the_connection_limit_gets_its_error_over_tls(create_cluster, tmp_path):
