@@ -139,13 +139,17 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
       const auto stored_log,
       SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
   CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
-  CIDREL_ASSIGN_OR_RETURN(
-      HistorySource history,
-      execute_log_entries(file_system, target, [&](const WalEntryVisitor& visit) {
-        return visit_wal_entries(restored, *stored_log, manifest.summary.point, visit);
-      }));
+  const auto visit_entries = [&](const WalEntryVisitor& visit) {
+    return visit_wal_entries(restored, *stored_log, manifest.summary.point, visit);
+  };
+  Position committed_position;
+  const auto observe_state = [&](const StateSummary& summary) {
+    if (summary.point.index <= restored.log.commit_point) committed_position = summary.position;
+  };
+  CIDREL_ASSIGN_OR_RETURN(HistorySource history,
+                          execute_log_entries(file_system, target, visit_entries, observe_state));
   return LoggedWrites{std::move(history), restored.metadata.is_complete,
-                      restored.lineage.value_or(LogLineage()).id};
+                      restored.lineage.value_or(LogLineage()).id, committed_position};
 }
 
 Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,

@@ -46,6 +46,7 @@ struct LoggedWrites {
   HistorySource history;
   bool is_log_complete = false;
   LogId log_id;
+  Position committed_position;  // The last replayed write that the log records as committed, or 0.
 };
 
 // Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the

@@ -299,9 +299,10 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
 // The entries of all sources.
 struct JoinedHistory {
   HistorySource source;
-  PositionRange stored_range;  // Of --from.
-  PositionRange range;         // It starts before `stored_range` only as far as --log-from asks.
-  LogId log_id;                // Of the write-ahead log, if that was read.
+  PositionRange stored_range;   // Of --from.
+  PositionRange range;          // It starts before `stored_range` only as far as --log-from asks.
+  LogId log_id;                 // Of the write-ahead log, if that was read.
+  Position committed_position;  // See LoggedWrites.
 };
 
 // A start sets aside the segments after its checkpoint, and a discard those of a replaced log. So
@@ -363,6 +364,7 @@ Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const Restor
   range.last = std::max(range.last, logged_range.last);
   joined.source = chain_sources(joined.source, logged.history);
   joined.log_id = logged.log_id;
+  joined.committed_position = logged.committed_position;
   const auto needs_later_writes = [&] {
     return !logged.is_log_complete && source.position.value_or(kMaxPosition) > range.last;
   };
@@ -380,13 +382,18 @@ Result<JoinedHistory> append_logged_writes(FileSystem& file_system, const Restor
 }
 
 // An archive has only committed entries. So if it holds the log of `extended` itself, a later
-// leader has replaced the entries that differ.
+// leader has replaced the entries that differ, unless they were committed: after an undetected
+// rollback, two histories have one log_id.
 bool is_superseded_by_archive(const JoinedHistory& extended, const RestoreSource& source,
                               Position position, const RestoreTarget& target) {
   if (source.archive_log_id == 0 || extended.log_id != LogId{source.archive_log_id}) return false;
-  const Result<bool> is_equal = compare_sources(
-      extended.source, {}, source.archive, std::min(position, extended.stored_range.last),
-      create_entry_hasher(target.state_machine, target.request_id_key));
+  const auto compare_through = [&](Position last) {
+    return compare_sources(extended.source, {}, source.archive, std::min(position, last),
+                           create_entry_hasher(target.state_machine, target.request_id_key));
+  };
+  if (extended.committed_position > Position() && !compare_through(extended.committed_position))
+    return false;
+  const Result<bool> is_equal = compare_through(extended.stored_range.last);
   return !is_equal || !*is_equal;
 }
 
