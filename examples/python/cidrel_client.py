@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Sequence
 from typing import Any
+from urllib.parse import urlparse
 
 import redis
 
@@ -58,7 +59,7 @@ class CidrelClient:
                                    "redis_connect_func": self.initialize_connection}
         self.proxies = [
             redis.Redis.from_url(url, **options,
-                                 **(TLS_OPTIONS if url.startswith("rediss:") else {}))
+                                 **(TLS_OPTIONS if urlparse(url).scheme == "rediss" else {}))
             for url in urls]
         for proxy in self.proxies:
             proxy.set_response_callback("INFO", parse_info)

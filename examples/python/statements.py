@@ -14,7 +14,7 @@ import os
 import re
 import sys
 import time
-from datetime import timedelta
+from datetime import datetime, timedelta, timezone
 from itertools import takewhile
 from pathlib import Path
 from typing import NoReturn
@@ -101,21 +101,25 @@ def migrate_tables(database: Database) -> None:
 
 def release_hold(client: CidrelClient, request_id: str, hold_id: bytes, open_position: int) -> str:
     """Returns the status. The ID of a closed hold may have expired, and name a newer hold."""
+    # The ID of a hold that is open now lasts for dedup.retention_commands further writes.
+    is_open = client.run_command("LEDGER.GETHOLD", hold_id)[1] == b"ok"
     hold_reply = client.run_command("REQUEST.GET", hold_id)
-    if not hold_reply or hold_reply[0] != open_position:
-        return "hold_not_found"
-    reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
-    return str(reply[1].decode())
+    if is_open and hold_reply and hold_reply[0] == open_position:
+        reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
+    else:
+        reply = client.run_command("REQUEST.GET", request_id)
+    return str(reply[1].decode()) if reply else "hold_not_found"
 
 
 def expire_holds(database: Database, max_age: timedelta) -> None:
     migrate_tables(database)
-    # The proxy's clock may be slow, but a hold is at least as old as its first row.
+    # The proxy's clock may be slow, but a hold is at least as old as its first row. The two
+    # conditions share no clock, so a step of the database's satisfies only one.
     holds = database.execute(
         "SELECT log_id, open_holds.position, open_holds.hold_id FROM feed_cursor, open_holds "
         "JOIN hold_versions ON start_position = open_holds.position "
-        "WHERE greatest(time, projection_time) < now() - %s ORDER BY open_holds.position",
-        [max_age]).fetchall()
+        "WHERE time < %s AND projection_time < now() - %s ORDER BY open_holds.position",
+        (datetime.now(timezone.utc) - max_age, max_age)).fetchall()
     if not holds:
         return
     log_id = holds[0][0]
@@ -142,23 +146,22 @@ def find_readable_position(client: CidrelClient, position: int) -> int:
 
 def find_last_common_position(database: Database, client: CidrelClient, log_id: str,
                               cursor_position: int) -> int:
-    """An entry that is sent again gets another time, so an equal entry implies an equal prefix."""
-    for last_position in range(cursor_position, 0, -BATCH_SIZE):
-        page_position = max(1, last_position - BATCH_SIZE + 1)
-        next_position = first_position = find_readable_position(client, page_position)
+    """Compares from the start, since equal entries can follow those that a recovery reordered."""
+    common_position = 0
+    while common_position < cursor_position:
+        first_position = find_readable_position(client, common_position + 1)
         stored_entries = database.execute(
             "SELECT * FROM entries WHERE position BETWEEN %s AND %s",
-            (first_position, last_position)).fetchall()
-        # LOG.READ may return fewer entries than requested.
-        while common_entries := list(takewhile(lambda entry: entry in stored_entries,
-                                               read_entries(client, log_id, next_position))):
-            next_position = common_entries[-1].position + 1
-        if next_position > first_position:
-            return next_position - 1
-        if first_position > page_position:
+            (first_position, first_position + BATCH_SIZE - 1)).fetchall()
+        if common_entries := list(takewhile(lambda entry: entry in stored_entries,
+                                            read_entries(client, log_id, first_position))):
+            common_position = common_entries[-1].position
+        elif first_position > common_position + 1:
             sys.exit(f"the log starts at position {first_position}, and has no entry in common "
                      "with the projection, so the lost entries are unknown")
-    return 0
+        else:
+            break
+    return common_position
 
 
 def rewind_projection(database: Database, client: CidrelClient, new_log_id: str) -> None:

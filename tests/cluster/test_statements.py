@@ -178,7 +178,7 @@ def test_statement_and_expiry(postgres, start_cluster):
     for _ in range(2):
         assert run_example(cluster, "expire", 3600).stdout.splitlines() == [
             f"expire:{statement['log_id']}:2 ok", f"expire:{statement['log_id']}:3 hold_not_found"]
-        assert client.execute_command("LEDGER.BALANCE", "alice") == [10, b"ok", 62, 7]
+        assert client.execute_command("LEDGER.BALANCE", "alice") == [9, b"ok", 62, 7]
     with start_follower(cluster):
         assert_projection_matches_ledger(cluster)
     assert run_example(cluster, "expire", 3600).stdout == ""
@@ -220,6 +220,19 @@ def test_changed_log_id_stops_the_projection_until_a_rewind(postgres, start_clus
     assert fetch_rows("SELECT amount FROM open_holds WHERE hold_id = 'reopened'") == [(60,)]
 
 
+def test_rewind_finds_a_difference_before_many_equal_entries(postgres, start_cluster):
+    """A recovery from a follower can reorder two writes, and keep all later ones."""
+    cluster = start_cluster("--replicas", 1)
+    run_example(cluster, "init")
+    send_writes(cluster, "kept", 500)
+    with start_follower(cluster):
+        assert_projection_matches_ledger(cluster)
+    execute_sql("UPDATE entries SET command = other.command FROM entries AS other "
+                "WHERE entries.position IN (3, 4) AND other.position = 7 - entries.position")
+    log_id = cluster.get_node_status("proxy-0")["log_id"]
+    assert "498 entries after position 2 " in run_example(cluster, "rewind", log_id).stdout
+
+
 def execute_sql(statement):
     with psycopg.connect(autocommit=True) as database:
         database.execute(statement)
@@ -259,6 +272,31 @@ def test_expiry_ignores_a_newer_hold_with_the_same_id(postgres, start_cluster):
     client.execute_command("LEDGER.HOLD", "hold", "bob", 20)
     assert run_example(cluster, "expire", 0).stdout.endswith(":2 hold_not_found\n")
     assert client.execute_command("LEDGER.GETHOLD", "hold")[1:] == [b"ok", b"bob", 20]
+
+
+def test_expiry_sends_no_release_for_a_closed_hold(postgres, start_cluster):
+    """Its ID could expire and name a newer hold before the release arrives."""
+    cluster = start_cluster_with_hold(start_cluster)
+    client = cluster.connect_client()
+    position = client.execute_command("LEDGER.RELEASE", "release", "hold")[0]
+    assert run_example(cluster, "expire", 0).stdout.endswith(":2 hold_not_found\n")
+    assert client.execute_command("LOG.TAIL") == position
+
+
+def test_expiry_ignores_a_step_of_the_database_clock(postgres, start_cluster):
+    cluster = start_cluster_with_hold(start_cluster)
+    execute_sql("CREATE FUNCTION public.now() RETURNS timestamptz "
+                "RETURN pg_catalog.now() + interval '1 hour'; "
+                "ALTER DATABASE postgres SET search_path = public, pg_catalog")
+    assert run_example(cluster, "expire", 900).stdout == ""
+    assert run_example(cluster, "expire", 0).stdout.endswith(":2 ok\n")
+
+
+def test_client_checks_the_host_name_for_every_spelling_of_the_scheme(monkeypatch):
+    monkeypatch.setenv("CIDREL_PROXIES", "rediss://localhost:1,REDISS://localhost:2")
+    client = runpy.run_path(str(COMMAND[1].with_name("cidrel_client.py")))["CidrelClient"]()
+    assert [proxy.connection_pool.make_connection().check_hostname
+            for proxy in client.proxies] == [True, True]
 
 
 def test_expiry_ignores_daylight_saving_time(postgres, start_cluster):
