@@ -13,6 +13,8 @@ namespace {
 
 using Stage = CheckpointDamage::Stage;
 
+constexpr Duration kSourceTimeout = 20s;
+
 CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) {
   CheckpointDamages damages;
   for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
@@ -165,11 +167,49 @@ Status print_history_losses(AdminClient& client, const Config& config,
 }
 
 Status give_up_request_ids(AdminClient& client, const Config& config,
-                           const CheckpointDamages& damages, ReplicaIndex source) {
+                           const CheckpointDamages& damages, ReplicaIndex source,
+                           bool accepts_changed_replies) {
   if (!damages[source]) return {};
-  CIDREL_RETURN_IF_ERROR(
-      client.call(config.replicas[source], "give_up_request_ids", nlohmann::json::object(), 5s));
-  return {};
+  const NodeConfig& replica = config.replicas[source];
+  CIDREL_RETURN_IF_ERROR(client.call(replica, "give_up_request_ids",
+                                     {{"accepts_changed_replies", accepts_changed_replies}}, 5s));
+  // The duration of a rebuild grows with the checkpoint, so only an unreachable source times out.
+  for (MonotonicTime deadline = read_monotonic_time() + kSourceTimeout;
+       read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
+    const nlohmann::json status = fetch_node_statuses(client, {replica}).front();
+    if (!is_node_reachable(status) || !status.contains("checkpoint_index")) continue;
+    if (!status.contains("checkpoint_damage")) return {};
+    if (status.contains("checkpoint_lacks") && !status.value("is_id_loss_pending", false)) {
+      return make_error("nothing was changed: on {}, {}", replica.name,
+                        status.value("id_loss_refusal", status.value("checkpoint_damage", "")));
+    }
+    deadline = read_monotonic_time() + kSourceTimeout;
+  }
+  return make_error(
+      "{} has not reported whether it gave up the request IDs. A replica that was executing exits "
+      "to load its rebuilt checkpoint: start it, and repeat the command unless the cluster resumes",
+      replica.name);
+}
+
+Status wait_for_complete_log(AdminClient& client, const Config& config,
+                             const ReplicaStatuses& statuses, ReplicaIndex source) {
+  std::pair<View, LogIndex> newest;
+  for (const std::optional<ReplicaStatus>& status : statuses) {
+    if (status && status->lineage.id == statuses[source]->lineage.id)
+      newest = std::max(newest, {status->last_normal_view, status->sync_point});
+  }
+  for (const MonotonicTime deadline = read_monotonic_time() + kSourceTimeout;
+       read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
+    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses current, fetch_replica_statuses(client, config));
+    const std::optional<ReplicaStatus>& status = current[source];
+    if (status && status->state == ReplicaState::kNormal &&
+        std::pair(status->last_normal_view, status->sync_point) >= newest)
+      return {};
+  }
+  return make_error(
+      "nothing was changed: {} is not in a view with the log through index {}, so it cannot check "
+      "that log for retries; repeat the command, or add --accept-changed-replies",
+      config.replicas[source].name, newest.second);
 }
 
 }  // namespace cidrel

@@ -33,8 +33,16 @@ Status print_losses(const Config& config, const ReplicaStatuses& statuses,
 Status print_history_losses(AdminClient& client, const Config& config,
                             const ReplicaStatuses& statuses, ReplicaIndex source);
 
-// Makes `source` use its checkpoint without the request IDs that it has lost, if any.
+// Makes `source` use its checkpoint without the request IDs that it has lost, if any, and waits
+// for the outcome. Fails if that may change the effect of a logged command. With
+// `accepts_changed_replies`, it fails only if an execution hash proves such a change.
 Status give_up_request_ids(AdminClient& client, const Config& config,
-                           const CheckpointDamages& damages, ReplicaIndex source);
+                           const CheckpointDamages& damages, ReplicaIndex source,
+                           bool accepts_changed_replies);
+
+// Waits until `source` has every entry that the replicas of `statuses` may have executed, so that
+// give_up_request_ids() checks them all.
+Status wait_for_complete_log(AdminClient& client, const Config& config,
+                             const ReplicaStatuses& statuses, ReplicaIndex source);
 
 }  // namespace cidrel

@@ -76,6 +76,7 @@ class ReplicaNode {
 
   Replica& get_replica() const { return *replica_; }
   SegmentedWal& get_wal() const { return *wal_; }
+  const StoredLog& get_stored_log() const { return *stored_log_; }
   // For the execution thread.
   StorageServer& get_storage_server() const { return *storage_server_; }
   StorageEngine& get_application() const { return *storage_; }

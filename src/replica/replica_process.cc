@@ -43,13 +43,8 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
-    runtime.register_admin_method(
-        "give_up_request_ids",
-        [&node](const json&) -> Result<json> {
-          CIDREL_RETURN_IF_ERROR(node.get_application().get_rebuilder().accept_request_id_loss());
-          return json::object();
-        },
-        &execution_thread.get_event_loop());
+    runtime.register_admin_method("give_up_request_ids",
+                                  std::bind_front(&ReplicaService::give_up_request_ids, this));
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
@@ -113,6 +108,30 @@ class ReplicaService final : public NodeService {
   }
 
  private:
+  // The outcome appears in the status, which the execution thread reports after the posted task.
+  Result<json> give_up_request_ids(const json& arguments) {
+    const ReplicaLog& log = node_.get_replica().get_log();
+    IdLossRequest request{
+        .data_directory = runtime_.get_node_config().data_directory,
+        .stored_log = &node_.get_stored_log(),
+        .base_index = log.get_base_index(),
+        .accepts_unverified_entries = arguments.contains("accepts_changed_replies") &&
+                                      arguments["accepts_changed_replies"] == true};
+    for (LogIndex index = log.get_base_index() + 1; index <= log.get_last_index(); ++index) {
+      const KeyedBatch& entry = log.get_keyed_batch(index);
+      request.entries.emplace_back(
+          log.get_point(index),
+          entry.batch ? entry.batch->payload
+                      : std::make_shared<const Bytes>(log.find_payload(entry.key).value()));
+    }
+    execution_thread_.get_event_loop().post(
+        [&node = node_, request = std::move(request)]() mutable {
+          std::ignore =
+              node.get_application().get_rebuilder().accept_request_id_loss(std::move(request));
+        });
+    return json::object();
+  }
+
   void add_stored_log_fields(json& status) const {
     LogLineage stored = node_.get_log_origin().get_lineage();
     // A directory of release 0.2.0 names its log only in the checkpoint, and one of 0.1.0 nowhere.

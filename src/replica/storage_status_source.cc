@@ -61,6 +61,9 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
     status["state"] = "recovering";
     status["checkpoint_damage"] = std::move(damage);
     status["hashed_index"] = storage.get_hashed_index().value;
+    status["is_id_loss_pending"] = storage.get_rebuilder().is_loss_pending();
+    if (const std::string& refusal = storage.get_rebuilder().get_loss_refusal(); !refusal.empty())
+      status["id_loss_refusal"] = refusal;
     if (failure)
       status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
   }

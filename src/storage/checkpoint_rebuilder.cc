@@ -49,23 +49,25 @@ void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::str
     next_attempt_time_ = now + std::max(retry_delay_, 4 * (now - *start_time));
   }
   CheckpointPin manifest = environment_.store.pin_published();
-  if (!manifest || (now < next_attempt_time_ && !is_loss_accepted_)) return;
+  if (!manifest || (now < next_attempt_time_ && !loss_request_)) return;
 
   is_running_ = true;
   start_time_ = now;
   submit_with_result(
       *runner_,
       [this, attempt = Attempt{std::move(manifest), std::move(damaged_names), must_keep_manifest,
-                               std::exchange(is_loss_accepted_, false), generation_}] {
-        return run_attempt(attempt);
-      },
-      [this, generation = generation_.load(),
+                               loss_request_, generation_}] { return run_attempt(attempt); },
+      [this, generation = generation_.load(), loss_request = loss_request_,
        completion = std::move(completion)](const Outcome& outcome) {
         is_running_ = false;
         if (outcome.replacement && (outcome.failure || generation != generation_)) {
           environment_.store.retire_files(outcome.replacement->new_files);
         }
         if (generation != generation_) return;
+        if (loss_request && loss_request == loss_request_) {
+          loss_request_.reset();
+          loss_refusal_ = outcome.loss_refusal;
+        }
         if (outcome.failure && !failure_) {
           log_event(LogLevel::kError, "checkpoint_rebuild_failed", "{}",
                     outcome.failure->description);
@@ -80,18 +82,20 @@ void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::str
 
 void CheckpointRebuilder::cancel() {
   ++generation_;
-  is_loss_accepted_ = false;
+  loss_request_.reset();
+  loss_refusal_.clear();
   failure_.reset();
   start_time_.reset();
 }
 
-Status CheckpointRebuilder::accept_request_id_loss() {
+Status CheckpointRebuilder::accept_request_id_loss(IdLossRequest request) {
   if (!failure_ || !failure_->lacks_only_request_ids) {
     return make_error("this replica's checkpoint is not waiting for lost request IDs");
   }
   log_event(LogLevel::kWarning, "loss_accepted", "the operator accepts that {}",
             failure_->description);
-  is_loss_accepted_ = true;
+  loss_request_ = std::make_shared<const IdLossRequest>(std::move(request));
+  loss_refusal_.clear();
   return {};
 }
 
@@ -102,8 +106,11 @@ bool CheckpointRebuilder::is_damaged(const Attempt& attempt, const CheckpointFil
 }
 
 CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& attempt) const {
+  const auto should_continue = [&] {
+    return attempt.generation == generation_ && runner_->pause_for({});
+  };
   const HistorySource history = [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
-    if (attempt.generation == generation_ && runner_->pause_for({})) return history_.read(request);
+    if (should_continue()) return history_.read(request);
     return make_system_error(ECANCELED, "the rebuild has ended");
   };
   const auto& state_files = attempt.manifest->state_files;
@@ -114,7 +121,16 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
           ? salvage_runs(attempt, history)
           : Outcome{
                 .failure = {{false, fmt::format("{} is damaged or missing", state_file->name)}}};
-  if (outcome.failure && outcome.failure->lacks_only_request_ids && attempt.is_loss_accepted) {
+  if (outcome.failure && outcome.failure->lacks_only_request_ids && attempt.loss_request) {
+    if (const Status status =
+            check_log_without_keys(environment_, *outcome.replacement->manifest, outcome.lost_keys,
+                                   *attempt.loss_request, should_continue);
+        !status) {
+      outcome.loss_refusal = status.get_error().message;
+      log_event(LogLevel::kError, "checkpoint_rebuild_failed", "no request ID was given up: {}",
+                outcome.loss_refusal);
+      return outcome;
+    }
     outcome.failure.reset();
   } else if (attempt.must_keep_manifest && outcome.replacement && !outcome.failure) {
     outcome.failure = {false, "a deduplication run can be rebuilt only after a restart"};
@@ -136,6 +152,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& at
                                                                const HistorySource& history) const {
   CheckpointStore& store = environment_.store;
   Manifest manifest = *attempt.manifest;
+  Outcome outcome;
   std::vector<CheckpointFile> new_files;
   PositionRange incomplete{Position{UINT64_MAX}, {}};
   const auto replace_run = [&](CheckpointFile& file) -> Status {
@@ -149,6 +166,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& at
     }
     file = new_files.emplace_back(run.file);
     if (!run.is_complete) {
+      outcome.lost_keys.add_keys(run.lost_keys);
       incomplete = {std::min(incomplete.first, run.positions.first),
                     std::max(incomplete.last, run.positions.last)};
     }
@@ -160,7 +178,6 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& at
   }
 
   if (incomplete.get_count() > 0) ++manifest.id_loss_count;
-  Outcome outcome;
   if (!new_files.empty()) outcome.replacement = {store.pin_manifest(manifest), new_files, true};
   if (!status) {
     outcome.failure = {false, status.get_error().message};

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "storage/run_salvage.h"
+#include "storage/id_loss_check.h"
 #include "storage/state_file.h"
 #include "storage/state_transfer.h"
 
@@ -40,8 +40,12 @@ class CheckpointRebuilder {
                          bool must_keep_manifest, Completion completion);
   // Call it when the need has ended.
   void cancel();
-  // Lets the next attempt succeed without the request IDs that it cannot recover.
-  Status accept_request_id_loss();
+  // Lets the next attempt succeed without the request IDs that it cannot recover, unless
+  // check_log_without_keys() fails.
+  Status accept_request_id_loss(IdLossRequest request);
+  bool is_loss_pending() const { return loss_request_ != nullptr; }
+  // Why the check has refused the last accepted loss, or nothing.
+  const std::string& get_loss_refusal() const { return loss_refusal_; }
 
   Duration get_retry_delay() const { return retry_delay_; }
   const std::optional<RebuildFailure>& get_failure() const { return failure_; }
@@ -51,12 +55,14 @@ class CheckpointRebuilder {
     CheckpointPin manifest;
     std::set<std::string> damaged_names;
     bool must_keep_manifest = false;
-    bool is_loss_accepted = false;
+    std::shared_ptr<const IdLossRequest> loss_request;
     uint64_t generation = 0;
   };
   struct Outcome {
     std::optional<FetchedCheckpoint> replacement;
     std::optional<RebuildFailure> failure;
+    LostKeys lost_keys;  // Of `replacement`.
+    std::string loss_refusal;
   };
 
   // These run in the background.
@@ -71,7 +77,8 @@ class CheckpointRebuilder {
 
   std::atomic<uint64_t> generation_ = 0;  // Counts the calls of cancel().
   bool is_running_ = false;
-  bool is_loss_accepted_ = false;
+  std::shared_ptr<const IdLossRequest> loss_request_;  // Until its attempt has ended.
+  std::string loss_refusal_;
   std::optional<MonotonicTime> start_time_;  // Until the next attempt has been scheduled.
   MonotonicTime next_attempt_time_;
   std::optional<RebuildFailure> failure_;

@@ -161,9 +161,9 @@ RunPlacement infer_placement(const CheckpointStore& store, const Manifest& manif
   return {uncovered, closest.second};
 }
 
-Status salvage_blocks(const Run& run, RunSalvager& salvager) {
+Status salvage_blocks(const Run& run, RunSalvager& salvager,
+                      std::vector<PrefixRange>& lost_ranges) {
   const BlockIndex& blocks = run.get_summary().record_blocks;
-  std::vector<PrefixRange> lost_ranges;
   std::vector<bool> is_lost(blocks.size());
   for (size_t index = 0; index < blocks.size(); ++index) {
     const Result<Bytes> payload = run.read_block(blocks[index]);
@@ -197,7 +197,42 @@ Status rebuild_all_blocks(uint64_t file_bytes, RunSalvager& salvager) {
   return {};
 }
 
+// Returns the prefixes, of kMaxPrefixBits bits, of the keys of `run` in `range`.
+Result<std::vector<uint64_t>> read_prefixes(const Run& run, PrefixRange range) {
+  constexpr uint32_t kShift = kMaxPrefixBits - 32;
+  PrefixCursor cursor(run, range.first << kShift);
+  for (std::vector<uint64_t> prefixes;;) {
+    CIDREL_ASSIGN_OR_RETURN(const auto part, cursor.read_below((range.last + 1) << kShift));
+    if (part.empty()) return prefixes;
+    prefixes.insert(prefixes.end(), part.begin(), part.end());
+  }
+}
+
+// `ranges` are those of the unreadable record blocks of `damaged`.
+LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run& salvaged,
+                        std::span<const PrefixRange> ranges) {
+  // With a window, the recovered record of a key may be older than the lost one.
+  const bool has_window =
+      manifest.summary.dedup_window_commands != 0 || !manifest.dedup_window.empty();
+  LostKeys keys;
+  for (const PrefixRange& range : ranges) {
+    const auto original = read_prefixes(damaged, range);
+    auto recovered = read_prefixes(salvaged, range);
+    if (!original || !recovered) return {.may_include_any_key = true};
+    if (has_window) recovered->clear();
+    std::ranges::set_difference(*original, *recovered, std::back_inserter(keys.prefixes));
+  }
+  std::ranges::sort(keys.prefixes);
+  return keys;
+}
+
 }  // namespace
+
+void LostKeys::add_keys(const LostKeys& other) {
+  may_include_any_key |= other.may_include_any_key;
+  const auto middle = prefixes.insert(prefixes.end(), other.prefixes.begin(), other.prefixes.end());
+  std::ranges::inplace_merge(prefixes, middle);
+}
 
 Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
                                 const HistorySource& history, const Manifest& manifest,
@@ -215,11 +250,15 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
                                             store.generate_file_name("dedup-salvaged"),
                                             environment.dedup_options.get_block_bytes(tier)));
   RunSalvager salvager(environment, history, manifest, positions, writer);
-  CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager)
+  std::vector<PrefixRange> lost_ranges;
+  CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager, lost_ranges)
                              : rebuild_all_blocks(damaged.digest.size, salvager));
   CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
-  return SalvagedRun{output->get_file(), positions,
-                     output->get_file().digest == damaged.digest || salvager.has_all_records()};
+  if (output->get_file().digest == damaged.digest || salvager.has_all_records())
+    return SalvagedRun{output->get_file(), positions, true};
+  return SalvagedRun{output->get_file(), positions, false,
+                     run ? find_lost_keys(manifest, **run, *output, lost_ranges)
+                         : LostKeys{.may_include_any_key = true}};
 }
 
 }  // namespace cidrel

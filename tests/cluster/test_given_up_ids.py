@@ -11,7 +11,7 @@ from test_known_deployment_issues import KnownIssue
 from test_log_identity import replace_disks
 from test_lost_hold_ids import damage_request_ids, trim_history
 from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, accept_loss,
-                          commit_and_stop, flip_bit, list_credits)
+                          commit_and_stop, flip_bit, list_credits, start_nodes)
 
 pytestmark = pytest.mark.release_only
 
@@ -37,27 +37,71 @@ def lose_ids_after_retries(start_cluster):
     return cluster, credits
 
 
-def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
-    cluster, credits = lose_ids_after_retries(start_cluster)
-    cluster.run_with_config("accept-loss", "--confirm-data-loss")
-    wait_until(lambda: "gets other replies" in cluster.read_log("replica-0"))
+def get_refusal(cluster, *options):
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", *options, check=False)
+    assert result.returncode == 1 and "nothing was changed" in result.stderr
+    return result.stderr
 
-    # The runbook's way to accept the changed replies.
-    wait_until(lambda: not cluster.get_status()["replica-0"].get("protocol_state"))
+
+def delete_execution_hashes(cluster):
     cluster.stop()
     for path in cluster.get_data_directory("replica-0").glob("execution-hashes-*"):
         path.unlink()
-    cluster.start()
+    start_nodes(cluster)
+
+
+def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
+    cluster, credits = lose_ids_after_retries(start_cluster)
+    assert "gets other replies" in get_refusal(cluster, "--accept-changed-replies")
+
+    # The runbook's way to accept the changed replies.
+    delete_execution_hashes(cluster)
+    assert "no execution hash" in get_refusal(cluster)
+    cluster.run_with_config("accept-loss", "--confirm-data-loss", "--accept-changed-replies")
+    cluster.wait_until_ready()
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it does not wait for the replay")
+def repair_runs(cluster, name):
+    """Reverts the bit flips, which requires that no run of `name` has been replaced."""
+    cluster.stop()
+    for path in cluster.get_data_directory(name).glob("checkpoint/dedup-*"):
+        if "salvaged" not in path.name:
+            flip_bit(path, 20)
+    start_nodes(cluster)
+
+
 def test_accept_loss_fails_if_its_source_stops_at_an_answered_retry(start_cluster):
-    cluster, _ = lose_ids_after_retries(start_cluster)
-    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
-    if result.returncode == 0:
-        wait_until(lambda: "gets other replies" in cluster.read_log("replica-0"))
-        raise KnownIssue("accept-loss exits with 0, and its source stops")
+    cluster, credits = lose_ids_after_retries(start_cluster)
+    assert "gets other replies" in get_refusal(cluster)
+    repair_runs(cluster, "replica-0")
+    cluster.wait_until_ready()
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] == len(credits)
+
+
+@pytest.mark.parametrize("is_run_missing", [False, True])
+@pytest.mark.parametrize("has_hashes", [False, True])
+def test_new_ids_after_the_checkpoint_need_hashes_only_if_a_run_is_missing(
+        start_cluster, is_run_missing, has_hashes):
+    cluster = start_cluster("--replicas", 1, "--proxies", 1, SMALL_CHECKPOINTS, SHORT_HISTORY,
+                            "--set=proxy.request_timeout_ms=120000")
+    commit_and_stop(cluster)
+    cluster.start(*NO_CHECKPOINTS)
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "new", "account", 1)
+    damage_request_ids(cluster)
+    if is_run_missing:
+        cluster.stop()
+        for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
+            path.unlink()
+        start_nodes(cluster)
+    if not has_hashes:
+        delete_execution_hashes(cluster)
+    if is_run_missing and not has_hashes:
+        assert "no execution hash" in get_refusal(cluster)
+    else:
+        accept_loss(cluster)
+        balance = cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2]
+        assert balance == CREDIT_COUNT + 1
 
 
 def lose_ids_after_retries_without_replica_0(start_cluster):
@@ -79,17 +123,17 @@ def test_source_is_a_replica_that_can_check_its_replay(start_cluster):
     assert plan[1] != "replica-0"
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="it has no hashes of the retries")
 def test_replica_without_hashes_executes_no_answered_retry(start_cluster):
     cluster = lose_ids_after_retries_without_replica_0(start_cluster)
     last_index = max(cluster.get_node_status(name)["sync_point"]
                      for name in ("replica-1", "replica-2"))
     wait_until(lambda: cluster.get_node_status("replica-0")["sync_point"] >= last_index)
     replace_disks(cluster, "replica-1", "replica-2")
-    accept_loss(cluster)
+    assert "no execution hash" in get_refusal(cluster)
+    repair_runs(cluster, "replica-0")
+    assert "request IDs" not in accept_loss(cluster)
     balance = cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2]
-    if balance != CREDIT_COUNT:
-        raise KnownIssue(f"{CREDIT_COUNT} credits of 1 give the balance {balance}")
+    assert balance == CREDIT_COUNT
 
 
 def start_without_ids(cluster, *names):

@@ -86,7 +86,7 @@ TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) 
   damage_run(local, 10);
   ASSERT_TRUE(local.open_storage());
   local.run_for(5s);
-  ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss());
+  ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss({}));
   local.run_for(5s);
   ASSERT_EQ(local.storage->describe_damage(), "");
 
