@@ -71,6 +71,10 @@ LogLineage parse_stored_lineage(const nlohmann::json& status) {
 bool continues_stored_log(const LogLineage& successor, const nlohmann::json& status) {
   const LogId id = parse_stored_lineage(status).get_stable_id();
   if (id == LogId{} || id == successor.get_stable_id()) return true;
+  // The replica has nothing but the restored state that `successor` begins with.
+  if (successor.origin_hash != 0 && status.value("last_index", uint64_t{0}) == 1 &&
+      status.value("restored_origin", "") == format_log_id({successor.origin_hash}))
+    return true;
   const View view{status.value("last_normal_view", uint64_t{0})};
   const std::optional<RenewalPoint>& point = successor.renewal_point;
   if (!point || get_epoch(point->view) > get_epoch(view)) return successor.replaces_log(id);

@@ -11,7 +11,6 @@ import test_log_identity
 from harness import run_cidrel, wait_until
 from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
 from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
-from test_known_deployment_issues import KnownIssue
 from test_release_data import extract_release
 
 
@@ -308,7 +307,6 @@ def test_accept_loss_refuses_an_unrelated_checkpoint_of_0_1_0(start_cluster, tmp
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a restored manifest names no log")
 def test_accept_loss_accepts_a_restored_checkpoint_of_its_own_log(start_cluster, tmp_path):
     source = start_cluster(*SMALL_CLUSTER)
     append_until_checkpoint(source, "old")
@@ -333,6 +331,31 @@ def test_accept_loss_accepts_a_restored_checkpoint_of_its_own_log(start_cluster,
         cluster.start_node(name)
         cluster.get_node_status(name)
     result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
-    if "the unrelated log_id" in result.stderr:
-        raise KnownIssue(result.stderr)
-    assert result.returncode == 0
+    assert result.returncode == 0, result.stderr
+    cluster.start_node("proxy-0")
+    cluster.wait_until_ready()
+    assert cluster.connect_client().execute_command("REQUEST.GET", "new")[0] == position
+
+
+@pytest.mark.release_only
+def test_accept_loss_refuses_a_restored_checkpoint_of_another_backup(start_cluster, tmp_path):
+    source = start_cluster(*SMALL_CLUSTER)
+    for name in ("own", "other"):
+        append_until_checkpoint(source, name)
+        source.run_with_config("backup", "--to", tmp_path / name)
+    source.stop()
+    cluster, other = (create_restore_target(start_cluster) for _ in range(2))
+    for target, name in ((cluster, "own"), (other, "other")):
+        copy_key(source.directory / "secrets/request-id.key", target)
+        restore_replicas(target, "--from", tmp_path / name)
+    cluster.start()
+    cluster.stop()
+    for name in ("replica-1", "replica-2"):
+        shutil.rmtree(cluster.get_data_directory(name))
+    shutil.copytree(other.get_data_directory("replica-1") / "checkpoint",
+                    cluster.get_data_directory("replica-1") / "checkpoint")
+    for name in cluster.list_node_names("replicas"):
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and "the unrelated log_id" in result.stderr
