@@ -1,14 +1,20 @@
-# A replica that missed the giving up of request IDs kept them (partly open)
+# A replica that missed the giving up of request IDs kept them
 
 - **Found by:** A tester model.
 - **Symptom:** It rejoined as ready, and deduplicated a retry that the majority executed. Replies then depended on the leader.
 - **Cause:** `accept-loss` changes the deduplication index outside the log, and the state hash does not cover the index.
 - **Fix:** It gives up no ID while a replica is unreachable, or has a usable state. That replica may also supply the IDs.
-- **Cost:** A replica whose machine is gone must first be started on an empty directory.
-- **Still open:** A directory that was moved aside for this, and is later put back, keeps its IDs. By the code, so does an
-  empty replica that can still fetch the log from its first entry. The hashes expose either one only at the next
-  checkpoint after such a retry.
+- **Second fix:** A directory that was put back still kept its IDs, and by the code so did an empty replica that fetched
+  the log from its first entry. Heartbeats now carry the state's count of accepted losses, and the highest count that the sender has heard.
+  A replica with a lower count executes nothing, and fetches the checkpoint of a peer with the highest.
+- **Cost:** A replica whose machine is gone must first be started on an empty directory. Heartbeats have two more fields,
+  in message version 7. If the source stops before a peer has its checkpoint, nothing executes until it runs again, if
+  necessary on an empty directory.
+- **Limit:** By the code, a peer stores the count only with that checkpoint. If the source stops before any peer has fetched it,
+  all peers restart, and an intact directory is put back, they serve with the IDs. The source's state replaces theirs when it
+  returns. No test shows this.
 - **Rejected:** A new epoch, since a replica keeps its state if its log hash matches. A mark in the state hash, since the
-  replicas that still wait for the new checkpoint would outvote its source. A full fix needs a log entry that drops the IDs.
-- **Tests:** `test_ids_are_not_given_up_while_a_replica_is_unreachable`. The expected failure is
-  `test_directory_that_is_put_back_keeps_no_given_up_id`.
+  replicas that still wait for the new checkpoint would outvote its source. A log entry, since a returned replica would
+  execute the batches between the loss and that entry with its IDs.
+- **Tests:** `test_ids_are_not_given_up_while_a_replica_is_unreachable`, `test_directory_that_is_put_back_keeps_no_given_up_id`
+  and `PeerRepairTest.StateWithGivenUpIdsExecutesNothingUntilItIsReplaced`.

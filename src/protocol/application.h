@@ -72,6 +72,13 @@ class Application {
   // checkpoint's. execute() may return false until the state has been loaded.
   virtual std::optional<CheckpointPoint> take_transferred_checkpoint() = 0;
 
+  // How often `accept-loss` has given up request IDs of this state. No log entry records that.
+  virtual uint32_t get_id_loss_count() const { return 0; }
+  // While get_id_loss_count() is below `count`, the application executes nothing, and fetches a
+  // checkpoint from `sources`. Each call replaces the previous one.
+  virtual void require_id_loss_count(uint32_t /*count*/,
+                                     const std::vector<ReplicaIndex>& /*sources*/) {}
+
   // Starts copying what would not survive the loss of the write-ahead log's entries, and returns
   // whether that is finished. The call is repeated until discard_state().
   virtual bool prepare_discard() { return true; }

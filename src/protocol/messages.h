@@ -16,7 +16,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 6;
+inline constexpr uint8_t kMessageVersion = 7;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 35;
@@ -182,6 +182,8 @@ struct Heartbeat {
   MachineDelays delays;
   IncarnationVector incarnations;
   StateDigest digest;
+  uint32_t id_loss_count = 0;       // See Application::get_id_loss_count().
+  uint32_t peer_id_loss_count = 0;  // The highest `id_loss_count` in its peers' last heartbeats.
   DiskMark own_mark;
   bool has_copied_disk = false;  // See DiskMarks::has_copied_disk().
   bool is_role_durable = false;  // A restart would find `last_normal_view` and `lineage`.
@@ -199,7 +201,7 @@ struct Heartbeat {
                 stored_index, commit_position, execution, processed_bytes, sync_point, last_index,
                 view_start_index, policy, delays, incarnations, digest, own_mark, has_copied_disk,
                 is_role_durable, recorded_marks, sequence, echoed_boot_nonce, echo,
-                comparison_point)
+                comparison_point, id_loss_count, peer_id_loss_count)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -14,6 +14,27 @@ constexpr Duration kMaxRelaySilence = kIdleHeartbeatInterval * 3 / 2;
 // A longer sample is that of a paused process.
 constexpr Duration kMaxRoundTrip = 10s;
 
+uint32_t find_highest_count(const PeerTable& peers, uint32_t Heartbeat::* field) {
+  uint32_t count = 0;
+  for_each_replica(peers.get_all(), [&](ReplicaIndex replica) {
+    count = std::max(count, peers[replica].heartbeat.*field);
+  });
+  return count;
+}
+
+// A silent peer's last heartbeat counts too, since it may have executed entries without the IDs.
+void require_highest_id_loss_count(const ReplicaContext& context) {
+  const uint32_t count =
+      std::max(find_highest_count(context.peers, &Heartbeat::id_loss_count),
+               find_highest_count(context.peers, &Heartbeat::peer_id_loss_count));
+  std::vector<ReplicaIndex> sources;
+  for_each_replica(context.peers.get_all(), [&](ReplicaIndex replica) {
+    if (count > 0 && context.peers[replica].heartbeat.id_loss_count == count)
+      sources.push_back(replica);
+  });
+  context.execution.require_id_loss_count(count, sources);
+}
+
 }  // namespace
 
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
@@ -155,6 +176,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
     disk_marks_.record_peer_mark(replica, heartbeat.recorded_marks[replica]);
   });
   divergence_detector_.compare_digest(source, heartbeat);
+  require_highest_id_loss_count(context_);
   if (peer.is_participating() && !context_.metadata.is_incarnation_superseded()) {
     join_view_if_later(heartbeat.view);
   }
@@ -178,42 +200,45 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
   const Metadata& metadata = context_.metadata.get();
-  Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
-                      .boot_nonce = context_.boot_nonce,
-                      .sent = now,
-                      .state = context_.state,
-                      .view = metadata.view,
-                      .last_normal_view = metadata.last_normal_view,
-                      .lineage = context_.metadata.get_lineage(),
-                      .is_newly_formatted = metadata.is_newly_formatted,
-                      .is_leading = leader_.has_value(),
-                      .suspects_leader = leadership_.suspects_leader(),
-                      .can_lead = is_participating() && leadership_.can_lead(),
-                      .is_lagging = is_lagging(),
-                      .is_far_behind = proxies_.is_far_behind(),
-                      .needs_heartbeat = needs_answer,
-                      .reachable_replicas = context_.peers.select(
-                          [&](const Peer& peer) { return peer.is_alive(now); }),
-                      .reliable_senders = context_.peers.get_reliable_senders(now),
-                      .base_index = context_.log.get_base_index(),
-                      .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
-                      .commit_view = context_.get_commit_view(),
-                      .checkpoint_index = compactor_.get_checkpoint_index(),
-                      .stored_index = context_.log.get_stored_index(),
-                      .commit_position = context_.execution.get_commit_position(),
-                      .execution = executor_.get_progress(),
-                      .processed_bytes = catch_up_.get_processed_bytes(),
-                      .sync_point = context_.log.get_sync_point(),
-                      .last_index = context_.log.get_last_index(),
-                      .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
-                      .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
-                      .delays = leadership_.get_own_delays(),
-                      .incarnations = metadata.incarnations,
-                      .digest = context_.execution.get_summary().digest,
-                      .own_mark = disk_marks_.get_own_mark(),
-                      .has_copied_disk = disk_marks_.has_copied_disk(),
-                      .is_role_durable = is_role_durable(),
-                      .recorded_marks = metadata.peer_marks};
+  Heartbeat heartbeat{
+      .control_fingerprint = context_.control_fingerprint,
+      .boot_nonce = context_.boot_nonce,
+      .sent = now,
+      .state = context_.state,
+      .view = metadata.view,
+      .last_normal_view = metadata.last_normal_view,
+      .lineage = context_.metadata.get_lineage(),
+      .is_newly_formatted = metadata.is_newly_formatted,
+      .is_leading = leader_.has_value(),
+      .suspects_leader = leadership_.suspects_leader(),
+      .can_lead = is_participating() && leadership_.can_lead(),
+      .is_lagging = is_lagging(),
+      .is_far_behind = proxies_.is_far_behind(),
+      .needs_heartbeat = needs_answer,
+      .reachable_replicas =
+          context_.peers.select([&](const Peer& peer) { return peer.is_alive(now); }),
+      .reliable_senders = context_.peers.get_reliable_senders(now),
+      .base_index = context_.log.get_base_index(),
+      .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
+      .commit_view = context_.get_commit_view(),
+      .checkpoint_index = compactor_.get_checkpoint_index(),
+      .stored_index = context_.log.get_stored_index(),
+      .commit_position = context_.execution.get_commit_position(),
+      .execution = executor_.get_progress(),
+      .processed_bytes = catch_up_.get_processed_bytes(),
+      .sync_point = context_.log.get_sync_point(),
+      .last_index = context_.log.get_last_index(),
+      .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
+      .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
+      .delays = leadership_.get_own_delays(),
+      .incarnations = metadata.incarnations,
+      .digest = context_.execution.get_summary().digest,
+      .id_loss_count = context_.execution.get_id_loss_count(),
+      .peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count),
+      .own_mark = disk_marks_.get_own_mark(),
+      .has_copied_disk = disk_marks_.has_copied_disk(),
+      .is_role_durable = is_role_durable(),
+      .recorded_marks = metadata.peer_marks};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });

@@ -129,6 +129,16 @@ std::optional<CheckpointPoint> StorageClient::adopt_transferred_checkpoint() {
   return checkpoint;
 }
 
+void StorageClient::require_id_loss_count(uint32_t count,
+                                          const std::vector<ReplicaIndex>& sources) {
+  if (count == required_id_loss_count_ && sources == id_loss_sources_) return;
+  required_id_loss_count_ = count;
+  id_loss_sources_ = sources;
+  has_urgent_request_ = true;
+  queues_.requests.get_staged().push_back(
+      {generation_, StorageRequest::RequireIdLoss{count, sources}});
+}
+
 bool StorageClient::prepare_discard() {
   if (!std::exchange(is_preparing_discard_, true)) {
     has_urgent_request_ = true;

@@ -23,6 +23,7 @@ struct StorageProgress {
   bool is_discard_prepared = false;
   uint64_t executed_bytes = 0;     // Counts the payloads.
   uint64_t transferred_bytes = 0;  // See Application::get_transferred_bytes().
+  uint32_t id_loss_count = 0;
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -61,6 +62,7 @@ class StorageClient {
   uint64_t get_wait_progress() const { return progress_.wait_progress.value_or(0); }
   uint64_t get_executed_bytes() const { return progress_.executed_bytes; }
   uint64_t get_transferred_bytes() const { return progress_.transferred_bytes; }
+  uint32_t get_id_loss_count() const { return progress_.id_loss_count; }
   const StorageSummary& get_summary() const { return summary_; }
   // The newest last.
   const std::deque<StateDigest>& get_recent_digests() const { return digests_; }
@@ -83,6 +85,8 @@ class StorageClient {
 
   // Continues after the transferred checkpoint, if there is one, and returns it.
   std::optional<CheckpointPoint> adopt_transferred_checkpoint();
+  // See Application::require_id_loss_count(). It precedes each entry that is submitted later.
+  void require_id_loss_count(uint32_t count, const std::vector<ReplicaIndex>& sources);
   // See Application::prepare_discard(). The caller repeats it until it returns true.
   bool prepare_discard();
   bool is_preparing_discard() const {
@@ -118,6 +122,9 @@ class StorageClient {
   StorageSummary summary_;
   std::deque<StateDigest> digests_;
   Status status_;
+  // The arguments of the last require_id_loss_count().
+  uint32_t required_id_loss_count_ = 0;
+  std::vector<ReplicaIndex> id_loss_sources_;
 
   bool has_urgent_request_ = false;  // Among the staged ones.
   bool is_queue_full_ = false;

@@ -37,9 +37,14 @@ struct StorageRequest {
   };
   struct PrepareDiscard {};
   struct Discard {};
+  struct RequireIdLoss {
+    uint32_t count = 0;
+    std::vector<ReplicaIndex> sources;
+  };
 
   uint64_t generation = 0;  // Each RollBack, Adopt and Discard begins a new one.
-  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, Adopt, PrepareDiscard, Discard>
+  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, Adopt, PrepareDiscard, Discard,
+               RequireIdLoss>
       content;
 };
 

@@ -121,6 +121,10 @@ class StorageServer::Implementation {
     restart_at({});
   }
 
+  void handle_request(const StorageRequest::RequireIdLoss& request) {
+    application_.require_id_loss_count(request.count, request.sources);
+  }
+
   void restart_at(LogIndex index) {
     is_preparing_discard_ = false;
     entries_.clear();
@@ -195,7 +199,8 @@ class StorageServer::Implementation {
         is_blocked_ ? std::optional(application_.get_wait_progress()) : std::nullopt,
         is_preparing_discard_ && application_.prepare_discard(),
         executed_bytes_,
-        application_.get_transferred_bytes()};
+        application_.get_transferred_bytes(),
+        application_.get_id_loss_count()};
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||

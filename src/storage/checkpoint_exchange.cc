@@ -42,7 +42,12 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
   if (state.is_installing) return cancel_transfer();
   // After a rebuild, execution of the local log may supply what the peers have lost.
   const bool allows_history_gap = !state.is_repairing || state.has_rebuild_failed;
-  if (state.committed_index < requested_index_) {
+  if (!state.required_sources.empty() && state.is_log_verified &&
+      state.committed_index >= requested_index_) {
+    is_replacing_ = is_repairing_ = true;
+    transfer_.request(
+        {state.executed_index, state.required_sources, true, scrubber_.list_damaged_names(), true});
+  } else if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
                        allows_history_gap});

@@ -26,6 +26,9 @@ class CheckpointExchange {
     bool is_repairing = false;  // Nothing is executed until the damage is repaired.
     bool has_rebuild_failed = false;
     bool is_log_verified = true;  // See StorageEnvironment.
+    // Unless it is empty, one of these peers' checkpoints must replace the state, even an intact
+    // one.
+    std::vector<ReplicaIndex> required_sources;
   };
 
   // `environment.staging_directory` is the parent of the directories that it uses.

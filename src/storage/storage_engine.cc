@@ -245,6 +245,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   store_->reinstate_files(manifest.list_files());
   checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
+  id_loss_count_ = manifest.id_loss_count;
   commit_view_ = manifest.view;
   branch_view_ = manifest.branch_view;
   committed_log_bytes_ = manifest.summary.log_bytes;
@@ -269,8 +270,8 @@ bool StorageEngine::can_execute() const {
       transferred_ && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == executor_.get_executed().point.index;
   return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
-         lifecycle_ != StorageLifecycle::kRewriting && fatal_status_.is_ok() &&
-         history_->has_capacity() && dedup_index_.has_capacity() &&
+         !keeps_given_up_ids() && lifecycle_ != StorageLifecycle::kRewriting &&
+         fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
          executor_.get_speculative_bytes() <= options_.speculative_memory_bytes &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
@@ -360,7 +361,6 @@ void StorageEngine::handle_entry(const StateSummary& summary, ByteView mutations
 
 void StorageEngine::start_checkpoint() {
   last_started_index_ = executor_.get_committed().point.index;
-  const CheckpointPin published = store_->pin_published();
   checkpointer_.start_checkpoint({.state_machine_name = identity_.state_machine_name,
                                   .key_fingerprint = identity_.key_fingerprint,
                                   .summary = executor_.get_committed(),
@@ -373,7 +373,7 @@ void StorageEngine::start_checkpoint() {
                                   .inherited_ranges = history_->get_inherited_ranges(),
                                   .closed_pins = executor_.get_closed_pins(),
                                   .argument_layouts = identity_.argument_layouts,
-                                  .id_loss_count = published ? published->id_loss_count : 0});
+                                  .id_loss_count = id_loss_count_});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
@@ -389,7 +389,8 @@ CheckpointExchange::LocalState StorageEngine::get_local_state() const {
               lifecycle_ == StorageLifecycle::kDiscarding,
           lifecycle_ == StorageLifecycle::kRepairing,
           rebuilder_.get_failure().has_value(),
-          is_log_verified_()};
+          is_log_verified_(),
+          keeps_given_up_ids() ? id_loss_sources_ : std::vector<ReplicaIndex>()};
 }
 
 void StorageEngine::request_state_transfer(LogIndex minimum_index,

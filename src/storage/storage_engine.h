@@ -80,6 +80,8 @@ class StorageEngine final : public Application, private CommitObserver {
   uint64_t get_transferred_bytes() const override { return exchange_.get_transferred_bytes(); }
   std::optional<CheckpointPoint> get_transferred_checkpoint() const override;
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
+  uint32_t get_id_loss_count() const override { return id_loss_count_; }
+  void require_id_loss_count(uint32_t count, const std::vector<ReplicaIndex>& sources) override;
   bool prepare_discard() override { return history_->prepare_discard(); }
   void discard_state() override;
 
@@ -116,6 +118,7 @@ class StorageEngine final : public Application, private CommitObserver {
                     uint32_t command_offset, ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
   bool has_table() const { return lifecycle_ >= StorageLifecycle::kServing; }
+  bool keeps_given_up_ids() const { return id_loss_count_ < required_id_loss_count_; }
   bool can_execute() const;
   void start_checkpoint();
   // Makes `manifest` the live state, with `table`.
@@ -161,6 +164,9 @@ class StorageEngine final : public Application, private CommitObserver {
   bool is_entry_inherited_ = false;  // Of the entry being committed. See InheritedRange.
   uint64_t committed_log_bytes_ = 0;
   LogIndex last_started_index_;  // Of a checkpoint.
+  uint32_t id_loss_count_ = 0;   // Of the live state. See Manifest::id_loss_count.
+  uint32_t required_id_loss_count_ = 0;
+  std::vector<ReplicaIndex> id_loss_sources_;  // They have `required_id_loss_count_`.
   StateDigest newest_digest_;
   Bytes committed_dedup_window_;                  // See Manifest::dedup_window.
   std::optional<FetchedCheckpoint> transferred_;  // Not yet adopted.

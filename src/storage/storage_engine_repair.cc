@@ -97,7 +97,15 @@ void StorageEngine::handle_rebuild(const std::optional<FetchedCheckpoint>& repla
   });
 }
 
+void StorageEngine::require_id_loss_count(uint32_t count,
+                                          const std::vector<ReplicaIndex>& sources) {
+  required_id_loss_count_ = count;
+  id_loss_sources_ = sources;
+}
+
 std::string StorageEngine::describe_damage() const {
+  if (keeps_given_up_ids())
+    return "execution waits for the checkpoint of a replica that has given up request IDs";
   if (const auto& failure = rebuilder_.get_failure()) {
     return fmt::format("no reachable replica can repair the checkpoint: {}", failure->description);
   }

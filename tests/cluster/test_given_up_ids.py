@@ -7,7 +7,6 @@ import pytest
 
 from harness import wait_until
 from resp_client import RespClient
-from test_known_deployment_issues import KnownIssue
 from test_log_identity import replace_disks
 from test_lost_hold_ids import damage_request_ids, trim_history
 from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, accept_loss,
@@ -184,7 +183,6 @@ def test_ids_are_not_given_up_while_a_replica_is_unreachable(start_cluster, tmp_
         assert find_replies(cluster, "replica-0") == replies
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no log entry records the loss of IDs")
 def test_directory_that_is_put_back_keeps_no_given_up_id(start_cluster, tmp_path):
     cluster, _ = start_majority_without_ids(start_cluster)
     replace_directory_and_accept_loss(cluster, tmp_path / "saved")
@@ -192,5 +190,4 @@ def test_directory_that_is_put_back_keeps_no_given_up_id(start_cluster, tmp_path
     shutil.rmtree(cluster.get_data_directory("replica-2"))
     shutil.move(tmp_path / "saved", cluster.get_data_directory("replica-2"))
     cluster.start_node("replica-2")
-    if find_replies(cluster, "replica-0") != find_replies(cluster, "replica-2"):
-        raise KnownIssue("the replies of REQUEST.GET depend on the leader")
+    assert find_replies(cluster, "replica-0") == find_replies(cluster, "replica-2")

@@ -101,6 +101,30 @@ TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) 
   }
 }
 
+TEST_F(PeerRepairTest, StateWithGivenUpIdsExecutesNothingUntilItIsReplaced) {
+  write_checkpoints_and_trim_history();
+  Manifest manifest = *get_manifest(get_peer(2));
+  manifest.id_loss_count = 1;
+  get_peer(2).close_storage();
+  ASSERT_TRUE(write_manifest(get_peer(2).file_system, "/data/checkpoint", manifest));
+  ASSERT_TRUE(get_peer(2).open_storage());
+
+  // Without `sources`, the count comes from a peer that is unreachable.
+  local.storage->require_id_loss_count(1, {});
+  extend_log(1);
+  EXPECT_FALSE(local.replay_log());
+  EXPECT_NE(local.storage->describe_damage(), "");
+
+  local.storage->require_id_loss_count(1, {2});
+  run_for(5s);
+  if (local.storage->get_transferred_checkpoint()) {
+    ASSERT_TRUE(adopt_checkpoint());
+  }
+  EXPECT_EQ(local.storage->get_id_loss_count(), 1);
+  EXPECT_EQ(local.storage->describe_damage(), "");
+  EXPECT_TRUE(local.replay_log());
+}
+
 TEST_F(PeerRepairTest, DamageFoundByTheLoadAfterATransferIsRepaired) {
   extend_log(600);
   checkpoint_peers();
