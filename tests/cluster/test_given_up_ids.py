@@ -18,6 +18,21 @@ NO_CHECKPOINTS = ("--set=log.retention_bytes=1073741824",
                   "--set=storage.checkpoint_interval_bytes=67108864")
 
 
+def stop_and_save_runs(cluster):
+    cluster.stop()
+    shutil.copytree(cluster.get_data_directory("replica-0") / "checkpoint",
+                    cluster.directory / "intact")
+
+
+def repair_runs(cluster):
+    """Restores the saved content of each run of replica-0 that has not been replaced."""
+    cluster.stop()
+    for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
+        if (saved_path := cluster.directory / "intact" / path.name).exists():
+            path.write_bytes(saved_path.read_bytes())
+    start_nodes(cluster)
+
+
 def lose_ids_after_retries(start_cluster):
     """Returns a cluster of one replica, and the commands that were retried."""
     cluster = start_cluster("--replicas", 1, "--proxies", 1, SHORT_HISTORY,
@@ -32,6 +47,7 @@ def lose_ids_after_retries(start_cluster):
     cluster.start(*NO_CHECKPOINTS)
     with RespClient(cluster.get_client_port()) as client:
         assert client.call_pipeline(credits) == replies
+    stop_and_save_runs(cluster)
     damage_request_ids(cluster)
     return cluster, credits
 
@@ -61,19 +77,10 @@ def test_replay_without_the_ids_executes_no_answered_retry(start_cluster):
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] > len(credits)
 
 
-def repair_runs(cluster, name):
-    """Reverts the bit flips, which requires that no run of `name` has been replaced."""
-    cluster.stop()
-    for path in cluster.get_data_directory(name).glob("checkpoint/dedup-*"):
-        if "salvaged" not in path.name:
-            flip_bit(path, 20)
-    start_nodes(cluster)
-
-
 def test_accept_loss_fails_if_its_source_stops_at_an_answered_retry(start_cluster):
     cluster, credits = lose_ids_after_retries(start_cluster)
     assert "gets other replies" in get_refusal(cluster)
-    repair_runs(cluster, "replica-0")
+    repair_runs(cluster)
     cluster.wait_until_ready()
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] == len(credits)
 
@@ -110,7 +117,7 @@ def lose_ids_after_retries_without_replica_0(start_cluster):
     cluster.stop_node("replica-0")
     with RespClient(cluster.get_client_port()) as client:
         assert client.call_pipeline(list_credits(CREDIT_COUNT)) == replies
-    cluster.stop()
+    stop_and_save_runs(cluster)
     start_without_ids(cluster, *cluster.list_node_names("replicas"))
     return cluster
 
@@ -129,7 +136,7 @@ def test_replica_without_hashes_executes_no_answered_retry(start_cluster):
     wait_until(lambda: cluster.get_node_status("replica-0")["sync_point"] >= last_index)
     replace_disks(cluster, "replica-1", "replica-2")
     assert "no execution hash" in get_refusal(cluster)
-    repair_runs(cluster, "replica-0")
+    repair_runs(cluster)
     assert "request IDs" not in accept_loss(cluster)
     balance = cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2]
     assert balance == CREDIT_COUNT
