@@ -464,30 +464,33 @@ class OpenHistory final : public History {
       if (!archived) {
         // Without an error number, callers do not take an outage for the absence of the entry.
         const auto& [message, number] = archived.get_error();
-        const bool is_final =
-            is_trimmed && (number == kUnavailableObjectError || number == EBADMSG);
+        const bool is_final = number == kUnavailableObjectError || number == EBADMSG;
+        if (is_final && !is_trimmed) return make_missing_error(request, page.get_error());
         return Error{message, is_final ? kUnavailableObjectError : 0};
       }
       if (archived->is_loading) archived->oldest_position = summary.first_position;
       if (!archived->is_trimmed) return archived;
       archived->oldest_position = std::min(archived->oldest_position, summary.first_position);
-      if (!is_trimmed) return page;
+      if (!is_trimmed) return make_missing_error(request, page.get_error());
       const Position first_archived = summary.dropped_position + 1;
       if (archived->oldest_position <= first_archived || options_.archive.has_expiry)
         return archived;
       return archive_->make_loss_error(std::max(request.from, first_archived));
     }
-    // A proxy would otherwise ask again until its client's timeout.
-    if (const auto lost = request.can_wait ? std::nullopt : repair_.find_lost_range(request.from);
-        lost && !is_trimmed) {
-      return Error{fmt::format("every replica has lost the positions {} to {}: {}", lost->first,
-                               lost->last, page.get_error().message),
-                   kUnavailableObjectError};
-    }
-    if (!is_trimmed) return page;
+    if (!is_trimmed) return make_missing_error(request, page.get_error());
     return HistoryPage{.is_trimmed = true,
                        .oldest_position = summary.first_position,
                        .dropped_position = summary.dropped_position};
+  }
+
+  // For an entry that this replica should have. If no replica has it, a proxy would otherwise ask
+  // again until its client's timeout.
+  Error make_missing_error(const HistoryReadRequest& request, const Error& local_error) const {
+    const auto lost = request.can_wait ? std::nullopt : repair_.find_lost_range(request.from);
+    if (!lost) return local_error;
+    return {fmt::format("every replica has lost the positions {} to {}: {}", lost->first,
+                        lost->last, local_error.message),
+            kUnavailableObjectError};
   }
 
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {

@@ -580,6 +580,36 @@ TEST_F(SingleReplicaProofTest, LostEntryStopsNeitherArchivingNorTrimming) {
   EXPECT_THAT(replicas[0].disk.list_files(), testing::Contains(damaged_path + ".damaged"));
 }
 
+TEST_F(ArchiveProofTest, SegmentThatEveryReplicaAndTheArchiveLackCountsAsLost) {
+  options.retention_bytes = 0;
+  for (const ReplicaIndex index : {0, 1, 2})
+    ASSERT_TRUE(open_replica(index) && commit_checkpoint(index, 3000));
+  for (const ReplicaIndex index : {0, 1, 2}) ASSERT_TRUE(wait_for_archive(index));
+  const Position lost{1000};
+  const auto remove_segments = [&](auto& disk) {
+    for (const std::string& path : disk.list_files()) {
+      const auto range = parse_segment_name(path.substr(path.rfind('/') + 1));
+      if (range && range->contains(lost)) {
+        EXPECT_TRUE(disk.remove_file(path));
+      }
+    }
+  };
+  for (const ReplicaIndex index : {0, 1, 2}) {
+    stop_replica(index);
+    replicas[index].disk.restart();
+    remove_segments(replicas[index].disk);
+  }
+  remove_segments(archive_disk);
+  for (const ReplicaIndex index : {0, 1, 2}) ASSERT_TRUE(open_replica(index));
+  std::string message;
+  EXPECT_TRUE(wait_until([&] {
+    const Result<HistoryPage> page =
+        replicas[0].history->read({.from = lost, .max_count = 1, .can_wait = false});
+    if (!page) message = page.get_error().message;
+    return message.starts_with("every replica has lost");
+  })) << message;
+}
+
 TEST_F(SingleReplicaProofTest, CheckpointPositionIsNeverTrimmed) {
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 300));
   History& history = *replicas[0].history;
