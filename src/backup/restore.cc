@@ -525,6 +525,12 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
   CIDREL_ASSIGN_OR_RETURN(const StateSummary summary,
                           rebase_checkpoint(file_system, checkpoint_directory));
   CIDREL_RETURN_IF_ERROR(finish_target(file_system, target));
+  // This comes last, because a repeated replay would open the history without the archive.
+  if (first_local_position > first) {
+    CIDREL_RETURN_IF_ERROR(
+        record_archive_location(file_system, join_path(target.directory, kHistoryDirectoryName),
+                                archive, target.identity.cluster_id));
+  }
   return summary;
 }
 

@@ -6,6 +6,7 @@
 #include "replica/data_directory.h"
 #include "replica/founding_record.h"
 #include "replica/log_origin.h"
+#include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_log.h"
@@ -156,9 +157,17 @@ Status verify_backup_entries(FileSystem& file_system, const StoredState& state,
   if (!state.backup) return {};
   const std::string directory = state.get_checkpoint_directory();
   const Result<Manifest> manifest = read_manifest(file_system, directory);
-  if (!manifest)
-    return manifest.get_error().error_number == ENOENT ? Status() : manifest.get_error();
+  if (!manifest && manifest.get_error().error_number != ENOENT) return manifest.get_error();
   CIDREL_ASSIGN_OR_RETURN(const HistorySource history, state.open_history(file_system));
+  if (!manifest) {
+    if (!state.backup->request_hash) return {};
+    CIDREL_ASSIGN_OR_RETURN(const std::optional<Hash128> hash,
+                            read_request_hash(history, state.backup->history.last,
+                                              create_entry_hasher(state_machine, request_id_key)));
+    if (!hash || hash == state.backup->request_hash) return {};
+    return make_error("request-id.key in {} does not match the hash of the backup's writes",
+                      state.directory);
+  }
   return check_untagged_history(file_system, directory, *manifest, history,
                                 state.backup->history.first, state_machine,
                                 KeyHasher(request_id_key));

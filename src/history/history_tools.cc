@@ -252,6 +252,14 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
   return {};
 }
 
+Status record_archive_location(FileSystem& file_system, const std::string& directory,
+                               const ArchiveOptions& options, const std::string& cluster_id) {
+  CIDREL_ASSIGN_OR_RETURN(const auto store,
+                          create_object_store(file_system, options, "restore", kStoreRetryTimeout));
+  SegmentCatalog catalog(file_system, directory, cluster_id);
+  return catalog.record_archive_location(HistoryArchive(store, cluster_id).get_location());
+}
+
 Status copy_history_to_archive(const HistorySource& source, PositionRange range,
                                FileSystem& file_system, const ArchiveOptions& options,
                                const std::string& cluster_id, const std::string& writer_name) {

@@ -69,6 +69,10 @@ Status copy_history(const HistorySource& source, PositionRange range, FileSystem
                     const LogBranches& branches = {},
                     std::optional<Position> dropped_position = std::nullopt);
 
+// Records in the history directory `directory` that the archive `options` has its trimmed entries.
+Status record_archive_location(FileSystem& file_system, const std::string& directory,
+                               const ArchiveOptions& options, const std::string& cluster_id);
+
 // Adds `range` to the archive of the cluster `cluster_id`, and compares all of it with `source`,
 // also what an earlier call has uploaded. For `writer_name`, see create_directory_store().
 Status copy_history_to_archive(const HistorySource& source, PositionRange range,

@@ -653,6 +653,15 @@ Status SegmentCatalog::set_archived_position(Position position) {
   return store_bounds();
 }
 
+Status SegmentCatalog::record_archive_location(const std::string& location) {
+  const std::string path = join_path(directory_, kBoundsName);
+  CIDREL_ASSIGN_OR_RETURN(HistoryBounds bounds, read_bounds(file_system_, path));
+  bounds.archive_location = location;
+  // Without an archive, `archived_position` has no meaning beyond the trimmed entries.
+  bounds.archived_position = bounds.first_position - 1;
+  return write_metadata_file(file_system_, path, kBoundsFormat, encode_values(bounds));
+}
+
 Status SegmentCatalog::set_archived_log_id(uint64_t log_id,
                                            std::optional<Position> dropped_position) {
   {

@@ -142,6 +142,8 @@ class SegmentCatalog {
   CatalogSummary get_summary_without(const SegmentInfo& oldest) const;
   CatalogSummary get_summary() const;
   // For use before truncate(): the archive of the previous start, or empty.
+  // Changes only the stored bounds, so it must precede load().
+  Status record_archive_location(const std::string& location);
   const std::string& get_archive_location() const { return bounds_.archive_location; }
   // Returns the segment that contains `position`, or else the next one.
   std::optional<CatalogEntry> find_at_or_after(Position position) const;

@@ -191,3 +191,36 @@ def test_repeated_restore_with_another_key_is_refused(start_cluster):
     restore_replicas(target, *arguments)
     copy_key(source.directory / "secrets/request-id.key", target)
     assert "is not empty" in restore_replicas(target, *arguments, check=False).stderr
+
+
+def test_verify_checks_the_key_of_a_backup_without_a_checkpoint(start_cluster, tmp_path):
+    source = start_cluster(*SINGLE_NODE)
+    send_credits(source, 1, 10)
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    run_cidrel("verify", tmp_path / "backup")
+    key_path = tmp_path / "backup/request-id.key"
+    key = key_path.read_text()
+    key_path.write_text(("1" if key[0] == "0" else "0") + key[1:])
+    result = run_cidrel("verify", tmp_path / "backup", check=False)
+    assert result.returncode == 1 and "does not match the hash" in result.stderr
+
+
+def test_first_start_needs_the_archive_that_a_restore_has_filled(start_cluster, tmp_path):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS, "--set", "log.retention_bytes=6000",
+                           "--set", f"log.archive_dir={tmp_path / 'source-archive'}")
+    send_credits(source, 1, 1500)
+    wait_until(lambda: source.get_metric("replica-0", "history_first_position") > 1)
+    entries = read_log(source)
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    target = create_target(start_cluster, source,
+                           "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    restore_replicas(target, "--from", tmp_path / "backup", "--archive-of", source.config_path,
+                     "--position", 1500)
+    config_text = target.config_path.read_text()
+    target.config_path.write_text(config_text.replace("archive_dir =", "# archive_dir ="))
+    result = run_cidrel("cluster", "start", "--dir", target.directory, check=False)
+    assert result.returncode == 1 and "has no archive" in target.read_log("replica-0")
+    target.stop()
+    target.config_path.write_text(config_text)
+    target.start()
+    assert read_log(target) == entries
