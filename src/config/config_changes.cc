@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "config/option_list.h"
+#include "config/table_reader.h"
 
 namespace cidrel {
 
@@ -58,8 +59,9 @@ std::vector<std::string> list_setting_differences(const SettingValues& actual,
   std::vector<std::string> differences;
   for (const auto& [key, value] : all_values) {
     if (get_value(actual, key) == get_value(expected, key)) continue;
-    differences.push_back(
-        fmt::format("{} is {}, not {}", key, get_value(actual, key), get_value(expected, key)));
+    differences.push_back(fmt::format("{} is {}, not {}", key,
+                                      redact_url_credentials(get_value(actual, key)),
+                                      redact_url_credentials(get_value(expected, key))));
   }
   return differences;
 }

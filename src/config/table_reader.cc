@@ -85,6 +85,13 @@ void TableReader::reject_key(std::string_view key, std::string_view problem) {
                               fmt::format("{}: {}", key, problem));
 }
 
+std::string redact_url_credentials(std::string value) {
+  const size_t start = value.find("://");
+  const size_t end = value.rfind('@');
+  if (end != std::string::npos && start < end) value.replace(start, end - start, "://REDACTED");
+  return value;
+}
+
 Status TableReader::finish() const {
   CIDREL_RETURN_IF_ERROR(check_keys(table_, ""));
   return status_;
@@ -98,7 +105,8 @@ const toml::node* TableReader::find_value(std::string_view key) {
 void TableReader::reject_value(std::string_view key, std::string_view expectation) {
   std::ostringstream actual;
   actual << table_.at_path(key);
-  reject_key(key, fmt::format("expected {}, got {}", expectation, actual.str()));
+  reject_key(key,
+             fmt::format("expected {}, got {}", expectation, redact_url_credentials(actual.str())));
 }
 
 Status TableReader::check_keys(const toml::table& table, const std::string& prefix) const {

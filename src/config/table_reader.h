@@ -11,6 +11,9 @@
 
 namespace cidrel {
 
+// Returns a setting's `value` for an error or a log, without the user information of any URL in it.
+std::string redact_url_credentials(std::string value);
+
 // Assigns the options that it visits from a TOML table. It keeps the first error, which begins
 // with the source path and line of the offending value. Internal to this directory.
 class TableReader final : public OptionVisitor {

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <functional>
 #include <optional>
@@ -56,6 +57,16 @@ std::optional<std::string_view> describe_invalidity(const X509* certificate) {
   time_t latest_start = std::time(nullptr) + kMaxIssuerClockSkewSeconds;
   if (X509_cmp_time(X509_get0_notBefore(certificate), &latest_start) > 0) return "is not yet valid";
   return std::nullopt;
+}
+
+// Clients offer ECDSA signatures only for these curves.
+bool has_unusable_curve(const X509* certificate) {
+  const EVP_PKEY* key = X509_get0_pubkey(certificate);
+  if (EVP_PKEY_is_a(key, "EC") != 1) return false;
+  std::array<char, 64> name{};
+  EVP_PKEY_get_group_name(key, name.data(), name.size(), nullptr);
+  const int curve = OBJ_txt2nid(name.data());
+  return curve != NID_X9_62_prime256v1 && curve != NID_secp384r1 && curve != NID_secp521r1;
 }
 
 }  // namespace
@@ -116,6 +127,8 @@ Status check_certificate_validity(const TlsContext& context, const TlsContext& c
     return make_error("the certificate in proxy.tls_certificate_file {}",
                       describe_invalidity(chain.front()).value_or("is invalid"));
   }
+  if (has_unusable_curve(chain.front()))
+    return make_error("the curve of proxy.tls_key_file must be P-256, P-384 or P-521");
   // A certificate above the issuer may be a cross-signed root, which clients that trust it skip.
   Certificates issuers(chain.begin() + 1, chain.end());
   std::erase_if(issuers, [&](const X509* certificate) {

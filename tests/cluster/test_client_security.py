@@ -31,13 +31,13 @@ def reload_proxy(cluster, **options):
     return cluster.run_with_config("reload", **options)
 
 
-def create_certificate(directory, name, authority=None):
+def create_certificate(directory, name, authority=None, curve="prime256v1"):
     """Writes NAME.crt and NAME.key. Without `authority`, the certificate is a self-signed CA."""
     signing_options = [] if authority is None else [
         "-CA", f"{authority}.crt", "-CAkey", f"{authority}.key",
         "-addext", "subjectAltName=DNS:localhost", "-addext", "basicConstraints=CA:FALSE"]
     run_command("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                "ec_paramgen_curve:prime256v1", "-nodes", "-days", 2, "-subj", f"/CN={name}",
+                f"ec_paramgen_curve:{curve}", "-nodes", "-days", 2, "-subj", f"/CN={name}",
                 "-keyout", f"{name}.key", "-out", f"{name}.crt", *signing_options, cwd=directory)
 
 
@@ -238,6 +238,15 @@ def assert_reload_is_refused(cluster, client_context, expected_error):
         assert result.returncode == 1 and expected_error in result.stderr
     with RespClient(cluster.get_client_port(), client_context) as client:
         assert client.call_command("LOG.TAIL") == 0
+
+
+def test_certificate_with_an_unusable_curve_does_not_replace_a_valid_one(start_cluster, tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    for curve in ("secp384r1", "secp521r1"):
+        create_certificate(tmp_path, "server", "ca", curve)
+        reload_proxy(cluster)
+    create_certificate(tmp_path, "server", "ca", "secp256k1")
+    assert_reload_is_refused(cluster, create_client_context(tmp_path), "must be P-256")
 
 
 def test_expired_certificate_does_not_replace_a_valid_one(start_cluster, tmp_path):
