@@ -29,7 +29,10 @@ struct OriginRecord {
   // Release 0.2.0 stored only the fields above.
   uint64_t generation = 0;  // Raised by each rollback.
   std::string path;         // The directory's canonical path, which names the mark.
-  CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path)
+  // Of the last complete log that `trust` applied to, which may return after a start without it.
+  uint64_t judged_log_checksum = 0;
+  CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path,
+                judged_log_checksum)
 };
 
 // The generation and the sequence.
@@ -41,6 +44,12 @@ constexpr size_t kGenerationWord = 1;
 uint64_t compute_anchor_checksum(const FileOrigin& anchor) {
   return compute_checksum(
       encode_values(anchor.volume_id, anchor.inode_number, anchor.birth_time, anchor.change_time));
+}
+
+// A log that replaces a lost one has another incarnation or log_id once it is complete.
+uint64_t compute_log_checksum(WalSequence last_sequence, const RestoredReplica& restored) {
+  return compute_checksum(
+      encode_values(last_sequence, restored.metadata.incarnations, restored.lineage->id));
 }
 
 Result<bool> is_anchor_changed(FileSystem& file_system, const std::string& directory,
@@ -258,15 +267,22 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   if (found_trust != DiskTrust::kOriginal)
     CIDREL_RETURN_IF_ERROR(sync_copied_directory(file_system, directory));
 
-  origin.trust_ = std::max(
-      found_trust, last_sequence <= record.judged_sequence ? record.trust : DiskTrust::kOriginal);
+  const uint64_t log_checksum = compute_log_checksum(last_sequence, restored);
+  const bool is_judged =
+      last_sequence <= record.judged_sequence || log_checksum == record.judged_log_checksum;
+  origin.trust_ = std::max(found_trust, is_judged ? record.trust : DiskTrust::kOriginal);
   origin.generation_ = record.generation;
-  const bool has_new_path = std::exchange(record.path, path) != path;
-  if (has_no_record || found_trust != DiskTrust::kOriginal) {
+  const Bytes previous_record = encode_values(record);
+  record.path = path;
+  if (origin.trust_ != DiskTrust::kOriginal) {
     record.trust = origin.trust_;
+    // This lowers it for a lost or truncated log, whose next records reuse earlier sequences.
     record.judged_sequence = last_sequence;
+    if (restored.metadata.is_complete) record.judged_log_checksum = log_checksum;
+  }
+  if (has_no_record || found_trust != DiskTrust::kOriginal) {
     CIDREL_RETURN_IF_ERROR(write_origin(file_system, directory, record));
-  } else if (has_new_path) {
+  } else if (encode_values(record) != previous_record) {
     // A replica with a full disk must still serve. Its next start tries again.
     if (const Status status = write_record(file_system, directory, record); !status) {
       log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);

@@ -33,5 +33,53 @@ TEST(DirectoryOriginTest, FilesOfACopyAreDurableBeforeTheReplicaUsesThem) {
   }
 }
 
+class StoredTrustTest : public testing::Test {
+ protected:
+  // A directory that has a log and no `identity.origin` is a copy.
+  void SetUp() override {
+    ASSERT_TRUE(file_system_.create_directories("/data/wal"));
+    ASSERT_EQ(open_after_reboot(100, 1), DiskTrust::kCopied);
+  }
+
+  DiskTrust open_directory(uint64_t last_sequence, uint32_t incarnation) {
+    RestoredReplica restored{.lineage = LogLineage{.id = make_log_id(1)}};
+    restored.metadata.is_complete = last_sequence > 0;
+    restored.metadata.incarnations.values[0] = incarnation;
+    return DirectoryOrigin::open(file_system_, "/data", "test", {last_sequence}, restored, 1)
+        ->get_trust();
+  }
+
+  DiskTrust open_after_reboot(uint64_t last_sequence, uint32_t incarnation) {
+    file_system_.lose_power(/*keep_probability=*/1);
+    file_system_.restart();
+    return open_directory(last_sequence, incarnation);
+  }
+
+  simulation::Scheduler scheduler_;
+  simulation::SimulatedFileSystem file_system_{scheduler_};
+};
+
+TEST_F(StoredTrustTest, EndsWithTheFirstRecordOfANewLog) {
+  EXPECT_EQ(open_after_reboot(0, 0), DiskTrust::kCopied);
+  EXPECT_EQ(open_directory(1, 2), DiskTrust::kOriginal);
+  EXPECT_EQ(open_directory(100, 2), DiskTrust::kOriginal);
+}
+
+TEST_F(StoredTrustTest, HoldsForATruncatedLogUntilItsNextRecord) {
+  EXPECT_EQ(open_after_reboot(50, 1), DiskTrust::kCopied);
+  EXPECT_EQ(open_after_reboot(50, 1), DiskTrust::kCopied);
+  EXPECT_EQ(open_directory(51, 1), DiskTrust::kOriginal);
+}
+
+TEST_F(StoredTrustTest, HoldsForALogThatReturnsAfterAReboot) {
+  EXPECT_EQ(open_after_reboot(0, 0), DiskTrust::kCopied);
+  EXPECT_EQ(open_directory(100, 1), DiskTrust::kCopied);
+}
+
+TEST_F(StoredTrustTest, HoldsForALogThatReturnsWithoutAReboot) {
+  EXPECT_EQ(open_directory(0, 0), DiskTrust::kRolledBack);
+  EXPECT_EQ(open_directory(100, 1), DiskTrust::kRolledBack);
+}
+
 }  // namespace
 }  // namespace cidrel
