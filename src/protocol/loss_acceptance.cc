@@ -30,8 +30,7 @@ bool continues_log(const ReplicaStatus& successor, const ReplicaStatus& other) {
   if (!lineage.is_renewed || get_epoch(successor.view) > get_epoch(other.view)) {
     return lineage.replaces_log(other_id);
   }
-  return lineage.get_predecessor_id() == other_id &&
-         !lineage.is_past_renewal(other.last_normal_view, other.commit_point);
+  return continues_by_renewal(lineage, other_id, other.last_normal_view, other.commit_point);
 }
 
 // Views and indexes rank only logs that descend from each other. Between others, only the operator
@@ -58,6 +57,13 @@ Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex
 }
 
 }  // namespace
+
+bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
+                          LogIndex commit_point) {
+  const RenewalPoint* point = lineage.find_renewal_point(ancestor);
+  if (point == nullptr) return lineage.get_predecessor_id() == ancestor;
+  return !LogLineage{.renewal_point = *point}.is_past_renewal(view, commit_point);
+}
 
 Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits) {
   const Quorums quorums(static_cast<uint32_t>(statuses.size()));

@@ -19,4 +19,9 @@ struct LossPlan {
 Result<LossPlan> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>>& statuses,
                                       uint64_t random_bits);
 
+// Whether `lineage` descends from `ancestor` through renewals, and a disk of `ancestor` that was
+// last normal in `view` has not run past the first of them.
+bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
+                          LogIndex commit_point);
+
 }  // namespace cidrel

@@ -1,5 +1,7 @@
 #include "replica/log_origin.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
 #include "history/history.h"
 #include "protocol/replica.h"
@@ -33,9 +35,21 @@ Result<LogOrigin> LogOrigin::open(FileSystem& file_system, const std::string& di
 
 Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manifest,
                                 std::string_view cluster_id) const {
-  if (manifest != nullptr) CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest));
-  if (!restored.lineage)
-    restored.lineage = derive_lineage(cluster_id, get_epoch(restored.metadata.view));
+  const LogLineage wal_lineage =
+      restored.lineage.value_or(derive_lineage(cluster_id, get_epoch(restored.metadata.view)));
+  if (manifest != nullptr) {
+    const bool is_change_lost = has_lost_log_change(restored, wal_lineage, *manifest);
+    // Under the earlier ID, the checkpoint would count as writes that the renewal has abandoned.
+    // An accepted loss replaces that ID in any case.
+    const bool needs_lineage = is_change_lost && lineage_.renewal_point &&
+                               get_epoch(lineage_.renewal_point->view) == get_epoch(manifest->view);
+    if (needs_lineage) {
+      restored.lineage = lineage_;
+      restored.metadata.is_complete = false;
+    }
+    CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest, is_change_lost && !needs_lineage));
+  }
+  if (!restored.lineage) restored.lineage = wal_lineage;
   if (manifest != nullptr && first_branch_ && restored.lineage->id == lineage_.id &&
       !manifest->get_log_prefix().check_range({{*first_branch_}},
                                               {{1}, first_branch_->first_position}, path_)) {
@@ -47,12 +61,35 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
   return check_wal(restored);
 }
 
+bool LogOrigin::has_lost_log_change(const RestoredReplica& restored, const LogLineage& wal_lineage,
+                                    const Manifest& manifest) const {
+  const LogId wal_id = wal_lineage.get_stable_id();
+  const LogId checkpoint_id{manifest.log_id};
+  if (!lineage_.replaces_log(wal_id) || checkpoint_id == wal_id ||
+      wal_lineage.replaces_log(checkpoint_id) ||
+      (checkpoint_id != lineage_.id && !lineage_.replaces_log(checkpoint_id))) {
+    return false;
+  }
+  // A write-ahead log that went on under `wal_id` comes from the history that was abandoned.
+  const View view = restored.metadata.last_normal_view;
+  const RenewalPoint* point = lineage_.find_renewal_point(wal_id);
+  if (point == nullptr) return !restored.metadata.is_complete && view <= manifest.view;
+  if (wal_lineage.is_renewal_pending() ? view > point->view : view >= point->view) return false;
+  if (restored.held_index <= point->index) return true;
+  // Entries of the renewed log can follow a gap. A lost key is 0.
+  return !restored.metadata.is_complete && manifest.get_index() > point->index &&
+         std::ranges::all_of(restored.fragments.keys, [&](const OrderKey& key) {
+           return key == OrderKey{} || key.view >= point->view;
+         });
+}
+
 Status LogOrigin::check_wal(RestoredReplica& restored) const {
   const LogId id = restored.lineage->id;
   if (lineage_.id == LogId{} || lineage_.id == id || restored.lineage->replaces_log(lineage_.id))
     return {};
   // Damage to the newest records also leaves the ID of an earlier log of this directory, or none.
-  if (id == LogId{} || lineage_.replaces_log(id) || restored.held_index == LogIndex{}) {
+  if (id == LogId{} || lineage_.replaces_log(restored.lineage->get_stable_id()) ||
+      lineage_.replaces_log(id) || restored.held_index == LogIndex{}) {
     restored.metadata.is_complete = restored.metadata.is_newly_formatted = false;
     return {};
   }
@@ -62,7 +99,8 @@ Status LogOrigin::check_wal(RestoredReplica& restored) const {
       format_log_id(id), path_, format_log_id(lineage_.id));
 }
 
-Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& manifest) const {
+Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& manifest,
+                                   bool may_follow_wal) const {
   Metadata& metadata = restored.metadata;
   const uint64_t epoch = get_epoch(metadata.last_normal_view);
   if (!restored.lineage || metadata.is_newly_formatted || epoch != get_epoch(metadata.view))
@@ -70,7 +108,7 @@ Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& ma
   const LogId id = restored.lineage->id;
   const LogId checkpoint_id{manifest.log_id};
   const bool is_unrelated = id != LogId{} && checkpoint_id != LogId{} && checkpoint_id != id &&
-                            get_epoch(manifest.view) == epoch &&
+                            get_epoch(manifest.view) == epoch && !may_follow_wal &&
                             !precedes_renewal(manifest, *restored.lineage);
   const bool is_replaced =
       restored.checkpoint_epoch == epoch && get_epoch(manifest.summary.point.key.view) < epoch;

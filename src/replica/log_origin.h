@@ -17,7 +17,8 @@ class LogOrigin {
 
   // Fails if the write-ahead log or `manifest`, which may be null, belongs to another log. If they
   // only may, it marks `restored` as incomplete, so that a recovery compares the log's hash. It
-  // also derives the lineage that release 0.1.0 did not store.
+  // also derives the lineage that release 0.1.0 did not store, and restores one that the
+  // write-ahead log has lost.
   Status check_replica(RestoredReplica& restored, const Manifest* manifest,
                        std::string_view cluster_id) const;
   // Call it in every iteration. It writes only once a change of the log is durable in `wal`.
@@ -27,8 +28,13 @@ class LogOrigin {
   const LogLineage& get_lineage() const { return lineage_; }
 
  private:
+  // Whether `wal_lineage` and `manifest` both name logs of this directory, and the write-ahead log
+  // has lost the records of the change to the checkpoint's.
+  bool has_lost_log_change(const RestoredReplica& restored, const LogLineage& wal_lineage,
+                           const Manifest& manifest) const;
   Status check_wal(RestoredReplica& restored) const;
-  Status check_checkpoint(RestoredReplica& restored, const Manifest& manifest) const;
+  Status check_checkpoint(RestoredReplica& restored, const Manifest& manifest,
+                          bool may_follow_wal) const;
 
   FileSystem* file_system_ = nullptr;
   std::string path_;

@@ -39,6 +39,10 @@ void add_lineage_fields(const LogLineage& lineage, nlohmann::json& output) {
     output["renewal_index"] = lineage.renewal_point->index.value;
     output["is_renewal_confirmed"] = lineage.renewal_point->is_confirmed;
   }
+  for (const RenewalPoint& point : lineage.earlier_renewals) {
+    output["earlier_renewals"].push_back(
+        {{"view", point.view.value}, {"index", point.index.value}});
+  }
   nlohmann::json& replaced_ids = output["replaced_log_ids"] = nlohmann::json::array();
   for (const LogId id : lineage.replaced_ids) replaced_ids.push_back(format_log_id(id));
 }
@@ -55,6 +59,11 @@ LogLineage parse_lineage_fields(const nlohmann::json& input) {
     lineage.renewal_point = RenewalPoint{.view = {input.at("renewal_view").get<uint64_t>()},
                                          .index = {input.at("renewal_index").get<uint64_t>()},
                                          .is_confirmed = input.at("is_renewal_confirmed")};
+  }
+  for (const nlohmann::json& point : input.value("earlier_renewals", nlohmann::json::array())) {
+    lineage.earlier_renewals.push_back({.view = {point.at("view").get<uint64_t>()},
+                                        .index = {point.at("index").get<uint64_t>()},
+                                        .is_confirmed = true});
   }
   return lineage;
 }

@@ -45,6 +45,28 @@ TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
               testing::ContainsRegex("with 10 batches .* unrelated log_id .* with 10 batches"));
 }
 
+TEST(LossAcceptance, ComparesALogWithTheFirstOfTwoRenewals) {
+  const LogLineage first{.id = make_log_id(8)};
+  LogLineage third = first;
+  for (const uint64_t count : {1, 2}) {
+    third = renew_lineage(third, count);
+    third.renewal_point = {.view = {count}, .index = {10 * count}, .is_confirmed = true};
+  }
+  const auto is_related = [&](View view, LogIndex commit_point) {
+    const ReplicaStatus old{.view = view,
+                            .last_normal_view = view,
+                            .last_index = commit_point,
+                            .commit_point = commit_point,
+                            .lineage = first};
+    const ReplicaStatus current{
+        .view = {2}, .last_normal_view = {2}, .last_index = {30}, .lineage = third};
+    return plan_loss_acceptance({old, current, std::nullopt}, 8).is_ok();
+  };
+  EXPECT_TRUE(is_related({0}, {10}));
+  EXPECT_FALSE(is_related({0}, {11}));
+  EXPECT_FALSE(is_related({1}, {10}));
+}
+
 TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
   const ReplicaStatus longer{.last_index = {30},
                              .sync_point = {30},
