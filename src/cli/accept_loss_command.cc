@@ -78,8 +78,7 @@ bool continues_stored_log(const LogLineage& successor, const nlohmann::json& sta
   const View view{status.value("last_normal_view", uint64_t{0})};
   const std::optional<RenewalPoint>& point = successor.renewal_point;
   if (!point || get_epoch(point->view) > get_epoch(view)) return successor.replaces_log(id);
-  return successor.get_predecessor_id() == id &&
-         !successor.is_past_renewal(view, {status.value("commit_point", uint64_t{0})});
+  return continues_by_renewal(successor, id, view, {status.value("commit_point", uint64_t{0})});
 }
 
 // A replica that has lost its write-ahead log has no log_id, so plan_loss_acceptance() cannot tell

@@ -121,14 +121,19 @@ def test_last_disk_with_wal_truncated_before_a_renewal_keeps_its_checkpoint(star
     assert len(kept_ids) > 20 and kept_ids == request_ids[:len(kept_ids)]
 
 
-def test_accept_loss_relates_logs_across_two_renewals(start_cluster):
+@pytest.mark.parametrize("has_peer_wal", [True, False])
+def test_accept_loss_relates_logs_across_two_renewals(start_cluster, has_peer_wal):
     cluster = start_cluster(*SMALL_CLUSTER)
     request_ids = truncate_wal_before_renewals(cluster, 2)
     directory = cluster.get_data_directory(DAMAGED)
     shutil.rmtree(directory / "checkpoint")
     (directory / "manifest-copy").unlink()
     shutil.rmtree(cluster.get_data_directory("replica-2"))
+    if not has_peer_wal:
+        shutil.rmtree(cluster.get_data_directory("replica-0") / "wal")
     start_nodes(cluster, *cluster.list_node_names())
     accept_loss(cluster)
     cluster.wait_until_ready()
-    assert read_request_ids(cluster) == request_ids
+    kept_ids = read_request_ids(cluster)
+    assert len(kept_ids) > 20
+    assert kept_ids == (request_ids if has_peer_wal else request_ids[:len(kept_ids)])
