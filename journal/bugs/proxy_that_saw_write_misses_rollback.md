@@ -12,8 +12,8 @@
   false alarm, and other proxies' writes hide a true one. The view's first index never changes.
 - **Cost:** A probe and a leader's reply have 16 more bytes, and every reply one more. A proxy reports no commit of a view
   before it has heard that view's leader. The candidate that recovers may not be the one with the old disk.
-- **Limits:** If the probes come too late, only that proxy refuses. One that also misses a further view change can be deceived
-  by a log that has grown meanwhile.
+- **Limits:** If the probes come too late, only that proxy refuses. One that also misses a further view change needs
+  [more than the index](proxy_in_higher_view_accepts_rollback.md).
 - **Tests:** The five scenarios `OldDiskScenario.*ProxysCommit*`.
 - **Review:** A second model read the changes to `OldDiskScenario`. Both new settings of its fixture are off by default,
   and only new scenarios reset the invariants, so the earlier ones are as strict.

@@ -12,7 +12,8 @@ enum class CommitPath { kFast, kSlow };
 class CommitTracker {
  public:
   void add_result(const BatchResult& result) {
-    result_ = {result.index, result.hash, Bytes(result.results), result.designated_quorum};
+    result_ = {result.index, result.hash, Bytes(result.results), result.designated_quorum,
+               result.log_hash};
   }
   // A replica votes again after a sync has repaired its log. Only the last vote can match, but
   // votes may be reordered, so one that matches is never replaced.
@@ -22,6 +23,7 @@ class CommitTracker {
 
   bool has_result() const { return result_.has_value(); }
   LogIndex get_index() const { return result_->index; }
+  std::optional<uint64_t> get_log_hash() const { return result_->log_hash; }
   const Bytes& get_results() const { return result_->results; }
 
   // The commit rule. `sync_points` are the replicas' durable sync points in the same view. They are
@@ -60,6 +62,7 @@ class CommitTracker {
     std::optional<Hash128> hash;
     Bytes results;
     ReplicaMask designated_quorum;
+    std::optional<uint64_t> log_hash;
   };
 
   bool is_matching(ReplicaIndex replica) const {

@@ -13,16 +13,24 @@ namespace cidrel {
 class CommitWitness {
  public:
   // Returns false if the leader of `view` lacks a commit. `view` is at least that of earlier calls.
-  bool verify_leader(View view, const LeaderStart& start) {
+  // The view stays unverified until `evidence` answers get_query().
+  bool verify_leader(View view, const LeaderStart& start,
+                     const std::optional<LogEvidence>& evidence) {
     // One process leads a view, and the commits of that view follow its first log.
-    if (is_verified(view) && start.boot_nonce == leader_boot_nonce_) return true;
+    if (is_verified(view) && start.boot_nonce == leader_start_.boot_nonce) return true;
     if (start.index < commit_.index) {
       return record_loss(fmt::format(
           "view {} began with a log through index {}, but index {} was committed in view {}", view,
           start.index, commit_.index, commit_.view));
     }
+    if (entry_) {
+      verified_view_.reset();
+      if (view == entry_->view) return record_missing_entry(view);
+      if (!evidence || evidence->query != get_query()) return true;
+      if (contradicts_commits(*evidence)) return record_missing_entry(view);
+    }
     verified_view_ = view;
-    leader_boot_nonce_ = start.boot_nonce;
+    leader_start_ = start;
     return true;
   }
   bool is_verified(View view) const { return verified_view_ == view; }
@@ -53,12 +61,43 @@ class CommitWitness {
   void record_commit(View view, LogIndex index) {
     if (is_verified(view)) commit_.merge({view, index});
   }
+  // A quorum of `view` has committed the entry at `index`. Entries of the view's first log are
+  // ignored, because an earlier leader has ordered them.
+  void record_entry(View view, LogIndex index, std::optional<uint64_t> log_hash) {
+    if (!is_verified(view) || index <= leader_start_.index) return;
+    if (!entry_ || index > entry_->index) entry_ = {view, leader_start_.boot_nonce, index};
+    if (log_hash && index > hashed_index_) {
+      hashed_index_ = index;
+      log_hash_ = log_hash;
+    }
+  }
+  // It does not change while the view is unverified.
+  std::optional<LogQuery> get_query() const {
+    return entry_ ? std::optional(LogQuery{entry_->view, hashed_index_}) : std::nullopt;
+  }
   KnownCommit get_commit() const { return commit_; }
   bool has_loss() const { return !loss_description_.empty(); }
   // Empty unless verify_leader() or verify_view() has failed.
   const std::string& get_loss_description() const { return loss_description_; }
 
  private:
+  struct CommittedEntry {
+    View view;
+    uint64_t boot_nonce;  // Of the leader of `view`.
+    LogIndex index;
+  };
+
+  // A value that the leader no longer knows contradicts nothing.
+  bool contradicts_commits(const LogEvidence& evidence) const {
+    return (log_hash_ && evidence.log_hash && evidence.log_hash != log_hash_) ||
+           evidence.extent.boot_nonce.value_or(entry_->boot_nonce) != entry_->boot_nonce ||
+           evidence.extent.last_index.value_or(entry_->index) < entry_->index;
+  }
+  bool record_missing_entry(View view) {
+    return record_loss(
+        fmt::format("the log of view {} lacks entries that view {} committed through index {}",
+                    view, entry_->view, entry_->index));
+  }
   bool record_loss(std::string_view evidence) {
     verified_view_.reset();
     loss_description_ = fmt::format(
@@ -67,8 +106,11 @@ class CommitWitness {
   }
 
   KnownCommit commit_;
+  std::optional<CommittedEntry> entry_;
+  LogIndex hashed_index_;
+  std::optional<uint64_t> log_hash_;  // Through `hashed_index_`.
   std::optional<View> verified_view_;
-  uint64_t leader_boot_nonce_ = 0;
+  LeaderStart leader_start_;  // Of `verified_view_`.
   View view_;
   MonotonicTime first_probe_time_ = kNever;  // In `view_`.
   PerReplica<std::optional<View>> served_views_{};

@@ -10,6 +10,7 @@
 #include "protocol/quorum.h"
 #include "protocol/replica_status.h"
 #include "protocol/tagged_variant.h"
+#include "protocol/view_history.h"
 
 // The messages between nodes. Any of them may be lost, duplicated, reordered or delayed without
 // bound. A decoded ByteView points into the encoded message.
@@ -56,6 +57,14 @@ struct KnownCommit {
   }
 };
 
+// Asks a later leader to describe the part of its log that a proxy knows to be committed.
+struct LogQuery {
+  View view;       // In the key of the newest such entry.
+  LogIndex index;  // The highest at which the proxy knows the log hash.
+  CIDREL_FIELDS(view, index)
+  bool operator==(const LogQuery&) const = default;
+};
+
 // The longest time between a proxy's periodic probes.
 inline constexpr Duration kIdleProbeInterval = 250ms;
 
@@ -68,7 +77,8 @@ struct Probe {
   // By replica, the highest of Reply::disk_mark in this log. Only periodic probes have them.
   std::vector<DiskMark> recorded_marks;
   KnownCommit known_commit;
-  CIDREL_FIELDS(header, needs_sync, pending_sequences, recorded_marks, known_commit)
+  std::optional<LogQuery> log_query;
+  CIDREL_FIELDS(header, needs_sync, pending_sequences, recorded_marks, known_commit, log_query)
 };
 
 // ---- Replica to proxy
@@ -86,8 +96,9 @@ struct BatchResult {
   LogIndex index;
   std::optional<Hash128> hash;  // As in Vote. A member of a batch group has none.
   ByteView results;
-  uint8_t designated_quorum = 0;  // Of the view. See Quorums::is_fast_quorum().
-  CIDREL_FIELDS(sequence, index, hash, results, designated_quorum)
+  uint8_t designated_quorum = 0;     // Of the view. See Quorums::is_fast_quorum().
+  std::optional<uint64_t> log_hash;  // With `hash`: the low half of the log hash alone.
+  CIDREL_FIELDS(sequence, index, hash, results, designated_quorum, log_hash)
 };
 
 // How the leader asks proxies to submit.
@@ -104,6 +115,13 @@ struct LeaderStart {
   uint64_t boot_nonce = 0;
   LogIndex index;  // The end of the view's first log.
   CIDREL_FIELDS(boot_nonce, index)
+};
+
+struct LogEvidence {
+  LogQuery query;
+  ViewExtent extent;
+  std::optional<uint64_t> log_hash;  // The low half, unless the entry has left memory.
+  CIDREL_FIELDS(query, extent, log_hash)
 };
 
 struct Reply {
@@ -125,9 +143,13 @@ struct Reply {
   std::vector<BatchResult> results;
   DiskMark disk_mark;                       // 0 unless the sender takes part with a complete disk.
   std::optional<LeaderStart> leader_start;  // From the leader only.
+  // Likewise: the low half of the log hash at `commit_point`.
+  std::optional<uint64_t> commit_hash;
+  // For the last Probe::log_query, from the leader of a later view.
+  std::optional<LogEvidence> log_evidence;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, has_space, is_far_behind, first_buffered_sequence, newest_sent,
-                echo, policy, votes, results, disk_mark, leader_start)
+                echo, policy, votes, results, disk_mark, leader_start, commit_hash, log_evidence)
 };
 
 // ---- Replica to replica
@@ -189,6 +211,7 @@ struct Heartbeat {
   bool is_role_durable = false;  // A restart would find `last_normal_view` and `lineage`.
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
+  uint64_t view_start_checksum = 0;  // The leader answers a different one with its ViewHistory.
   // The following fields are about the receiver.
   uint64_t sequence = 0;  // Counts the heartbeats to it, from 1.
   uint64_t echoed_boot_nonce = 0;
@@ -200,8 +223,8 @@ struct Heartbeat {
                 reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
                 stored_index, commit_position, execution, processed_bytes, sync_point, last_index,
                 view_start_index, policy, delays, incarnations, digest, own_mark, has_copied_disk,
-                is_role_durable, recorded_marks, sequence, echoed_boot_nonce, echo,
-                comparison_point, id_loss_count, peer_id_loss_count)
+                is_role_durable, recorded_marks, view_start_checksum, sequence, echoed_boot_nonce,
+                echo, comparison_point, id_loss_count, peer_id_loss_count)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -269,8 +292,10 @@ struct ViewChangeLog {
   bool is_resumed_copy = false;     // See Metadata.
   bool may_be_rolled_back = false;  // See ReplicaContext.
   KnownCommit proxy_commit;
+  ViewHistory view_history;
   CIDREL_FIELDS(view, last_normal_view, commit_point, sync_point, last_index, last_hash,
-                incarnations, designated_quorum, is_resumed_copy, may_be_rolled_back, proxy_commit)
+                incarnations, designated_quorum, is_resumed_copy, may_be_rolled_back, proxy_commit,
+                view_history)
 };
 
 struct RecoveryRequest {
@@ -326,9 +351,10 @@ struct SupplyRequest {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
-                             PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
-                             RecoveryReply, Relayed, ForwardedBatch, GroupResults, SupplyRequest>;
+using Message =
+    std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
+                 PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest, RecoveryReply,
+                 Relayed, ForwardedBatch, GroupResults, SupplyRequest, ViewHistory>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

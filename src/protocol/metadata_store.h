@@ -12,8 +12,14 @@ namespace cidrel {
 // next persist().
 class MetadataStore {
  public:
-  MetadataStore(WriteAheadLog& wal, ReplicaIndex self, const Metadata& metadata, LogLineage lineage)
-      : wal_(wal), writer_(wal), self_(self), metadata_(metadata), lineage_(std::move(lineage)) {
+  MetadataStore(WriteAheadLog& wal, ReplicaIndex self, const Metadata& metadata, LogLineage lineage,
+                ViewHistory view_history)
+      : wal_(wal),
+        writer_(wal),
+        self_(self),
+        metadata_(metadata),
+        lineage_(std::move(lineage)),
+        view_history_(std::move(view_history)) {
     refresh_vector_hash();
   }
 
@@ -47,19 +53,39 @@ class MetadataStore {
     modify().peer_marks[peer] = mark;
   }
   void clear_peer_marks() { modify().peer_marks = {}; }
-  void set_checkpoint_index(LogIndex index) { modify().checkpoint_index = index; }
+  // The records before the next one may then be released, so that one repeats the view history.
+  void set_checkpoint_index(LogIndex index) {
+    modify().checkpoint_index = index;
+    is_view_history_dirty_ |= !view_history_.starts.empty();
+  }
   // It is stored as the payload of each metadata record.
   const LogLineage& get_lineage() const { return lineage_; }
   void set_lineage(LogLineage lineage) {
     is_dirty_ = true;
     lineage_ = std::move(lineage);
   }
+  // It is empty after a change of the LogId, because another log may reuse the views.
+  ViewHistory get_view_history() const {
+    return view_history_.log_id == lineage_.id ? view_history_ : ViewHistory{lineage_.id};
+  }
+  void set_view_history(ViewHistory view_history) {
+    is_dirty_ = is_view_history_dirty_ = true;
+    view_history_ = std::move(view_history);
+  }
+  // Identifies the newest element of get_view_history(). It is 0 if there is none.
+  uint64_t compute_view_start_checksum() const {
+    if (view_history_.log_id != lineage_.id || view_history_.starts.empty()) return 0;
+    return compute_checksum(encode_values(view_history_.starts.back()));
+  }
   // Returns the sequence of the record that has the current metadata.
   WalSequence persist() {
     if (std::exchange(is_dirty_, false)) {
       const uint8_t last_byte =
           metadata_.designated_quorum | (metadata_.is_resumed_copy ? kResumedCopyBit : 0);
-      sequence_ = writer_.append(metadata_, encode_values(lineage_, last_byte));
+      const Bytes payload = encode_values(lineage_, last_byte);
+      sequence_ = std::exchange(is_view_history_dirty_, false)
+                      ? writer_.append(ViewHistoryRecord{metadata_, view_history_}, payload)
+                      : writer_.append(metadata_, payload);
     }
     return sequence_;
   }
@@ -114,9 +140,11 @@ class MetadataStore {
   ReplicaIndex self_;
   Metadata metadata_;
   LogLineage lineage_;
+  ViewHistory view_history_;
   Hash128 vector_hash_;
   uint32_t highest_reported_incarnation_ = 0;
   bool is_dirty_ = false;
+  bool is_view_history_dirty_ = false;
   WalSequence sequence_;
 };
 

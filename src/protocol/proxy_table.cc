@@ -10,6 +10,11 @@ constexpr Duration kSessionTimeout = 10s;
 constexpr size_t kMaxQueuedResultBytes = 4096;
 constexpr size_t kMaxQueuedVotes = 48;
 
+std::optional<uint64_t> find_log_hash(const ReplicaLog& log, LogIndex index) {
+  if (index < log.get_base_index() || index > log.get_sync_point()) return std::nullopt;
+  return log.get_point(index).hash.low;
+}
+
 }  // namespace
 
 void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> source) {
@@ -35,6 +40,11 @@ void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> s
       session->timestamp = {header.sent, context_.now.monotonic};
     }
   }
+}
+
+void ProxyTable::set_log_query(uint64_t incarnation, std::optional<LogQuery> query) {
+  const auto found = sessions_.find(incarnation);
+  if (found != sessions_.end()) found->second->log_query = query;
 }
 
 void ProxyTable::relay_reply(uint64_t incarnation, ByteView message) {
@@ -83,7 +93,7 @@ void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
 void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
   add_result(entry.key.batch_id.proxy_incarnation,
              {entry.key.batch_id.sequence, index, context_.metadata.compute_vote_hash(entry.hash),
-              entry.results, context_.metadata.get().designated_quorum});
+              entry.results, context_.metadata.get().designated_quorum, entry.hash.low});
 }
 
 void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results) {
@@ -154,6 +164,15 @@ void ProxyTable::send_reply(Session& session) {
     reply.first_buffered_sequence = *session.buffered_sequences.begin();
   reply.newest_sent = session.newest_sent;
   reply.policy = policy_;
+  reply.commit_hash.reset();
+  reply.log_evidence.reset();
+  if (leader_start_) {
+    reply.commit_hash = find_log_hash(context_.log, reply.commit_point);
+    if (const auto& query = session.log_query; query && query->view < context_.get_view()) {
+      reply.log_evidence = {*query, context_.metadata.get_view_history().find_extent(query->view),
+                            find_log_hash(context_.log, query->index)};
+    }
+  }
   if (session.timestamp) {
     reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());
   }

@@ -24,6 +24,8 @@ class ProxyTable {
 
   // `source` is empty for a message that came through a relay.
   void note_message(const ProxyHeader& header, std::optional<PeerId> source);
+  // A follower keeps it too, so that its first reply as a leader has the evidence.
+  void set_log_query(uint64_t incarnation, std::optional<LogQuery> query);
   // Passes the leader's encoded reply on to the proxy.
   void relay_reply(uint64_t incarnation, ByteView message);
 
@@ -62,6 +64,7 @@ class ProxyTable {
     std::optional<PeerId> address;
     std::optional<ReplicaIndex> relay;
     MonotonicTime newest_sent;
+    std::optional<LogQuery> log_query;
     std::optional<ReceivedTimestamp> timestamp;
     MonotonicTime last_receive_time;
     bool is_queued = false;

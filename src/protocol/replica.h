@@ -83,6 +83,7 @@ class Replica {
   void handle_from_replica(ReplicaIndex source, const GroupResults& results);
   void handle_from_replica(ReplicaIndex source, const SupplyRequest& request);
   void handle_from_replica(ReplicaIndex source, const ViewChangeLog& log);
+  void handle_from_replica(ReplicaIndex source, const ViewHistory& history);
   void handle_from_replica(ReplicaIndex source, const RecoveryRequest& request);
   void handle_from_replica(ReplicaIndex source, const RecoveryReply& reply);
   void handle_from_replica(ReplicaIndex source, const Relayed& relayed);

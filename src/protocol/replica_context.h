@@ -83,7 +83,8 @@ struct ReplicaContext {
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
-        metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{})),
+        metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{}),
+                 std::move(restored.view_history)),
         may_be_rolled_back(replica_identity.lacks_high_water_mark &&
                            !restored.metadata.is_newly_formatted),
         commit_view_(restored.commit_view) {}

@@ -107,6 +107,7 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe
   if (context_.self < probe.recorded_marks.size())
     disk_marks_.note_proxy_mark(probe.recorded_marks[context_.self]);
   if (!leader_) context_.proxy_commit.merge(probe.known_commit);
+  proxies_.set_log_query(probe.header.incarnation, probe.log_query);
   proxies_.drop_delivered_results(probe.header.incarnation, probe.pending_sequences);
   proxies_.queue_reply(probe.header.incarnation);
   if (probe.needs_sync) note_waiting_batch();
@@ -186,6 +187,11 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (is_from_leader && heartbeat.is_leading) inputs_.last_policy = heartbeat.policy;
   // Proxies repeat their reports, unless they refuse this leader's log.
   if (is_from_leader && heartbeat.is_leading) context_.proxy_commit = {};
+  if (leader_ && heartbeat.state == ReplicaState::kNormal &&
+      heartbeat.view == context_.get_view() &&
+      heartbeat.view_start_checksum != context_.metadata.compute_view_start_checksum()) {
+    context_.outbox.send(PeerId{source}, context_.metadata.get_view_history());
+  }
   // An echo from before a pause would count it as a round trip, and delay the next view change.
   detect_own_pause();
   if (peer.has_answered && heartbeat.echo && heartbeat.echo->sent >= resume_time_) {
@@ -238,7 +244,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
       .own_mark = disk_marks_.get_own_mark(),
       .has_copied_disk = disk_marks_.has_copied_disk(),
       .is_role_durable = is_role_durable(),
-      .recorded_marks = metadata.peer_marks};
+      .recorded_marks = metadata.peer_marks,
+      .view_start_checksum = context_.metadata.compute_view_start_checksum()};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });
@@ -329,6 +336,14 @@ void Replica::handle_from_replica(ReplicaIndex source, const ViewChangeLog& log)
   if (context_.metadata.is_incarnation_superseded()) return;
   join_view_if_later(log.view);
   if (view_change_ && log.view == context_.get_view()) view_change_->handle_log(source, log);
+}
+
+void Replica::handle_from_replica(ReplicaIndex source, const ViewHistory& history) {
+  if (!follower_ || source != context_.get_leader() ||
+      history.get_last_view() != context_.get_view())
+    return;
+  context_.metadata.set_view_history(history);
+  context_.metadata.persist();
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const RecoveryRequest& request) {

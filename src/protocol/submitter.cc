@@ -163,20 +163,26 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   monitor_.note_commit_position(now.monotonic, *reply, known_position_);
   if (!is_normal || reply->view < view_ || witness_.has_loss()) return;
   const bool was_view_verified = witness_.is_verified(reply->view);
-  if (reply->leader_start && !witness_.verify_leader(reply->view, *reply->leader_start))
+  if (reply->leader_start &&
+      !witness_.verify_leader(reply->view, *reply->leader_start, reply->log_evidence)) {
     return refuse_log();
+  }
 
   const bool is_new_view = reply->view > view_;
-  if (witness_.is_verified(reply->view))
-    known_position_ = std::max(known_position_, reply->commit_position);
+  const bool is_view_verified = witness_.is_verified(reply->view);
+  if (is_view_verified) known_position_ = std::max(known_position_, reply->commit_position);
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
-    leader_receive_time_ = now.monotonic;
+    if (is_view_verified) leader_receive_time_ = now.monotonic;
     if (relay_ && source.value != reply->replica) note_relayed_reply(source.value, *reply);
     note_answered(reply->newest_sent, reply->first_buffered_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
+  if (reply->leader_start && !is_view_verified && !std::exchange(has_requested_evidence_, true)) {
+    CIDREL_PROBE("protocol.log_evidence_requested");
+    send_probe(get_mask(get_leader()), false);
+  }
   reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
   record_evidence(*reply, was_view_verified);
 }
@@ -203,6 +209,7 @@ void Submitter::enter_log() {
 void Submitter::enter_view(View view) {
   view_ = view;
   witness_.enter_view(view);
+  has_requested_evidence_ = false;
   sync_points_ = {};
   commit_point_ = {};
   relay_.reset();
@@ -222,6 +229,7 @@ void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
     has_advanced = true;
   }
   witness_.record_commit(view_, commit_point_);
+  if (reply.commit_hash) witness_.record_entry(view_, reply.commit_point, reply.commit_hash);
 
   // Votes come first, so that a result and its vote in one reply are judged together.
   for (const Vote& vote : reply.votes) {
@@ -258,6 +266,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     return std::next(batch);
   }
   witness_.record_commit(view_, tracker.get_index());
+  witness_.record_entry(view_, tracker.get_index(), tracker.get_log_hash());
   const Duration latency = now_.monotonic - batch->second.submit_time;
   if (overdue_probe_timer_.get_attempt_count() > 0 && batch == pending_.begin()) {
     const MonotonicTime next_probe_time = now_.monotonic + get_probe_spacing(kResendRoundInterval);
@@ -386,6 +395,7 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
   // The replicas have resumed without this evidence, so it would only make intact disks look old.
   const bool is_log_refused = witness_.has_loss();
   if (!is_log_refused) probe.known_commit = witness_.get_commit();
+  probe.log_query = witness_.get_query();
   for (const auto& [sequence, batch] : pending_) {
     if (probe.pending_sequences.size() == kMaxListedSequences) break;
     probe.pending_sequences.push_back(sequence);

@@ -127,6 +127,7 @@ class Submitter {
   LogSelector log_selector_;
   PerReplica<DiskMark> disk_marks_{};  // See Probe::recorded_marks.
   CommitWitness witness_;
+  bool has_requested_evidence_ = false;  // In `view_`. See Reply::log_evidence.
   View view_;
   PerReplica<LogIndex> sync_points_{};
   LogIndex commit_point_;

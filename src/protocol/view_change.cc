@@ -155,6 +155,7 @@ ViewChange::Progress ViewChange::poll_candidate() {
     }
     propose_renewal();
     install_view(context_, choose_designated_quorum(context_));
+    record_view_start();
     rebuild_.reset();
     barrier_ = context_.wal.get_last_sequence();
     is_installed_ = true;
@@ -375,6 +376,20 @@ void ViewChange::propose_renewal() {
     lineage.renewal_point = std::move(point);
   }
   context_.metadata.set_lineage(std::move(lineage));
+  context_.metadata.persist();
+}
+
+void ViewChange::record_view_start() {
+  ViewHistory history = context_.metadata.get_view_history();
+  for (const std::optional<ViewChangeLog>& log : logs_) {
+    if (log && log->view_history.log_id == history.log_id &&
+        log->view_history.get_last_view() > history.get_last_view()) {
+      history = log->view_history;
+    }
+  }
+  const LogPoint last = context_.log.get_point(context_.log.get_last_index());
+  history.add_start({context_.get_view(), context_.boot_nonce, last.index, last.key.view});
+  context_.metadata.set_view_history(std::move(history));
   context_.metadata.persist();
 }
 

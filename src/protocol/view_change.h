@@ -82,6 +82,9 @@ class ViewChange {
   void choose_suffix_of_copies();
   bool stage_suffix();
   void propose_renewal();
+  // Call it after the candidate has installed its view. The first view of a LogId needs no record:
+  // no proxy knows an earlier one, and the next view records where its entries end.
+  void record_view_start();
   void note_progress() { last_progress_time_ = context_.now.monotonic; }
 
   ReplicaContext& context_;

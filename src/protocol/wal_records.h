@@ -6,6 +6,7 @@
 #include "protocol/log_page.h"
 #include "protocol/quorum.h"
 #include "protocol/tagged_variant.h"
+#include "protocol/view_history.h"
 #include "protocol/write_ahead_log.h"
 
 // The records that the protocol stores in the write-ahead log.
@@ -95,9 +96,16 @@ struct PageRecord {
   CIDREL_FIELDS(range)
 };
 
+// A Metadata record, with the same payload, that also replaces the view history.
+struct ViewHistoryRecord {
+  Metadata metadata;
+  ViewHistory view_history;
+  CIDREL_FIELDS(metadata, view_history)
+};
+
 // The order of the alternatives is part of the disk format.
 using WalRecord = std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord,
-                               InstallRecord, IndexRecord, PageRecord>;
+                               InstallRecord, IndexRecord, PageRecord, ViewHistoryRecord>;
 
 // Names an entry by the record with its payload, usually in one byte.
 struct EntryReference {

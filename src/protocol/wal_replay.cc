@@ -52,6 +52,11 @@ void WalReplay::apply(const Metadata& metadata) {
   if (!metadata.is_newly_formatted) lineage_ = decode_lineage(payload_);
 }
 
+void WalReplay::apply(const ViewHistoryRecord& record) {
+  apply(record.metadata);
+  view_history_ = record.view_history;
+}
+
 void WalReplay::apply(const PayloadRecord& record) {
   batches_.push_back(pool_->intern(record.key.batch_id, payload_));
   batches_.back()->payload_sequence = sequence_;
@@ -237,8 +242,9 @@ Result<RestoredReplica> WalReplay::finish() {
   staged_.clear();
   accepted_.clear();
   accepted_at_gaps_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log),       metadata_,  commit_view,
-                         lineage_,         std::move(fragments), held_index, checkpoint_epoch_};
+  return RestoredReplica{std::move(pool_), std::move(log),    metadata_,
+                         commit_view,      lineage_,          std::move(fragments),
+                         held_index,       checkpoint_epoch_, view_history_};
 }
 
 }  // namespace cidrel

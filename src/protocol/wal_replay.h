@@ -29,6 +29,7 @@ struct RestoredReplica {
   LogFragments fragments;
   LogIndex held_index;
   uint64_t checkpoint_epoch = 0;  // The highest among the recorded keys that the checkpoint covers.
+  ViewHistory view_history;
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
@@ -48,6 +49,7 @@ class WalReplay : public WalReplayHandler {
  private:
   void set_metadata(const Metadata& metadata);
   void apply(const Metadata& metadata);
+  void apply(const ViewHistoryRecord& record);
   void apply(const PayloadRecord& record);
   void apply(const AcceptRecord& record);
   void apply(const SyncRecord& record);
@@ -83,6 +85,7 @@ class WalReplay : public WalReplayHandler {
   std::vector<BatchPointer> batches_;
   Metadata metadata_;
   std::optional<LogLineage> lineage_ = LogLineage{};
+  ViewHistory view_history_;
   // Both start after the base. An entry without a batch is a hole: its records have been
   // released, which is legitimate if a later record replaces it.
   std::vector<KeyedBatch> synced_;

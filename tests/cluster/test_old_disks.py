@@ -231,6 +231,39 @@ def test_paused_proxy_refuses_a_log_that_was_rolled_back(start_cluster, tmp_path
     wait_until(lambda: "commits_lost" in cluster.read_log("proxy-0"))
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_paused_proxy_checks_a_log_that_has_grown_in_later_views(start_cluster, tmp_path,
+                                                                 is_rolled_back):
+    cluster = start_cluster("--replicas", 3, "--proxies", 2)
+    names = cluster.list_node_names("replicas")
+    cluster.stop()
+    shutil.copytree(cluster.directory / "data", tmp_path / "copy")
+    cluster.start()
+    assert cluster.connect_client().execute_command("LEDGER.CREDIT", "x", "alice", 10)[1] == b"ok"
+    mappings = "".join(Path(f"/proc/{cluster.get_pid(name)}/maps").read_text() for name in names)
+    cluster.signal_node("proxy-0", signal.SIGSTOP)
+    for round_index in range(3):
+        cluster.kill_nodes(*names, "proxy-1")
+        if is_rolled_back and round_index == 0:
+            roll_back_in_place(tmp_path / "copy", cluster.directory / "data")
+            for path in re.findall(r"/dev/shm/cidrel-mark-\w+", mappings):
+                Path(path).unlink()
+        for name in (*names, "proxy-1"):
+            cluster.start_node(name)
+        cluster.wait_until_ready(*names, "proxy-1")
+        client = cluster.connect_client(1)
+        for index in range(10):
+            client.execute_command("LEDGER.CREDIT", f"{round_index}-{index}", "bob", 1)
+    cluster.signal_node("proxy-0", signal.SIGCONT)
+    if is_rolled_back:
+        with pytest.raises(redis.ResponseError, match="TIMEOUT"):
+            read_balance(cluster)
+        wait_until(lambda: "commits_lost" in cluster.read_log("proxy-0"))
+    else:
+        assert read_balance(cluster) == 10
+
+
 def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):
     """Nothing can tell this rollback from a restart."""
     cluster = start_cluster("--replicas", 3, "--proxies", 1)

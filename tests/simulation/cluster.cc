@@ -227,6 +227,8 @@ Bytes Cluster::read_log() {
 }
 
 void Cluster::verify_history() {
+  if (const auto& refusal = world_.get_log_refusal())
+    return world_.report_violation("a proxy refused the log: {}", *refusal);
   const Bytes entries = read_log();
   if (world_.get_violation()) return;
   check::HistoryChecker checker(

@@ -16,6 +16,7 @@ struct MetadataFinder : WalReplayHandler {
   void handle_record(WalSequence, ByteView record) override {
     const WalRecord decoded = decode_wal_record(record).value().record;
     if (const auto* found = std::get_if<Metadata>(&decoded)) metadata = *found;
+    if (const auto* found = std::get_if<ViewHistoryRecord>(&decoded)) metadata = found->metadata;
   }
   void handle_gap() override {}
 

@@ -7,6 +7,7 @@ namespace cidrel::simulation {
 World::World(uint64_t seed, TraceLevel trace_level) : scheduler_(seed), trace_level_(trace_level) {
   set_log_sink([this](LogLevel, std::string_view event, std::string_view message) {
     trace("{} logs {}: {}", running_host_, event, message);
+    if (event == "commits_lost") log_refusal_ = message;
     if (log_observer_) log_observer_(event, message);
   });
 }

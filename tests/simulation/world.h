@@ -45,6 +45,8 @@ class World {
     trace("VIOLATION: {}", *violation_);
   }
   const std::optional<std::string>& get_violation() const { return violation_; }
+  // The message of the last `commits_lost` event, which a restart of its proxy would hide.
+  const std::optional<std::string>& get_log_refusal() const { return log_refusal_; }
 
   // Both stop at the first violation. wait_until returns whether `condition` became true.
   bool wait_until(const std::function<bool()>& condition, Duration timeout);
@@ -62,6 +64,7 @@ class World {
   std::string_view running_host_;
   LogObserver log_observer_;
   std::optional<std::string> violation_;
+  std::optional<std::string> log_refusal_;
 };
 
 }  // namespace cidrel::simulation

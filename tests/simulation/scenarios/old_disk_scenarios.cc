@@ -7,6 +7,8 @@
 namespace cidrel::simulation {
 namespace {
 
+constexpr int kRecordedViewCount = kMaxViewStarts;
+
 class OldDiskScenario : public Scenario {
  protected:
   // Takes `images_`, commits X on replicas 0 to 2 only, and stops all replicas.
@@ -26,6 +28,7 @@ class OldDiskScenario : public Scenario {
       images_[replica.get_index()] = replica.get_disk().copy_image();
     }
     for (int count = extra_view_change_count_; count > 0; --count) move_leadership_to(count % 2);
+    commit_view_ = get_replica(1).get_status().view;
     ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
     for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
   }
@@ -48,6 +51,57 @@ class OldDiskScenario : public Scenario {
     wait_for_leader_after(View{});
     commit_credits(1, "bob", credit_count);
     get_network().remove_rule(rule);
+  }
+
+  // Rotates the leadership among replicas 2 to 4, with `credit_count` writes in each view.
+  void commit_in_new_views(int view_count, int credit_count) {
+    for (; view_count > 0; --view_count) {
+      wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+      move_leadership_to(2 + (cluster_->find_leader()->get_index() + 2) % 3);
+      commit_credits(1, "bob", credit_count);
+    }
+  }
+
+  // Afterwards, replicas 2 to 4 have no earlier entry in memory.
+  void trim_logs_and_restart() {
+    const uint64_t release_count = count_probe_hits("protocol.wal_released");
+    for (int count = 0; count_probe_hits("protocol.wal_released") < release_count + 9; ++count) {
+      ASSERT_LT(count, 10'000);
+      commit_credits(1, "bob", 1);
+    }
+    for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).crash();
+    for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+    commit_credits(1, "bob", 1);
+  }
+
+  bool is_log_refused_by_proxy_0() {
+    const Bytes reply = wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply;
+    return reply.starts_with("-TIMEOUT") && reply.find("old disks") != Bytes::npos;
+  }
+
+  // Replicas 3 and 4 miss X and the leader's syncs, but receive the later batches of proxy 1.
+  // Returns the rule that isolates proxy 0.
+  RuleId resume_with_other_unsynced_entries() {
+    verifies_history_ = false;
+    start_cluster();
+    commit_credits(0, "bob", 20);
+    commit_credits(1, "bob", 20);
+    wait_for_convergence();
+    const DiskImage image = get_replica(2).get_disk().copy_image();
+    get_network().add_rule({kAllReplicas | get_proxy_mask(0), get_replica_mask(3, 4)});
+    EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+    get_network().isolate_hosts(get_proxy_mask(0));
+    commit_credits(1, "bob", 5);
+    for (ReplicaHost& replica : cluster_->get_replicas()) replica.crash();
+    for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
+    world_.run_for(100ms);
+    get_replica(2).restore_disk(image);
+    cluster_->reset_invariants();
+    get_network().remove_all_rules();
+    const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+    for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+    wait_for_leader_after(View{});
+    return rule;
   }
 
   void move_disk(ReplicaHost& replica) {
@@ -77,6 +131,7 @@ class OldDiskScenario : public Scenario {
   DiskImage first_image_;            // Of replica 2.
   PerReplica<DiskImage> images_;
   LogId first_log_id_;
+  View commit_view_;  // Of X.
 };
 INSTANTIATE_TEST_SUITE_P(, OldDiskScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
@@ -199,12 +254,92 @@ TEST_P(OldDiskScenario, LateProxyRefusesAMajorityInALowerView) {
 }
 
 // The views catch up before the next probe of proxy 0.
-TEST_P(OldDiskScenario, KnownIssueLateProxyInAHigherViewAcceptsARollback) {
+TEST_P(OldDiskScenario, LateProxyInAHigherViewRefusesARollback) {
   extra_view_change_count_ = 3;
   resume_without_proxy_0(10);
   for (const ReplicaIndex index : {4, 3, 2}) move_leadership_to(index);
-  const Bytes reply = wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply.starts_with("-TIMEOUT")), "TIMEOUT");
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, LateProxyRefusesARollbackAfterCheckpointsAndRestarts) {
+  resume_without_proxy_0(10);
+  const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+  commit_in_new_views(kRecordedViewCount / 2, 20);
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, LateProxyRefusesATrimmedLogThatHasSkippedItsView) {
+  extra_view_change_count_ = 3;
+  resume_without_proxy_0(10);
+  const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+  commit_in_new_views(4, 1);
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, LateProxyRefusesALogThatHasReusedItsView) {
+  verifies_history_ = false;
+  extra_view_change_count_ = 3;
+  commit_after_copying_disks();
+  for (ReplicaHost& replica : cluster_->get_replicas())
+    replica.restore_disk(images_[replica.get_index()]);
+  cluster_->reset_invariants();
+  for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
+  const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+  cluster_->start_all();
+  for (View view = wait_for_leader_after(View{}).get_status().view; view < commit_view_;) {
+    view = view + 1;
+    move_leadership_to(view.value % options_.replica_count);
+  }
+  commit_credits(1, "bob", 10);
+  ASSERT_EQ(cluster_->find_leader()->get_status().view, commit_view_);
+  commit_in_new_views(2, 1);
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).crash();
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, LateProxyAcceptsAnIntactLogAfterAnyNumberOfViews) {
+  start_cluster();
+  int balance = 0;
+  for (const int view_count : {1, 2, kRecordedViewCount, kRecordedViewCount + 1}) {
+    for (const int credit_count : {0, 5}) {
+      commit_credits(0, "alice", 1);
+      const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+      commit_in_new_views(view_count, credit_count);
+      get_network().remove_rule(rule);
+      world_.run_for(2 * kIdleProbeInterval);
+      EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, ++balance);
+    }
+  }
+}
+
+TEST_P(OldDiskScenario, KnownIssueLateProxyAcceptsARollbackBeforeTheViewHistory) {
+  resume_without_proxy_0(10);
+  const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+  commit_in_new_views(kRecordedViewCount, 1);
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  const bool is_refused = is_log_refused_by_proxy_0();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+TEST_P(OldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
+  get_network().remove_rule(resume_with_other_unsynced_entries());
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, KnownIssueTrimmedUnsyncedEntriesHideARollback) {
+  const RuleId rule = resume_with_other_unsynced_entries();
+  cluster_->get_proxy(1).start();
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  const bool is_refused = is_log_refused_by_proxy_0();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
 TEST_P(OldDiskScenario, ProxysCommitHoldsUpNoViewChangeWithoutAReboot) {
