@@ -1,4 +1,4 @@
-# A state transfer drops the last copy of an entry (open)
+# A state transfer drops the last copy of an entry
 
 - **Found by:** The simulator, in seed 40297: three replicas, and `wal.catch_up_bytes = 0`.
 - **Symptom:** The cluster never converged, because every history lacked the positions 202 to 207. All replicas kept
@@ -7,17 +7,34 @@
   truncated. r0 lagged at index 65 and never had them. r2 was down, with its sync point at 109 and its commit point at 106.
   Peers are asked only for their history, so r0 took the range for lost. When r2 rejoined, the others had trimmed their
   logs. It also logged `history_lost`, and adopted the checkpoint at index 165, which dropped its unexecuted entries.
-- **Within the promises:** Yes. One copy of these entries was destroyed, and a crash destroys none. Promise 12 of the
-  [guarantees](../../docs/guarantees.md) applies, since another replica had the data, and promise 10 forbids deleting it.
-- **Limits:** With the default `wal.catch_up_bytes`, the peers keep up to 64 GiB of log for such a replica, which then
-  executes its entries. The scenario loses nothing with that default.
-- **Test:** `KnownIssueTransferDropsTheLastCopyOfAnEntry` is an expected failure. It damages one file, on one replica.
-- **Fixes considered, none built:**
-  - Execute the own log before adopting a checkpoint. Entries above the commit point may have been replaced in a later
-    view, and the trimmed peers no longer have the log hashes that would prove them. The replica would have to check the
-    executed entries against the history's hash chain instead.
-  - Keep the write-ahead log while the history has a gap. That preserves the bytes, but they yield positions and replies
-    only together with the old checkpoint, so it needs that too, and a repair that replays them.
+  That breaks the promises 10 and 12 of the [guarantees](../../docs/guarantees.md).
+- **Fix:** A replica whose entries may be the last copies can still fetch and execute them.
+  - `wal.catch_up_bytes` does not apply to the entries after the newest checkpoint of a majority.
+  - A checkpoint whose transfer skipped entries is no copy of them. Its replica sends that index as
+    `Heartbeat::history_gap_index` (message version 7) until its history is complete. For a peer below that index, every
+    replica keeps the oldest segments that the peer lacks, up to twice `wal.max_bytes`, and trims the middle of its log.
+  - A transfer skips a range only once every peer is known to lack the next log entry, and local execution has ended or
+    stalled.
+  - Only sealed segments are retained. They do not count toward `wal.max_bytes`, and they stay within the existing third
+    of the free space above the reserve, so the retention cannot stop commits.
+- **Cost:** Up to twice `wal.max_bytes`, plus the log after the majority's checkpoint, beyond `wal.catch_up_bytes`. After
+  a real loss, a transfer across the gap needs every peer's heartbeats as well as its answers, and the replica first
+  executes the retained log.
+- **Tests:** `TransferKeepsTheLastCopyOfAnEntry`, `LastCopyOfAnEntrySurvivesARestartAndATrimmedLog`,
+  `TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog` and the seed fail without the fix. The unit tests of the trimming
+  are `CatchUpBytesDoesNotLimitExemptEntries` and `OldestEntriesForPeerAreBoundedAndYieldToAFullDisk`.
+- **What failed:**
+  - The first version lost the entry in 3 of 9 runs. `History::get_missing_count()` was briefly 0 after each new segment,
+    whose entries the catalog counted before the durable position covered them. It now counts through that segment.
+  - A Boolean gap flag, set during every transfer, made `RepeatedTransferKeepsTheLoadedRuns` fail in 10 of 12 seeds: a
+    slow replica executed the retained log before each adoption, and did not catch up. With the index, which only a
+    skipped range or a start sets, all 12 pass.
+- **Still open:** If that third of the free space is too small for the segments, they are trimmed and the entry is lost
+  as before. `KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk` is the expected failure. None of these was built:
+  - Keep the segments at the reserve too. A full disk could then stop a connected majority until the third replica
+    returns.
+  - Execute the own log without a peer's. Entries above the commit point may have been replaced in a later view, so the
+    replica would have to check the executed entries against the history's hash chain.
+  - Keep the own write-ahead log while the history has a gap. The entries yield positions and replies only together with
+    the old checkpoint, so it needs that too, and a repair that replays them.
   - Make the transfer wait while any range is missing. After a real loss, no lagging replica could then ever catch up.
-  - Trim the log only once a majority has the entries in its history. That prevents the case, but changes when every
-    replica frees space, and needs a new field in the protocol.

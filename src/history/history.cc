@@ -325,7 +325,9 @@ class OpenHistory final : public History {
 
   uint64_t get_lost_count() const override { return repair_.get_lost_count(); }
   uint64_t get_missing_count() const override {
-    return catalog_.get_summary().count_missing(get_durable_position());
+    const CatalogSummary summary = catalog_.get_summary();
+    // The catalog counts a new segment's entries before get_durable_position() covers them.
+    return summary.count_missing(std::max(get_durable_position(), summary.last_position));
   }
 
   std::optional<PositionRange> find_first_gap() const override {

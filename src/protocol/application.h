@@ -50,6 +50,8 @@ class Application {
   virtual Position get_commit_position() const = 0;
   // False when writes should be refused because disk or memory is nearly exhausted.
   virtual bool has_space() const = 0;
+  // An upper bound on the entries that a transfer has skipped and the history still lacks, or 0.
+  virtual LogIndex get_history_gap_index() const { return {}; }
 
   // Called on the leader about once a second, when its whole log is executed. Returns a payload to
   // append, for a setting that changes only by a log entry.
@@ -62,6 +64,9 @@ class Application {
   // one. The call is repeated, with a growing `minimum_index`, for as long as the need lasts.
   virtual void request_state_transfer(LogIndex minimum_index,
                                       const std::vector<ReplicaIndex>& sources) = 0;
+  // Whether that transfer may skip entries that every peer's history lacks. It precedes each
+  // request, and is false while the execution of a log may still supply them.
+  virtual void allow_history_gap(bool /*is_allowed*/) {}
   // Counts what transfers have fetched, in units comparable to the log's bytes.
   virtual uint64_t get_transferred_bytes() const { return 0; }
   // A transferred checkpoint that is on stable storage. It stays available until it is taken, the

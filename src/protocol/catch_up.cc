@@ -16,7 +16,7 @@ constexpr Duration kSubscriptionDelay = 4 * kIdleHeartbeatInterval;
 }  // namespace
 
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
-                            ReplicaMask unresponsive_sources) {
+                            ReplicaMask unresponsive_sources, bool allows_history_gap) {
   if (!context.is_due(context.next_transfer_request_time)) return;
   context.next_transfer_request_time = context.now.monotonic + 10ms;
   const ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
@@ -37,7 +37,7 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   }
   if (sources.empty()) return;
   CIDREL_PROBE("protocol.state_transfer_requested");
-  context.execution.request_state_transfer(minimum_index, sources);
+  context.execution.request_state_transfer(minimum_index, sources, allows_history_gap);
 }
 
 LogIndex CatchUp::find_stored_end() const {
@@ -75,7 +75,7 @@ void CatchUp::count_processed_bytes() {
   step_bytes_ = step_bytes;
 }
 
-std::optional<LogPage> CatchUp::poll(bool is_requested) {
+std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_committed_entries) {
   count_processed_bytes();
   const LogIndex commit_point = context_.log.get_commit_point();
   const bool is_required = commit_point < context_.catch_up_index;
@@ -110,9 +110,11 @@ std::optional<LogPage> CatchUp::poll(bool is_requested) {
   // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
   const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
   if (needs_checkpoint_) {
+    const bool allows_history_gap =
+        is_empty || (stream_->is_absent_from_all_peers() && !is_executing_committed_entries);
     request_state_transfer(
         context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index),
-        stream_->get_unresponsive_sources());
+        stream_->get_unresponsive_sources(), allows_history_gap);
   }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);

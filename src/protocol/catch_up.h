@@ -7,9 +7,9 @@
 namespace cidrel {
 
 // Asks the application for the checkpoint of a peer, at or after `minimum_index`. The peers in
-// `unresponsive_sources` are asked last.
+// `unresponsive_sources` are asked last. See also Application::allow_history_gap().
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
-                            ReplicaMask unresponsive_sources);
+                            ReplicaMask unresponsive_sources, bool allows_history_gap = true);
 
 // Fetches the committed entries that have left the memory of the replica whose log is being copied.
 // They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
@@ -21,7 +21,7 @@ class CatchUp {
 
   // Returns a page that starts after the commit point, for ReplicaLog::append_page(). With
   // `is_requested`, it starts even though the entries are still in the source's memory.
-  std::optional<LogPage> poll(bool is_requested);
+  std::optional<LogPage> poll(bool is_requested, bool is_executing_committed_entries);
   // It continues through a view change, which may be waiting for it, unless this replica will lead.
   void handle_role_change(ReplicaState next_state);
   void cancel();

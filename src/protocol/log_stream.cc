@@ -82,6 +82,8 @@ void LogStream::collect_read(size_t slot_index) {
       if (is_refused_by_responsive_holders(slot)) slot.failed_round_count += kMaxTransientRounds;
     } else if (error_number != ENOENT && error_number != EBADMSG) {
       slot.has_transient_failure = true;
+    } else {
+      slot.refusing_sources |= get_mask(slot.source);
     }
     return;
   }
@@ -187,6 +189,15 @@ std::optional<LogPage> LogStream::pop_page() {
   // The next poll starts another read.
   context_.wake_at(context_.now.monotonic);
   return page;
+}
+
+bool LogStream::is_absent_from_all_peers() const {
+  if (!is_unavailable()) return false;
+  const Slot& slot = slots_.front();
+  const ReplicaMask silent_peers = context_.peers.select(
+      [&](const Peer& peer) { return !peer.is_alive(context_.now.monotonic); });
+  const ReplicaMask possible_holders = find_holders(slot.first_index) | silent_peers;
+  return (possible_holders & context_.peers.get_all() & ~slot.refusing_sources) == 0;
 }
 
 bool LogStream::is_unavailable() const {

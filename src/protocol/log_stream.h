@@ -20,6 +20,8 @@ class LogStream {
 
   // Whether no live replica could provide the next page. The stream keeps trying.
   bool is_unavailable() const;
+  // Whether every peer is known to lack the next page, by its answer or by a current heartbeat.
+  bool is_absent_from_all_peers() const;
   ReplicaMask get_unresponsive_sources() const { return *unresponsive_sources_; }
   // An estimate, from the pages so far.
   uint64_t get_entries_per_page() const { return entries_per_page_; }
@@ -35,8 +37,9 @@ class LogStream {
     // Of the read in progress. Its completion may outlive the stream.
     std::shared_ptr<std::optional<Result<LogPage>>> outcome;
     ReplicaIndex source = 0;
-    MonotonicTime read_time;         // When that read started.
-    ReplicaMask failed_sources = 0;  // In this round.
+    MonotonicTime read_time;           // When that read started.
+    ReplicaMask failed_sources = 0;    // In this round.
+    ReplicaMask refusing_sources = 0;  // They lacked the page in any round.
     ReplicaMask slow_sources = 0;
     bool has_transient_failure = false;  // Other than a timeout, which has taken seconds.
     bool has_timeout = false;

@@ -376,7 +376,8 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
 void Replica::poll_catch_up() {
   std::optional<LogPage> page;
   if (!catch_up_.has_contradiction())
-    page = catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads());
+    page = catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads(),
+                          is_executing_committed_entries());
   if (catch_up_.has_contradiction()) return discard_abandoned_state();
   if (!page) return;
   const auto append_page = [&] { context_.log.append_page(*std::move(page)); };

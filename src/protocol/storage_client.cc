@@ -114,10 +114,11 @@ void StorageClient::set_commit_point(LogIndex index, View view) {
 }
 
 void StorageClient::request_state_transfer(LogIndex minimum_index,
-                                           const std::vector<ReplicaIndex>& sources) {
+                                           const std::vector<ReplicaIndex>& sources,
+                                           bool allows_history_gap) {
   if (is_queue_full_) return;
   queues_.requests.get_staged().push_back(
-      {generation_, StorageRequest::Transfer{minimum_index, sources}});
+      {generation_, StorageRequest::Transfer{minimum_index, sources, allows_history_gap}});
 }
 
 std::optional<CheckpointPoint> StorageClient::adopt_transferred_checkpoint() {

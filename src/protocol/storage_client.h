@@ -33,6 +33,7 @@ struct StorageSummary {
   StateDigest digest;
   std::optional<CheckpointPoint> transferred_checkpoint;
   std::optional<Bytes> control_payload;
+  LogIndex history_gap_index;
 };
 
 // The ordering thread's end of the StorageQueues (journal/execution-thread.md). No call waits. The
@@ -81,7 +82,8 @@ class StorageClient {
   // A full queue drops these three, so the caller repeats them while the need lasts.
   void set_commit_point(LogIndex index, View view);
   void request_checkpoint() { needs_checkpoint_ = true; }
-  void request_state_transfer(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources);
+  void request_state_transfer(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources,
+                              bool allows_history_gap);
 
   // Continues after the transferred checkpoint, if there is one, and returns it.
   std::optional<CheckpointPoint> adopt_transferred_checkpoint();

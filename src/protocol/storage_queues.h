@@ -30,6 +30,7 @@ struct StorageRequest {
   struct Transfer {
     LogIndex minimum_index;
     std::vector<ReplicaIndex> sources;
+    bool allows_history_gap = true;
   };
   // Execution continues after the transferred checkpoint at `index`.
   struct Adopt {

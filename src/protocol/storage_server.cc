@@ -25,7 +25,8 @@ bool is_same_summary(const StorageSummary& left, const StorageSummary& right) {
   };
   return left.checkpoint.point == right.checkpoint.point && left.digest == right.digest &&
          get_transferred_index(left) == get_transferred_index(right) &&
-         left.control_payload == right.control_payload;
+         left.control_payload == right.control_payload &&
+         left.history_gap_index == right.history_gap_index;
 }
 
 }  // namespace
@@ -95,6 +96,7 @@ class StorageServer::Implementation {
   void handle_request(const StorageRequest::Checkpoint&) { application_.request_checkpoint(); }
 
   void handle_request(const StorageRequest::Transfer& transfer) {
+    application_.allow_history_gap(transfer.allows_history_gap);
     application_.request_state_transfer(transfer.minimum_index, transfer.sources);
   }
 
@@ -209,7 +211,8 @@ class StorageServer::Implementation {
 
     StorageSummary summary{application_.get_checkpoint(), application_.get_newest_digest(),
                            application_.get_transferred_checkpoint(),
-                           application_.propose_control_payload()};
+                           application_.propose_control_payload(),
+                           application_.get_history_gap_index()};
     if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return has_changed_condition;
     sent_summary_ = std::make_shared<const StorageSummary>(std::move(summary));
     stage_event(sent_summary_);

@@ -50,7 +50,7 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
   } else if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
-                       allows_history_gap});
+                       allows_history_gap && request_allows_history_gap_});
   } else if (scrubber_.has_unrepairable_file() && has_peers() && state.is_log_verified) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =

@@ -280,7 +280,10 @@ void StateTransfer::finish_round(MonotonicTime now) {
   worker.is_busy = true;
   submit_with_result(
       *worker.runner, [this, plan = *plan_] { return install_download(environment_, plan); },
-      [this, &worker, fetched = FetchedCheckpoint{plan_->manifest, plan_->new_files},
+      [this, &worker,
+       fetched = FetchedCheckpoint{.manifest = plan_->manifest,
+                                   .new_files = plan_->new_files,
+                                   .has_history_gap = history_.has_staging_gap()},
        round_number = round_number_](const Status& status) {
         worker.is_busy = false;
         const bool is_current = round_number == round_number_;

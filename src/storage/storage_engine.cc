@@ -170,6 +170,7 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
     storage->lifecycle_ = StorageLifecycle::kRepairing;
     storage->exchange_.get_scrubber().report_suspected_damage(file);
   }
+  storage->history_gap_index_ = manifest.get_index();  // The exact index is not stored.
   storage->dedup_index_.open_runs_now();
   return storage;
 }
@@ -413,6 +414,7 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
     return;
   }
   transferred_ = fetched;
+  if (fetched.has_history_gap) history_gap_index_ = fetched.manifest->get_index();
   is_publishing_transferred_ = true;
   checkpointer_.publish_transferred(
       fetched.manifest, [this, generation = store_->get_generation()](const Status& outcome) {
@@ -587,6 +589,8 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     start_checkpoint();
   }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
+  // The history counts the entries that a transfer has skipped only after the adoption.
+  if (!transferred_ && history_->get_missing_count() == 0) history_gap_index_ = {};
   space_monitor_.start_measurement(now, executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
   if (has_table()) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());

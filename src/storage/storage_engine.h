@@ -73,6 +73,8 @@ class StorageEngine final : public Application, private CommitObserver {
   void request_checkpoint() override { is_checkpoint_requested_ = true; }
   Position get_commit_position() const override { return executor_.get_committed().position; }
   bool has_space() const override { return space_monitor_.has_space(); }
+  LogIndex get_history_gap_index() const override { return history_gap_index_; }
+  void allow_history_gap(bool is_allowed) override { exchange_.allow_history_gap(is_allowed); }
   std::optional<Bytes> propose_control_payload() override;
   StateDigest get_newest_digest() const override { return newest_digest_; }
   void request_state_transfer(LogIndex minimum_index,
@@ -175,6 +177,7 @@ class StorageEngine final : public Application, private CommitObserver {
   StorageLifecycle lifecycle_ = StorageLifecycle::kServing;
   bool is_execution_blocked_ = false;
   bool is_checkpoint_requested_ = false;
+  LogIndex history_gap_index_;
   bool is_removing_files_ = false;
   bool is_preparing_chunk_ = false;
   bool is_writing_table_ = false;

@@ -67,6 +67,53 @@ class SalvageScenario : public Scenario {
     wait_for_convergence();
   }
 
+  // Replicas 1 and 2 are down afterwards. Replica 1 has the entry in its write-ahead log only.
+  void damage_only_executed_copy() {
+    options_.replica_count = 3;
+    options_.replica.wal.catch_up_bytes = 0;
+    start_cluster();
+    ReplicaHost& leader = get_replica(0);
+    ReplicaHost& follower = get_replica(1);
+    get_replica(2).crash();
+    commit_credits(0, "account", 400);
+
+    // The entry fills a history segment and causes a checkpoint.
+    const Bytes data(2 * options_.replica.storage.checkpoint_interval_bytes, 'x');
+    wait_for_reply(send_command(0, {"LOG.APPEND", "last-copy", data}));
+    const LogIndex entry_index = leader.get_status().last_index;
+    wait_until("the commit", [&] { return leader.get_status().commit_point >= entry_index; });
+    ASSERT_LT(follower.get_status().commit_point, entry_index);
+    follower.crash();
+    world_.run_for(200ms);
+    std::vector<std::string> paths = leader.get_disk().list_files();
+    std::erase_if(paths, [](const std::string& path) {
+      return !path.starts_with("/data/history/00000000000000000401-");
+    });
+    ASSERT_EQ(paths.size(), 1u);
+    leader.truncate_file(paths.front(), 0);
+  }
+
+  // Replica 1 runs without receiving a commit, because the transfer of replica 2 needs its answers.
+  void commit_credits_without_replica_1() {
+    const RuleId rule = get_network().add_rule(
+        {.destinations = get_replica_mask(1), .types = kAllMessageTypes & ~kMessageTypes<Probe>});
+    cluster_->start_all();
+    commit_credits(0, "account", 1000);
+    get_replica(1).crash();
+    get_network().remove_rule(rule);
+  }
+
+  void expect_complete_history_after_catch_up() {
+    wait_until("the follower's catch-up", [&] {
+      return get_replica(1).get_status().executed_index >= get_replica(0).get_status().last_index;
+    });
+    world_.run_for(1s);
+    const bool has_entry = std::ranges::any_of(cluster_->get_replicas(), [](ReplicaHost& replica) {
+      return replica.get_node()->get_history().get_missing_count() == 0;
+    });
+    EXPECT_TRUE(has_entry);
+  }
+
   // Every retry gets its original reply.
   void expect_credits(int count) {
     ASSERT_EQ(call_command(0, {"LEDGER.BALANCE", "account"}).balance, count);
@@ -108,48 +155,66 @@ TEST_P(SalvageScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
   }
 }
 
-// One file is damaged, and a follower has its entry in the write-ahead log only. See
-// journal/bugs/seed_40297.md.
-TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntry) {
-  options_.replica_count = 3;
-  options_.replica.wal.catch_up_bytes = 0;
-  verifies_history_ = false;
-  start_cluster();
-  ReplicaHost& leader = get_replica(0);
+// See journal/bugs/seed_40297.md.
+TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntry) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   ReplicaHost& follower = get_replica(1);
-  get_replica(2).crash();
-  commit_credits(0, "account", 400);
+  const LogIndex entry_index = get_replica(0).get_status().last_index;
 
-  // The entry fills a history segment and causes a checkpoint.
-  const Bytes data(2 * options_.replica.storage.checkpoint_interval_bytes, 'x');
-  wait_for_reply(send_command(0, {"LOG.APPEND", "last-copy", data}));
-  const LogIndex entry_index = leader.get_status().last_index;
-  wait_until("the commit", [&] { return leader.get_status().commit_point >= entry_index; });
-  ASSERT_LT(follower.get_status().commit_point, entry_index);
-  follower.crash();
-  world_.run_for(200ms);
-  std::vector<std::string> paths = leader.get_disk().list_files();
-  std::erase_if(paths, [](const std::string& path) {
-    return !path.starts_with("/data/history/00000000000000000401-");
-  });
-  ASSERT_EQ(paths.size(), 1u);
-  leader.truncate_file(paths.front(), 0);
-
-  // The follower answers calls, but learns of no commit until its peers have trimmed their logs.
+  // The follower answers calls, but learns of no commit until its peers have many checkpoints.
   const RuleId rule = get_network().add_rule({.destinations = follower.get_host_mask(),
                                               .types = kAllMessageTypes & ~kMessageTypes<Probe>});
   cluster_->start_all();
   commit_credits(0, "account", 1000);
   ASSERT_GE(follower.get_status().last_index, entry_index);
   get_network().remove_rule(rule);
-  wait_until("the follower's catch-up", [&] {
-    return follower.get_status().executed_index >= leader.get_status().last_index;
-  });
+  expect_complete_history_after_catch_up();
+}
+
+// Replica 0 loses its record of the follower's indexes, and trims the middle of its log.
+TEST_P(SalvageScenario, LastCopyOfAnEntrySurvivesARestartAndATrimmedLog) {
+  options_.replica.wal.max_bytes = 1 << 20;
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1();
+  get_replica(0).crash();
+  get_replica(0).start();
+  commit_credits(0, "account", 2000);
+  get_replica(1).start();
+  expect_complete_history_after_catch_up();
+  EXPECT_GT(get_replica(1).collect_metrics().at("transfers_total"), 0);
+}
+
+// Replica 0 answers the calls of the transfer, but without its heartbeats its log is not read.
+TEST_P(SalvageScenario, TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1();
+  for (int restart_count = 0; cluster_->find_leader() != &get_replica(2); ++restart_count) {
+    ASSERT_LT(restart_count, 10);
+    get_replica(0).crash();
+    get_replica(0).start();
+    commit_credits(0, "account", 1);
+  }
+  const RuleId rule = get_network().add_rule({.sources = get_replica_mask(0),
+                                              .destinations = get_replica_mask(1),
+                                              .types = kMessageTypes<Heartbeat>});
+  const uint64_t request_count = count_probe_hits("protocol.state_transfer_requested");
+  get_replica(1).start();
+  world_.run_for(3s);
+  ASSERT_GT(count_probe_hits("protocol.state_transfer_requested"), request_count);
+  get_network().remove_rule(rule);
+  expect_complete_history_after_catch_up();
+}
+
+// The retention for replica 1 ends at the disk reserve, so that replica 0 can keep committing.
+TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk) {
+  verifies_history_ = false;
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1();
+  get_replica(0).limit_free_space(0);
   world_.run_for(1s);
-  const bool has_entry = std::ranges::any_of(cluster_->get_replicas(), [](ReplicaHost& replica) {
-    return replica.get_node()->get_history().get_missing_count() == 0;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_entry), "has_entry");
+  get_replica(0).limit_free_space(std::nullopt);
+  get_replica(1).start();
+  EXPECT_NONFATAL_FAILURE(expect_complete_history_after_catch_up(), "has_entry");
 }
 
 TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
