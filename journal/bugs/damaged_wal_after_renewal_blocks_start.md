@@ -15,3 +15,4 @@
   until `wal/` is moved away. A damaged log of the abandoned history is accepted if it shows no later view and no entry
   after the checkpoint; it then supplies no entry.
 - **Tests:** `LogOriginTest`, `ComparesALogWithTheFirstOfTwoRenewals` and `test_damaged_wal_origin.py`.
+  The expected failure is `test_wal_truncated_before_a_renewal_recovers_without_the_lineage`.

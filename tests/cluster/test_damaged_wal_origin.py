@@ -98,6 +98,15 @@ def test_wal_truncated_before_a_renewal_recovers(start_cluster, renewal_count):
     assert read_request_ids(cluster) == request_ids
 
 
+@pytest.mark.xfail(strict=True, reason="only identity.lineage tells this from a mixed directory")
+def test_wal_truncated_before_a_renewal_recovers_without_the_lineage(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    truncate_wal_before_renewals(cluster, 1)
+    (cluster.get_data_directory(DAMAGED) / "identity.lineage").unlink()
+    cluster.start()
+    assert wait_for_verdict(cluster, DAMAGED)["ready"]
+
+
 def test_last_disk_with_wal_truncated_before_a_renewal_keeps_its_checkpoint(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     request_ids = truncate_wal_before_renewals(cluster, 1)
