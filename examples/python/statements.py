@@ -17,13 +17,15 @@ import time
 from datetime import datetime, timedelta, timezone
 from itertools import takewhile
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import psycopg
-from cidrel_client import CidrelClient, LogChangedError, UnknownOutcomeError
+import redis
+from cidrel_client import CidrelClient, LogChangedError, UnknownOutcomeError, is_retryable
 from projection import Database, Entry, parse_entry, project_entry
 
 BATCH_SIZE = 200
+MAX_EQUAL_ENTRY_COUNT = 10_000_000  # `rewind` compares this many before the first lost entry.
 
 
 def read_log(client: CidrelClient, first_position: int, *options: str) -> tuple[str, list[Entry]]:
@@ -144,24 +146,42 @@ def find_readable_position(client: CidrelClient, position: int) -> int:
     return position
 
 
+def find_first_difference(database: Database, client: CidrelClient, log_id: str,
+                          position: int, last_position: int) -> int | None:
+    stored_entries = {row[0]: row for row in database.execute(
+        "SELECT * FROM entries WHERE position BETWEEN %s AND %s", (position, last_position))}
+    # LOG.READ may return fewer entries than requested.
+    while position <= last_position:
+        common_entries = list(takewhile(lambda entry: entry == stored_entries.get(entry.position),
+                                        read_entries(client, log_id, position)))
+        if not common_entries:
+            return position
+        position = common_entries[-1].position + 1
+    return None
+
+
 def find_last_common_position(database: Database, client: CidrelClient, log_id: str,
                               cursor_position: int) -> int:
-    """Compares from the start, since equal entries can follow those that a recovery reordered."""
-    common_position = 0
-    while common_position < cursor_position:
-        first_position = find_readable_position(client, common_position + 1)
-        stored_entries = database.execute(
-            "SELECT * FROM entries WHERE position BETWEEN %s AND %s",
-            (first_position, first_position + BATCH_SIZE - 1)).fetchall()
-        if common_entries := list(takewhile(lambda entry: entry in stored_entries,
-                                            read_entries(client, log_id, first_position))):
-            common_position = common_entries[-1].position
-        elif first_position > common_position + 1:
-            sys.exit(f"the log starts at position {first_position}, and has no entry in common "
-                     "with the projection, so the lost entries are unknown")
-        else:
+    """Compares backward, also past equal entries: a recovery can reorder the ones before them."""
+    lost_position = compared_position = cursor_position + 1
+    while compared_position > 1 and lost_position - compared_position < MAX_EQUAL_ENTRY_COUNT:
+        has_common_entry = compared_position < lost_position
+        try:
+            position = find_readable_position(client, max(1, compared_position - BATCH_SIZE))
+            lost_position = find_first_difference(
+                database, client, log_id, position, compared_position - 1) or lost_position
+        except UnknownOutcomeError as error:
+            if not has_common_entry or is_retryable(cast(redis.RedisError, error.__cause__)):
+                raise
+            print(f"the comparison ends at position {compared_position}: {error}", file=sys.stderr)
             break
-    return common_position
+        if position >= compared_position:
+            if has_common_entry:
+                break
+            sys.exit(f"the log starts at position {position}, and has no entry in common "
+                     "with the projection, so the lost entries are unknown")
+        compared_position = position
+    return lost_position - 1
 
 
 def rewind_projection(database: Database, client: CidrelClient, new_log_id: str) -> None:

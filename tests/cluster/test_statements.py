@@ -233,6 +233,21 @@ def test_rewind_finds_a_difference_before_many_equal_entries(postgres, start_clu
     assert "498 entries after position 2 " in run_example(cluster, "rewind", log_id).stdout
 
 
+def test_rewind_does_not_need_the_oldest_entries(postgres, start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 1, "--set", f"log.archive_dir={tmp_path / 'archive'}",
+                            "--set", "log.retention_bytes=200000",
+                            "--set", "storage.checkpoint_interval_bytes=65536")
+    run_example(cluster, "init")
+    project_writes(cluster, *(("LOG.APPEND", index, os.urandom(500)) for index in range(1000)))
+    wait_until(lambda: cluster.get_metric("replica-0", "history_first_position") > 200)
+    cluster.stop()
+    min(tmp_path.glob("archive/**/*.segment")).unlink()
+    cluster.start()
+    log_id = cluster.get_node_status("proxy-0")["log_id"]
+    result = run_example(cluster, "rewind", log_id)
+    assert "moved 0 entries" in result.stdout and "the comparison ends" in result.stderr
+
+
 def execute_sql(statement):
     with psycopg.connect(autocommit=True) as database:
         database.execute(statement)
