@@ -40,6 +40,8 @@ class ConnectionTable {
   bool is_queue_full() const { return request_bytes_ >= options_.max_queued_bytes; }
   // True when reads from clients and from the log should be small.
   bool is_buffer_memory_low() const { return buffer_bytes_ > options_.max_client_buffer_bytes / 2; }
+  // Optional input stays below the levels at which connections are paused or evicted.
+  bool allows_read_ahead() const { return buffer_bytes_ < options_.max_client_buffer_bytes / 16; }
 
   // Returns an unused request with empty `bytes`, for add_request() or release_request().
   Request& allocate_request();

@@ -226,8 +226,7 @@ size_t ProxyCore::get_input_capacity(ConnectionId id) const {
   }
   // A little is read during backpressure too, to notice when a blocked reader goes away.
   // A close_notify of TLS is found only by reading up to it.
-  const bool is_reading_ahead =
-      connection.log_read != nullptr && !connections.is_buffer_memory_low();
+  const bool is_reading_ahead = connection.log_read != nullptr && connections.allows_read_ahead();
   return connection.input.size() < (is_reading_ahead ? kLogReadInputBytes : kSmallReadBytes)
              ? kSmallReadBytes
              : 0;

@@ -127,7 +127,9 @@ Status check_certificate_validity(const TlsContext& context, const TlsContext& c
     return make_error("the certificate in proxy.tls_certificate_file {}",
                       describe_invalidity(chain.front()).value_or("is invalid"));
   }
-  if (has_unusable_curve(chain.front()))
+  const bool is_new =
+      current_chain.empty() || !is_same_certificate(chain.front(), current_chain.front());
+  if (is_new && has_unusable_curve(chain.front()))
     return make_error("the curve of proxy.tls_key_file must be P-256, P-384 or P-521");
   // A certificate above the issuer may be a cross-signed root, which clients that trust it skip.
   Certificates issuers(chain.begin() + 1, chain.end());

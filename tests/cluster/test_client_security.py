@@ -247,6 +247,10 @@ def test_certificate_with_an_unusable_curve_does_not_replace_a_valid_one(start_c
         reload_proxy(cluster)
     create_certificate(tmp_path, "server", "ca", "secp256k1")
     assert_reload_is_refused(cluster, create_client_context(tmp_path), "must be P-256")
+    # The certificate in use blocks no other change.
+    cluster.stop()
+    cluster.start()
+    reload_proxy(cluster)
 
 
 def test_expired_certificate_does_not_replace_a_valid_one(start_cluster, tmp_path):

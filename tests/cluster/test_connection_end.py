@@ -1,5 +1,6 @@
 """What a proxy does for a client connection that one side has closed."""
 
+import contextlib
 import signal
 import socket
 import ssl
@@ -40,6 +41,18 @@ def test_blocked_read_ends_after_a_tls_half_close_behind_commands(start_cluster,
         while records := connection.recv(65536):
             incoming.write(records)
         assert session.read(4) == b"*0\r\n"
+
+
+def test_input_behind_blocked_reads_stays_below_the_eviction_level(start_cluster):
+    limit_bytes = 4 << 20
+    cluster = start_cluster(*SMALL_CLUSTER, "--set", f"proxy.max_client_buffer_bytes={limit_bytes}")
+    with contextlib.ExitStack() as stack:
+        for _ in range(60):
+            client = stack.enter_context(RespClient(cluster.get_client_port()))
+            client.send_command("LOG.READ", 1, 1, "BLOCK", 0)
+            assert cluster.connect_client().execute_command("LOG.TAIL") == 0
+            client.send_bytes(encode_command("ECHO", "x" * 100) * 500)
+        assert cluster.get_metric("proxy-0", "proxy_client_buffer_bytes") < limit_bytes / 4
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError,
