@@ -1,4 +1,5 @@
-# Prometheus alert rules. Scrape each cluster as one job whose name starts with "cidrel".
+# Prometheus alert rules. Scrape each cluster as one job whose name starts with "cidrel",
+# and give no other job such a name.
 # docs/runbooks.md has a section for each alert.
 groups:
   - name: cidrel
