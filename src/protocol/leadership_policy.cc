@@ -280,6 +280,18 @@ bool LeadershipPolicy::has_current_log() const {
   return trimmed_peers == 0 && get_epoch(context_.metadata.get().last_normal_view) == epoch;
 }
 
+LogIndex LeadershipPolicy::find_required_commit_point() const {
+  const uint64_t epoch = get_epoch(context_.get_view());
+  LogIndex index;
+  if (get_epoch(context_.metadata.get().last_normal_view) != epoch) return index;
+  for_each_replica(get_connected_peers(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
+    if (get_epoch(heartbeat.last_normal_view) == epoch && get_epoch(heartbeat.commit_view) == epoch)
+      index = std::max(index, heartbeat.base_index);
+  });
+  return index;
+}
+
 bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
   return count_replicas(find_reliable_links(context_, replica)) >=
          context_.quorums.get_fault_limit();

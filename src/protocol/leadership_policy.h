@@ -41,6 +41,9 @@ class LeadershipPolicy {
   std::optional<View> update(const Activity& activity);
   // Returns the best of `candidates` that is ready to take over.
   std::optional<ReplicaIndex> choose_successor(ReplicaMask candidates) const;
+  // The highest base index among the connected peers. This replica is no candidate until its commit
+  // point has reached it. 0 if this replica has not been normal in the current epoch.
+  LogIndex find_required_commit_point() const;
 
   // For heartbeats.
   bool suspects_leader() const { return suspects_leader_; }

@@ -177,6 +177,11 @@ void Replica::update_leadership() {
        .execution_blocked_duration = executor_.get_stall_duration(),
        .execution = executor_.get_progress()});
   needs_heartbeat_round_ |= leadership_.suspects_leader() != was_suspecting;
+  // LogFetcher needs a leader to start a catch-up, and no other replica may reach a majority.
+  if (!leader_ && leadership_.suspects_leader()) {
+    context_.catch_up_index =
+        std::max(context_.catch_up_index, leadership_.find_required_commit_point());
+  }
   if (!view) return;
   if (leader_) leader_->send_sync();
   start_view_change(*view);

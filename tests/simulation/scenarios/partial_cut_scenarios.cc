@@ -1,0 +1,47 @@
+// Links that are cut between some nodes only, or in one direction.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class PartialCutScenario : public Scenario {
+ protected:
+  const ReplicaLog& get_log(ReplicaIndex index) {
+    return get_replica(index).get_node()->get_replica().get_log();
+  }
+  Duration measure_commit_latency(uint32_t proxy_index) {
+    const MonotonicTime start_time = world_.get_time();
+    commit_credits(proxy_index, "probe", 1);
+    return world_.get_time() - start_time;
+  }
+  // Replica 2 and proxy 2 still reach every node.
+  void partition_two_zones() {
+    get_network().partition_hosts(get_replica_mask(0, 3) | get_proxy_mask(0),
+                                  get_replica_mask(1, 4) | get_proxy_mask(1));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PartialCutScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(PartialCutScenario, OnlyCandidateCatchesUpWithoutALeader) {
+  start_cluster();
+  move_leadership_to(3);
+  commit_credits(0, "early", 10);
+  wait_for_convergence();
+  const LogIndex last_index = get_log(2).get_last_index();
+  get_replica(2).crash();
+  commit_credits(0, "missed", 1600);
+  world_.run_for(500ms);
+  ASSERT_GT(get_log(0).get_base_index(), last_index);
+  partition_two_zones();
+  get_replica(3).crash();
+  get_replica(4).crash();
+  world_.run_for(10ms);
+  get_replica(2).start();
+  EXPECT_LT(measure_commit_latency(2), 2s);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
