@@ -19,11 +19,15 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
                             ReplicaMask unresponsive_sources, bool allows_history_gap) {
   if (!context.is_due(context.next_transfer_request_time)) return;
   context.next_transfer_request_time = context.now.monotonic + 10ms;
-  const ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
+  ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
     return peer.is_alive(context.now.monotonic) && peer.is_participating() &&
            get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context.get_view()) &&
            peer.heartbeat.stored_index >= minimum_index;
   });
+  // A transfer calls each of its sources in turn, so a low rank would not avoid the timeouts.
+  const ReplicaMask two_way_peers =
+      candidates & ~context.peers.find_one_way_peers(candidates, context.self);
+  if ((two_way_peers & ~unresponsive_sources) != 0) candidates = two_way_peers;
   // The leader is busiest, and the others would have to take a checkpoint first.
   const ReplicaMask preferred =
       ~get_mask(context.get_leader()) & context.peers.select([&](const Peer& peer) {

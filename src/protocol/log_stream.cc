@@ -140,7 +140,11 @@ void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
 }
 
 void LogStream::start_read(Slot& slot) {
-  ReplicaMask sources = find_holders(slot.first_index) & ~slot.failed_sources;
+  const ReplicaMask holders = find_holders(slot.first_index);
+  ReplicaMask sources = holders & ~slot.failed_sources;
+  // Their timeouts must not delay a state transfer, so they are asked only after its request.
+  if (slot.failed_round_count < kMaxTransientRounds)
+    sources &= ~context_.peers.find_one_way_peers(holders, context_.self);
   if (sources == 0) {
     slot.failed_round_count += slot.has_transient_failure ? 1
                                : slot.has_timeout         ? kMaxTransientRounds / 2

@@ -76,6 +76,16 @@ class PeerTable {
     return selected;
   }
 
+  // The peers among `candidates` that do not receive the heartbeats of `self`, so that a call to
+  // them would probably time out. Empty if that applies to all of them.
+  ReplicaMask find_one_way_peers(ReplicaMask candidates, ReplicaIndex self) const {
+    const ReplicaMask receivers =
+        candidates & select([&](const Peer& peer) {
+          return contains_replica(peer.heartbeat.reachable_replicas, self);
+        });
+    return receivers == 0 ? 0 : candidates & mask_ & ~receivers;
+  }
+
   // The live peers of whose heartbeats few are lost.
   ReplicaMask get_reliable_senders(MonotonicTime now) const {
     constexpr double kMaxLossShare = 0.35;

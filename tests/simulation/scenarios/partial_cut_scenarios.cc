@@ -43,5 +43,22 @@ TEST_P(PartialCutScenario, OnlyCandidateCatchesUpWithoutALeader) {
   EXPECT_LT(measure_commit_latency(2), 2s);
 }
 
+TEST_P(PartialCutScenario, PeersThatReceiveNothingDoNotDelayAStateTransfer) {
+  options_.replica.wal.catch_up_bytes = 0;
+  options_.replica.history.retention_bytes = 1;
+  verifies_history_ = false;  // The check reads the log from position 1.
+  start_cluster();
+  commit_credits(0, "early", 100);
+  wait_for_convergence();
+  get_replica(4).crash();
+  commit_credits(0, "missed", 3000);
+  world_.run_for(3s);
+  get_network().add_rule({.destinations = get_replica_mask(1, 2), .drops_calls = true});
+  world_.run_for(500ms);
+  get_replica(4).start();
+  EXPECT_LT(measure_commit_latency(0), 2s);
+  EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation
