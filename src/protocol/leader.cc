@@ -15,6 +15,8 @@ constexpr Duration kLagCheckInterval = 3ms;
 // while it repairs the gap (journal/loss-and-lag.md).
 constexpr Duration kGapPeriod = 10ms;
 constexpr Duration kDesignatedQuorumTimeout = 200ms;
+// A heartbeat with an older echo may have waited in the socket buffer of a paused leader.
+constexpr Duration kMaxVoterEchoAge = 1s;
 
 }  // namespace
 
@@ -257,7 +259,13 @@ void Leader::tick() {
   controller_.update(now,
                      is_fast_quorum((followers & ~lagging_followers) | get_mask(context_.self)),
                      context_.wal.is_flush_awaited() ? context_.wal.get_flush_time() : 0ns);
-  proxies_.set_policy(get_policy());
+  const ReplicaMask voters = context_.peers.select([&](const Peer& peer) {
+    return peer.is_voting(now, context_.get_view()) &&
+           peer.has_answered_since(now - kMaxVoterEchoAge);
+  });
+  SubmitPolicy policy = get_policy();
+  policy.has_majority = count_replicas(voters) + 1 >= context_.quorums.get_majority();
+  proxies_.set_policy(policy);
 
   std::vector<Duration> delays{0ns};
   for_each_replica(followers, [&](ReplicaIndex replica) {

@@ -107,7 +107,8 @@ struct SubmitPolicy {
   uint32_t margin_us = 0;
   bool uses_forwarding = false;  // For batches of at most kMaxForwardedBytes.
   uint8_t designated_quorum = 0;
-  CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum)
+  bool has_majority = false;  // The leader can commit without the proxy's links to the followers.
+  CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum, has_majority)
 };
 
 // How the leader began its view.

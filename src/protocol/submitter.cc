@@ -446,7 +446,8 @@ void Submitter::update_relay() {
 
 bool Submitter::has_quorum() const {
   return has_leader() &&
-         count_replicas(monitor_.get_normal_replicas(now_.monotonic)) >= quorums_.get_majority();
+         (policy_.has_majority ||
+          count_replicas(monitor_.get_normal_replicas(now_.monotonic)) >= quorums_.get_majority());
 }
 
 std::string Submitter::describe_unavailability() const {

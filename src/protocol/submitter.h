@@ -67,7 +67,7 @@ class Submitter {
   void set_position_watched(bool is_watched) { is_position_watched_ = is_watched; }
   // False when replicas are full, and no majority has space.
   bool has_space() const { return has_space_; }
-  // A leader and a majority have answered recently.
+  // A leader has answered recently, and a majority has answered either this proxy or that leader.
   bool has_quorum() const;
   std::string describe_unavailability() const;
   // The normal replicas, the nearest followers first. Empty while their log is refused.

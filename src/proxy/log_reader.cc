@@ -344,8 +344,8 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
 
 // A replica that the proxy hears only through a relay is left out, if a majority remains.
 std::vector<ReplicaIndex> LogReader::list_required_deniers(const Submitter& submitter) const {
-  if (!submitter.has_quorum()) return {};
   std::vector<ReplicaIndex> sources = submitter.list_read_sources();
+  if (!submitter.has_quorum() || sources.size() < majority_) return {};
   std::vector<ReplicaIndex> direct_sources = sources;
   std::erase_if(direct_sources, [&](ReplicaIndex source) {
     return contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source);

@@ -60,5 +60,22 @@ TEST_P(PartialCutScenario, PeersThatReceiveNothingDoNotDelayAStateTransfer) {
   EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
 }
 
+TEST_P(PartialCutScenario, RelayingProxyHasAQuorumWhileItsLeaderHasAMajority) {
+  start_cluster();
+  wait_for_convergence();
+  partition_two_zones();
+  world_.run_for(1s);
+  move_leadership_to(3);
+  world_.run_for(3s);
+  commit_credits(1, "alice", 1);
+  EXPECT_TRUE(cluster_->get_proxy(1).get_status().is_ready);
+  EXPECT_EQ(wait_for_reply(send_command(1, {"LOG.READ", "2", "1", "BLOCK", "200"})).reply,
+            "*0\r\n");
+  // Replicas 2 and 3 remain, and proxy 1 still reaches the leader through the relay.
+  for (const ReplicaIndex index : {0, 1, 4}) get_replica(index).crash();
+  world_.run_for(1s);
+  EXPECT_FALSE(cluster_->get_proxy(1).get_status().is_ready);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

@@ -160,6 +160,14 @@ TEST_F(LogReadTest, IsTrimmedAtAProxyThatRelays) {
   }
 }
 
+TEST_F(LogReadTest, IsNotTrimmedByTheLeaderAlone) {
+  get_application(0).oldest_position = {5};
+  silent_replicas_ = unlinked_replicas_ = get_mask(1) | get_mask(2);
+  scheduler_.run_for(2s);
+  send_command(reader_, {"LOG.READ", "3", "10"});
+  EXPECT_THAT(receive_bytes(reader_, 6s), StartsWith("-TIMEOUT no replica served"));
+}
+
 TEST_F(LogReadTest, CallsToUnreachableReplicasDoNotOccupyEveryThread) {
   update_applications([](auto& application) { application.oldest_position = {5}; });
   silent_replicas_ = unlinked_replicas_ = get_mask(0);
