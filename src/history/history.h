@@ -67,6 +67,8 @@ class History {
   // Follows append(), with the hash through its position. See request_hashes.h.
   virtual void set_request_hash(Hash128 hash) = 0;
   virtual Position get_last_position() const = 0;
+  // Earlier positions are trimmed from the local disk.
+  virtual Position get_oldest_position() const = 0;
   // False while too many entries wait for a slow or full disk. Execution must then pause.
   virtual bool has_capacity() const = 0;
   // Only finished segments count, since one that runs out of space is written again.

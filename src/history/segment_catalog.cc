@@ -394,6 +394,11 @@ uint64_t SegmentCatalog::count_log_bytes_after(Position position) const {
              : log_->count_sealed_bytes_from(next->second);
 }
 
+Position SegmentCatalog::get_first_position() const {
+  const std::scoped_lock lock(mutex_);
+  return bounds_.first_position;
+}
+
 CatalogSummary SegmentCatalog::get_summary() const {
   const std::scoped_lock lock(mutex_);
   return {bounds_.first_position,

@@ -140,6 +140,7 @@ class SegmentCatalog {
   std::optional<CatalogEntry> find_oldest_reference_segment() const;
   // The sizes in the summary as they would be without the segment `oldest`.
   CatalogSummary get_summary_without(const SegmentInfo& oldest) const;
+  Position get_first_position() const;
   CatalogSummary get_summary() const;
   // For use before truncate(): the archive of the previous start, or empty.
   // Changes only the stored bounds, so it must precede load().

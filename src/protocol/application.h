@@ -46,6 +46,8 @@ class Application {
   // Asks for a checkpoint at the committed index, unless one is under way, because the write-ahead
   // log is full. The call is repeated for as long as the need lasts.
   virtual void request_checkpoint() = 0;
+  // Earlier positions are trimmed from the local history. 0 if that is unknown.
+  virtual Position get_oldest_position() const { return {}; }
   // The position of the newest write among the committed entries.
   virtual Position get_commit_position() const = 0;
   // False when writes should be refused because disk or memory is nearly exhausted.

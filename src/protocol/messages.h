@@ -133,6 +133,7 @@ struct Reply {
   LogIndex durable_sync_point;  // The cumulative sync acknowledgement for `view`.
   LogIndex commit_point;        // It may exceed the sender's own log.
   Position commit_position;
+  Position oldest_position;  // See Application::get_oldest_position().
   bool has_space = false;
   bool is_far_behind = false;  // It has no room for further batches, and will fetch them.
   // The proxy's lowest sequence that the leader has accepted and not yet answered.
@@ -149,8 +150,9 @@ struct Reply {
   // For the last Probe::log_query, from the leader of a later view.
   std::optional<LogEvidence> log_evidence;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
-                commit_position, has_space, is_far_behind, first_buffered_sequence, newest_sent,
-                echo, policy, votes, results, disk_mark, leader_start, commit_hash, log_evidence)
+                commit_position, oldest_position, has_space, is_far_behind, first_buffered_sequence,
+                newest_sent, echo, policy, votes, results, disk_mark, leader_start, commit_hash,
+                log_evidence)
 };
 
 // ---- Replica to replica

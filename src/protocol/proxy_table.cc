@@ -189,6 +189,7 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
                                                                      : context_.state;
   reply.view = context_.get_view();
   reply.has_space = context_.execution.has_space();
+  reply.oldest_position = context_.execution.get_summary().oldest_position;
   reply.leader_start = leader_start_;
   if (reply.state != ReplicaState::kNormal && reply.state != ReplicaState::kViewChange)
     reply.disk_mark = {};

@@ -27,6 +27,7 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
   ReplicaInfo& info = replicas_[reply.replica];
   info.state = reply.state;
   info.has_space = reply.has_space;
+  info.oldest_position = reply.oldest_position;
   info.last_receive_time = now.monotonic;
   if (!reply.results.empty()) info.last_result_time = now.monotonic;
   far_behind_replicas_ &= ~get_mask(reply.replica);

@@ -52,6 +52,9 @@ class ReplicaMonitor {
   const ClusterClock& get_clock() const { return clock_; }
 
   bool has_space(MonotonicTime now) const;
+  Position get_oldest_position(ReplicaIndex replica) const {
+    return replicas_[replica].oldest_position;
+  }
   // Current followers by round trip, then the leader, then the replicas whose execution lags.
   std::vector<ReplicaIndex> list_read_sources(MonotonicTime now, ReplicaIndex leader) const;
   std::string describe_replicas(MonotonicTime now) const;
@@ -60,6 +63,7 @@ class ReplicaMonitor {
   struct ReplicaInfo {
     ReplicaState state = ReplicaState::kRestarting;
     bool has_space = true;
+    Position oldest_position;
     std::optional<MonotonicTime> last_receive_time;
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.
     std::optional<MonotonicTime> last_echo_time;

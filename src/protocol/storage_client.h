@@ -31,6 +31,7 @@ struct StorageProgress {
 struct StorageSummary {
   CheckpointPoint checkpoint;
   StateDigest digest;
+  Position oldest_position;
   std::optional<CheckpointPoint> transferred_checkpoint;
   std::optional<Bytes> control_payload;
   LogIndex history_gap_index;

@@ -24,6 +24,7 @@ bool is_same_summary(const StorageSummary& left, const StorageSummary& right) {
                                           : LogIndex();
   };
   return left.checkpoint.point == right.checkpoint.point && left.digest == right.digest &&
+         left.oldest_position == right.oldest_position &&
          get_transferred_index(left) == get_transferred_index(right) &&
          left.control_payload == right.control_payload &&
          left.history_gap_index == right.history_gap_index;
@@ -210,6 +211,7 @@ class StorageServer::Implementation {
     if (std::exchange(sent_progress_, progress) != progress) stage_event(progress);
 
     StorageSummary summary{application_.get_checkpoint(), application_.get_newest_digest(),
+                           application_.get_oldest_position(),
                            application_.get_transferred_checkpoint(),
                            application_.propose_control_payload(),
                            application_.get_history_gap_index()};

@@ -72,6 +72,10 @@ class Submitter {
   std::string describe_unavailability() const;
   // The normal replicas, the nearest followers first. Empty while their log is refused.
   std::vector<ReplicaIndex> list_read_sources() const;
+  // The last Reply::oldest_position of `replica`.
+  Position get_oldest_position(ReplicaIndex replica) const {
+    return monitor_.get_oldest_position(replica);
+  }
   bool is_reachable(ReplicaIndex replica) const {
     return monitor_.is_reachable(now_.monotonic, replica);
   }

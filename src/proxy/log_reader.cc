@@ -47,6 +47,16 @@ Bytes encode_error(std::string_view code, std::string_view message) {
   return reply;
 }
 
+// A replica that answered no call may store positions between `from` and the deniers'
+// `oldest_position`.
+Position find_oldest_position(Position from, Position oldest_position, const Submitter& submitter) {
+  for (const ReplicaIndex source : submitter.list_read_sources()) {
+    const Position reported_position = submitter.get_oldest_position(source);
+    if (reported_position > from) oldest_position = std::min(oldest_position, reported_position);
+  }
+  return oldest_position;
+}
+
 constexpr std::string_view kEmptyArray = "*0\r\n";
 
 }  // namespace
@@ -342,13 +352,19 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
   }
 }
 
-// A replica that the proxy hears only through a relay is left out, if a majority remains.
-std::vector<ReplicaIndex> LogReader::list_required_deniers(const Submitter& submitter) const {
+// A replica that the proxy hears only through a relay is left out, if a majority remains. So is one
+// whose calls fail, and whose replies to probes show that it has trimmed the position.
+std::vector<ReplicaIndex> LogReader::list_required_deniers(const Group& group,
+                                                           const Submitter& submitter) const {
   std::vector<ReplicaIndex> sources = submitter.list_read_sources();
   if (!submitter.has_quorum() || sources.size() < majority_) return {};
   std::vector<ReplicaIndex> direct_sources = sources;
   std::erase_if(direct_sources, [&](ReplicaIndex source) {
-    return contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source);
+    if (contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source))
+      return true;
+    return contains_replica(unresponsive_sources_ | group.failed_sources, source) &&
+           group.range.from < submitter.get_oldest_position(source) &&
+           group.fetch->get_archive_failure().empty();
   });
   return direct_sources.size() >= majority_ ? direct_sources : sources;
 }
@@ -411,7 +427,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
   std::ranges::stable_partition(
       sources, [&](ReplicaIndex replica) { return is_responsive(replica, submitter); });
   limit_unresponsive_calls(now, submitter, sources);
-  group->quorum_sources = list_required_deniers(submitter);
+  group->quorum_sources = list_required_deniers(*group, submitter);
   group->start_time = kNever;
   // Lost probes do not abandon a replacement's call, so it must not begin while the proxy is
   // partitioned.
@@ -444,14 +460,16 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
                                const Submitter& submitter) {
   LogFetch& fetch = *group->fetch;
   if (group->outcome != LogFetch::Outcome::kFailed) {
+    group->failed_sources &= ~get_mask(group->source);
     unresponsive_sources_ &= ~get_mask(group->source);
     if (now >= fetch_duration_expiry_time_) fetch_duration_ = {};
     if (const Duration duration = now - group->start_time; duration >= fetch_duration_ / 2) {
       fetch_duration_ = std::max(duration, fetch_duration_ * 7 / 8);
       fetch_duration_expiry_time_ = now + kFetchDurationRetention;
     }
-  } else if (group->start_time != kNever && !submitter.is_reachable(group->source)) {
-    unresponsive_sources_ |= get_mask(group->source);
+  } else if (group->start_time != kNever) {
+    group->failed_sources |= get_mask(group->source);
+    if (!submitter.is_reachable(group->source)) unresponsive_sources_ |= get_mask(group->source);
   }
   const bool is_loading = group->outcome == LogFetch::Outcome::kLoading;
   const bool is_known_archived = group->range.from < first_local_position_;
@@ -490,7 +508,8 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   } else if (is_denied && fetch.get_oldest_position() && fetch.get_archive_failure().empty()) {
     group->reply = encode_error(
         "TRIMMED", fmt::format("the oldest stored position is {}, which is after the requested one",
-                               *fetch.get_oldest_position()));
+                               find_oldest_position(group->range.from, *fetch.get_oldest_position(),
+                                                    submitter)));
   } else if (is_denied && !fetch.get_archive_failure().empty()) {
     group->reply = encode_error("ERR", fmt::format("no replica can read position {}: {}",
                                                    group->range.from, fetch.get_archive_failure()));

@@ -55,6 +55,7 @@ class LogReader {
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
     size_t source_offset = 0;
+    ReplicaMask failed_sources = 0;             // Their last call has failed.
     ReplicaIndex source = 0;                    // Of the last attempt.
     std::vector<ReplicaIndex> quorum_sources;   // Who must deny the range. Empty without a quorum.
     MonotonicTime start_time;                   // Of the last attempt, or kNever without a call.
@@ -94,7 +95,8 @@ class LogReader {
   Duration compute_overdue_age(const Group& group) const;
   bool is_responsive(ReplicaIndex source, const Submitter& submitter) const;
   void abandon_stalled_fetches(MonotonicTime now, const Submitter& submitter);
-  std::vector<ReplicaIndex> list_required_deniers(const Submitter& submitter) const;
+  std::vector<ReplicaIndex> list_required_deniers(const Group& group,
+                                                  const Submitter& submitter) const;
   void limit_unresponsive_calls(MonotonicTime now, const Submitter& submitter,
                                 std::vector<ReplicaIndex>& sources);
   void detach_group(Worker& worker);

@@ -71,6 +71,7 @@ class StorageEngine final : public Application, private CommitObserver {
   void roll_back(LogIndex index) override;
   CheckpointPoint get_checkpoint() const override { return checkpointer_.get_checkpoint(); }
   void request_checkpoint() override { is_checkpoint_requested_ = true; }
+  Position get_oldest_position() const override { return history_->get_oldest_position(); }
   Position get_commit_position() const override { return executor_.get_committed().position; }
   bool has_space() const override { return space_monitor_.has_space(); }
   LogIndex get_history_gap_index() const override { return history_gap_index_; }

@@ -168,6 +168,21 @@ TEST_F(LogReadTest, IsNotTrimmedByTheLeaderAlone) {
   EXPECT_THAT(receive_bytes(reader_, 6s), StartsWith("-TIMEOUT no replica served"));
 }
 
+TEST_F(LogReadTest, IsTrimmedOnlyIfAFollowerWithoutTcpHasTrimmedThePosition) {
+  update_applications([](auto& application) { application.oldest_position = {5}; });
+  get_application(1).oldest_position = {3};
+  append_entry();
+  for (ReplicaMask* faulty_replicas : {&refusing_replicas_, &silent_replicas_}) {
+    *faulty_replicas = get_mask(1);
+    send_command(reader_, {"LOG.READ", "2", "10"});
+    EXPECT_THAT(receive_bytes(reader_, 6s),
+                AllOf(StartsWith("-TRIMMED"), HasSubstr("position is 3")));
+    send_command(reader_, {"LOG.READ", "3", "10"});
+    EXPECT_THAT(receive_bytes(reader_, 6s), StartsWith("-TIMEOUT"));
+    *faulty_replicas = 0;
+  }
+}
+
 TEST_F(LogReadTest, CallsToUnreachableReplicasDoNotOccupyEveryThread) {
   update_applications([](auto& application) { application.oldest_position = {5}; });
   silent_replicas_ = unlinked_replicas_ = get_mask(0);

@@ -141,6 +141,8 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
         node.log, node.page_source, node.execution, scheduler_.read_clock());
     rpc_servers_.get_server(index).register_method(
         kHistoryReadMethod, [this, index](ByteView request) -> Result<Bytes> {
+          if (contains_replica(refusing_replicas_, index))
+            return Error{"the connection was refused", ECONNREFUSED};
           if (index != paused_replica_ && !are_calls_dropped_ &&
               !contains_replica(silent_replicas_, index)) {
             Result<Bytes> page = get_application(index).read_history(request.substr(sizeof(LogId)));

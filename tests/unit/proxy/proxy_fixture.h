@@ -35,6 +35,9 @@ class RecordingApplication : public Application {
   void commit(LogIndex index, View) override { commit_index_ = index; }
   Position get_commit_position() const override { return positions_[commit_index_.value]; }
   bool has_space() const override { return is_space_available; }
+  Position get_oldest_position() const override {
+    return is_history_available ? oldest_position : Position{};
+  }
 
   void roll_back(LogIndex index) override { ASSERT_EQ(index.value, batches.size()); }
   void prefetch(const SharedBytes&) override {}
@@ -52,7 +55,7 @@ class RecordingApplication : public Application {
   bool is_space_available = true;
   BatchOutcome outcome = BatchOutcome::kExecuted;
   std::optional<Deferral> deferral;  // The reply to the deferrable request ID "old".
-  // These affect read_history() only.
+  // These affect read_history() and get_oldest_position() only.
   bool is_history_available = true;
   bool is_loading = false;  // Every entry is archived, and its download has not ended.
   Position oldest_position{1};
@@ -101,6 +104,7 @@ class ProxyFixture : public testing::Test {
   std::optional<ReplicaIndex> paused_replica_;
   bool are_calls_dropped_ = false;     // Every call times out in that way.
   ReplicaMask silent_replicas_ = 0;    // Calls to these do.
+  ReplicaMask refusing_replicas_ = 0;  // Calls to these fail at once.
   ReplicaMask unlinked_replicas_ = 0;  // They exchange no message with the proxy.
   Duration transfer_time_per_byte_{};  // Of a page of the history.
   std::map<ConnectionId, Client> clients_;
