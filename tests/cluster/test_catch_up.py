@@ -14,6 +14,9 @@ def test_lagging_follower_is_not_ready_and_needs_no_checkpoint(start_cluster):
     others = [other for other in cluster.list_node_names("replicas", "proxies") if other != name]
     cluster.inject_fault("partition", name, ",".join(others))
     replies = append_entries(cluster, 20_000)
+    # Until a checkpoint covers them, the leader keeps its newest entries in memory.
+    leader, last_index = cluster.wait_for_leader(), cluster.get_node_status(name)["last_index"]
+    wait_until(lambda: cluster.get_metric(leader, "checkpoint_index") > last_index)
 
     # It hears how far the others are, and cannot ask them for anything.
     cluster.inject_fault("network", name, "all", "--loss", 1)
