@@ -59,7 +59,8 @@ ViewChangeLog ViewChange::describe_log() const {
           .designated_quorum = metadata.designated_quorum,
           .is_resumed_copy = metadata.is_resumed_copy,
           .may_be_rolled_back = context_.may_be_rolled_back,
-          .proxy_commit = context_.proxy_commit};
+          .proxy_commit = context_.proxy_commit,
+          .view_history = context_.metadata.get_view_history()};
 }
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }

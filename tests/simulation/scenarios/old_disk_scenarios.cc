@@ -104,6 +104,29 @@ class OldDiskScenario : public Scenario {
     return rule;
   }
 
+  // Rolls back all disks, and commits other writes in the view of X. Returns the rule that isolates
+  // proxy 0.
+  RuleId resume_in_commit_view(bool is_next_leader_down) {
+    verifies_history_ = false;
+    extra_view_change_count_ = 3;
+    commit_after_copying_disks();
+    for (ReplicaHost& replica : cluster_->get_replicas())
+      replica.restore_disk(images_[replica.get_index()]);
+    cluster_->reset_invariants();
+    for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
+    const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
+    cluster_->start_all();
+    for (View view = wait_for_leader_after(View{}).get_status().view; view < commit_view_;) {
+      view = view + 1;
+      if (is_next_leader_down && view == commit_view_)
+        get_replica((view.value + 1) % options_.replica_count).crash();
+      move_leadership_to(view.value % options_.replica_count);
+    }
+    commit_credits(1, "bob", 10);
+    EXPECT_EQ(cluster_->find_leader()->get_status().view, commit_view_);
+    return rule;
+  }
+
   void move_disk(ReplicaHost& replica) {
     replica.restore_disk(replica.get_disk().copy_image(), RestoreEvidence::kInodeNumbers);
   }
@@ -281,22 +304,27 @@ TEST_P(OldDiskScenario, LateProxyRefusesATrimmedLogThatHasSkippedItsView) {
 }
 
 TEST_P(OldDiskScenario, LateProxyRefusesALogThatHasReusedItsView) {
-  verifies_history_ = false;
-  extra_view_change_count_ = 3;
-  commit_after_copying_disks();
-  for (ReplicaHost& replica : cluster_->get_replicas())
-    replica.restore_disk(images_[replica.get_index()]);
-  cluster_->reset_invariants();
-  for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
-  const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
-  cluster_->start_all();
-  for (View view = wait_for_leader_after(View{}).get_status().view; view < commit_view_;) {
-    view = view + 1;
-    move_leadership_to(view.value % options_.replica_count);
-  }
-  commit_credits(1, "bob", 10);
-  ASSERT_EQ(cluster_->find_leader()->get_status().view, commit_view_);
+  const RuleId rule = resume_in_commit_view(/*is_next_leader_down=*/false);
   commit_in_new_views(2, 1);
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).crash();
+  trim_logs_and_restart();
+  get_network().remove_rule(rule);
+  EXPECT_TRUE(is_log_refused_by_proxy_0());
+}
+
+TEST_P(OldDiskScenario, LeaderThatMissedAReusedViewLearnsOfItFromItsVoters) {
+  const RuleId rule = resume_in_commit_view(/*is_next_leader_down=*/true);
+  const ReplicaIndex candidate = (commit_view_.value + 1) % options_.replica_count;
+  // Only the candidate reaches a majority.
+  const auto voters = kAllReplicas & ~get_replica_mask(candidate);
+  const RuleId voter_rule = get_network().add_rule({voters, voters});
+  ReplicaHost& leader = *cluster_->find_leader();
+  leader.crash();
+  get_replica(candidate).start();
+  ASSERT_EQ(wait_for_leader_after(commit_view_).get_index(), candidate);
+  get_network().remove_rule(voter_rule);
+  leader.start();
+  commit_credits(1, "bob", 10);
   for (const ReplicaIndex index : {0, 1}) get_replica(index).crash();
   trim_logs_and_restart();
   get_network().remove_rule(rule);
