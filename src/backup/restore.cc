@@ -452,6 +452,38 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   return joined;
 }
 
+// Returns the last position that a replay can reach, or fails if `source.position` is after a gap.
+// A stop during parallel uploads leaves gaps among the archive's newest objects.
+Result<Position> find_restorable_end(FileSystem& file_system, const RestoreSource& source,
+                                     const JoinedHistory& joined) {
+  if (!source.find_missing_position) return joined.range.last;
+  PositionRange range{joined.stored_range.last + 1,
+                      std::min(joined.range.last, source.position.value_or(kMaxPosition))};
+  if (source.stored) {
+    CIDREL_ASSIGN_OR_RETURN(const LogPrefix prefix, source.stored->read_log_prefix(file_system));
+    range.first = std::max(range.first, prefix.last_position + 1);
+  }
+  while (true) {
+    CIDREL_ASSIGN_OR_RETURN(const auto missing, source.find_missing_position(range));
+    if (!missing) return joined.range.last;
+    // The read waits for an upload that is still in progress.
+    const Result<HistoryPage> page = read_next_entries(joined.source, {*missing, range.last});
+    if (page) {
+      range.first = *missing + page->entry_count;
+      continue;
+    }
+    if (*missing == Position{1}) return page.get_error();
+    if (source.position) {
+      return make_error("{}; the source ends at position {}", page.get_error().message,
+                        *missing - 1);
+    }
+    log_event(LogLevel::kWarning, "history_damaged",
+              "the archive has entries through position {}, but {}", range.last,
+              page.get_error().message);
+    return *missing - 1;
+  }
+}
+
 // Returns the position from which the restore stores entries on the target's disk, if it has an
 // archive for the earlier ones.
 Position choose_first_local_position(const JoinedHistory& history, Position position,
@@ -465,7 +497,8 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
                                  const RestoreTarget& target) {
   CIDREL_ASSIGN_OR_RETURN(const JoinedHistory joined, join_sources(file_system, source, target));
   const HistorySource& history = joined.source;
-  CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, joined.range.last));
+  CIDREL_ASSIGN_OR_RETURN(const Position end, find_restorable_end(file_system, source, joined));
+  CIDREL_ASSIGN_OR_RETURN(const Position position, choose_position(source, end));
   CIDREL_ASSIGN_OR_RETURN(std::optional<ReplayBase> base,
                           choose_checkpoint(file_system, source, target, position));
   if (base) base->manifest.inherited_ranges.clear();  // The new cluster starts in epoch 0.

@@ -20,6 +20,8 @@ struct RestoreSource {
   Position history_from{1};
   uint64_t archive_log_id = 0;  // The log that `archive` reads, or 0 if it has no ID.
   Status oldest_object_status;  // See ArchivedLog.
+  // See ArchivedLog. If it is empty, only the replay finds a gap in `archive`.
+  std::function<Result<std::optional<Position>>(PositionRange)> find_missing_position;
 };
 
 struct RestoreTarget {

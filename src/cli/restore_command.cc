@@ -48,6 +48,7 @@ Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArgument
                                               config.cluster_id, arguments.log_id));
     source.oldest_object_status = log.oldest_object_status;
     source.archive = log.source;
+    source.find_missing_position = log.find_missing_position;
     source.archive_log_id = log.id;
   }
   return source;

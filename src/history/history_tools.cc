@@ -142,7 +142,9 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
   source = refuse_unproven_entries(std::move(source), unproven_position);
   return ArchivedLog{
       log.id, restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location()),
-      oldest_object_status};
+      oldest_object_status, [archive, forks](PositionRange range) {
+        return archive->find_missing_position(forks, range, nullptr);
+      }};
 }
 
 Result<HistorySource> open_history_archive(FileSystem& file_system, const ArchiveOptions& options,

@@ -36,6 +36,8 @@ struct ArchivedLog {
   uint64_t id = 0;
   HistorySource source;
   Status oldest_object_status;  // An Error if that object is lost. Its entries count as trimmed.
+  // Returns the first position of a range that no object holds. It reads no object.
+  std::function<Result<std::optional<Position>>(PositionRange)> find_missing_position;
 };
 // The same, for a caller that may not need the oldest entries.
 Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,

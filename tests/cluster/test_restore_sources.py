@@ -84,6 +84,28 @@ def test_archive_supplies_what_a_directory_without_bounds_lacks(start_cluster, t
     assert read_log(target) == entries
 
 
+def test_restore_names_the_end_before_a_gap_in_the_archive(start_cluster, tmp_path):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS, "--set", "log.segment_bytes=65536",
+                           "--set", f"log.archive_dir={tmp_path / 'archive'}")
+    send_credits(source, 1, 5000)
+    wait_for_archive(source, 5000)
+    entries = read_log(source)
+    source.stop()
+    # A stop during parallel uploads leaves such a gap. A name begins with the last position.
+    *_, previous_object, missing_object, _ = sorted((tmp_path / "archive").rglob("*.segment"))
+    missing_object.unlink()
+    end = int(previous_object.name[:20])
+    target = create_target(start_cluster, source)
+    arguments = ("--archive-of", source.config_path)
+    for options in ((), ("--position", 5000), ("--position", 5001)):
+        result = restore_replicas(target, *arguments, *options, check=False)
+        assert result.stderr.endswith(f"the source ends at position {end}\n")
+        assert not list(target.get_data_directory("replica-0").iterdir())
+    restore_replicas(target, *arguments, "--position", end)
+    target.start()
+    assert read_log(target) == entries[:end]
+
+
 def test_restore_from_the_archive_keeps_old_entries_off_the_disk(start_cluster, tmp_path):
     source = start_cluster(*SINGLE_NODE, "--set", f"log.archive_dir={tmp_path / 'source'}")
     send_credits(source, 1, 2000)
