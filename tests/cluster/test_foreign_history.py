@@ -11,6 +11,7 @@ import test_log_identity
 from harness import run_cidrel, wait_until
 from test_archive import RETENTION_OPTIONS, append_entries, check_log, wait_for_trim
 from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
+from test_known_deployment_issues import KnownIssue
 from test_release_data import extract_release
 
 
@@ -335,6 +336,45 @@ def test_accept_loss_accepts_a_restored_checkpoint_of_its_own_log(start_cluster,
     cluster.start_node("proxy-0")
     cluster.wait_until_ready()
     assert cluster.connect_client().execute_command("REQUEST.GET", "new")[0] == position
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="no file records the log's origin_hash")
+def test_accept_loss_relates_a_restored_checkpoint_to_a_later_one(start_cluster, tmp_path):
+    source = start_cluster(*SMALL_CLUSTER)
+    append_until_checkpoint(source, "old")
+    source.run_with_config("backup", "--to", tmp_path / "backup")
+    source.stop()
+    cluster = create_restore_target(start_cluster)
+    copy_key(source.directory / "secrets/request-id.key", cluster)
+    restore_replicas(cluster, "--from", tmp_path / "backup")
+    directory = cluster.get_data_directory("replica-1")
+    shutil.copytree(directory / "checkpoint", tmp_path / "restored")
+    cluster.start("--set=storage.checkpoint_interval_bytes=65536")
+    cluster.stop_node("replica-1")
+    client = cluster.connect_client()
+    position = client.execute_command("LOG.APPEND", "new", "x")[0]
+    for number in range(20):
+        client.execute_command("LOG.APPEND", f"large-{number}", "x" * 60_000)
+    wait_until(lambda: cluster.get_node_status("replica-0")["checkpoint_index"] > 10)
+    cluster.stop()
+    shutil.rmtree(directory / "checkpoint")
+    shutil.move(tmp_path / "restored", directory / "checkpoint")
+    for name in ("replica-0", "replica-1"):
+        (cluster.get_data_directory(name) / "identity.lineage").unlink()
+        shutil.rmtree(cluster.get_data_directory(name) / "wal")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    for name in cluster.list_node_names():
+        cluster.start_node(name)
+        cluster.get_node_status(name)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    if "the unrelated log_id" in result.stderr:
+        test_log_identity.replace_disks(cluster, "replica-1")
+        cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    cluster.wait_until_ready()
+    assert cluster.connect_client().execute_command("REQUEST.GET", "new")[0] == position
+    if result.returncode != 0:
+        raise KnownIssue(result.stderr)
 
 
 @pytest.mark.release_only
