@@ -10,9 +10,8 @@
 - **Cost:** A replica whose machine is gone must first be started on an empty directory. Heartbeats have two more fields,
   in message version 7. If the source stops before a peer has its checkpoint, nothing executes until it runs again, if
   necessary on an empty directory.
-- **Limit:** By the code, a peer stores the count only with that checkpoint. If the source stops before any peer has fetched it,
-  all peers restart, and an intact directory is put back, they serve with the IDs. The source's state replaces theirs when it
-  returns. No test shows this.
+- **Later fixes:** A peer stored the count only with that checkpoint, which [an interruption](interrupted_accept_loss_splits_request_ids.md)
+  showed. A [rebuild](rebuild_regains_given_up_ids.md) could bring the IDs back under the same count.
 - **Rejected:** A new epoch, since a replica keeps its state if its log hash matches. A mark in the state hash, since the
   replicas that still wait for the new checkpoint would outvote its source. A log entry, since a returned replica would
   execute the batches between the loss and that entry with its IDs.

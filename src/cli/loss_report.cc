@@ -19,7 +19,8 @@ CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) 
   CheckpointDamages damages;
   for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
     std::optional<CheckpointDamage>& damage = damages.emplace_back();
-    if (!status.contains("checkpoint_damage")) continue;
+    if (!status.contains("checkpoint_damage") || !status.value("has_damaged_checkpoint", true))
+      continue;
     damage = {.description = status.value("checkpoint_damage", ""),
               .hashed_index = {status.value("hashed_index", uint64_t{0})}};
     if (const std::string lack = status.value("checkpoint_lacks", ""); !lack.empty()) {
@@ -69,6 +70,25 @@ Status check_no_replica_keeps_request_ids(const Config& config, const ReplicaSta
         config.replicas[index].name, status ? "has a state of its own" : "is unreachable");
   }
   return {};
+}
+
+// Every replica but `source` gets `plan`, even after an error.
+Status store_id_loss_plan(AdminClient& client, const Config& config, ReplicaIndex source,
+                          const nlohmann::json& plan) {
+  std::vector<NodeConfig> peers = config.replicas;
+  peers.erase(peers.begin() + source);
+  for (const auto& result : client.call_all(peers, "store_id_loss_plan", plan, kSourceTimeout))
+    CIDREL_RETURN_IF_ERROR(result);
+  return {};
+}
+
+void withdraw_id_loss_plan(AdminClient& client, const Config& config, ReplicaIndex source,
+                           nlohmann::json plan) {
+  plan["id_loss_count"] = 0;
+  if (const Status status = store_id_loss_plan(client, config, source, plan); !status) {
+    fmt::print(stderr, "warning: restart {}, since its peers may wait for its checkpoint: {}\n",
+               config.replicas[source].name, status.get_error().message);
+  }
 }
 
 }  // namespace
@@ -171,15 +191,29 @@ Status give_up_request_ids(AdminClient& client, const Config& config,
                            bool accepts_changed_replies) {
   if (!damages[source]) return {};
   const NodeConfig& replica = config.replicas[source];
-  CIDREL_RETURN_IF_ERROR(client.call(replica, "give_up_request_ids",
-                                     {{"accepts_changed_replies", accepts_changed_replies}}, 5s));
+  // The peers record the loss first. Otherwise they could serve with the IDs while the source is
+  // down, and its state would later replace theirs.
+  CIDREL_ASSIGN_OR_RETURN(nlohmann::json plan, client.call(replica, "create_id_loss_plan",
+                                                           nlohmann::json::object(), 5s));
+  if (const Status stored = store_id_loss_plan(client, config, source, plan); !stored) {
+    withdraw_id_loss_plan(client, config, source, plan);
+    return make_error("nothing was changed: {}", stored.get_error().message);
+  }
+  plan["accepts_changed_replies"] = accepts_changed_replies;
+  CIDREL_RETURN_IF_ERROR(client.call(replica, "give_up_request_ids", plan, 5s));
   // The duration of a rebuild grows with the checkpoint, so only an unreachable source times out.
   for (MonotonicTime deadline = read_monotonic_time() + kSourceTimeout;
        read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
     const nlohmann::json status = fetch_node_statuses(client, {replica}).front();
     if (!is_node_reachable(status) || !status.contains("checkpoint_index")) continue;
-    if (!status.contains("checkpoint_damage")) return {};
-    if (status.contains("checkpoint_lacks") && !status.value("is_id_loss_pending", false)) {
+    const bool is_usable = !status.contains("checkpoint_damage");
+    const bool has_refused =
+        status.contains("checkpoint_lacks") && !status.value("is_id_loss_pending", false);
+    if ((is_usable || has_refused) &&
+        status.value("id_loss_count", 0U) < plan.value("id_loss_count", 0U))
+      withdraw_id_loss_plan(client, config, source, plan);
+    if (is_usable) return {};
+    if (has_refused) {
       return make_error("nothing was changed: on {}, {}", replica.name,
                         status.value("id_loss_refusal", status.value("checkpoint_damage", "")));
     }

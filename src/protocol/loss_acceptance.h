@@ -13,6 +13,15 @@ struct LossPlan {
   LogLineage lineage;
 };
 
+// Announces that the process `boot_nonce` of `source` may give up request IDs. See
+// Application::get_id_loss_count().
+struct IdLossPlan {
+  ReplicaIndex source = 0;
+  uint64_t boot_nonce = 0;
+  uint32_t id_loss_count = 0;  // Of `source` afterwards. 0 means that no loss is planned.
+  CIDREL_FIELDS(source, boot_nonce, id_loss_count)
+};
+
 // Plans the operator's acceptance of a loss, for Replica::accept_loss on every reachable replica.
 // `statuses[i]` is replica i's status, or empty if it is unreachable. Fails if the cluster can
 // recover without a loss, if no majority is reachable, or if the replicas hold unrelated logs.

@@ -56,6 +56,12 @@ class Replica {
   Status transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor);
   // Joins the new log that plan_loss_acceptance has chosen.
   Status accept_loss(ClockReading now, const LossPlan& plan);
+  // Returns the plan in which this process is the source.
+  IdLossPlan create_id_loss_plan() const;
+  // Requires `plan.id_loss_count` of this replica and of its peers other than the source. The plan
+  // ends once this replica has that count, or the source has restarted without it.
+  void set_id_loss_plan(const IdLossPlan& plan);
+  bool has_id_loss_plan() const { return id_loss_plan_.id_loss_count > 0; }
   // Appends what a restart should know. Call it before closing the write-ahead log.
   void prepare_shutdown() {
     if (is_participating()) context_.log.write_commit_marker();
@@ -148,6 +154,8 @@ class Replica {
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
   WalSequence role_start_sequence_;    // Of a leader or a follower.
   std::string contradiction_;          // Why the state is kDiverged.
+
+  IdLossPlan id_loss_plan_;
 
   ByteView current_message_;  // The encoded message being handled, for relaying.
   MonotonicTime next_tick_time_;

@@ -23,10 +23,10 @@ uint32_t find_highest_count(const PeerTable& peers, uint32_t Heartbeat::* field)
 }
 
 // A silent peer's last heartbeat counts too, since it may have executed entries without the IDs.
-void require_highest_id_loss_count(const ReplicaContext& context) {
+void require_highest_id_loss_count(const ReplicaContext& context, const IdLossPlan& plan) {
   const uint32_t count =
-      std::max(find_highest_count(context.peers, &Heartbeat::id_loss_count),
-               find_highest_count(context.peers, &Heartbeat::peer_id_loss_count));
+      std::max({plan.id_loss_count, find_highest_count(context.peers, &Heartbeat::id_loss_count),
+                find_highest_count(context.peers, &Heartbeat::peer_id_loss_count)});
   std::vector<ReplicaIndex> sources;
   for_each_replica(context.peers.get_all(), [&](ReplicaIndex replica) {
     if (count > 0 && context.peers[replica].heartbeat.id_loss_count == count)
@@ -36,6 +36,15 @@ void require_highest_id_loss_count(const ReplicaContext& context) {
 }
 
 }  // namespace
+
+IdLossPlan Replica::create_id_loss_plan() const {
+  return {context_.self, context_.boot_nonce, context_.execution.get_id_loss_count() + 1};
+}
+
+void Replica::set_id_loss_plan(const IdLossPlan& plan) {
+  id_loss_plan_ = plan;
+  require_highest_id_loss_count(context_, id_loss_plan_);
+}
 
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
   if (context_.execution.is_discarding()) return;
@@ -152,6 +161,13 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     next_tick_time_ = context_.now.monotonic;
     heartbeat_requesters_ |= get_mask(source);
   }
+  // A restarted source has forgotten the request, so its count is final.
+  const bool is_plan_abandoned = source == id_loss_plan_.source &&
+                                 heartbeat.boot_nonce != id_loss_plan_.boot_nonce &&
+                                 heartbeat.echoed_boot_nonce == context_.boot_nonce &&
+                                 heartbeat.id_loss_count < id_loss_plan_.id_loss_count;
+  if (is_plan_abandoned || context_.execution.get_id_loss_count() >= id_loss_plan_.id_loss_count)
+    id_loss_plan_ = {};
   const bool is_same_log = heartbeat.lineage.id == context_.get_log_id();
   apply_heartbeat(source, is_same_log ? heartbeat : membership_.redact_heartbeat(heartbeat));
 }
@@ -177,7 +193,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
     disk_marks_.record_peer_mark(replica, heartbeat.recorded_marks[replica]);
   });
   divergence_detector_.compare_digest(source, heartbeat);
-  require_highest_id_loss_count(context_);
+  require_highest_id_loss_count(context_, id_loss_plan_);
   if (peer.is_participating() && !context_.metadata.is_incarnation_superseded()) {
     join_view_if_later(heartbeat.view);
   }
@@ -206,47 +222,46 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
   const Metadata& metadata = context_.metadata.get();
-  Heartbeat heartbeat{
-      .control_fingerprint = context_.control_fingerprint,
-      .boot_nonce = context_.boot_nonce,
-      .sent = now,
-      .state = context_.state,
-      .view = metadata.view,
-      .last_normal_view = metadata.last_normal_view,
-      .lineage = context_.metadata.get_lineage(),
-      .is_newly_formatted = metadata.is_newly_formatted,
-      .is_leading = leader_.has_value(),
-      .suspects_leader = leadership_.suspects_leader(),
-      .can_lead = is_participating() && leadership_.can_lead(),
-      .is_lagging = is_lagging(),
-      .is_far_behind = proxies_.is_far_behind(),
-      .needs_heartbeat = needs_answer,
-      .reachable_replicas =
-          context_.peers.select([&](const Peer& peer) { return peer.is_alive(now); }),
-      .reliable_senders = context_.peers.get_reliable_senders(now),
-      .base_index = context_.log.get_base_index(),
-      .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
-      .commit_view = context_.get_commit_view(),
-      .checkpoint_index = compactor_.get_checkpoint_index(),
-      .history_gap_index = context_.execution.get_summary().history_gap_index,
-      .stored_index = context_.log.get_stored_index(),
-      .commit_position = context_.execution.get_commit_position(),
-      .execution = executor_.get_progress(),
-      .processed_bytes = catch_up_.get_processed_bytes(),
-      .sync_point = context_.log.get_sync_point(),
-      .last_index = context_.log.get_last_index(),
-      .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
-      .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
-      .delays = leadership_.get_own_delays(),
-      .incarnations = metadata.incarnations,
-      .digest = context_.execution.get_summary().digest,
-      .id_loss_count = context_.execution.get_id_loss_count(),
-      .peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count),
-      .own_mark = disk_marks_.get_own_mark(),
-      .has_copied_disk = disk_marks_.has_copied_disk(),
-      .is_role_durable = is_role_durable(),
-      .recorded_marks = metadata.peer_marks,
-      .view_start_checksum = context_.metadata.compute_view_start_checksum()};
+  const uint32_t peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count);
+  Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
+                      .boot_nonce = context_.boot_nonce,
+                      .sent = now,
+                      .state = context_.state,
+                      .view = metadata.view,
+                      .last_normal_view = metadata.last_normal_view,
+                      .lineage = context_.metadata.get_lineage(),
+                      .is_newly_formatted = metadata.is_newly_formatted,
+                      .is_leading = leader_.has_value(),
+                      .suspects_leader = leadership_.suspects_leader(),
+                      .can_lead = is_participating() && leadership_.can_lead(),
+                      .is_lagging = is_lagging(),
+                      .is_far_behind = proxies_.is_far_behind(),
+                      .needs_heartbeat = needs_answer,
+                      .reachable_replicas = context_.peers.select(
+                          [&](const Peer& peer) { return peer.is_alive(now); }),
+                      .reliable_senders = context_.peers.get_reliable_senders(now),
+                      .base_index = context_.log.get_base_index(),
+                      .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
+                      .commit_view = context_.get_commit_view(),
+                      .checkpoint_index = compactor_.get_checkpoint_index(),
+                      .history_gap_index = context_.execution.get_summary().history_gap_index,
+                      .stored_index = context_.log.get_stored_index(),
+                      .commit_position = context_.execution.get_commit_position(),
+                      .execution = executor_.get_progress(),
+                      .processed_bytes = catch_up_.get_processed_bytes(),
+                      .sync_point = context_.log.get_sync_point(),
+                      .last_index = context_.log.get_last_index(),
+                      .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
+                      .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
+                      .delays = leadership_.get_own_delays(),
+                      .incarnations = metadata.incarnations,
+                      .digest = context_.execution.get_summary().digest,
+                      .id_loss_count = context_.execution.get_id_loss_count(),
+                      .own_mark = disk_marks_.get_own_mark(),
+                      .has_copied_disk = disk_marks_.has_copied_disk(),
+                      .is_role_durable = is_role_durable(),
+                      .recorded_marks = metadata.peer_marks,
+                      .view_start_checksum = context_.metadata.compute_view_start_checksum()};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });
@@ -255,6 +270,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = membership_.find_comparison_point(replica);
+    heartbeat.peer_id_loss_count = std::max(
+        peer_id_loss_count, replica == id_loss_plan_.source ? 0 : id_loss_plan_.id_loss_count);
     heartbeat.echo.reset();
     if (peer.last_receive_time) {
       heartbeat.echo = ReceivedTimestamp{peer.heartbeat.sent, *peer.last_receive_time}.make_echo(

@@ -5,6 +5,7 @@
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
 #include "config/secrets.h"
+#include "disk/block_file.h"
 #include "disk/posix_file_system.h"
 #include "net/interrupt_core_poller.h"
 #include "node/heap_prefaulter.h"
@@ -23,16 +24,19 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kHandoverTimeout = 2s;
+constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
+constexpr BlockFormat kIdLossPlanFormat{"id-loss", 1};
 
 class ReplicaService final : public NodeService {
  public:
   ReplicaService(NodeRuntime& runtime, ReplicaNode& node, ExecutionThread& execution_thread,
-                 FoundingRecord& founding_record)
+                 FoundingRecord& founding_record, FileSystem& file_system)
       : runtime_(runtime),
         loop_(runtime.get_event_loop()),
         node_(node),
         execution_thread_(execution_thread),
         founding_record_(founding_record),
+        file_system_(file_system),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
     const Config& config = runtime.get_config();
     if (config.durability == Durability::kDisk && (config.network.poll_mode == PollMode::kAuto ||
@@ -45,6 +49,22 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::accept_loss, this));
     runtime.register_admin_method("give_up_request_ids",
                                   std::bind_front(&ReplicaService::give_up_request_ids, this));
+    runtime.register_admin_method("create_id_loss_plan",
+                                  std::bind_front(&ReplicaService::create_id_loss_plan, this));
+    runtime.register_admin_method("store_id_loss_plan",
+                                  std::bind_front(&ReplicaService::store_id_loss_plan, this));
+  }
+
+  Status load_id_loss_plan() {
+    const std::string path = get_id_loss_plan_path();
+    const Result<Bytes> content = read_metadata_file(file_system_, path, kIdLossPlanFormat);
+    if (!content)
+      return content.get_error().error_number == ENOENT ? Status() : content.get_error();
+    const auto plan = decode_value<IdLossPlan>(*content);
+    if (!plan) return make_system_error(EBADMSG, "{} is malformed", path);
+    has_id_loss_plan_file_ = true;
+    node_.get_replica().set_id_loss_plan(*plan);
+    return {};
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
@@ -64,6 +84,11 @@ class ReplicaService final : public NodeService {
       execution_thread_.get_event_loop().wake();
     }
     heap_prefaulter_.poll();
+    if (has_id_loss_plan_file_ && !node_.get_replica().has_id_loss_plan()) [[unlikely]] {
+      // A plan that a crash brings back ends again for the same reason.
+      std::ignore = file_system_.remove_file(get_id_loss_plan_path());
+      has_id_loss_plan_file_ = false;
+    }
     runtime_.set_leading(node_.get_replica().is_leading());
     // Only clients' batches advance the log, so this tells load from heartbeats.
     const LogIndex last_index = node_.get_replica().get_log().get_last_index();
@@ -108,8 +133,32 @@ class ReplicaService final : public NodeService {
   }
 
  private:
+  std::string get_id_loss_plan_path() const {
+    return join_path(runtime_.get_node_config().data_directory, kIdLossPlanFileName);
+  }
+
+  Result<json> create_id_loss_plan(const json& /*arguments*/) {
+    const IdLossPlan plan = node_.get_replica().create_id_loss_plan();
+    return json{{"source", plan.source},
+                {"boot_nonce", plan.boot_nonce},
+                {"id_loss_count", plan.id_loss_count}};
+  }
+
+  Result<json> store_id_loss_plan(const json& arguments) {
+    const IdLossPlan plan{arguments.at("source").get<ReplicaIndex>(),
+                          arguments.at("boot_nonce").get<uint64_t>(),
+                          arguments.at("id_loss_count").get<uint32_t>()};
+    CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system_, get_id_loss_plan_path(),
+                                               kIdLossPlanFormat, encode_values(plan)));
+    has_id_loss_plan_file_ = true;
+    node_.get_replica().set_id_loss_plan(plan);
+    return json::object();
+  }
+
   // The outcome appears in the status, which the execution thread reports after the posted task.
   Result<json> give_up_request_ids(const json& arguments) {
+    if (arguments.at("boot_nonce") != node_.get_replica().create_id_loss_plan().boot_nonce)
+      return make_error("nothing was changed: the replica has restarted; repeat the command");
     const ReplicaLog& log = node_.get_replica().get_log();
     IdLossRequest request{
         .data_directory = runtime_.get_node_config().data_directory,
@@ -179,6 +228,8 @@ class ReplicaService final : public NodeService {
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
   FoundingRecord& founding_record_;
+  FileSystem& file_system_;
+  bool has_id_loss_plan_file_ = false;
   HeapPrefaulter heap_prefaulter_;
   std::optional<InterruptCorePoller> interrupt_core_poller_;
   LogIndex last_index_;
@@ -247,7 +298,8 @@ Status run_replica_process(const Config& config, std::string_view name,
     founding_record.omit_request_id_key();
   }
   founding_record.note_agreeing_node(PeerId{index});
-  ReplicaService service(*runtime, *node, *execution_thread, founding_record);
+  ReplicaService service(*runtime, *node, *execution_thread, founding_record, *file_system);
+  CIDREL_RETURN_IF_ERROR(service.load_id_loss_plan());
   const StorageStatusSource storage_status(*node);
   runtime->add_status_source(execution_thread->get_event_loop(), storage_status);
   execution_thread->start(node->get_storage_server());

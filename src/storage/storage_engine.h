@@ -85,6 +85,9 @@ class StorageEngine final : public Application, private CommitObserver {
   std::optional<CheckpointPoint> take_transferred_checkpoint() override;
   uint32_t get_id_loss_count() const override { return id_loss_count_; }
   void require_id_loss_count(uint32_t count, const std::vector<ReplicaIndex>& sources) override;
+  bool has_damaged_checkpoint() const {
+    return lifecycle_ == StorageLifecycle::kRepairing || rebuilder_.get_failure();
+  }
   bool prepare_discard() override { return history_->prepare_discard(); }
   void discard_state() override;
 

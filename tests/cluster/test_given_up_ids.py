@@ -152,9 +152,9 @@ def start_without_ids(cluster, *names):
         wait_until(lambda: cluster.get_node_status(name).get("checkpoint_lacks") == "request_ids")
 
 
-def start_majority_without_ids(start_cluster):
+def start_majority_without_ids(start_cluster, *options):
     """Leaves replica-2 stopped and intact. Returns the cluster and the replies of the credits."""
-    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY, *options)
     replies = commit_and_stop(cluster, releases_log=True)
     start_without_ids(cluster, "replica-0", "replica-1")
     return cluster, replies
@@ -198,3 +198,48 @@ def test_directory_that_is_put_back_keeps_no_given_up_id(start_cluster, tmp_path
     shutil.move(tmp_path / "saved", cluster.get_data_directory("replica-2"))
     cluster.start_node("replica-2")
     assert find_replies(cluster, "replica-0") == find_replies(cluster, "replica-2")
+
+
+def is_waiting_for_source(cluster, name):
+    return "has given up request IDs" in cluster.get_node_status(name).get("checkpoint_damage", "")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_source_disk_lost", [False, True])
+def test_source_of_an_interrupted_accept_loss_changes_no_reply(start_cluster, tmp_path,
+                                                               is_source_disk_lost):
+    cluster, replies = start_majority_without_ids(start_cluster, "--enable-faults")
+    shutil.move(cluster.get_data_directory("replica-2"), tmp_path / "saved")
+    # A peer that has heard of the empty directory would recognize the saved one as outdated.
+    cluster.run_with_config("fault", "partition", "replica-2", "replica-0,replica-1,proxy-0",
+                            check=False)
+    cluster.start_node("replica-2")
+    source = wait_until(lambda: re.search(
+        r"checkpoint of (replica-\d)",
+        cluster.run_with_config("accept-loss", check=False).stdout))[1]
+    peer = "replica-1" if source == "replica-0" else "replica-0"
+    wait_until(lambda: len({(status["last_normal_view"], status["sync_point"])
+                            for status in map(cluster.get_node_status, (source, peer))}) == 1)
+    cluster.inject_fault("partition", source, f"{peer},proxy-0", "replica-2")
+    # The option skips the wait for the peer's log, which the partition could prolong.
+    cluster.run_with_config("accept-loss", "--confirm-data-loss", "--accept-changed-replies")
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    shutil.move(tmp_path / "saved", cluster.get_data_directory("replica-2"))
+    for name in (peer, "replica-2", "proxy-0"):
+        cluster.start_node(name)
+    wait_until(lambda: is_waiting_for_source(cluster, "replica-2") or
+               cluster.get_node_status(peer)["ready"])
+    if not is_waiting_for_source(cluster, "replica-2"):
+        with RespClient(cluster.get_client_port()) as client:
+            assert client.call_pipeline(list_credits(CREDIT_COUNT)) == replies
+
+    if is_source_disk_lost:
+        shutil.rmtree(cluster.get_data_directory(source))
+    cluster.start_node(source)
+    found = find_replies(cluster, source)
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "account")[2] == CREDIT_COUNT
+    assert all(reply in (None, original) for reply, original in zip(found, replies))
+    assert (found == replies) == is_source_disk_lost
+    assert find_replies(cluster, "replica-2") == found
+    wait_until(lambda: not any(cluster.directory.glob("data/*/id-loss-plan")))
