@@ -81,13 +81,14 @@ bool continues_stored_log(const LogLineage& successor, const nlohmann::json& sta
   return continues_by_renewal(successor, id, view, {status.value("commit_point", uint64_t{0})});
 }
 
+bool holds_entries(const nlohmann::json& status) {
+  return status.value("last_index", uint64_t{0}) > 0 &&
+         status.value("protocol_state", "") != "diverged";
+}
+
 // A replica that has lost its write-ahead log has no log_id, so plan_loss_acceptance() cannot tell
 // which log its checkpoint comes from.
 Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses) {
-  const auto holds_entries = [](const nlohmann::json& status) {
-    return status.value("last_index", uint64_t{0}) > 0 &&
-           status.value("protocol_state", "") != "diverged";
-  };
   for (const nlohmann::json& damaged : statuses) {
     if (!holds_entries(damaged) || !damaged.contains("stored_log")) continue;
     const LogLineage stored = parse_stored_lineage(damaged);
@@ -103,6 +104,20 @@ Status check_stored_logs_are_related(const std::vector<nlohmann::json>& statuses
     }
   }
   return {};
+}
+
+// The new log also replaces the logs that only a checkpoint names. Its replicas search the archive
+// under those IDs.
+void add_replaced_stored_logs(const std::vector<nlohmann::json>& statuses, LogLineage& lineage) {
+  for (const nlohmann::json& status : statuses) {
+    // The ID that is derived for a restored checkpoint belongs to no log.
+    if (!holds_entries(status) || !status.contains("stored_log") ||
+        status.contains("restored_origin"))
+      continue;
+    const LogLineage stored = parse_stored_lineage(status);
+    lineage.add_replaced_log(stored.id);
+    for (const LogId id : stored.replaced_ids) lineage.add_replaced_log(id);
+  }
 }
 
 // A replica reports no status while it loads its disk, which may hold the best log.
@@ -165,11 +180,11 @@ Status accept_loss(const AcceptLossArguments& arguments) {
     return confirm_losses(*source, true);
   }
 
-  CIDREL_ASSIGN_OR_RETURN(const LossPlan plan,
-                          plan_loss_acceptance(statuses, generate_random_integer()));
+  CIDREL_ASSIGN_OR_RETURN(LossPlan plan, plan_loss_acceptance(statuses, generate_random_integer()));
   const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(*client, config.replicas);
   CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(node_statuses));
   CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
+  add_replaced_stored_logs(node_statuses, plan.lineage);
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(confirm_losses(source, false));

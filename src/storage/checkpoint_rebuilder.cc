@@ -76,6 +76,7 @@ void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::str
         if (failure_) return;
         log_event(LogLevel::kWarning, "checkpoint_rebuilt",
                   "rebuilt the damaged checkpoint files from the history");
+        if (outcome.replacement) id_loss_count_ = outcome.replacement->manifest->id_loss_count;
         completion(outcome.replacement);
       });
 }
@@ -136,8 +137,11 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
     outcome.failure = {false, "a deduplication run can be rebuilt only after a restart"};
   }
   if (!outcome.failure || attempt.must_keep_manifest) return outcome;
+  // The runs of a replay would also have the request IDs that all replicas have given up.
+  const bool must_keep_runs = attempt.manifest->id_loss_count > 0;
+  if (must_keep_runs && state_file == state_files.end()) return outcome;
 
-  const Result<Manifest> replayed = replay_(history, *attempt.manifest);
+  Result<Manifest> replayed = replay_(history, *attempt.manifest);
   if (!replayed) {
     outcome.failure->description +=
         fmt::format(", and a replay of the history failed: {}", replayed.get_error().message);
@@ -145,7 +149,12 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
   }
   CIDREL_PROBE("storage.checkpoint_rebuilt");
   if (outcome.replacement) environment_.store.retire_files(outcome.replacement->new_files);
-  return {{{environment_.store.pin_manifest(*replayed), replayed->list_files(), true}}};
+  if (must_keep_runs) {
+    environment_.store.retire_files(
+        std::exchange(replayed->dedup_files, attempt.manifest->dedup_files));
+  }
+  return {{{environment_.store.pin_manifest(*replayed),
+            must_keep_runs ? replayed->state_files : replayed->list_files(), true}}};
 }
 
 CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& attempt,

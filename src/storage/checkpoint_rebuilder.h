@@ -46,6 +46,8 @@ class CheckpointRebuilder {
   bool is_loss_pending() const { return loss_request_ != nullptr; }
   // Why the check has refused the last accepted loss, or nothing.
   const std::string& get_loss_refusal() const { return loss_refusal_; }
+  // Of the last replacement checkpoint, which may not be published yet.
+  uint32_t get_id_loss_count() const { return id_loss_count_; }
 
   Duration get_retry_delay() const { return retry_delay_; }
   const std::optional<RebuildFailure>& get_failure() const { return failure_; }
@@ -79,6 +81,7 @@ class CheckpointRebuilder {
   bool is_running_ = false;
   std::shared_ptr<const IdLossRequest> loss_request_;  // Until its attempt has ended.
   std::string loss_refusal_;
+  uint32_t id_loss_count_ = 0;
   std::optional<MonotonicTime> start_time_;  // Until the next attempt has been scheduled.
   MonotonicTime next_attempt_time_;
   std::optional<RebuildFailure> failure_;

@@ -50,6 +50,7 @@ class RunSalvager {
         writer_(writer) {}
 
   bool has_all_records() const { return has_all_records_; }
+  bool may_have_given_up_ids() const { return id_loss_count_ > 0 && has_history_records_; }
 
   // `ranges` are ascending. The records of the previous call have been written.
   Status load_records(std::span<const PrefixRange> ranges) {
@@ -108,6 +109,7 @@ class RunSalvager {
     const DedupRecord record = encode_index_record(
         {position, batch_.fingerprints[0], reply.get_remainder()}, position, buffer_);
     records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply)});
+    has_history_records_ = true;
     return {};
   }
 
@@ -126,6 +128,7 @@ class RunSalvager {
   std::vector<RunRecord> records_;
   size_t written_count_ = 0;  // Of `records_`.
   bool has_all_records_ = true;
+  bool has_history_records_ = false;
 };
 
 struct RunPlacement {
@@ -219,6 +222,9 @@ LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run&
     const auto original = read_prefixes(damaged, range);
     auto recovered = read_prefixes(salvaged, range);
     if (!original || !recovered) return {.may_include_any_key = true};
+    // A given-up ID that the history supplies again also changes the execution.
+    if (manifest.id_loss_count > 0)
+      std::ranges::set_difference(*recovered, *original, std::back_inserter(keys.prefixes));
     if (has_window) recovered->clear();
     std::ranges::set_difference(*original, *recovered, std::back_inserter(keys.prefixes));
   }
@@ -254,7 +260,11 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
   CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager, lost_ranges)
                              : rebuild_all_blocks(damaged.digest.size, salvager));
   CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
-  if (output->get_file().digest == damaged.digest || salvager.has_all_records())
+  const bool may_have_regained_ids =
+      salvager.may_have_given_up_ids() &&
+      (!run || output->get_summary().record_count != summary->record_count);
+  if (output->get_file().digest == damaged.digest ||
+      (salvager.has_all_records() && !may_have_regained_ids))
     return SalvagedRun{output->get_file(), positions, true};
   return SalvagedRun{output->get_file(), positions, false,
                      run ? find_lost_keys(manifest, **run, *output, lost_ranges)
