@@ -6,6 +6,7 @@
 - **Cause:** The verdict in `identity.origin` applied until the log passed the sequence at which it was judged. A new log
   begins at sequence 0.
 - **Fix:** Each start to which the verdict applies records its own last sequence, so the next record ends the verdict.
+  That caused [a regression](copy_verdict_is_lost.md), so it is now recorded only once the replica participates.
 - **Sibling:** A start without `wal/` and without a reboot erased a verdict that the replica had not yet acted on. When
   `wal/` returned, the copy counted as an original. The record now has a checksum of the judged log's last sequence,
   incarnations and `log_id`, and the verdict still applies to that log. Merely clearing the verdict would widen this hole.

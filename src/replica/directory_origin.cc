@@ -112,7 +112,7 @@ Status write_record(FileSystem& file_system, const std::string& directory,
 }
 
 // Until `record` is durable, the earlier one does not match the new anchor.
-Status write_origin(FileSystem& file_system, const std::string& directory, OriginRecord record) {
+Status write_origin(FileSystem& file_system, const std::string& directory, OriginRecord& record) {
   const std::string path = join_path(directory, kAnchorFileName);
   CIDREL_RETURN_IF_ERROR(replace_file_atomically(file_system, path, {}));
   CIDREL_ASSIGN_OR_RETURN(const FileOrigin anchor, file_system.get_file_origin(path));
@@ -276,8 +276,8 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   record.path = path;
   if (origin.trust_ != DiskTrust::kOriginal) {
     record.trust = origin.trust_;
-    // This lowers it for a lost or truncated log, whose next records reuse earlier sequences.
-    record.judged_sequence = last_sequence;
+    // A longer log that was judged earlier may yet return.
+    record.judged_sequence = std::max(record.judged_sequence, last_sequence);
     if (restored.metadata.is_complete) record.judged_log_checksum = log_checksum;
   }
   if (has_no_record || found_trust != DiskTrust::kOriginal) {
@@ -287,6 +287,12 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     if (const Status status = write_record(file_system, directory, record); !status) {
       log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
     }
+  }
+  // The next records of a lost or truncated log reuse sequences below `judged_sequence`.
+  if (origin.trust_ != DiskTrust::kOriginal && last_sequence < record.judged_sequence) {
+    record.judged_sequence = last_sequence;
+    origin.pending_record_ = {&file_system, join_path(directory, kOriginFileName),
+                              encode_values(record), last_sequence};
   }
   origin.set_high_water_mark(last_sequence, /*is_participating=*/false);
   return origin;
@@ -301,6 +307,15 @@ void DirectoryOrigin::set_high_water_mark(WalSequence durable_sequence, bool is_
   if (is_participating) claim_path();
   if (mark_ && (is_participating || load_mark(*mark_).first == generation_)) {
     raise_mark(*mark_, {generation_, durable_sequence});
+  }
+  if (pending_record_ && is_participating && durable_sequence > pending_record_->judged_sequence)
+      [[unlikely]] {
+    const Status status = write_metadata_file(*pending_record_->file_system, pending_record_->path,
+                                              kOriginFormat, pending_record_->content);
+    pending_record_.reset();
+    // A replica with a full disk must still serve. The trust then also applies to its next start.
+    if (!status)
+      log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
   }
 }
 

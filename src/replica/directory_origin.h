@@ -37,10 +37,19 @@ class DirectoryOrigin {
   // Whether no mark was found at the start, as after a reboot.
   bool was_mark_missing() const { return was_mark_missing_; }
   // Call it before any message that depends on `durable_sequence` leaves. After a rollback, the
-  // mark keeps describing the lost disk until `is_participating`.
+  // mark keeps describing the lost disk until `is_participating`. It blocks once to record the end
+  // of the trust, if the log is shorter than one that the trust applied to.
   void set_high_water_mark(WalSequence durable_sequence, bool is_participating);
 
  private:
+  // Replaces `identity.origin` once the replica participates with a record after `judged_sequence`.
+  struct PendingRecord {
+    FileSystem* file_system;
+    std::string path;
+    Bytes content;
+    WalSequence judged_sequence;
+  };
+
   void claim_path();
 
   DiskTrust trust_ = DiskTrust::kOriginal;
@@ -49,6 +58,7 @@ class DirectoryOrigin {
   std::unique_ptr<SharedMemory> mark_;
   uint64_t mark_id_ = 0;
   std::unique_ptr<SharedMemory> path_owner_;
+  std::optional<PendingRecord> pending_record_;
 };
 
 }  // namespace cidrel

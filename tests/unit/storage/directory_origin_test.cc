@@ -45,11 +45,12 @@ class StoredTrustTest : public testing::Test {
     RestoredReplica restored{.lineage = LogLineage{.id = make_log_id(1)}};
     restored.metadata.is_complete = last_sequence > 0;
     restored.metadata.incarnations.values[0] = incarnation;
-    return DirectoryOrigin::open(file_system_, "/data", "test", {last_sequence}, restored, 1)
-        ->get_trust();
+    origin_ = *DirectoryOrigin::open(file_system_, "/data", "test", {last_sequence}, restored, 1);
+    return origin_.get_trust();
   }
 
   DiskTrust open_after_reboot(uint64_t last_sequence, uint32_t incarnation) {
+    origin_ = {};
     file_system_.lose_power(/*keep_probability=*/1);
     file_system_.restart();
     return open_directory(last_sequence, incarnation);
@@ -57,10 +58,12 @@ class StoredTrustTest : public testing::Test {
 
   simulation::Scheduler scheduler_;
   simulation::SimulatedFileSystem file_system_{scheduler_};
+  DirectoryOrigin origin_;
 };
 
 TEST_F(StoredTrustTest, EndsWithTheFirstRecordOfANewLog) {
   EXPECT_EQ(open_after_reboot(0, 0), DiskTrust::kCopied);
+  origin_.set_high_water_mark({1}, /*is_participating=*/true);
   EXPECT_EQ(open_directory(1, 2), DiskTrust::kOriginal);
   EXPECT_EQ(open_directory(100, 2), DiskTrust::kOriginal);
 }
@@ -68,12 +71,19 @@ TEST_F(StoredTrustTest, EndsWithTheFirstRecordOfANewLog) {
 TEST_F(StoredTrustTest, HoldsForATruncatedLogUntilItsNextRecord) {
   EXPECT_EQ(open_after_reboot(50, 1), DiskTrust::kCopied);
   EXPECT_EQ(open_after_reboot(50, 1), DiskTrust::kCopied);
+  origin_.set_high_water_mark({51}, /*is_participating=*/true);
   EXPECT_EQ(open_directory(51, 1), DiskTrust::kOriginal);
 }
 
 TEST_F(StoredTrustTest, HoldsForALogThatReturnsAfterAReboot) {
   EXPECT_EQ(open_after_reboot(0, 0), DiskTrust::kCopied);
   EXPECT_EQ(open_directory(100, 1), DiskTrust::kCopied);
+}
+
+TEST_F(StoredTrustTest, HoldsForALogThatReturnsAfterAShorterOne) {
+  EXPECT_EQ(open_after_reboot(50, 1), DiskTrust::kCopied);
+  origin_.set_high_water_mark({51}, /*is_participating=*/false);
+  EXPECT_EQ(open_after_reboot(100, 1), DiskTrust::kCopied);
 }
 
 TEST_F(StoredTrustTest, HoldsForALogThatReturnsWithoutAReboot) {
