@@ -97,7 +97,8 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   const ReplicaIndex source = *std::ranges::max_element(reachable, {}, [&](ReplicaIndex replica) {
     const ReplicaStatus& status = *statuses[replica];
     return std::tuple(get_log_epoch(status), status.sync_point >= newest_commit.second,
-                      status.last_normal_view, status.sync_point, status.last_index);
+                      status.last_normal_view, status.sync_point, status.last_index,
+                      status.lineage.id != LogId{});
   });
 
   for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {

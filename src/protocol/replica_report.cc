@@ -25,11 +25,19 @@ ReplicaStatus Replica::get_status() const {
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
   // A disk without a write-ahead log of its own has never been normal, yet its checkpoint belongs
-  // to an epoch. `accept-loss` ranks it there, below each log of that epoch that is as long.
+  // to an epoch. `accept-loss` ranks it there.
   const uint64_t commit_epoch = get_epoch(context_.get_commit_view());
   if (recovery_ && status.commit_point.value > 0 &&
       commit_epoch > get_epoch(status.last_normal_view))
     status.last_normal_view = View{commit_epoch << kEpochShift};
+  // A log that was last normal before the view of a committed entry lacks it, whatever its length.
+  if (recovery_ && status.commit_point.value > 0) {
+    const View entry_view = context_.log.get_point(status.commit_point).key.view;
+    status.last_normal_view = std::max(status.last_normal_view, entry_view);
+    // The entry proves a majority in its epoch, even if damage has left an earlier lineage.
+    status.lineage.is_established |= status.lineage.id != LogId{} && get_epoch(entry_view) > 0 &&
+                                     get_epoch(entry_view) == get_epoch(status.view);
+  }
   if (context_.execution.is_preparing_discard() && context_.state != ReplicaState::kDiverged) {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "

@@ -39,10 +39,14 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
       restored.lineage.value_or(derive_lineage(cluster_id, get_epoch(restored.metadata.view)));
   if (manifest != nullptr) {
     const bool is_change_lost = has_lost_log_change(restored, wal_lineage, *manifest);
-    // Under the earlier ID, the checkpoint would count as writes that the renewal has abandoned.
-    // An accepted loss replaces that ID in any case.
-    const bool needs_lineage = is_change_lost && lineage_.renewal_point &&
-                               get_epoch(lineage_.renewal_point->view) == get_epoch(manifest->view);
+    // Under the earlier ID, the checkpoint would count as writes that the change has abandoned.
+    // A loss that was accepted after the checkpoint replaces that ID in any case.
+    const uint64_t epoch = get_epoch(manifest->view);
+    const bool needs_lineage =
+        is_change_lost &&
+        (lineage_.renewal_point ? get_epoch(lineage_.renewal_point->view) == epoch
+                                : LogId{manifest->log_id} == lineage_.id &&
+                                      epoch > get_epoch(restored.metadata.last_normal_view));
     if (needs_lineage) {
       restored.lineage = lineage_;
       restored.metadata.is_complete = false;
@@ -50,6 +54,13 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
     CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest, is_change_lost && !needs_lineage));
   }
   if (!restored.lineage) restored.lineage = wal_lineage;
+  // The lineage may predate the majority that has committed the checkpoint's last entry.
+  if (const uint64_t epoch = get_epoch(restored.metadata.view);
+      manifest != nullptr && epoch > 0 && manifest->log_id != 0 &&
+      LogId{manifest->log_id} == restored.lineage->id &&
+      get_epoch(manifest->summary.point.key.view) == epoch) {
+    restored.lineage->is_established = true;
+  }
   if (manifest != nullptr && first_branch_ && restored.lineage->id == lineage_.id &&
       !manifest->get_log_prefix().check_range({{*first_branch_}},
                                               {{1}, first_branch_->first_position}, path_)) {
@@ -64,16 +75,23 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
 bool LogOrigin::has_lost_log_change(const RestoredReplica& restored, const LogLineage& wal_lineage,
                                     const Manifest& manifest) const {
   const LogId wal_id = wal_lineage.get_stable_id();
-  const LogId checkpoint_id{manifest.log_id};
+  const View view = restored.metadata.last_normal_view;
+  const RenewalPoint* point = lineage_.find_renewal_point(wal_id);
+  // A checkpoint from a pending renewal names no log, but its last entry may follow the change.
+  const View entry_view = manifest.summary.point.key.view;
+  const bool follows_change = point != nullptr
+                                  ? entry_view >= point->view && manifest.get_index() > point->index
+                                  : get_epoch(entry_view) > get_epoch(view);
+  const LogId checkpoint_id =
+      manifest.log_id == 0 && follows_change ? lineage_.id : LogId{manifest.log_id};
   if (!lineage_.replaces_log(wal_id) || checkpoint_id == wal_id ||
       wal_lineage.replaces_log(checkpoint_id) ||
       (checkpoint_id != lineage_.id && !lineage_.replaces_log(checkpoint_id))) {
     return false;
   }
   // A write-ahead log that went on under `wal_id` comes from the history that was abandoned.
-  const View view = restored.metadata.last_normal_view;
-  const RenewalPoint* point = lineage_.find_renewal_point(wal_id);
-  if (point == nullptr) return !restored.metadata.is_complete && view <= manifest.view;
+  if (point == nullptr)
+    return follows_change || (!restored.metadata.is_complete && view <= manifest.view);
   if (wal_lineage.is_renewal_pending() ? view > point->view : view >= point->view) return false;
   if (restored.held_index <= point->index) return true;
   // Entries of the renewed log can follow a gap. A lost key is 0.

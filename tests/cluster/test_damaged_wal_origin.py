@@ -3,6 +3,10 @@
 import os
 import re
 import shutil
+import signal
+import socket
+import time
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -28,6 +32,13 @@ def start_nodes(cluster, *names):
     for name in names:
         cluster.start_node(name)
         cluster.get_node_status(name)
+
+
+def stop_for_reboot(cluster, name):
+    mappings = Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
+    cluster.stop_node(name)
+    for path in set(re.findall(r"/dev/shm/cidrel-mark-\w+", mappings)):
+        Path(path).unlink()
 
 
 def renew_log_id(cluster):
@@ -70,10 +81,7 @@ def test_recovered_replica_is_no_copy_at_its_next_start(start_cluster):
     cluster.start_node(DAMAGED)
     cluster.wait_until_ready()
     wait_until(lambda: "directory_copied" in cluster.read_log(DAMAGED))
-    mappings = Path(f"/proc/{cluster.get_pid(DAMAGED)}/maps").read_text()
-    cluster.stop_node(DAMAGED)
-    for path in set(re.findall(r"/dev/shm/cidrel-mark-\w+", mappings)):
-        Path(path).unlink()
+    stop_for_reboot(cluster, DAMAGED)
     shutil.rmtree(cluster.get_data_directory(DAMAGED) / "wal")
     cluster.start_node(DAMAGED)
     cluster.wait_until_ready()
@@ -146,3 +154,106 @@ def test_accept_loss_relates_logs_across_two_renewals(start_cluster, has_peer_wa
     kept_ids = read_request_ids(cluster)
     assert len(kept_ids) > 20
     assert kept_ids == (request_ids if has_peer_wal else request_ids[:len(kept_ids)])
+
+
+def test_copy_verdict_outlasts_a_start_with_an_older_wal(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    directory = cluster.get_data_directory(DAMAGED)
+    older_wal, judged_wal = cluster.directory / "older-wal", cluster.directory / "judged-wal"
+    append_entries(cluster, "early", 1)
+    wait_for_position(cluster, 1, *REPLICAS)
+    cluster.stop()
+    shutil.copytree(directory / "wal", older_wal)
+    cluster.start()
+    for number in range(20):
+        append_entries(cluster, f"late-{number}", 1)
+    wait_for_position(cluster, 21, *REPLICAS)
+    cluster.stop()
+    mark_as_copies(cluster, DAMAGED)
+
+    def assert_starts_as_copy():
+        start_nodes(cluster, DAMAGED)
+        status = cluster.get_node_status(DAMAGED)
+        assert status["protocol_state"] == "recovering", status["reason"]
+        stop_for_reboot(cluster, DAMAGED)
+
+    assert_starts_as_copy()
+    (directory / "wal").rename(judged_wal)
+    older_wal.rename(directory / "wal")
+    assert_starts_as_copy()
+    shutil.rmtree(directory / "wal")
+    judged_wal.rename(directory / "wal")
+    assert_starts_as_copy()
+
+
+def append_until_checkpoint(cluster, request_id):
+    """Returns once the checkpoint of DAMAGED includes `request_id`. It needs few batches."""
+    client = cluster.connect_client()
+    wait_for_position(cluster, client.execute_command("LOG.APPEND", request_id, "x")[0], DAMAGED)
+    index = cluster.get_node_status(DAMAGED)["commit_point"]
+    for number in range(3):
+        client.execute_command("LOG.APPEND", f"padding-{number}", "x" * 65536)
+    wait_until(lambda: cluster.get_metric(DAMAGED, "checkpoint_index") >= index)
+
+
+def test_accept_loss_prefers_a_later_checkpoint_to_an_uncommitted_tail(start_cluster):
+    proxy_count = 6
+    cluster = start_cluster("--replicas", 3, "--proxies", proxy_count, *SMALL_CLUSTER[4:])
+    proxies = cluster.list_node_names("proxies")
+    cluster.run_with_config("transfer-leader", "--to", "replica-0")
+    request_ids = append_entries(cluster, "early", 10)
+    wait_for_position(cluster, len(request_ids), *REPLICAS)
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(socket.create_connection(("127.0.0.1", port)))
+            for port in map(cluster.get_client_port, range(proxy_count))]
+        for name in (DAMAGED, "replica-2"):
+            cluster.signal_node(name, signal.SIGSTOP)
+        for number in range(60):
+            connections[number % proxy_count].sendall(
+                b"*3\r\n$10\r\nLOG.APPEND\r\n$7\r\ntail-%02d\r\n$1\r\nx\r\n" % number)
+            time.sleep(0.001)
+        time.sleep(0.3)
+        cluster.kill_nodes(*cluster.list_node_names())
+    start_nodes(cluster, DAMAGED, "replica-2", *proxies)
+    cluster.wait_until_ready(DAMAGED, "replica-2", *proxies)
+    append_until_checkpoint(cluster, "acknowledged")
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory(DAMAGED) / "wal")
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    start_nodes(cluster, *cluster.list_node_names())
+    accept_loss(cluster)
+    cluster.wait_until_ready()
+    assert read_request_ids(cluster)[:11] == request_ids + ["acknowledged"]
+
+
+@pytest.mark.parametrize("has_second_loss", [False, True])
+def test_wal_truncated_before_a_loss_outranks_the_abandoned_log(start_cluster, has_second_loss):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    request_ids = []
+    for number in range(20):  # Each flush begins a block.
+        request_ids += append_entries(cluster, f"early-{number}", 1)
+        wait_for_position(cluster, len(request_ids), DAMAGED)
+    cluster.stop_node(DAMAGED)
+    cluster.wait_until_ready("replica-0", "replica-2", "proxy-0")
+    for number in range(100):
+        append_entries(cluster, f"abandoned-{number}", 1)
+
+    def resume_from_one_disk():
+        cluster.stop()
+        shutil.rmtree(cluster.get_data_directory("replica-2"))
+        start_nodes(cluster, DAMAGED, "replica-2", "proxy-0")
+        accept_loss(cluster)
+        cluster.wait_until_ready(DAMAGED, "replica-2", "proxy-0")
+
+    resume_from_one_disk()
+    append_until_checkpoint(cluster, "acknowledged")
+    if has_second_loss:
+        resume_from_one_disk()
+    cluster.stop()
+    os.truncate(min(cluster.get_data_directory(DAMAGED).glob("wal/segment-*")), 15 * BLOCK_BYTES)
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    start_nodes(cluster, *cluster.list_node_names())
+    accept_loss(cluster)
+    cluster.wait_until_ready()
+    assert read_request_ids(cluster)[:21] == request_ids + ["acknowledged"]

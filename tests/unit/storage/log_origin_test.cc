@@ -74,6 +74,27 @@ TEST_F(LogOriginTest, TruncatedWalKeepsAnIdThatAnAcceptedLossReplaces) {
   expect_recovery_under(first_);
 }
 
+TEST_F(LogOriginTest, WalTruncatedBeforeAnAcceptedLossTakesTheEstablishedLineage) {
+  LogLineage accepted{.id = make_log_id(8), .replaced_ids = {first_.id}};
+  manifest_.log_id = accepted.id.value;
+  manifest_.view = manifest_.summary.point.key.view = {uint64_t{1} << kEpochShift};
+  restored_.metadata.view = manifest_.view;
+  restored_.metadata.is_complete = false;
+  ASSERT_TRUE(check_replica(accepted));
+  accepted.is_established = true;
+  expect_recovery_under(accepted);
+}
+
+TEST_F(LogOriginTest, CheckpointWithoutLogIdNeedsAnEntryOfTheRenewedLog) {
+  manifest_.log_id = 0;
+  manifest_.summary.point.key.view = {4};
+  ASSERT_TRUE(check_replica(renewed_));
+  expect_recovery_under(first_);
+  manifest_.summary.point.key.view = {5};
+  ASSERT_TRUE(check_replica(renewed_));
+  expect_recovery_under(renewed_);
+}
+
 TEST_F(LogOriginTest, OnlyEntriesOfTheRenewedLogMayFollowAGap) {
   restored_.held_index = {202};
   restored_.metadata.is_complete = false;
