@@ -72,9 +72,9 @@ One `peak` run of bdd580a (1,327 us, 4.7 ms) was invalid, because the generator 
   909 to 991 us for `peak`) came from other machines. bdd580a did not reach them here either.
 - Three runs of 4 s cannot show a small cost, nor one in catch-up, restart, archiving or disk faults.
 
-## The last fixes against release 0.2.0
+## Later fixes against release 0.2.0
 
-312e1be has all fixes but one to the flush of a copied directory. The method is the same, on another machine. Its host
+312e1be has further fixes. The method is the same, on another machine. Its host
 withheld up to 0.19 cores from 312e1be, and up to 0.47 from a204583 in rounds 2 and 3. In round 1 it withheld up to 5.5
 cores from a204583, whose medians then reached 306 ms, so its cells have two runs. No command failed.
 
@@ -101,3 +101,16 @@ run had a violation. Commits never stopped for a second, but [the backlog](../RE
 |---|---|---|---|---|---|---|
 | A stranded leader, 40 proxies | 262,701 | 215,971 to 246,355 | 204 to 418 | 1.2 to 2.6 | 7.6 to 15.4 | 4.7 to 8.0 |
 | Payloads up to 4 KiB, a wiped follower | 99,048 | 78,125 to 90,784 | 103 to 260 | 0.10 to 0.41 | 10.6 to 17.5 | 4.4 to 5.0 |
+
+## The proxy's comparison of logs
+
+fa4512b adds that comparison, which can cost a failover one round trip, and the other fixes of message version 7. It
+alternated with a204583 on a further machine, with `cidrel bench --profile NAME --duration 4`. That includes the check, which
+found no violation. In round 1 of a204583 the generator fell behind in `customer`, so its cells have two runs.
+
+| Profile | Commit | p50, us | p99, ms | Gap, ms |
+|---|---|---|---|---|
+| `customer` | a204583 | 2,130 to 2,261 | 5.8 to 7.0 | |
+| | fa4512b | 2,130 to 2,523 | 5.6 to 8.3 | |
+| `failover` | a204583 | 1,425 to 1,491 | 29 to 31 | 26 to 28 |
+| | fa4512b | 1,524 to 1,753 | 29 to 35 | 36 to 46 |
