@@ -44,6 +44,7 @@ class CheckpointRebuilder {
   // check_log_without_keys() fails.
   Status accept_request_id_loss(IdLossRequest request);
   bool is_loss_pending() const { return loss_request_ != nullptr; }
+  bool is_running() const { return is_running_; }
   // Why the check has refused the last accepted loss, or nothing.
   const std::string& get_loss_refusal() const { return loss_refusal_; }
   // Of the last replacement checkpoint, which may not be published yet.

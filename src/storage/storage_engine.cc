@@ -556,7 +556,10 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   }
   supply_spare_chunk();
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime history_time, history_->poll(now));
-  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time, checkpointer_.poll(now));
+  // The store would skip the replacement of a checkpoint that is no longer the published one.
+  const bool is_giving_up_ids = rebuilder_.is_loss_pending() && rebuilder_.is_running();
+  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time,
+                          checkpointer_.poll(now, !is_giving_up_ids));
   const MonotonicTime hash_log_time = state_hash_log_->poll(now, get_checkpoint().point.index);
   if (is_execution_blocked_ && can_execute()) {
     is_execution_blocked_ = false;

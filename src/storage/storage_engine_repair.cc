@@ -51,6 +51,8 @@ void StorageEngine::advance_repair(MonotonicTime now) {
     if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
       start_table_load(store_->pin_published());
   } else if (!transferred_ && exchange_.has_exhausted_peers() && now >= next_rewrite_time_) {
+    // A publication in progress would supersede the checkpoint that the attempt replaces.
+    if (rebuilder_.is_loss_pending() && checkpointer_.is_writing()) return;
     rebuilder_.start_due_attempt(now, std::move(damaged_names),
                                  lifecycle_ != StorageLifecycle::kRepairing,
                                  std::bind_front(&StorageEngine::handle_rebuild, this));

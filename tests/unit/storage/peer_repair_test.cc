@@ -101,6 +101,34 @@ TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) 
   }
 }
 
+// The parameter is the number of writes before the acceptance, which varies the checkpoints' phase.
+class IdLossUnderLoadTest : public PeerRepairTest, public testing::WithParamInterface<int> {};
+
+TEST_P(IdLossUnderLoadTest, LaterCheckpointDoesNotSupersedeTheSalvagedOne) {
+  local.options.storage.transfer.scrub_interval = 100ms;
+  write_checkpoints_and_trim_history();
+  for (const ReplicaIndex index : {1, 2}) disconnect_peer(index);
+  damage_run(local, 10);
+  local.run_for(5s);
+
+  const std::string value(local.options.storage.checkpoint_interval_bytes / 4, 'x');
+  for (int number = 0; number < 2000 && local.fatal_status; ++number) {
+    if (number == GetParam()) {
+      ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss({}));
+    }
+    const BatchHeader header{.known_position = local.storage->get_commit_position()};
+    local.commit_payload(build_payload(
+        local.commands, {fmt::format("LOG.APPEND later-{} {}", number, value)}, header));
+  }
+  ASSERT_FALSE(local.fatal_status);
+  EXPECT_THAT(local.fatal_status.get_error().message, testing::HasSubstr("start the replica"));
+  ASSERT_TRUE(local.open_storage());
+  EXPECT_EQ(get_manifest(local)->id_loss_count, 1);
+  EXPECT_TRUE(is_checkpoint_intact());
+}
+
+INSTANTIATE_TEST_SUITE_P(WriteCounts, IdLossUnderLoadTest, testing::Range(0, 400, 50));
+
 TEST_F(PeerRepairTest, StateWithGivenUpIdsExecutesNothingUntilItIsReplaced) {
   write_checkpoints_and_trim_history();
   Manifest manifest = *get_manifest(get_peer(2));
