@@ -1,12 +1,15 @@
 """Giving up request IDs changes no earlier reply, and leaves all replicas with the same IDs."""
 
+import ctypes
 import re
 import shutil
+import struct
 
 import pytest
 
 from harness import wait_until
 from resp_client import RespClient
+from test_known_deployment_issues import KnownIssue
 from test_log_identity import replace_disks
 from test_lost_hold_ids import damage_request_ids, trim_history
 from test_salvage import (CREDIT_COUNT, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS, accept_loss,
@@ -243,3 +246,61 @@ def test_source_of_an_interrupted_accept_loss_changes_no_reply(start_cluster, tm
     assert (found == replies) == is_source_disk_lost
     assert find_replies(cluster, "replica-2") == found
     wait_until(lambda: not any(cluster.directory.glob("data/*/id-loss-plan")))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the check counts a read as a retry")
+def test_unanswered_read_of_a_lost_id_does_not_block_accept_loss(start_cluster):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
+    commit_and_stop(cluster, releases_log=True)
+    cluster.start(*NO_CHECKPOINTS, "--set=proxy.request_timeout_ms=2000")
+    cluster.stop()
+    replicas = cluster.list_node_names("replicas")
+    start_without_ids(cluster, *replicas)
+
+    def send_reads_and_check_log():
+        reads = [("REQUEST.GET", words[1]) for words in list_credits(200)]
+        with RespClient(cluster.get_client_port()) as client:
+            client.call_pipeline([*reads, ("REQUEST.GET", "last-read")])
+        return all(any(b"last-read" in path.read_bytes()
+                       for path in cluster.get_data_directory(name).glob("wal/segment-*"))
+                   for name in replicas)
+
+    wait_until(send_reads_and_check_log)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    if "may retry a lost request ID" in result.stderr:
+        raise KnownIssue(result.stderr)
+    assert result.returncode == 0, result.stderr
+    cluster.wait_until_ready()
+
+
+def compute_checksum(content):
+    hash_function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    hash_function.restype = ctypes.c_uint64
+    return struct.pack("<Q", hash_function(content, ctypes.c_size_t(len(content))))
+
+
+def remove_id_loss_count(manifest_path):
+    """Converts a manifest, a block file with only a metadata block, from version 4 to version 3."""
+    payload = manifest_path.read_bytes()[12:-48]
+    assert payload[:4] == struct.pack("<I", 4)
+    payload = struct.pack("<I", 3) + payload[4:-4]
+    checksum = compute_checksum(payload)
+    trailer = struct.pack("<8sQ8sII", b"manifest", 0, compute_checksum(checksum), 1, 2)
+    manifest_path.write_bytes(checksum + struct.pack("<I", len(payload)) + payload +
+                              checksum + trailer + compute_checksum(trailer))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="old manifests have no id_loss_count")
+def test_loss_from_before_an_upgrade_leaves_all_replicas_with_the_same_ids(start_cluster, tmp_path):
+    cluster, _ = start_majority_without_ids(start_cluster)
+    replace_directory_and_accept_loss(cluster, tmp_path / "saved")
+    wait_until(lambda: not any(cluster.directory.glob("data/*/id-loss-plan")))
+    cluster.stop()
+    shutil.rmtree(cluster.get_data_directory("replica-2"))
+    shutil.move(tmp_path / "saved", cluster.get_data_directory("replica-2"))
+    for name in ("replica-0", "replica-1"):
+        for file_name in ("checkpoint/manifest", "manifest-copy"):
+            remove_id_loss_count(cluster.get_data_directory(name) / file_name)
+    start_nodes(cluster)
+    if find_replies(cluster, "replica-0") != find_replies(cluster, "replica-2"):
+        raise KnownIssue("the replies to REQUEST.GET depend on the leader")
