@@ -204,16 +204,18 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
   const uint64_t history_count = sealed.count_needed_from(log_.get_retained_index());
   const PeerRetention& retention = progress.peer_retention;
   const uint64_t needed_count = sealed.count_needed_from(retention.first_index);
+  const uint64_t newest_count =
+      std::min(needed_count, std::max(limits_.catch_up_bytes / segment_bytes,
+                                      sealed.count_needed_from(retention.first_exempt_index)));
+  // The oldest segments, for a peer that is down, must leave space for another peer's catch-up.
+  const uint64_t reserved_count = std::min(newest_count, affordable_count / 2);
   // Segments that were sealed together have one `last_index`, so up to `max_segment_count_` precede
   // `first_index`. The peer's unexecuted entries fill at most as many again.
   const uint64_t oldest_count =
       retention.keeps_oldest_entries
-          ? std::min({needed_count, affordable_count, 2 * max_segment_count_})
+          ? std::min({needed_count, affordable_count - reserved_count, 2 * max_segment_count_})
           : 0;
-  const uint64_t peer_count =
-      std::min({needed_count, affordable_count - oldest_count,
-                std::max(limits_.catch_up_bytes / segment_bytes,
-                         sealed.count_needed_from(retention.first_exempt_index))});
+  const uint64_t peer_count = std::min(newest_count, affordable_count - oldest_count);
   // The newest `kept_count` segments stay, and the oldest `oldest_count` of the needed ones.
   const uint64_t kept_count = std::max(history_count, peer_count);
 

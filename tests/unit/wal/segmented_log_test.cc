@@ -252,6 +252,21 @@ TEST_F(SegmentedLogTest, OldestEntriesForPeerAreBoundedAndYieldToAFullDisk) {
   EXPECT_EQ(stored_->count_sealed_bytes_from({}), 0);
 }
 
+TEST_F(SegmentedLogTest, OldestEntriesForPeerDoNotDisplaceTheNewest) {
+  stored_->retain_from(StoredLog::kRetainNothing);
+  wal->retain_for_peers({.first_index = {1}, .keeps_oldest_entries = true});
+  for (int round = 0; round < 12; ++round) {
+    commit_entries(400);
+    publish_checkpoint();
+    if (round == 3)
+      disk.set_capacity(disk.get_used_bytes() + 4 * stored_->count_sealed_bytes_from({}));
+  }
+  ASSERT_TRUE(run_for(30s));
+  EXPECT_EQ(read_entries(1, 100), 0);
+  EXPECT_NE(read_entries(2400, 2400), 0);
+  EXPECT_EQ(read_entries(4401, 4800), 0);
+}
+
 TEST_F(SegmentedLogTest, DamagedBlockAffectsOnlyNearbyEntries) {
   commit_entries(400);
   for (uint64_t block = 0; block < 24; ++block) {
