@@ -18,7 +18,7 @@
   - Only sealed segments are retained. They do not count toward `wal.max_bytes`, and they stay within the existing third
     of the free space above the reserve, so the retention cannot stop commits.
 - **Cost:** Up to twice `wal.max_bytes`, plus the log after the majority's checkpoint, beyond `wal.catch_up_bytes`. After
-  a real loss, a transfer across the gap needs every peer's heartbeats as well as its answers, and the replica first
+  a real loss, a transfer across the gap needs every peer's answers, and the replica first
   executes the retained log.
 - **Tests:** `TransferKeepsTheLastCopyOfAnEntry`, `LastCopyOfAnEntrySurvivesARestartAndATrimmedLog`,
   `TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog` and the seed fail without the fix. The unit tests of the trimming
@@ -29,7 +29,7 @@
   - A Boolean gap flag, set during every transfer, made `RepeatedTransferKeepsTheLoadedRuns` fail in 10 of 12 seeds: a
     slow replica executed the retained log before each adoption, and did not catch up. With the index, which only a
     skipped range or a start sets, all 12 pass.
-- **Still open:** If that third of the free space is too small for the segments, they are trimmed and the entry is lost
+- **Still open:** If half of that third of the free space is too small for the segments, they are trimmed and the entry is lost
   as before. `KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk` is the expected failure. None of these was built:
   - Keep the segments at the reserve too. A full disk could then stop a connected majority until the third replica
     returns.

@@ -87,6 +87,12 @@ void LogStream::collect_read(size_t slot_index) {
     }
     return;
   }
+  // A page has no log ID, so that of a peer without heartbeats might belong to another log.
+  if (!is_local && slot.failed_round_count >= kMaxTransientRounds &&
+      !context_.peers[slot.source].is_alive(context_.now.monotonic)) {
+    slot.failed_sources |= get_mask(slot.source);
+    return;
+  }
   const LogRange range = page->range;
   read_duration_ = std::max(context_.now.monotonic - slot.read_time, read_duration_ * 7 / 8);
   page_bytes_ = choose_page_bytes(page->entries.size() / (range.last.index - range.previous.index));
@@ -107,7 +113,8 @@ bool LogStream::is_refused_by_responsive_holders(const Slot& slot) const {
 // A call that the network drops fails only after seconds, even if the peer's heartbeats arrive.
 void LogStream::abandon_overdue_read(Slot& slot) {
   const Peer& peer = context_.peers[slot.source];
-  if (!peer.is_alive(context_.now.monotonic)) return slot.outcome.reset();
+  if (!peer.is_alive(context_.now.monotonic) && slot.failed_round_count < kMaxTransientRounds)
+    return slot.outcome.reset();
   if (!context_.is_due(slot.read_time + kMinOverdueDelay +
                        4 * std::max(read_duration_, peer.round_trip.get_median()))) {
     return;
@@ -145,6 +152,12 @@ void LogStream::start_read(Slot& slot) {
   // Their timeouts must not delay a state transfer, so they are asked only after its request.
   if (slot.failed_round_count < kMaxTransientRounds)
     sources &= ~context_.peers.find_one_way_peers(holders, context_.self);
+  // is_absent_from_all_peers() needs the refusal of each peer whose heartbeats do not arrive.
+  if (sources == 0 && slot.failed_round_count >= kMaxTransientRounds) {
+    const ReplicaMask silent_peers = context_.peers.select(
+        [&](const Peer& peer) { return !peer.is_alive(context_.now.monotonic); });
+    sources = silent_peers & ~slot.failed_sources & ~slot.refusing_sources;
+  }
   if (sources == 0) {
     slot.failed_round_count += slot.has_transient_failure ? 1
                                : slot.has_timeout         ? kMaxTransientRounds / 2

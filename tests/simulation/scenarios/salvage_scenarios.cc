@@ -205,6 +205,29 @@ TEST_P(SalvageScenario, TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog) {
   expect_complete_history_after_catch_up();
 }
 
+// Replica 1 answers calls, but none of its heartbeats arrive.
+TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  const RuleId rule =
+      get_network().add_rule({.sources = get_replica_mask(1), .types = kMessageTypes<Heartbeat>});
+  commit_credits_without_replica_1();
+  get_network().remove_rule(rule);
+  get_replica(1).start();
+  expect_complete_history_after_catch_up();
+}
+
+// Replica 1 has the only intact copy, above its commit point.
+TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterADiskReplacement) {
+  verifies_history_ = false;
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1();
+  get_replica(0).crash();
+  get_replica(0).wipe_disk();
+  cluster_->start_all();
+  commit_credits(0, "account", 1);
+  EXPECT_NONFATAL_FAILURE(expect_complete_history_after_catch_up(), "has_entry");
+}
+
 // The retention for replica 1 ends at the disk reserve, so that replica 0 can keep committing.
 TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk) {
   verifies_history_ = false;
