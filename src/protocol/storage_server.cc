@@ -210,11 +210,10 @@ class StorageServer::Implementation {
         sent_progress_->wait_progress != progress.wait_progress;
     if (std::exchange(sent_progress_, progress) != progress) stage_event(progress);
 
-    StorageSummary summary{application_.get_checkpoint(), application_.get_newest_digest(),
-                           application_.get_oldest_position(),
-                           application_.get_transferred_checkpoint(),
-                           application_.propose_control_payload(),
-                           application_.get_history_gap_index()};
+    StorageSummary summary{
+        application_.get_checkpoint(),          application_.get_newest_digest(),
+        application_.get_oldest_position(),     application_.get_transferred_checkpoint(),
+        application_.propose_control_payload(), application_.get_history_gap_index()};
     if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return has_changed_condition;
     sent_summary_ = std::make_shared<const StorageSummary>(std::move(summary));
     stage_event(sent_summary_);
