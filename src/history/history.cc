@@ -339,7 +339,10 @@ class OpenHistory final : public History {
     return repair_.find_lost_range(position).has_value();
   }
   Position get_orphaned_position() const override { return catalog_.get_orphaned_position(); }
-  Position get_oldest_position() const override { return catalog_.get_first_position(); }
+  // A proxy takes earlier positions for unreadable, and the archive may have any of them.
+  Position get_oldest_position() const override {
+    return archive_ ? Position{1} : catalog_.get_first_position();
+  }
 
   void report_metrics(MetricSink& sink) const override {
     const CatalogSummary summary = catalog_.get_summary();

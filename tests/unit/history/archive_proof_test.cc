@@ -610,6 +610,11 @@ TEST_F(ArchiveProofTest, SegmentThatEveryReplicaAndTheArchiveLackCountsAsLost) {
   })) << message;
 }
 
+TEST_F(SingleReplicaProofTest, ArchivedEntriesAreNotReportedAsTrimmed) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000) && wait_for_trim(0, 2000));
+  EXPECT_EQ(replicas[0].history->get_oldest_position(), Position{1});
+}
+
 TEST_F(SingleReplicaProofTest, CheckpointPositionIsNeverTrimmed) {
   ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 300));
   History& history = *replicas[0].history;
