@@ -6,5 +6,5 @@
 - **Fix:** Once the stream is unavailable, it also asks the others, last in each round.
 - **Cost:** A peer that drops calls can add a call timeout to such a round. The transfer is already requested by then.
 - **Test:** `TransferAcrossAGapNeedsNoHeartbeatsOfAMinority`.
-- **Still open, without a test:** If that peer has the page, the transfer waits for its heartbeats, because a page has no
+- **Suspected from the code; one scenario with damaged histories did not reproduce it:** If that peer has the page, the transfer waits for its heartbeats, because a page has no
   log ID. Each retry of a waiting transfer logs `history_lost` and `transfer_interrupted`.
