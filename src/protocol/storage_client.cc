@@ -164,7 +164,8 @@ void StorageClient::restart_at(const CheckpointPoint& checkpoint) {
   progress_.final_index = checkpoint.point.index;
   progress_.wait_progress.reset();
   is_preparing_discard_ = progress_.is_discard_prepared = false;
-  summary_ = {.checkpoint = checkpoint};
+  // The next heartbeat precedes the next summary, and peers trim their logs if it omits the gap.
+  summary_ = {.checkpoint = checkpoint, .history_gap_index = summary_.history_gap_index};
 }
 
 }  // namespace cidrel

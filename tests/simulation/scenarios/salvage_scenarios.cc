@@ -216,6 +216,22 @@ TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   expect_complete_history_after_catch_up();
 }
 
+// One heartbeat without the gap lets replica 0 trim the log that replica 1 needs.
+TEST_P(SalvageScenario, EveryHeartbeatAfterAnAdoptionReportsTheHistoryGap) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  const auto gap_indexes = std::make_shared<std::vector<LogIndex>>();
+  get_network().add_observer([gap_indexes](HostIndex source, HostMask, const Message& message) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&message);
+    if (source == 2 && heartbeat != nullptr && heartbeat->checkpoint_index > LogIndex())
+      gap_indexes->push_back(heartbeat->history_gap_index);
+  });
+  commit_credits_without_replica_1();
+  ASSERT_FALSE(gap_indexes->empty());
+  EXPECT_EQ(std::ranges::count(*gap_indexes, LogIndex()), 0);
+  get_replica(1).start();
+  expect_complete_history_after_catch_up();
+}
+
 // Replica 1 has the only intact copy, above its commit point.
 TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterADiskReplacement) {
   verifies_history_ = false;
