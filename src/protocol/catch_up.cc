@@ -12,11 +12,14 @@ constexpr Duration kMaxPageInterval = 500ms;
 constexpr Duration kMinRequestInterval = 1s;
 // The proxies and the leader learn within this time that a replica accepts batches again.
 constexpr Duration kSubscriptionDelay = 4 * kIdleHeartbeatInterval;
+// After this time without progress, a transfer also calls the peers that receive no heartbeats.
+constexpr Duration kTransferStallTimeout = 2s;
 
 }  // namespace
 
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
-                            ReplicaMask unresponsive_sources, bool allows_history_gap) {
+                            ReplicaMask unresponsive_sources, bool allows_history_gap,
+                            bool excludes_one_way_peers) {
   if (!context.is_due(context.next_transfer_request_time)) return;
   context.next_transfer_request_time = context.now.monotonic + 10ms;
   ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
@@ -27,7 +30,8 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   // A transfer calls each of its sources in turn, so a low rank would not avoid the timeouts.
   const ReplicaMask two_way_peers =
       candidates & ~context.peers.find_one_way_peers(candidates, context.self);
-  if ((two_way_peers & ~unresponsive_sources) != 0) candidates = two_way_peers;
+  if (excludes_one_way_peers && (two_way_peers & ~unresponsive_sources) != 0)
+    candidates = two_way_peers;
   // The leader is busiest, and the others would have to take a checkpoint first.
   const ReplicaMask preferred =
       ~get_mask(context.get_leader()) & context.peers.select([&](const Peer& peer) {
@@ -76,6 +80,11 @@ void CatchUp::count_processed_bytes() {
                               context_.execution.get_executed_bytes()};
   const size_t step = needs_checkpoint_ ? 0 : is_active() ? 1 : 2;
   processed_bytes_ += step_bytes[step] - step_bytes_[step];
+  const MonotonicTime now = context_.now.monotonic;
+  if (!needs_checkpoint_ ||
+      (step_bytes[step] != step_bytes_[step] && now < one_way_exclusion_end_time_)) {
+    one_way_exclusion_end_time_ = now + kTransferStallTimeout;
+  }
   step_bytes_ = step_bytes;
 }
 
@@ -118,7 +127,8 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
         is_empty || (stream_->is_absent_from_all_peers() && !is_executing_committed_entries);
     request_state_transfer(
         context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index),
-        stream_->get_unresponsive_sources(), allows_history_gap);
+        stream_->get_unresponsive_sources(), allows_history_gap,
+        context_.now.monotonic < one_way_exclusion_end_time_);
   }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);

@@ -7,9 +7,11 @@
 namespace cidrel {
 
 // Asks the application for the checkpoint of a peer, at or after `minimum_index`. The peers in
-// `unresponsive_sources` are asked last. See also Application::allow_history_gap().
+// `unresponsive_sources` are asked last. See also Application::allow_history_gap(). With
+// `excludes_one_way_peers`, those of PeerTable::find_one_way_peers() are omitted.
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
-                            ReplicaMask unresponsive_sources, bool allows_history_gap = true);
+                            ReplicaMask unresponsive_sources, bool allows_history_gap = true,
+                            bool excludes_one_way_peers = false);
 
 // Fetches the committed entries that have left the memory of the replica whose log is being copied.
 // They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
@@ -52,6 +54,8 @@ class CatchUp {
   LogIndex end_index_;
   MonotonicTime start_time_;
   MonotonicTime progress_time_;  // Of the start or the last page.
+  // Progress extends it until it has expired.
+  MonotonicTime one_way_exclusion_end_time_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
   MonotonicTime deferral_end_time_ = MonotonicTime::min();

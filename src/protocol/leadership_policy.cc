@@ -275,6 +275,7 @@ bool LeadershipPolicy::has_current_log() const {
   const ReplicaMask trimmed_peers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
            get_epoch(peer.heartbeat.last_normal_view) == epoch &&
+           contains_replica(peer.heartbeat.reachable_replicas, context_.self) &&
            peer.heartbeat.base_index > context_.log.get_commit_point();
   });
   return trimmed_peers == 0 && get_epoch(context_.metadata.get().last_normal_view) == epoch;

@@ -93,6 +93,7 @@ void LogStream::collect_read(size_t slot_index) {
     slot.failed_sources |= get_mask(slot.source);
     return;
   }
+  successful_sources_ |= get_mask(slot.source);
   const LogRange range = page->range;
   read_duration_ = std::max(context_.now.monotonic - slot.read_time, read_duration_ * 7 / 8);
   page_bytes_ = choose_page_bytes(page->entries.size() / (range.last.index - range.previous.index));
@@ -149,9 +150,13 @@ void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
 void LogStream::start_read(Slot& slot) {
   const ReplicaMask holders = find_holders(slot.first_index);
   ReplicaMask sources = holders & ~slot.failed_sources;
-  // Their timeouts must not delay a state transfer, so they are asked only after its request.
-  if (slot.failed_round_count < kMaxTransientRounds)
-    sources &= ~context_.peers.find_one_way_peers(holders, context_.self);
+  // Their timeouts must not delay a state transfer, so they are asked only after its request, or
+  // instead of an unresponsive source: abandon_overdue_read() counts them as alternatives.
+  const ReplicaMask one_way_peers = context_.peers.find_one_way_peers(holders, context_.self);
+  if (slot.failed_round_count < kMaxTransientRounds &&
+      (sources & ~one_way_peers & *unresponsive_sources_) == 0) {
+    sources &= ~one_way_peers | (successful_sources_ & ~*unresponsive_sources_);
+  }
   // is_absent_from_all_peers() needs the refusal of each peer whose heartbeats do not arrive.
   if (sources == 0 && slot.failed_round_count >= kMaxTransientRounds) {
     const ReplicaMask silent_peers = context_.peers.select(

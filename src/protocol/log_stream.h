@@ -66,6 +66,8 @@ class LogStream {
   // A peer is among them from an overdue or timed-out read until one that succeeds, and is asked
   // last. The completion of a read may outlive the stream.
   std::shared_ptr<ReplicaMask> unresponsive_sources_ = std::make_shared<ReplicaMask>();
+  // They have provided a page.
+  ReplicaMask successful_sources_ = 0;
   Duration read_duration_{};  // A decaying maximum over the successful reads.
 };
 

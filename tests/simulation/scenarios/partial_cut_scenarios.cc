@@ -60,6 +60,49 @@ TEST_P(PartialCutScenario, PeersThatReceiveNothingDoNotDelayAStateTransfer) {
   EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), 0);
 }
 
+TEST_P(PartialCutScenario, StateTransferUsesAOneWayPeerIfNoOtherAcceptsCalls) {
+  start_cluster();
+  commit_credits(0, "missed", 3000);
+  get_replica(4).crash();
+  get_replica(4).wipe_disk();
+  world_.run_for(3s);
+  get_network().add_rule({.sources = get_replica_mask(4),
+                          .destinations = get_replica_mask(0, 1, 2),
+                          .types = 0,
+                          .drops_calls = true});
+  // A rule with a predicate does not affect calls.
+  get_network().add_rule({.sources = get_replica_mask(4),
+                          .destinations = get_replica_mask(3),
+                          .predicate = [](const Message&) { return true; }});
+  const auto adoption_count = count_probe_hits("protocol.checkpoint_adopted");
+  get_replica(4).start();
+  world_.run_for(30s);
+  EXPECT_GT(count_probe_hits("protocol.checkpoint_adopted"), adoption_count);
+}
+
+TEST_P(PartialCutScenario, PeerThatReceivesNothingDoesNotDisqualifyTheOnlyCandidate) {
+  options_.replica.protocol.log_memory_bytes = 64 << 20;
+  start_cluster();
+  move_leadership_to(3);
+  commit_credits(0, "early", 10);
+  wait_for_convergence();
+  const LogIndex last_index = get_log(2).get_last_index();
+  get_replica(2).crash();
+  commit_credits(0, "missed", 1600);
+  world_.run_for(1s);
+  get_replica(4).crash();
+  get_replica(4).start();
+  world_.run_for(1s);
+  ASSERT_GT(get_log(4).get_base_index(), last_index);
+  ASSERT_LT(get_log(0).get_base_index(), last_index);
+  get_network().add_rule({.destinations = get_replica_mask(4)});
+  partition_two_zones();
+  get_replica(3).crash();
+  world_.run_for(10ms);
+  get_replica(2).start();
+  EXPECT_LT(measure_commit_latency(2), 2s);
+}
+
 TEST_P(PartialCutScenario, RelayingProxyHasAQuorumWhileItsLeaderHasAMajority) {
   start_cluster();
   wait_for_convergence();
