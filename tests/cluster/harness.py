@@ -1,6 +1,7 @@
 """Runs the cidrel binary, and local clusters of it, for the tests.
 
 CIDREL_BINARY selects the binary; the default is build/release/cidrel.
+CIDREL_TEST_PORTS=FIRST-END limits the clusters to the ports from FIRST to END - 1.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("CIDREL_BINARY", REPOSITORY / "build/release/cidrel")).resolve()
 IS_SANITIZED = BINARY.parent.name in ("asan", "tsan")
 PORT_RANGE_SIZE = 1000
+FIRST_PORT, END_PORT = map(int, os.environ.get("CIDREL_TEST_PORTS", "12000-32000").split("-"))
 # A host's scheduler can delay a healthy node beyond the 1.2 s that `cidrel status` waits.
 STATUS_ATTEMPT_COUNT = 5
 
@@ -81,7 +83,7 @@ def reserve_port_range():
     """
     with socket.socket(type=socket.SOCK_DGRAM) as reservation:
         def find_free_range():
-            for base_port in range(12000, 32000, PORT_RANGE_SIZE):
+            for base_port in range(FIRST_PORT, END_PORT, PORT_RANGE_SIZE):
                 with contextlib.suppress(OSError):
                     if is_port_range_free(base_port):
                         reservation.bind(("127.0.0.1", base_port + PORT_RANGE_SIZE - 1))
