@@ -17,7 +17,7 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kMessageVersion = 7;
+inline constexpr uint8_t kMessageVersion = 8;
 // A Sync or a PayloadRequest with this many keys fits in one datagram of the default size. A longer
 // message is lost with any of its datagrams.
 inline constexpr size_t kMaxKeysPerDatagram = 35;

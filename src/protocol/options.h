@@ -26,6 +26,10 @@ struct ProtocolOptions {
   // is off because each change of its members is a view change, and forwarding is faster under
   // load. Use it with Ordering::kDeadline. See journal/commit-path.md.
   FastQuorum fast_quorum = FastQuorum::kSuper;
+  // Lets f+1 replicas resume after a reboot without an operator. It is off because one disk that
+  // was rolled back across a reboot can then lose acknowledged writes. Turn it on only if no disk
+  // is ever rolled back. See journal/rebooted-disks.md.
+  bool trust_rebooted_disks = false;
   Duration leader_timeout = 25ms;
   Duration slow_leader_timeout = 2s;
   Duration disk_stall_timeout = 500ms;

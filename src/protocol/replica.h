@@ -56,6 +56,9 @@ class Replica {
   Status transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor);
   // Joins the new log that plan_loss_acceptance has chosen.
   Status accept_loss(ClockReading now, const LossPlan& plan);
+  // Takes the operator's word that the disk was not rolled back. It is idempotent, and durable once
+  // ReplicaStatus::disk_state is kConfirmed. Fails for a disk that is incomplete, new or a copy.
+  Status confirm_disk(ClockReading now);
   // Returns the plan in which this process is the source.
   IdLossPlan create_id_loss_plan() const;
   // Requires `plan.id_loss_count` of this replica and of its peers other than the source. The plan

@@ -71,6 +71,13 @@ void Replica::renew_log_id(const LogLineage& lineage) {
   if (recovery_) start_recovery("the log_id has changed");
 }
 
+Status Replica::confirm_disk(ClockReading now) {
+  inputs_.now = now;
+  if (!context_.metadata.get().is_complete || disk_marks_.has_copied_disk())
+    return make_error("the disk of replica {} is incomplete or a copy", context_.self);
+  return {};
+}
+
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
     return make_error("replica {} is discarding its state; try again", context_.self);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "protocol/disk_state.h"
 #include "protocol/log_lineage.h"
 
 namespace cidrel {
@@ -17,6 +18,13 @@ enum class ReplicaState : uint8_t {
 
 struct ReplicaStatus {
   ReplicaState state = ReplicaState::kRestarting;
+  DiskState disk_state = DiskState::kConfirmed;  // A confirmation shows once it is durable.
+  // A majority of complete disks is connected, but cannot serve until a further replica returns or
+  // the operator confirms a disk. `reason` says what is awaited.
+  bool awaits_disk_confirmation = false;
+  ReplicaMask unconfirmed_replicas = 0;  // Among this replica and its connected peers.
+  // The peers that the last clean shutdown has named, while the replica waits for one of them.
+  ReplicaMask awaited_shutdown_peers = 0;
   bool is_leader = false;
   bool is_recovery_durable = true;  // Otherwise a restart would recover again.
   View view;

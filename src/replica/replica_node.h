@@ -67,6 +67,8 @@ class ReplicaNode {
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
+  Status confirm_disk(ClockReading now) { return replica_->confirm_disk(now); }
+
   ReplicaStatus get_status() const;
   // Both of the following.
   void report_metrics(MetricSink& sink) const;
