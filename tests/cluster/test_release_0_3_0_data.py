@@ -56,6 +56,8 @@ def test_data_directories_open_whole(create_cluster, tmp_path, case):
     assert wait_for_state_hash(cluster, position) == expected["state_hash"]
     check_retries(cluster, expected, position)
     assert cluster.connect_client().execute_command("LOG.APPEND", "new", "")[0] == position + 1
+    for name in names:
+        assert "damaged" not in cluster.read_log(name)
 
     cluster.kill_nodes(*names)
     cluster.start()
@@ -63,11 +65,6 @@ def test_data_directories_open_whole(create_cluster, tmp_path, case):
     check_retries(cluster, expected, position)
     if case != "discarded-ids":  # Its log is trimmed, without an archive.
         check_log(cluster, expected, position)
-    damage_events = {(name, event) for name in names
-                     for event in re.findall(r"\w*damaged", cluster.read_log(name))}
-    # That replica's first checkpoint was interrupted between the two copies of its manifest.
-    assert damage_events == ({("replica-0", "manifest_damaged")} if case == "stopped-memory"
-                             else set())
 
 
 @pytest.mark.parametrize("sources", [("backup",), ("archive",), ("backup", "archive")],
