@@ -1,6 +1,7 @@
 #include "net/socket_address.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <array>
@@ -53,11 +54,29 @@ SocketAddress SocketAddress::get_bound_address(int socket) {
   return result;
 }
 
-bool SocketAddress::is_loopback() const {
-  if (get_family() != AF_INET) return IN6_IS_ADDR_LOOPBACK(&storage_.sin6_addr);
+in_addr SocketAddress::get_ipv4_host() const {
   sockaddr_in ipv4_address{};
   std::memcpy(&ipv4_address, &storage_, sizeof(ipv4_address));
-  return ntohl(ipv4_address.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  return ipv4_address.sin_addr;
+}
+
+bool SocketAddress::is_loopback() const {
+  if (get_family() != AF_INET) return IN6_IS_ADDR_LOOPBACK(&storage_.sin6_addr);
+  return ntohl(get_ipv4_host().s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+// A successful bind() would prove nothing under net.ipv4.ip_nonlocal_bind.
+bool SocketAddress::is_local() const {
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) return false;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list_owner(list, freeifaddrs);
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != get_family()) continue;
+    SocketAddress local_address;
+    std::memcpy(local_address.get_data(), entry->ifa_addr, get_size());
+    if (local_address == to_ephemeral_port()) return true;
+  }
+  return false;
 }
 
 SocketAddress SocketAddress::to_wildcard() const {

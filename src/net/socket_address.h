@@ -24,7 +24,11 @@ class SocketAddress {
   int get_family() const { return storage_.sin6_family; }
   // Both families keep the port at the same offset.
   uint16_t get_port() const { return ntohs(storage_.sin6_port); }
+  in_addr get_ipv4_host() const;
+  in6_addr get_ipv6_host() const { return storage_.sin6_addr; }
   bool is_loopback() const;
+  // Whether an interface of this host has the address. Blocks.
+  bool is_local() const;
   // Returns the wildcard address of the same family, with the same port.
   SocketAddress to_wildcard() const;
   // Returns the same address with port 0, for which bind() chooses a free port.

@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -40,6 +41,43 @@ T read_control_value(const cmsghdr* control) {
   T value;
   std::memcpy(&value, CMSG_DATA(control), sizeof(value));
   return value;
+}
+
+// The control messages of one send.
+class SendControl {
+ public:
+  template <typename T>
+  void append_value(int level, int type, const T& value) {
+    auto* header = new (&buffer_[size_])
+        cmsghdr{.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
+    std::memcpy(CMSG_DATA(header), &value, sizeof(value));
+    size_ += CMSG_SPACE(sizeof(value));
+  }
+
+  void append_source_address(const SocketAddress& address) {
+    if (address.get_family() == AF_INET) {
+      append_value(SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = address.get_ipv4_host()});
+    } else if (address.get_family() == AF_INET6) {
+      append_value(SOL_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = address.get_ipv6_host()});
+    }
+  }
+
+  char* get_data() { return buffer_.data(); }
+  size_t get_size() const { return size_; }
+
+ private:
+  static constexpr size_t kCapacity =
+      CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo));
+
+  alignas(cmsghdr) std::array<char, kCapacity> buffer_{};
+  size_t size_ = 0;
+};
+
+std::array<uint32_t, SK_MEMINFO_VARS> read_memory_info(int socket) {
+  std::array<uint32_t, SK_MEMINFO_VARS> memory_info{};
+  socklen_t size = sizeof(memory_info);
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size);
+  return memory_info;
 }
 
 // Older kernels report EINVAL for a segmented send.
@@ -95,6 +133,12 @@ void UdpSocket::enable_timestamps(bool is_enabled) {
   set_option(descriptor_.get(), SOL_SOCKET, SO_TIMESTAMPNS, is_enabled ? 1 : 0);
 }
 
+void UdpSocket::set_source_address(const SocketAddress& address) {
+  const auto entry = std::ranges::find(source_addresses_, address);
+  source_address_ =
+      entry != source_addresses_.end() ? &*entry : &source_addresses_.emplace_front(address);
+}
+
 const SocketAddress* UdpSocket::send_datagrams(std::span<const SocketAddress> destinations,
                                                ByteView datagrams, size_t datagram_size) {
   const SocketAddress* refused_destination = nullptr;
@@ -108,11 +152,10 @@ const SocketAddress* UdpSocket::send_datagrams(std::span<const SocketAddress> de
     return refused_destination;
   }
 
-  const auto segment_size = static_cast<uint16_t>(datagram_size);
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(segment_size))> control{};
-  auto* control_header = new (control.data()) cmsghdr{
-      .cmsg_len = CMSG_LEN(sizeof(segment_size)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control_header), &segment_size, sizeof(segment_size));
+  SendControl control;
+  if (is_segmented)
+    control.append_value(SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagram_size));
+  control.append_source_address(*source_address_.load(std::memory_order_acquire));
   iovec vector{const_cast<char*>(datagrams.data()), datagrams.size()};
   std::array<mmsghdr, kMaxReplicas> headers;
   for (size_t index = 0; index < destinations.size(); ++index) {
@@ -120,8 +163,8 @@ const SocketAddress* UdpSocket::send_datagrams(std::span<const SocketAddress> de
                               .msg_namelen = destinations[index].get_size(),
                               .msg_iov = &vector,
                               .msg_iovlen = 1,
-                              .msg_control = is_segmented ? control.data() : nullptr,
-                              .msg_controllen = is_segmented ? control.size() : 0};
+                              .msg_control = control.get_data(),
+                              .msg_controllen = control.get_size()};
   }
   for (size_t index = 0; index < destinations.size();) {
     const int sent_count =
@@ -152,10 +195,12 @@ void UdpSocket::record_send_error(const SocketAddress& destination, size_t datag
 }
 
 uint64_t UdpSocket::read_drop_count() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> memory_info{};
-  socklen_t size = sizeof(memory_info);
-  getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, memory_info.data(), &size);
-  return memory_info[SK_MEMINFO_DROPS];
+  return read_memory_info(descriptor_.get())[SK_MEMINFO_DROPS];
+}
+
+int64_t UdpSocket::read_send_allowance() const {
+  const auto memory_info = read_memory_info(descriptor_.get());
+  return int64_t{memory_info[SK_MEMINFO_SNDBUF]} / 4 - memory_info[SK_MEMINFO_WMEM_ALLOC];
 }
 
 UdpReader::UdpReader()

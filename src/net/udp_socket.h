@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <forward_list>
 #include <functional>
 #include <memory>
 #include <span>
@@ -35,6 +36,9 @@ class UdpSocket {
 
   int get_descriptor() const { return descriptor_.get(); }
   void enable_timestamps(bool is_enabled);
+  // Makes a socket at the wildcard address send from the local `address`. With the family
+  // AF_UNSPEC, the route decides again. Only one thread may call it.
+  void set_source_address(const SocketAddress& address);
 
   // Sends `datagrams`, each of `datagram_size` except the last, to each of at most kMaxReplicas
   // `destinations`. A failure counts as loss. Returns a destination for which the kernel refused
@@ -44,6 +48,8 @@ class UdpSocket {
 
   // The datagrams that the kernel dropped because the receive buffer was full.
   uint64_t read_drop_count() const;
+  // A quarter of the send buffer, less the bytes that wait in it. It may be negative.
+  int64_t read_send_allowance() const;
   uint64_t get_send_error_count() const { return send_error_count_; }
 
  private:
@@ -55,6 +61,9 @@ class UdpSocket {
   Descriptor descriptor_;
   std::atomic<bool> has_segmentation_offload_;
   std::atomic<uint64_t> send_error_count_ = 0;
+  // Keeps each distinct source address, since another thread may still read an earlier one.
+  std::forward_list<SocketAddress> source_addresses_{SocketAddress()};
+  std::atomic<const SocketAddress*> source_address_ = &source_addresses_.front();
 };
 
 using UdpSockets = std::vector<std::unique_ptr<UdpSocket>>;

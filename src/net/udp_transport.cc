@@ -12,6 +12,12 @@ namespace {
 
 constexpr size_t kMaxReassemblyBytes = size_t{32} << 20;
 
+int64_t read_min_send_allowance(const UdpSockets& sockets) {
+  int64_t allowance = INT64_MAX;
+  for (const auto& socket : sockets) allowance = std::min(allowance, socket->read_send_allowance());
+  return allowance;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<UdpTransport>> UdpTransport::create(EventLoop& loop,
@@ -31,17 +37,19 @@ UdpTransport::UdpTransport(EventLoop& loop, const NetworkOptions& options,
                            MessageHandler handler, std::unique_ptr<UdpSocket> socket)
     : io_(loop, options, identity, key_ring, std::move(socket),
           std::bind_front(&UdpTransport::handle_datagram, this)),
+      node_id_(identity.node_id),
       handler_(std::move(handler)),
       replica_addresses_(identity.replica_count),
       sessions_(identity),
       parser_(kMaxReassemblyBytes),
       link_emulator_(generate_random_integer()),
       prober_(options.datagram_bytes,
-              [this](PeerId peer, size_t size) { send_probe(peer, false, size); }) {}
+              [this](PeerId peer, size_t size) { send_probe(peer, false, size); }),
+      silent_peer_limiter_([this] { return read_min_send_allowance(io_.get_sockets()); }) {}
 
 void UdpTransport::send(PeerId destination, ByteView message) {
   const PeerRoute route = find_route(destination);
-  if (route.address.get_family() == AF_UNSPEC) return;
+  if (!admit_message(route, message)) return;
   io_.queue_message({&route, 1}, message);
   ++sent_message_count_;
 }
@@ -50,7 +58,7 @@ void UdpTransport::multicast(ReplicaMask destinations, ByteView message) {
   multicast_routes_.clear();
   for (; destinations != 0; destinations &= destinations - 1) {
     const PeerRoute route = find_route({static_cast<uint32_t>(std::countr_zero(destinations))});
-    if (route.address.get_family() != AF_UNSPEC) multicast_routes_.push_back(route);
+    if (admit_message(route, message)) multicast_routes_.push_back(route);
   }
   io_.queue_message(multicast_routes_, message);
   sent_message_count_ += multicast_routes_.size();
@@ -64,10 +72,21 @@ PeerRoute UdpTransport::find_route(PeerId peer) const {
   return {peer, get_proxy_destination(proxy->id), proxy->address};
 }
 
+bool UdpTransport::admit_message(const PeerRoute& route, ByteView message) {
+  if (route.address.get_family() == AF_UNSPEC) return false;
+  const MonotonicTime last_receive_time = route.peer.value < kMaxReplicas
+                                              ? replica_receive_times_[route.peer.value]
+                                              : sessions_.find_proxy(route.peer)->last_receive_time;
+  return silent_peer_limiter_.admit_message(iteration_time_, route.peer, last_receive_time,
+                                            message.size());
+}
+
 void UdpTransport::handle_datagram(const ReceivedDatagram& datagram, ByteView frames) {
   const MonotonicTime now = read_monotonic_time();
   const SessionTable::Session* session = sessions_.accept_datagram(now, datagram);
-  if (session == nullptr || probe_path(now, session->peer_id, frames)) return;
+  if (session == nullptr) return;
+  if (session->peer_id.value < kMaxReplicas) replica_receive_times_[session->peer_id.value] = now;
+  if (probe_path(now, session->peer_id, frames)) return;
   if (link_emulator_.is_active()) {
     link_emulator_.enqueue_datagram(datagram.arrival_time, session->node_id, session->peer_id,
                                     frames);
@@ -124,6 +143,7 @@ void UdpTransport::deliver_messages() {
 }
 
 MonotonicTime UdpTransport::finish_iteration(MonotonicTime now) {
+  iteration_time_ = now;
   io_.flush_messages();
   return std::min(io_.supervise_threads(now), link_emulator_.get_next_delivery_time());
 }
@@ -142,12 +162,19 @@ void UdpTransport::set_replica_address(ReplicaIndex replica, const SocketAddress
   replica_addresses_.at(replica) = address;
 }
 
+void UdpTransport::set_source_address(const SocketAddress& address) {
+  for (const auto& socket : io_.get_sockets()) socket->set_source_address(address);
+}
+
 void UdpTransport::report_metrics(MetricSink& sink) const {
   add_direction_counters(sink, {"network_messages_total", "Messages between nodes."},
                          sent_message_count_, received_message_count_);
   sink.add_counter({"network_reassembly_evictions_total",
                     "Incomplete messages dropped to bound the memory for reassembly."},
                    parser_.get_eviction_count());
+  sink.add_counter({"network_silent_peer_drops_total",
+                    "Messages for silent peers dropped to keep the send buffer free."},
+                   silent_peer_limiter_.get_drop_count());
   io_.report_metrics(sink);
   sessions_.report_metrics(sink);
   link_emulator_.report_metrics(sink);

@@ -10,6 +10,7 @@
 #include "net/link_emulator.h"
 #include "net/path_prober.h"
 #include "net/session_table.h"
+#include "net/silent_peer_limiter.h"
 
 namespace cidrel {
 
@@ -52,6 +53,9 @@ class UdpTransport final : public MessageSender {
   SocketAddress get_peer_address(PeerId peer) const;
   // Until a replica has an address, messages to it are dropped.
   void set_replica_address(ReplicaIndex replica, const SocketAddress& address);
+  // See UdpSocket::set_source_address().
+  void set_source_address(const SocketAddress& address);
+  NodeId get_node_id() const { return node_id_; }
   KeyRing get_key_ring() { return io_.get_key_ring().copy_key_ring(); }
   void set_key_ring(const KeyRing& key_ring) { io_.get_key_ring().set_key_ring(key_ring); }
 
@@ -67,6 +71,8 @@ class UdpTransport final : public MessageSender {
 
   // The address has the family AF_UNSPEC if `peer` is unknown.
   PeerRoute find_route(PeerId peer) const;
+  // Returns false if the peer of `route` is unknown, or if SilentPeerLimiter drops the message.
+  bool admit_message(const PeerRoute& route, ByteView message);
   void handle_datagram(const ReceivedDatagram& datagram, ByteView frames);
   // Returns whether `frames` are a probe or its echo.
   bool probe_path(MonotonicTime now, PeerId source, ByteView frames);
@@ -74,6 +80,7 @@ class UdpTransport final : public MessageSender {
   void deliver_frames(MonotonicTime now, PeerId source, ByteView frames);
 
   DatagramIo io_;
+  const NodeId node_id_;
   MessageHandler handler_;
   std::vector<SocketAddress> replica_addresses_;
   std::vector<PeerRoute> multicast_routes_;
@@ -81,6 +88,9 @@ class UdpTransport final : public MessageSender {
   FrameParser parser_;
   LinkEmulator link_emulator_;
   PathProber prober_;
+  SilentPeerLimiter silent_peer_limiter_;
+  std::array<MonotonicTime, kMaxReplicas> replica_receive_times_{};
+  MonotonicTime iteration_time_;  // Of the last finish_iteration().
   uint64_t sent_message_count_ = 0;
   uint64_t received_message_count_ = 0;
 };

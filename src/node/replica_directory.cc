@@ -63,6 +63,7 @@ void ReplicaDirectory::resolve_addresses() {
     const Result<SocketAddress> address = host_resolver_.resolve_address(replica.address, deadline);
     const std::string outcome = address ? address->to_string() : "unresolved";
     if (address) {
+      if (index == transport_.get_node_id()) update_source_address(*address);
       const std::lock_guard replica_lock(replica_mutex_);
       numeric_addresses_[replica.address] = outcome;
     }
@@ -79,6 +80,16 @@ void ReplicaDirectory::resolve_addresses() {
       log_event(LogLevel::kInfo, "address_changed", "{} is now at {}", replica.name, outcome);
     }
   }
+}
+
+// A replica with a host name listens at the wildcard address. The kernel would send from the
+// route's primary address, which the peers' firewalls do not know.
+void ReplicaDirectory::update_source_address(const SocketAddress& own_address) {
+  if (transport_.get_local_address() != own_address.to_wildcard()) return;
+  const bool is_usable = !own_address.is_loopback() && own_address.is_local();
+  loop_.post([this, source_address = is_usable ? own_address : SocketAddress()] {
+    transport_.set_source_address(source_address);
+  });
 }
 
 Result<Bytes> ReplicaDirectory::call(ReplicaIndex replica, std::string_view method,

@@ -34,6 +34,7 @@ class ReplicaDirectory final : public PeerRpcClient {
   // Returns the last successful resolution of `address`, or else `address`.
   std::string find_numeric_address(const std::string& address);
   void resolve_addresses();
+  void update_source_address(const SocketAddress& own_address);
 
   EventLoop& loop_;
   UdpTransport& transport_;
