@@ -81,6 +81,7 @@ class ClusterSurvey {
       check_activity(entry.second, active_proxies_.contains(entry.first));
       // Such a proxy has exited, and nothing says that it will start again.
       if (entry.second.refusal == Refusal::kStopped) continue;
+      if (!is_node_reachable(entry.second.status) && has_exited(entry.first)) continue;
       // Replicas may see a listed proxy under a translated address, which refuses connections.
       if (entry.second.refusal == Refusal::kActive)
         entry.second.status["instance_id"] = active_proxies_.at(entry.first);
@@ -93,6 +94,11 @@ class ClusterSurvey {
   }
 
  private:
+  // Whether each process that any replica has recorded at `address` has announced its exit.
+  bool has_exited(const std::string& address) const {
+    return std::ranges::includes(exited_proxies_, known_proxies_.at(address));
+  }
+
   static void check_activity(SurveyedNode& node, bool is_active) {
     if (node.refusal == Refusal::kNone || !is_active) return;
     node.refusal = Refusal::kActive;
@@ -138,9 +144,12 @@ class ClusterSurvey {
       NodeConfig proxy{entry.value("name", ""), entry.value("zone", ""),
                        entry.value("address", "")};
       if (proxy.name.empty()) proxy.name = proxy.address;
+      known_proxies_[proxy.address].insert(entry.value("instance_id", ""));
       if (called_addresses_.insert(proxy.address).second) proxies.push_back(std::move(proxy));
     }
+    exited_proxies_.merge(status.value("exited_proxies", std::set<std::string>()));
     status.erase("known_proxies");
+    status.erase("exited_proxies");
     return proxies;
   }
 
@@ -151,8 +160,10 @@ class ClusterSurvey {
   std::mutex mutex_;
   std::set<std::string> called_addresses_;
   std::set<size_t> active_replicas_;  // Indexes of `listed_nodes_`, which begins with the replicas.
-  std::map<std::string, std::string> active_proxies_;     // Instance IDs by address.
-  std::map<std::string, SurveyedNode> unlisted_proxies_;  // By address.
+  std::map<std::string, std::string> active_proxies_;           // Instance IDs by address.
+  std::map<std::string, SurveyedNode> unlisted_proxies_;        // By address.
+  std::map<std::string, std::set<std::string>> known_proxies_;  // Instance IDs by address.
+  std::set<std::string> exited_proxies_;                        // Instance IDs.
 };
 
 }  // namespace

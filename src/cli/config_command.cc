@@ -4,8 +4,11 @@
 #include "cli/config_check.h"
 #include "config/config.h"
 #include "config/secrets.h"
+#include "disk/posix_file_system.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
+#include "replica/data_directory.h"
+#include "replica/founding_record.h"
 #include "replica/replica_config.h"
 
 namespace cidrel {
@@ -22,6 +25,31 @@ Status check_archive_directory(const std::string& directory) {
 Status check_data_directory(const NodeConfig& replica) {
   if (access((replica.data_directory + "/.").c_str(), F_OK) == 0 || errno != ENOTDIR) return {};
   return make_error("data_dir {} of {} is not a directory", replica.data_directory, replica.name);
+}
+
+// Makes the comparisons of a start, if the data directory of replica `index` is readable here.
+Status check_stored_settings(const Config& config, ReplicaIndex index,
+                             const StateMachine& state_machine, bool is_named) {
+  const auto file_system = create_posix_file_system();
+  const std::string& directory = config.replicas[index].data_directory;
+  const Result<DirectoryIdentity> stored = read_directory_identity(*file_system, directory);
+  if (!stored) return {};
+  // Without --name, the path may be that of another host, and hold another replica on this one.
+  if (!is_named && (stored->cluster_id != config.cluster_id || stored->replica_index != index))
+    return {};
+  const auto replica_count = static_cast<uint32_t>(config.replicas.size());
+  if (*stored != DirectoryIdentity{config.cluster_id, index, replica_count}) {
+    return make_error(
+        "{} belongs to replica {} of {} in cluster {:?}, but the configuration describes replica "
+        "{} of {} in cluster {:?}",
+        directory, stored->replica_index, stored->replica_count, stored->cluster_id, index,
+        replica_count, config.cluster_id);
+  }
+  ClusterDefinition definition{list_replica_names(config), &state_machine};
+  CIDREL_ASSIGN_OR_RETURN(definition.request_id_key, load_request_id_key(config));
+  CIDREL_RETURN_IF_ERROR(FoundingRecord::open(
+      *file_system, directory, list_cluster_settings(definition), state_machine, replica_count));
+  return {};
 }
 
 // Checks the settings that only node `name` reads. Their files may exist only on its host.
@@ -41,7 +69,8 @@ Status check_node_settings(const Config& config, const std::string& name) {
   return check_certificate_validity(tls_context, nullptr);
 }
 
-Status check_config(const std::string& path, const std::optional<std::string>& name) {
+Status check_config(const std::string& path, const std::optional<std::string>& name,
+                    const StateMachine& state_machine) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
   CIDREL_RETURN_IF_ERROR(check_shared_settings(config));
   if (name) {
@@ -49,6 +78,10 @@ Status check_config(const std::string& path, const std::optional<std::string>& n
   } else {
     CIDREL_RETURN_IF_ERROR(check_proxy_key_ring(config));
     CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
+  }
+  for (ReplicaIndex index = 0; index < config.replicas.size(); ++index) {
+    if (name && *name != config.replicas[index].name) continue;
+    CIDREL_RETURN_IF_ERROR(check_stored_settings(config, index, state_machine, name.has_value()));
   }
   fmt::print("valid: {} replicas, {} proxies, {} users\n", config.replicas.size(),
              config.proxies.size(), config.users.size());
@@ -58,17 +91,18 @@ Status check_config(const std::string& path, const std::optional<std::string>& n
 
 }  // namespace
 
-void register_config_command(CliCommand& root, const CliContext&) {
+void register_config_command(CliCommand& root, const CliContext& context) {
   CliCommand config = root.add_subcommand("config", "Check a configuration file, or list its keys");
   auto path = std::make_shared<std::string>();
 
   CliCommand check = config.add_subcommand("check", "Validate the file and its secrets");
   check.add_config_option(*path);
   auto name = std::make_shared<std::optional<std::string>>();
-  check.add_option(
-      "--name", name.get(),
-      "Check this proxy's keys, passwords and TLS, or this replica's keys and archive");
-  check.set_action([path, name] { return check_config(*path, *name); });
+  check.add_option("--name", name.get(),
+                   "Check this proxy's keys, passwords and TLS, or this replica's keys, data "
+                   "directory and archive");
+  check.set_action(
+      [path, name, context] { return check_config(*path, *name, context.state_machine); });
 
   CliCommand show = config.add_subcommand("show", "Print the file as it was understood");
   show.add_config_option(*path);

@@ -109,8 +109,12 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   Announcement announcement;
   ByteReader reader(bytes);
   if (!reader.read(announcement)) return;
-  // It follows the announcement, except in that of an exit or of an earlier release.
+  // It follows the announcement, except in that of an earlier release.
   if (!reader.read(peer.instance_id)) peer.instance_id.clear();
+  if (bool is_exit = false; reader.read(is_exit) && is_exit) {
+    if (exited_proxies_.size() == kMaxExitCount) exited_proxies_.erase(exited_proxies_.begin());
+    exited_proxies_.push_back(peer.instance_id);
+  }
   peer.name = std::move(announcement.name);
   peer.zone = std::move(announcement.zone);
   compare_settings(now, source, peer, announcement.settings);
@@ -134,8 +138,10 @@ void AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& pee
 
 void AgreementGate::announce_exit() {
   // Replicas do not list a sender that has no zone.
+  const bool is_exit = true;
   const Bytes announcement =
-      encode_values(Announcement{.name = parameters_.name, .settings = parameters_.settings});
+      encode_values(Announcement{.name = parameters_.name, .settings = parameters_.settings},
+                    parameters_.instance_id, is_exit);
   for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
     transport_.send(PeerId{replica}, announcement);
   }

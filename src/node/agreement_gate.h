@@ -24,6 +24,8 @@ class AgreementGate final : public MessageSender {
   static constexpr Duration kProxyRetention = 10min;
   // A running node sends several messages in this time, even when idle.
   static constexpr Duration kActivityTimeout = 2s;
+  // Exits do not expire, since a replica that missed one may stay down for any time.
+  static constexpr size_t kMaxExitCount = 256;
 
   struct Parameters {
     std::string name;
@@ -60,6 +62,8 @@ class AgreementGate final : public MessageSender {
   // whatever its settings.
   std::vector<KnownProxy> list_proxies(MonotonicTime now,
                                        Duration max_silence = kProxyRetention) const;
+  // The instance IDs of the proxies that have announced their exit, oldest first.
+  const std::vector<std::string>& get_exited_proxies() const { return exited_proxies_; }
   // Returns "" until the announcement of `proxy` arrives, and nothing if it is not to be listed.
   std::optional<std::string_view> find_proxy_name(PeerId proxy) const;
   // The replicas that have sent to this node within kActivityTimeout, whatever their settings.
@@ -95,6 +99,7 @@ class AgreementGate final : public MessageSender {
   const uint64_t proxy_fingerprint_;                 // For messages to and from proxies.
   const uint64_t replica_fingerprint_;               // For messages to and from replicas.
   boost::unordered_flat_map<uint32_t, Peer> peers_;  // By PeerId.
+  std::vector<std::string> exited_proxies_;
   Bytes buffer_;
 };
 

@@ -280,9 +280,11 @@ class NodeRuntime::Implementation {
       for (const auto& proxy : gate_->list_proxies(now, AgreementGate::kActivityTimeout)) {
         status["active_proxies"][proxy.address] = proxy.instance_id;
       }
-      for (const auto& [address, name, zone] : proxy_registry_->list_proxies(now)) {
-        status["known_proxies"].push_back({{"name", name}, {"zone", zone}, {"address", address}});
+      for (const auto& [address, name, zone, instance_id] : proxy_registry_->list_proxies(now)) {
+        status["known_proxies"].push_back(
+            {{"name", name}, {"zone", zone}, {"address", address}, {"instance_id", instance_id}});
       }
+      status["exited_proxies"] = proxy_registry_->list_exited_proxies();
     }
     // To the service, replicas that disagree are merely silent.
     const std::vector<std::string> mismatches = list_mismatches(now, false);

@@ -189,6 +189,55 @@ def test_paused_unlisted_proxy_stays_known_across_a_restart_of_all_replicas(clus
     assert "cannot check the keys of proxy-new" in result.stderr
 
 
+def test_proxy_that_exits_while_a_replica_is_down_is_not_listed_again(cluster_and_host):
+    cluster, host = cluster_and_host
+    start_unlisted_proxy(cluster, host)
+
+    def is_recorded(name):
+        path = cluster.get_data_directory(name) / "settings-proxies"
+        return path.exists() and b"proxy-new" in path.read_bytes()
+
+    wait_until(lambda: all(map(is_recorded, cluster.list_node_names("replicas"))))
+    cluster.stop_node("replica-2")
+    host.stop()
+    wait_until(lambda: not is_recorded("replica-0") and not is_recorded("replica-1"))
+    cluster.stop()
+    cluster.start()
+    assert is_recorded("replica-2")
+    # Like the address of a deleted host, this one neither answers nor refuses.
+    with socket.create_server(("127.0.0.1", host.base_port + 300)):
+        assert "proxy-new" not in cluster.get_status()
+        cluster.run_with_config("reload")
+
+    # The exit does not hide the next process at that address.
+    host.start_node("proxy-new")
+    wait_until(lambda: is_recorded("replica-0"))
+    host.signal_node("proxy-new", signal.SIGSTOP)
+    assert not cluster.get_status()["proxy-new"]["reachable"]
+
+
+@pytest.mark.release_only
+def test_config_check_compares_the_file_with_the_data_directories(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wait_until((cluster.get_data_directory("replica-0") / "settings").exists)
+    config_text = cluster.config_path.read_text()
+    added_replicas = "".join(f"""
+        [[replicas]]
+        name = "replica-{index}"
+        zone = "d"
+        address = "127.0.0.1:{cluster.base_port + 950 + index}"
+        data_dir = "data/replica-{index}"
+        """ for index in (3, 4))
+    for text, expected_error in [
+            (config_text + added_replicas, "belongs to replica 0 of 3"),
+            (config_text.replace('"replica-2"', '"renamed"'), "founded with other settings"),
+            (config_text, "")]:
+        cluster.config_path.write_text(text)
+        for options in (), ("--name", "replica-0"):
+            result = cluster.run_with_config("config", "check", *options, check=False)
+            assert result.returncode == bool(expected_error) and expected_error in result.stderr
+
+
 def test_reload_names_unapplied_settings_and_fails_without_nodes(start_cluster):
     cluster = start_cluster("--replicas", 1, "--proxies", 1)
     assert "not applied" not in cluster.run_with_config("reload").stdout
