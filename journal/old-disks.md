@@ -55,3 +55,19 @@ in 0.1.0, and after a crash the best single log can lack a write of the fast pat
 
 A false copy is costly. A backward step of the wall clock can date a log segment to before its birth, so the test for
 `rsync` also needs a later change time. A segment that is renamed once the clock has passed its birth again still counts.
+
+## Relabeled volumes
+
+A container runtime with SELinux sets an extended attribute on every file at each start. That changes the anchor's change
+time, so a restart beside two absent replicas stopped the cluster, and a restart of all pods changed the `log_id`.
+
+| Option | Outcome |
+|---|---|
+| Ignore the change time, since a rebooted disk is unconfirmed anyway | Rejected: `cp -a` into the files of all replicas would reuse positions under the same `log_id` |
+| Ignore it while the mark in `/dev/shm` survives | Chosen, since the mark exposes any rollback. Not enough: a new pod has a new `/dev/shm` |
+| Blocks allocated past the anchor's end, which `O_TRUNC` frees | Not built: it depends on the file system |
+| A new anchor at each start and stop | Not built: a crash between the anchor and its record makes a false copy |
+| A stop marker that names its own inode and the last record, removed at each start | Chosen. A restored marker has another inode or another record, and a torn one is merely invalid |
+
+A relabel after both a crash and the loss of the mark still counts as a copy: those files equal the ones that `cp -a`
+leaves. The runbook had used `chown -R` to force a new `log_id`, and now deletes `identity.anchor`.

@@ -9,6 +9,7 @@
 #include "disk/block_file.h"
 #include "replica/data_directory.h"
 #include "replica/founding_record.h"
+#include "replica/stop_marker.h"
 #include "storage/state_file.h"
 #include "storage/storage_engine.h"
 #include "wal/segment_store.h"
@@ -31,8 +32,9 @@ struct OriginRecord {
   std::string path;         // The directory's canonical path, which names the mark.
   // Of the last complete log that `trust` applied to, which may return after a start without it.
   uint64_t judged_log_checksum = 0;
+  uint64_t anchor_inode_checksum = 0;  // 0 if unknown, as up to release 0.3.0.
   CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path,
-                judged_log_checksum)
+                judged_log_checksum, anchor_inode_checksum)
 };
 
 // The generation and the sequence.
@@ -58,6 +60,22 @@ Result<bool> is_anchor_changed(FileSystem& file_system, const std::string& direc
   if (!anchor && anchor.get_error().error_number == ENOENT) return true;
   CIDREL_RETURN_IF_ERROR(anchor);
   return compute_anchor_checksum(*anchor) != record.anchor_checksum;
+}
+
+// Accepts an anchor that differs from `record` only in its change time. Returns whether it did.
+bool refresh_anchor_checksums(FileSystem& file_system, const std::string& directory,
+                              bool is_log_newest, OriginRecord& record) {
+  const auto anchor = file_system.get_file_origin(join_path(directory, kAnchorFileName));
+  if (!anchor) return false;
+  const uint64_t inode_checksum = compute_inode_checksum(*anchor);
+  if (compute_anchor_checksum(*anchor) == record.anchor_checksum) {
+    record.anchor_inode_checksum = inode_checksum;
+    return false;
+  }
+  if (!is_log_newest || inode_checksum == 0 || inode_checksum != record.anchor_inode_checksum)
+    return false;
+  record.anchor_checksum = compute_anchor_checksum(*anchor);
+  return true;
 }
 
 // For logs of earlier releases, which recorded no inodes. `cp -a`, `rsync -a` and `tar` date a file
@@ -117,6 +135,7 @@ Status write_origin(FileSystem& file_system, const std::string& directory, Origi
   CIDREL_RETURN_IF_ERROR(replace_file_atomically(file_system, path, {}));
   CIDREL_ASSIGN_OR_RETURN(const FileOrigin anchor, file_system.get_file_origin(path));
   record.anchor_checksum = compute_anchor_checksum(anchor);
+  record.anchor_inode_checksum = compute_inode_checksum(anchor);
   return write_record(file_system, directory, record);
 }
 
@@ -237,6 +256,12 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
       read_mark(file_system,
                 get_owner_name(record.path.empty() ? path : record.path, instance_name))
           .second.value;
+  const Bytes previous_record = encode_values(record);
+  // A mark that is ahead of the log is handled below.
+  const bool is_log_newest = (mark != HighWaterMark() && owner_id == record.mark_id) ||
+                             has_valid_stop_marker(file_system, directory, last_sequence);
+  const bool is_relabeled = refresh_anchor_checksums(file_system, directory, is_log_newest, record);
+  if (is_relabeled) is_copied = false;
   is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete &&
                !restored.metadata.is_newly_formatted;
   // A start that ended before the peers had judged the disk has left a mark, but no owner.
@@ -264,7 +289,7 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     found_trust = DiskTrust::kCopied;
   }
 
-  if (found_trust != DiskTrust::kOriginal)
+  if (found_trust != DiskTrust::kOriginal || is_relabeled)
     CIDREL_RETURN_IF_ERROR(sync_copied_directory(file_system, directory));
 
   const uint64_t log_checksum = compute_log_checksum(last_sequence, restored);
@@ -272,7 +297,6 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
       last_sequence <= record.judged_sequence || log_checksum == record.judged_log_checksum;
   origin.trust_ = std::max(found_trust, is_judged ? record.trust : DiskTrust::kOriginal);
   origin.generation_ = record.generation;
-  const Bytes previous_record = encode_values(record);
   record.path = path;
   if (origin.trust_ != DiskTrust::kOriginal) {
     record.trust = origin.trust_;
@@ -288,6 +312,11 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
       log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
     }
   }
+  if (record.anchor_inode_checksum != 0) {
+    CIDREL_RETURN_IF_ERROR(remove_stop_marker(file_system, directory));
+    origin.file_system_ = &file_system;
+    origin.directory_ = directory;
+  }
   // The next records of a lost or truncated log reuse sequences below `judged_sequence`.
   if (origin.trust_ != DiskTrust::kOriginal && last_sequence < record.judged_sequence) {
     record.judged_sequence = last_sequence;
@@ -296,6 +325,12 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   }
   origin.set_high_water_mark(last_sequence, /*is_participating=*/false);
   return origin;
+}
+
+void DirectoryOrigin::record_clean_stop(WalSequence last_sequence) {
+  if (file_system_ == nullptr) return;
+  if (const Status status = write_stop_marker(*file_system_, directory_, last_sequence); !status)
+    log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
 }
 
 void DirectoryOrigin::claim_path() {

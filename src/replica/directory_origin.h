@@ -13,7 +13,9 @@ namespace cidrel {
 // journal/old-disks.md. There are three kinds of evidence:
 //
 // - A file in the directory records what a copy does not preserve: the FileOrigin of an empty file.
-//   The manifest of the write-ahead log does the same for its segments.
+//   The manifest of the write-ahead log does the same for its segments. A relabel or `chown`
+//   alters the change time as a copy into the existing files does, so that time is ignored if the
+//   mark or a stop marker shows that the log is the newest.
 // - Shared memory has the high-water mark, the newest durable sequence of the write-ahead log. It
 //   exposes a rollback in place too, but ends with a reboot. It never decreases: a directory that
 //   was rolled back begins a new generation of sequences.
@@ -40,6 +42,8 @@ class DirectoryOrigin {
   // mark keeps describing the lost disk until `is_participating`. It blocks once to record the end
   // of the trust, if the log is shorter than one that the trust applied to.
   void set_high_water_mark(WalSequence durable_sequence, bool is_participating);
+  // Blocks. Call it once the write-ahead log is closed.
+  void record_clean_stop(WalSequence last_sequence);
 
  private:
   // Replaces `identity.origin` once the replica participates with a record after `judged_sequence`.
@@ -52,6 +56,8 @@ class DirectoryOrigin {
 
   void claim_path();
 
+  FileSystem* file_system_ = nullptr;  // Null if it cannot identify the inode of a stop marker.
+  std::string directory_;
   DiskTrust trust_ = DiskTrust::kOriginal;
   bool was_mark_missing_ = false;
   uint64_t generation_ = 0;

@@ -173,6 +173,7 @@ Status ReplicaNode::close() {
   replica_->prepare_shutdown();
   CIDREL_RETURN_IF_ERROR(wal_->close());
   origin_.set_high_water_mark(wal_->get_flushed_sequence(), replica_->is_participating());
+  origin_.record_clean_stop(wal_->get_last_sequence());
   return {};
 }
 

@@ -23,9 +23,9 @@ BLOCK_BYTES = 4096
 
 
 def mark_as_copies(cluster, *names):
-    """Has the effect of `chown -R`."""
+    """Follows the runbook for a new log_id."""
     for name in names:
-        os.chown(cluster.get_data_directory(name) / "identity.anchor", os.getuid(), -1)
+        (cluster.get_data_directory(name) / "identity.anchor").unlink()
 
 
 def start_nodes(cluster, *names):

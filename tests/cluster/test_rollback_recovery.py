@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from harness import run_command, wait_until
+from harness import wait_until
 from test_backup import restore_replicas
 from test_old_disks import roll_back_in_place
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
@@ -63,8 +63,7 @@ def test_restore_refuses_an_archive_that_contradicts_committed_writes(source, st
 
 
 def test_runbook_renews_the_log_and_archiving_resumes(source, start_cluster):
-    directory = source.get_data_directory("replica-0")
-    run_command("chown", "-R", directory.stat().st_uid, directory)
+    (source.get_data_directory("replica-0") / "identity.anchor").unlink()
     source.start()
     assert "log_renewed" in source.read_log("replica-0")
     source.stop()
