@@ -17,7 +17,7 @@ spec:
       securityContext:
         runAsNonRoot: true
         fsGroup: 7400
-        # A recursive chown at each mount would make the data directory appear to be a copy.
+        # A recursive chown after a power loss would make the data directory appear to be a copy.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
       topologySpreadConstraints:

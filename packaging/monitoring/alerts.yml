@@ -1,17 +1,26 @@
-# Prometheus alert rules. Scrape each cluster as one job whose name starts with "cidrel",
-# and give no other job such a name.
+# Prometheus alert rules. They group nodes by the label cluster_id, whichever jobs scrape them.
 # docs/runbooks.md has a section for each alert.
 groups:
   - name: cidrel
     rules:
+      # Keeps the cluster_id of a target while it is down. One that has never answered is
+      # recognized only by its job's name, and has no cluster_id.
+      - record: cidrel:target_info
+        expr: |
+          group by (cluster_id, job, instance) (cidrel_ready)
+          or on (job, instance) (cidrel:target_info and on (job, instance) up)
+          or on (job, instance) group by (job, instance) (up{job=~"(.*/)?cidrel.*"})
       - alert: CidrelNoQuorum
-        expr: max by (job) (cidrel_proxy_has_quorum or 0 * up{job=~"cidrel.*"}) == 0
+        expr: |
+          max by (cluster_id) (cidrel_proxy_has_quorum or 0 * cidrel:target_info{cluster_id!=""}
+          or 0 * label_replace(cidrel:target_info unless on (job) cidrel:target_info{cluster_id!=""},
+          "cluster_id", "$1", "job", "(.*)")) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "No proxy of {{ $labels.job }} reaches a leader and a majority"
+          summary: "No proxy of {{ $labels.cluster_id }} reaches a leader and a majority"
       - alert: CidrelNodeDown
-        expr: up{job=~"cidrel.*"} == 0
+        expr: cidrel:target_info * on (job, instance) group_left max by (job, instance) (up) == 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -24,13 +33,25 @@ groups:
           summary: "{{ $labels.node }} runs but does not serve"
       - alert: CidrelNoRedundancy
         expr: |
-          sum by (job) (0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
-          - max by (job) (cidrel_configured_replicas) / 2 < 1
-          or max by (job) (cidrel_replica_can_replace_leader) == 0
+          sum by (cluster_id) (0 * (cidrel_replica_is_behind == 1) or cidrel_replica_is_normal)
+          - max by (cluster_id) (cidrel_configured_replicas) / 2 < 1
+          or max by (cluster_id) (cidrel_replica_can_replace_leader) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.job }} cannot tolerate the failure of another replica"
+          summary: "{{ $labels.cluster_id }} cannot tolerate the failure of another replica"
+      - alert: CidrelDiskUnconfirmed
+        expr: max by (cluster_id) (cidrel_replica_awaits_disk_confirmation) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cluster_id }} waits after a reboot: start another replica, or run cidrel confirm-disk"
+      - alert: CidrelShutdownPeerMissing
+        expr: cidrel_replica_awaits_shutdown_peer == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} waits for a replica that it reached at its last stop"
       - alert: CidrelReplicaDiverged
         expr: cidrel_replica_is_diverged == 1
         for: 0s
@@ -44,26 +65,26 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is {{ $value | humanize }} commands behind"
       - alert: CidrelFrequentViewChanges
-        expr: max by (job) (increase(cidrel_replica_view_changes_total[15m])) > 10
+        expr: max by (cluster_id) (increase(cidrel_replica_view_changes_total[15m])) > 10
         for: 0s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.job }} changes its leader often"
+          summary: "{{ $labels.cluster_id }} changes its leader often"
       - alert: CidrelHighLatency
         expr: |
           histogram_quantile(0.99,
-          sum by (job, le) (rate(cidrel_proxy_request_seconds_bucket[5m]))) > 0.025
+          sum by (cluster_id, le) (rate(cidrel_proxy_request_seconds_bucket[5m]))) > 0.025
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "p99 commit latency of {{ $labels.job }} is {{ $value | humanizeDuration }}"
+          summary: "p99 commit latency of {{ $labels.cluster_id }} is {{ $value | humanizeDuration }}"
       - alert: CidrelClientErrors
         expr: |
-          sum by (job, code) (rate(cidrel_proxy_errors_total{code=~"TIMEOUT|OVERLOADED"}[1m])) > 0
+          sum by (cluster_id, code) (rate(cidrel_proxy_errors_total{code=~"TIMEOUT|OVERLOADED"}[1m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Clients of {{ $labels.job }} get {{ $labels.code }}"
+          summary: "Clients of {{ $labels.cluster_id }} get {{ $labels.code }}"
       - alert: CidrelSlowFlush
         expr: histogram_quantile(0.99, rate(cidrel_wal_flush_seconds_bucket[5m])) > 0.025
         for: 5m
@@ -102,7 +123,7 @@ groups:
           summary: "{{ $labels.node }} is close to its open-file limit"
       - alert: CidrelRejectedDatagrams
         expr: |
-          sum by (job, node, reason) (rate(cidrel_network_rejected_datagrams_total{
+          sum by (cluster_id, node, reason) (rate(cidrel_network_rejected_datagrams_total{
           reason=~"unknown_version|old_release|wrong_cluster|unknown_key|not_authentic"}[1m])) > 0
         for: 5m
         labels: {severity: warning}

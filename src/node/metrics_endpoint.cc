@@ -35,8 +35,9 @@ PlainTextResponse handle_request(NodeRuntime& runtime, const NodeConfig& node,
   if (path == "/readyz" && !is_ready) return {503, status->value("reason", "") + '\n'};
   if (path != "/metrics") return {200, "ok\n"};
 
-  // The configuration restricts names and zones to characters that need no escaping.
-  PrometheusText text(fmt::format(R"(node="{}",zone="{}")", node.name, node.zone));
+  // The configuration restricts these labels to characters that need no escaping.
+  PrometheusText text(fmt::format(R"(cluster_id="{}",node="{}",zone="{}")",
+                                  runtime.get_config().cluster_id, node.name, node.zone));
   if (const Status result = runtime.fetch_metrics(text, kLoopTimeout); !result) {
     return describe_stall(result.get_error());
   }

@@ -21,6 +21,12 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
                       "The replicas whose votes commit a batch by its deadline: any 4 of 5 with "
                       "`super`, or the majority that the view names with `designated`."},
                      fast_quorum, {"super", "designated"});
+  visitor.visit_boolean(
+      {"protocol.trust_rebooted_disks",
+       "Lets a bare majority resume after a reboot without `cidrel confirm-disk`. A disk that is "
+       "rolled back across a reboot can then lose acknowledged writes. It applies to the replica's "
+       "own disk, so replicas may differ."},
+      trust_rebooted_disks);
   visitor.visit_duration({"protocol.leader_timeout_ms",
                           "Least silence after which a follower with waiting batches suspects the "
                           "leader. It grows by itself on a machine that stalls."},

@@ -200,9 +200,14 @@ std::string ReplicaMonitor::describe_replicas(MonotonicTime now) const {
     const ReplicaState state = replicas_[replica].state;
     recovering_count += state != ReplicaState::kNormal && state != ReplicaState::kViewChange;
   });
-  return fmt::format(
-      "{} of {} replicas answer, {} of them without a complete, verified disk; a commit needs {}",
-      alive_count, quorums_.get_replica_count(), recovering_count, quorums_.get_majority());
+  std::string text = fmt::format("{} of {} replicas answer, and a commit needs {}", alive_count,
+                                 quorums_.get_replica_count(), quorums_.get_majority());
+  if (recovering_count > 0) {
+    text += fmt::format(
+        "; {} of those that answer cannot vote until their disks are recovered or confirmed",
+        recovering_count);
+  }
+  return text + "; see `cidrel status`";
 }
 
 }  // namespace cidrel

@@ -11,6 +11,7 @@
 #include "node/heap_prefaulter.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
+#include "replica/disk_wait_reporter.h"
 #include "replica/execution_thread.h"
 #include "replica/founding_record.h"
 #include "replica/memory_budget.h"
@@ -37,6 +38,7 @@ class ReplicaService final : public NodeService {
         execution_thread_(execution_thread),
         founding_record_(founding_record),
         file_system_(file_system),
+        disk_wait_reporter_(list_replica_names(runtime.get_config())),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
     const Config& config = runtime.get_config();
     if (config.durability == Durability::kDisk && (config.network.poll_mode == PollMode::kAuto ||
@@ -45,6 +47,8 @@ class ReplicaService final : public NodeService {
     }
     runtime.register_admin_method("transfer_leader",
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
+    runtime.register_admin_method("confirm_disk",
+                                  std::bind_front(&ReplicaService::confirm_disk, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
     runtime.register_admin_method("give_up_request_ids",
@@ -84,6 +88,9 @@ class ReplicaService final : public NodeService {
       execution_thread_.get_event_loop().wake();
     }
     heap_prefaulter_.poll();
+    if (disk_wait_reporter_.is_check_due(now.monotonic)) [[unlikely]] {
+      disk_wait_reporter_.check_status(now.monotonic, node_.get_status());
+    }
     if (has_id_loss_plan_file_ && !node_.get_replica().has_id_loss_plan()) [[unlikely]] {
       // A plan that a crash brings back ends again for the same reason.
       std::ignore = file_system_.remove_file(get_id_loss_plan_path());
@@ -105,6 +112,7 @@ class ReplicaService final : public NodeService {
   void add_status_fields(json& status) const override {
     const ReplicaStatus replica_status = node_.get_status();
     add_replica_status_fields(replica_status, status);
+    disk_wait_reporter_.add_status_fields(replica_status, status);
     if (replica_status.lineage.id == LogId{}) add_stored_log_fields(status);
     status["data_dir"] = runtime_.get_node_config().data_directory;
   }
@@ -120,6 +128,7 @@ class ReplicaService final : public NodeService {
 
   void report_metrics(MetricSink& sink) const override {
     node_.report_ordering_metrics(sink);
+    DiskWaitReporter::report_metrics(node_.get_status(), sink);
     execution_thread_.report_metrics(sink);
   }
 
@@ -217,6 +226,11 @@ class ReplicaService final : public NodeService {
     return json::object();
   }
 
+  Result<json> confirm_disk(const json& /*request*/) {
+    CIDREL_RETURN_IF_ERROR(node_.confirm_disk(runtime_.read_clock()));
+    return json::object();
+  }
+
   Result<json> accept_loss(const json& request) {
     const LossPlan plan{View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
     CIDREL_RETURN_IF_ERROR(node_.get_replica().accept_loss(runtime_.read_clock(), plan));
@@ -230,6 +244,7 @@ class ReplicaService final : public NodeService {
   FoundingRecord& founding_record_;
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
+  DiskWaitReporter disk_wait_reporter_;
   HeapPrefaulter heap_prefaulter_;
   std::optional<InterruptCorePoller> interrupt_core_poller_;
   LogIndex last_index_;

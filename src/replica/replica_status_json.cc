@@ -11,6 +11,16 @@ namespace {
 constexpr std::array<std::string_view, 5> kStateNames{"normal", "view_change", "restarting",
                                                       "recovering", "diverged"};
 
+// The first state of a name is the one that it is parsed as.
+using DiskStateName = std::pair<DiskState, std::string_view>;
+constexpr std::array<DiskStateName, 7> kDiskStateNames{{{DiskState::kIncomplete, "incomplete"},
+                                                        {DiskState::kConfirmed, "confirmed"},
+                                                        {DiskState::kUnregistered, "unconfirmed"},
+                                                        {DiskState::kRegistered, "unconfirmed"},
+                                                        {DiskState::kCopied, "copied"},
+                                                        {DiskState::kResumedCopy, "copied"},
+                                                        {DiskState::kNewlyFormatted, "new"}}};
+
 // Calls `visit_field` with the name of and a reference to each integer field.
 template <typename StatusType, typename Visitor>
 void visit_integer_fields(StatusType& status, const Visitor& visit_field) {
@@ -75,6 +85,12 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   output["role"] = status.is_leader ? "leader" : "follower";
   output["state"] = is_participating && status.is_recovery_durable ? state_name : "recovering";
   output["protocol_state"] = state_name;
+  const auto* disk_state =
+      std::ranges::find(kDiskStateNames, status.disk_state, &DiskStateName::first);
+  CIDREL_ASSERT(disk_state != kDiskStateNames.end(), "disk state {} has no name",
+                static_cast<int>(status.disk_state));
+  output["disk_state"] = disk_state->second;
+  output["awaits_disk_confirmation"] = status.awaits_disk_confirmation;
   add_lineage_fields(status.lineage, output);
   visit_integer_fields(status, [&](const char* name, uint64_t value) { output[name] = value; });
 }
@@ -84,7 +100,15 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
     const std::string state_name = input.at("protocol_state");
     const auto* state = std::ranges::find(kStateNames, state_name);
     if (state == kStateNames.end()) return make_error("unknown protocol_state '{}'", state_name);
+    // Releases up to 0.3.0 report no disk_state.
+    const std::string disk_state_name = input.value("disk_state", "confirmed");
+    const auto* disk_state =
+        std::ranges::find(kDiskStateNames, disk_state_name, &DiskStateName::second);
+    if (disk_state == kDiskStateNames.end())
+      return make_error("unknown disk_state '{}'", disk_state_name);
     ReplicaStatus status{.state = static_cast<ReplicaState>(state - kStateNames.begin()),
+                         .disk_state = disk_state->first,
+                         .awaits_disk_confirmation = input.value("awaits_disk_confirmation", false),
                          .is_leader = input.at("role") == "leader",
                          .lineage = parse_lineage_fields(input),
                          .reason = input.at("reason")};

@@ -16,7 +16,8 @@ from traffic import ACCOUNT, RetryingTraffic
 
 ALERTS_PATH = REPOSITORY / "packaging/monitoring/alerts.yml"
 DASHBOARD_PATH = REPOSITORY / "packaging/monitoring/dashboard.json"
-ALERT_RULES = yaml.safe_load(ALERTS_PATH.read_text())["groups"][0]["rules"]
+ALERT_RULES = [rule for rule in yaml.safe_load(ALERTS_PATH.read_text())["groups"][0]["rules"]
+               if "alert" in rule]
 
 
 def fetch_page(address, path, method="GET"):
@@ -33,13 +34,13 @@ def get_metrics_addresses(cluster):
             for node in config["replicas"] + config["proxies"]}
 
 
-def list_queries():
+def list_queries(cluster_id):
     """Returns the dashboard's queries, and each alert's without its threshold."""
     queries = [re.fullmatch(r"(?s)(.*)\s(==|<|>) [\d.]+\s*", rule["expr"])[1]
                for rule in ALERT_RULES]
     for panel in json.loads(DASHBOARD_PATH.read_text())["panels"]:
-        queries += [target["expr"].replace("$job", "cidrel").replace("$__rate_interval", "1m")
-                    for target in panel["targets"]]
+        queries += [target["expr"].replace("$cluster_id", cluster_id)
+                    .replace("$__rate_interval", "1m") for target in panel["targets"]]
     return queries
 
 
@@ -47,11 +48,14 @@ def list_queries():
 def run_prometheus(cluster, directory):
     """Yields a function that returns the values of a query."""
     address = f"127.0.0.1:{cluster.base_port + 950}"
-    targets = list(get_metrics_addresses(cluster).values())
+    # The Prometheus Operator names a job after its monitor, or after its Service.
+    jobs = [{"job_name": job_name, "static_configs": [
+        {"targets": [node["metrics_address"] for node in cluster.read_config()[kind]]}]}
+        for kind, job_name in (("replicas", "payments/replica"), ("proxies", "cidrel-proxy"))]
     (directory / "prometheus.yml").write_text(yaml.safe_dump({
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(ALERTS_PATH)],
-        "scrape_configs": [{"job_name": "cidrel", "static_configs": [{"targets": targets}]}]}))
+        "scrape_configs": jobs}))
 
     def is_ready():
         with contextlib.suppress(OSError):
@@ -81,7 +85,7 @@ def test_alert_rules_pass_promtool_and_have_runbooks():
 
 def test_every_query_returns_data_and_a_lost_majority_alerts(cluster, tmp_path):
     with run_prometheus(cluster, tmp_path) as evaluate_query:
-        missing_queries = set(list_queries())
+        missing_queries = set(list_queries(cluster.read_config()["cluster_id"]))
 
         def have_all_queries_returned_data():
             missing_queries.difference_update(

@@ -1,0 +1,101 @@
+#include <thread>
+
+#include "cli/cluster_status.h"
+#include "cli/command.h"
+#include "clock/software_clock.h"
+#include "replica/replica_status_json.h"
+
+namespace cidrel {
+namespace {
+
+struct ConfirmDiskArguments {
+  std::string config_path;
+  std::string replica_name;
+};
+
+struct DiskStatus {
+  DiskState state;
+  std::string reason;
+  std::vector<std::string> awaited_shutdown_peers;
+};
+
+Result<DiskStatus> fetch_disk_status(AdminClient& client, const NodeConfig& replica) {
+  const nlohmann::json fields = fetch_node_statuses(client, {replica}).front();
+  if (!is_node_reachable(fields)) {
+    return make_error("{} is unreachable: {}; repeat the command once `cidrel status` shows it",
+                      replica.name, get_node_reason(fields));
+  }
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
+  return DiskStatus{status.disk_state, status.reason,
+                    fields.value("awaited_shutdown_peers", std::vector<std::string>())};
+}
+
+// Returns why a disk in `state` cannot be confirmed, or nothing.
+std::optional<std::string_view> describe_refusal(DiskState state) {
+  if (state == DiskState::kIncomplete) {
+    return "is empty, damaged or known to be old. Start the other replicas, so that it recovers "
+           "from them; if too few disks remain, see `cidrel accept-loss`";
+  }
+  if (is_copied_disk(state)) {
+    return "is a copy, and may lack acknowledged writes. Start all other replicas; if too few "
+           "disks remain, see `cidrel accept-loss`";
+  }
+  if (state == DiskState::kNewlyFormatted) return "is newly formatted. Start all other replicas";
+  return std::nullopt;
+}
+
+Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& replica) {
+  constexpr Duration kTimeout = 30s;
+  const MonotonicTime deadline = read_monotonic_time() + kTimeout;
+  while (true) {
+    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(client, replica));
+    if (!is_unconfirmed(status.state)) return status;
+    if (read_monotonic_time() >= deadline) {
+      return make_error("{} did not store the confirmation within {} s: {}", replica.name,
+                        kTimeout / 1s, status.reason);
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+Status confirm_disk(const ConfirmDiskArguments& arguments) {
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index,
+                          config.find_replica_index(arguments.replica_name));
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  const NodeConfig& replica = config.replicas[index];
+  CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(*client, replica));
+  if (!status.awaited_shutdown_peers.empty()) {
+    return make_error(
+        "nothing was changed: {} first needs a replica that it reached at its last stop; start {}, "
+        "on an empty directory if its disk is lost",
+        replica.name, fmt::join(status.awaited_shutdown_peers, " or "));
+  }
+  const bool was_unconfirmed = is_unconfirmed(status.state);
+  if (was_unconfirmed) {
+    CIDREL_RETURN_IF_ERROR(
+        client->call(replica, "confirm_disk", nlohmann::json::object(), kActionStatusTimeout));
+    CIDREL_ASSIGN_OR_RETURN(status, wait_for_confirmation(*client, replica));
+  }
+  if (const auto refusal = describe_refusal(status.state))
+    return make_error("cannot confirm the disk of {}: it {}", replica.name, *refusal);
+  fmt::print("The disk of {} {} confirmed.\n", replica.name,
+             was_unconfirmed ? "is" : "was already");
+  return {};
+}
+
+}  // namespace
+
+void register_confirm_disk_command(CliCommand& root, const CliContext& /*context*/) {
+  const auto arguments = std::make_shared<ConfirmDiskArguments>();
+  CliCommand command = root.add_subcommand(
+      "confirm-disk", "State that a rebooted replica's disk was not rolled back");
+  command.add_config_option(arguments->config_path);
+  command
+      .add_option("name", &arguments->replica_name,
+                  "The replica. If its disk was rolled back, acknowledged writes can be lost")
+      .require();
+  command.set_action([arguments] { return confirm_disk(*arguments); });
+}
+
+}  // namespace cidrel
