@@ -16,6 +16,7 @@ constexpr MessageTypeMask kRepairMessageTypes =
 
 FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
     : cluster_(cluster),
+      workload_(workload),
       world_(cluster.get_world()),
       random_(world_.get_random()),
       quorums_(cluster.get_options().replica_count),
@@ -47,6 +48,10 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
                             &Self::abort_recoveries,
                             &Self::supersede_view_change_log,
                             &Self::roll_back_disk,
+                            &Self::confirm_disks,
+                            &Self::restore_any_snapshot,
+                            &Self::roll_back_commit_participant,
+                            &Self::reboot_beside_minority,
                             &Self::damage_all_checkpoints,
                             &Self::delay_storage_queues}) {
     if (random_.draw_chance(probability)) {
@@ -60,7 +65,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
       random_.draw_choice({&Self::partition_network, &Self::crash_replicas, &Self::cut_power}));
 
   workload.set_acknowledgement_observer([this] {
-    if (!is_aborting_recoveries_) ++acknowledged_count_;
+    if (!are_faults_suspended_) ++acknowledged_count_;
     if (is_waiting_for_commit_ && random_.draw_chance(0.2)) fire_trigger(std::nullopt);
   });
   cluster.get_network().add_observer([this](HostIndex source, HostMask, const Message& message) {
@@ -72,7 +77,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
 
 void FaultInjector::start() {
   is_running_ = true;
-  is_aborting_recoveries_ = false;
+  are_faults_suspended_ = false;
   ++trigger_count_;
   for (Host* host : cluster_.get_hosts()) schedule_start(*host);
   schedule_next_fault();
@@ -102,7 +107,7 @@ void FaultInjector::fire_trigger(std::optional<ReplicaIndex> sender) {
   const Duration delay = random_.draw_chance(0.5) ? 0us : random_.draw_log_uniform(5us, 1ms);
   world_.get_scheduler().schedule_after(delay, [this, sender] {
     if (!is_running_) return;
-    if (!is_aborting_recoveries_) inject_fault(sender);
+    if (!are_faults_suspended_) inject_fault(sender);
     schedule_next_fault();
   });
 }
@@ -128,10 +133,14 @@ Duration FaultInjector::draw_duration() {
                                   : random_.draw_log_uniform(max_duration_ / 4, max_duration_);
 }
 
-void FaultInjector::schedule_end(std::function<void()> end_fault) {
-  world_.get_scheduler().schedule_after(draw_duration(), [this, end = std::move(end_fault)] {
-    if (is_running_) end();
+void FaultInjector::schedule_after(Duration delay, std::function<void()> action) {
+  world_.get_scheduler().schedule_after(delay, [this, action = std::move(action)] {
+    if (is_running_) action();
   });
+}
+
+void FaultInjector::schedule_end(std::function<void()> end_fault) {
+  schedule_after(draw_duration(), std::move(end_fault));
 }
 
 void FaultInjector::schedule_start(Host& host) {
@@ -167,6 +176,15 @@ HostMask FaultInjector::draw_replicas(const ReplicaHost& target, uint32_t max_co
     replicas |= random_.draw_element(cluster_.get_replicas()).get_host_mask();
   }
   return replicas;
+}
+
+HostMask FaultInjector::draw_peers(const ReplicaHost& target, uint32_t count) {
+  HostMask peers = 0;
+  while (count_replicas(peers) < count) {
+    peers |=
+        random_.draw_element(cluster_.get_replicas()).get_host_mask() & ~target.get_host_mask();
+  }
+  return peers;
 }
 
 bool FaultInjector::may_lose_data(ReplicaHost& target) {
@@ -480,7 +498,7 @@ void FaultInjector::abort_recoveries(ReplicaHost& target) {
   if (!may_lose_data(target)) return;
   // Once in a run, since other faults would break the sequence and so must pause.
   std::erase(enabled_faults_, &FaultInjector::abort_recoveries);
-  is_aborting_recoveries_ = true;
+  are_faults_suspended_ = true;
   target.wipe_disk();
   target.start();
   const uint64_t first_start = target.get_start_count();
@@ -510,7 +528,7 @@ void FaultInjector::abort_recoveries(ReplicaHost& target) {
         deadline,
         [this, rule] {
           cluster_.get_network().remove_rule(rule);
-          is_aborting_recoveries_ = false;
+          are_faults_suspended_ = false;
         });
   };
   const auto restart_target = [=, this, &target] {

@@ -9,7 +9,8 @@
 namespace cidrel::simulation {
 
 // Injects random faults, each of which ends by itself, and stays within the promises: at most f
-// replicas may lack a complete disk at once.
+// replicas may lack a complete disk at once, and at most one has a rollback that nothing may
+// expose.
 //
 // Each run enables a random subset of the kinds, so that none always masks another. Most faults
 // wait for a trigger, such as a commit or a view-change message, and target its sender or the
@@ -37,11 +38,13 @@ class FaultInjector {
   // Calls `action` once `condition` holds, or at `deadline`, unless the injector has stopped.
   void schedule_when(const std::function<bool()>& condition, MonotonicTime deadline,
                      const std::function<void()>& action);
+  void schedule_after(Duration delay, std::function<void()> action);
   void add_temporary_rule(LinkRule rule);
   Duration draw_duration();
   HostMask draw_hosts(HostMask candidates, double probability);
   // `target` and a random number of further replicas, up to `max_count` in all.
   HostMask draw_replicas(const ReplicaHost& target, uint32_t max_count);
+  HostMask draw_peers(const ReplicaHost& target, uint32_t count);
   bool may_lose_data(ReplicaHost& target);
   bool may_lose_power(ReplicaHost& target);
 
@@ -72,7 +75,21 @@ class FaultInjector {
   void abort_recoveries(ReplicaHost& target);
   void supersede_view_change_log(ReplicaHost& target);
 
+  // These are in rollback_faults.cc.
+  void confirm_disks(ReplicaHost& target);
+  void restore_any_snapshot(ReplicaHost& target);
+  void roll_back_commit_participant(ReplicaHost& target);
+  void reboot_beside_minority(ReplicaHost& target);
+  bool may_roll_back(ReplicaHost& target);
+  void restart_hosts(HostMask hosts, double reboot_probability);
+  // Returns false if the run has had enough of them.
+  bool begin_rollback_sequence();
+  // Commits without `lagging_peers`, and then restores a snapshot of `target`.
+  void commit_and_roll_back(ReplicaHost& target, HostMask lagging_peers);
+  void hide_forgotten_commits(ReplicaHost& target, HostMask lagging_peers);
+
   Cluster& cluster_;
+  Workload& workload_;
   World& world_;
   Random& random_;
   Quorums quorums_;
@@ -84,8 +101,9 @@ class FaultInjector {
 
   bool is_running_ = false;
   bool has_damaged_files_ = false;
-  bool is_aborting_recoveries_ = false;
+  bool are_faults_suspended_ = false;
   uint64_t fault_count_ = 0;
+  uint64_t rollback_sequence_count_ = 0;
   uint64_t acknowledged_count_ = 0;
   uint64_t trigger_count_ = 0;
   bool is_waiting_for_commit_ = false;

@@ -19,15 +19,20 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
   ReplicaRecord& record = get_record(host);
   ReplicaStatus status = host.get_status();
   if (status.state != record.status.state || status.view != record.status.view ||
-      status.is_leader != record.status.is_leader) {
+      status.is_leader != record.status.is_leader ||
+      status.disk_state != record.status.disk_state) {
     world_.trace("{} is {}", host.get_name(), describe_status(status));
   }
+  check_disk_state(host, record, status);
   record.status = std::move(status);
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
   }
-  if (!views_.empty() && (record.status.state == ReplicaState::kNormal ||
-                          record.status.state == ReplicaState::kViewChange)) {
+  const bool may_lack_votes =
+      host.has_hidden_rollback() && is_unconfirmed(record.status.disk_state);
+  if (!views_.empty() && !may_lack_votes &&
+      (record.status.state == ReplicaState::kNormal ||
+       record.status.state == ReplicaState::kViewChange)) {
     votes_.check_replica(host, record.status, views_.rbegin()->first);
   }
   record.highest_incarnation = std::max(record.highest_incarnation, record.status.incarnation);
@@ -36,12 +41,31 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
     record.checked_index = {};
     return;
   }
-  if (record.status.incarnation < record.highest_incarnation) {
+  const uint64_t min_incarnation =
+      record.has_skipped_registration ? record.normal_incarnation : record.highest_incarnation;
+  record.normal_incarnation = record.status.incarnation;
+  if (record.status.incarnation < min_incarnation) {
     world_.report_violation("{} is normal with incarnation {} after it had taken {}",
-                            host.get_name(), record.status.incarnation, record.highest_incarnation);
+                            host.get_name(), record.status.incarnation, min_incarnation);
   }
   check_committed_prefix(host, record);
   check_digest(host, record);
+}
+
+void InvariantChecker::check_disk_state(const ReplicaHost& host, ReplicaRecord& record,
+                                        const ReplicaStatus& status) {
+  if (is_unconfirmed(status.disk_state) && !is_unconfirmed(record.status.disk_state) &&
+      !host.is_rebooted() && !record.has_skipped_registration) {
+    world_.report_violation("{} is unconfirmed without a reboot", host.get_name());
+  }
+  if (status.disk_state != DiskState::kConfirmed) {
+    record.has_skipped_registration = status.disk_state == DiskState::kUnregistered;
+  }
+  if (status.awaited_shutdown_peers != 0 &&
+      count_replicas(status.awaited_shutdown_peers) != majority_ - 1) {
+    world_.report_violation("the clean shutdown of {} names the peers {:b}, which are not f",
+                            host.get_name(), status.awaited_shutdown_peers);
+  }
 }
 
 void InvariantChecker::check_committed_prefix(const ReplicaHost& host, ReplicaRecord& record) {

@@ -16,8 +16,9 @@ class InvariantChecker {
         majority_(replica_count / 2 + 1),
         fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1) {}
 
-  // Committed prefixes and state digests agree on all replicas and never change. A normal replica
-  // has the highest incarnation that it ever took, so no stray message can make it recover.
+  // Committed prefixes and state digests agree on all replicas and never change. A replica that
+  // has recovered or registered has the highest incarnation that it ever took. Only a reboot, or an
+  // incarnation from an abandoned registration, makes a disk unconfirmed.
   void check_replica(const ReplicaHost& host);
   // One process leads each view, with one log. A replica keeps the views that it has promised.
   void check_message(const ReplicaHost& source, const Message& message);
@@ -34,6 +35,9 @@ class InvariantChecker {
     StateDigest checked_digest;
     View promised_view;
     uint64_t highest_incarnation = 0;
+    uint64_t normal_incarnation = 0;  // The highest with which it has been normal.
+    // It was unregistered, and has neither registered nor recovered since.
+    bool has_skipped_registration = false;
   };
   struct ViewRecord {
     uint64_t start_count = 0;
@@ -41,6 +45,8 @@ class InvariantChecker {
   };
 
   ReplicaRecord& get_record(const ReplicaHost& host);
+  void check_disk_state(const ReplicaHost& host, ReplicaRecord& record,
+                        const ReplicaStatus& status);
   void check_committed_prefix(const ReplicaHost& host, ReplicaRecord& record);
   void record_commit(const ReplicaHost& host, View view, const LogPoint& point);
   void check_digest(const ReplicaHost& host, ReplicaRecord& record);

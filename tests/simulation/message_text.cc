@@ -123,10 +123,12 @@ std::string_view get_state_name(ReplicaState state) {
 std::string describe_status(const ReplicaStatus& status) {
   return fmt::format(
       "{}{} view={} last_normal={} incarnation={} commit={} executed={} sync={} last={} "
-      "position={} {:.100}",
+      "position={} disk_state={}{} {:.100}",
       get_state_name(status.state), status.is_leader ? " leader" : "", status.view,
       status.last_normal_view, status.incarnation, status.commit_point, status.executed_index,
-      status.sync_point, status.last_index, status.commit_position, status.reason);
+      status.sync_point, status.last_index, status.commit_position,
+      static_cast<int>(status.disk_state),
+      status.awaits_disk_confirmation ? " awaits_confirmation" : "", status.reason);
 }
 
 }  // namespace cidrel::simulation

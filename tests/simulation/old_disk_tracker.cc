@@ -1,10 +1,13 @@
 #include "simulation/old_disk_tracker.h"
 
+#include <algorithm>
+
 namespace cidrel::simulation {
 
 OldDiskTracker::OldDiskTracker(Cluster& cluster) : cluster_(cluster) {
   for (ReplicaHost& replica : cluster.get_replicas()) {
     images_[replica.get_index()] = {replica.get_disk().copy_image(), {0, WalSequence{1}}};
+    snapshots_[replica.get_index()] = {images_[replica.get_index()].disk};
   }
 }
 
@@ -27,9 +30,40 @@ bool OldDiskTracker::is_image_detectable(const ReplicaHost& replica) const {
 }
 
 bool OldDiskTracker::restore_image(ReplicaHost& replica) {
+  if (snapshot_user_ && snapshot_user_ != &replica && snapshot_user_->has_hidden_rollback())
+    return false;
   if (!is_image_detectable(replica)) return false;
   replica.restore_disk(images_[replica.get_index()].disk);
   return true;
+}
+
+void OldDiskTracker::take_snapshot(ReplicaHost& replica) {
+  constexpr size_t kMaxSnapshotCount = 4;
+  if (replica.has_flipped_bits()) return;
+  World& world = cluster_.get_world();
+  world.trace("{} has a snapshot taken", replica.get_name());
+  std::vector<DiskImage>& snapshots = snapshots_[replica.get_index()];
+  if (snapshots.size() == kMaxSnapshotCount) {
+    std::swap(world.get_random().draw_element(snapshots), snapshots.back());
+    snapshots.pop_back();
+  }
+  const SimulatedFileSystem& disk = replica.get_disk();
+  snapshots.push_back(world.get_random().draw_chance(0.5) ? disk.copy_image()
+                                                          : disk.copy_durable_image());
+}
+
+bool OldDiskTracker::may_restore_snapshot(const ReplicaHost& replica) const {
+  return std::ranges::none_of(cluster_.get_replicas(), [&](const ReplicaHost& other) {
+    return &other != &replica && other.has_hidden_rollback();
+  });
+}
+
+void OldDiskTracker::restore_snapshot(ReplicaHost& replica, bool uses_newest) {
+  std::vector<DiskImage>& snapshots = snapshots_[replica.get_index()];
+  replica.lose_power();
+  replica.restore_disk(uses_newest ? snapshots.back()
+                                   : cluster_.get_world().get_random().draw_element(snapshots));
+  snapshot_user_ = &replica;
 }
 
 }  // namespace cidrel::simulation

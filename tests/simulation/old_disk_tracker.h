@@ -4,8 +4,10 @@
 
 namespace cidrel::simulation {
 
-// Keeps one image of each replica's disk, at first the newly formatted one. An old disk is within
-// the promises only once the disks of f+1 other replicas hold a newer mark.
+// Keeps earlier states of each replica's disk, at first the newly formatted one, and restores them
+// within the promises. Several disks may return to their *image* at once, but only if the disks of
+// f+1 other replicas hold a newer mark. A *snapshot* needs no such evidence, so no other disk may
+// be rolled back across a reboot until its replica is confirmed.
 class OldDiskTracker {
  public:
   explicit OldDiskTracker(Cluster& cluster);
@@ -16,6 +18,12 @@ class OldDiskTracker {
   // Returns false, with no effect, if the image is not detectable.
   bool restore_image(ReplicaHost& replica);
 
+  // Does nothing if a file has a flipped bit. The process may be in any state, or down.
+  void take_snapshot(ReplicaHost& replica);
+  bool may_restore_snapshot(const ReplicaHost& replica) const;
+  // Reboots the machine from its newest snapshot, or from a random one.
+  void restore_snapshot(ReplicaHost& replica, bool uses_newest);
+
  private:
   struct Image {
     DiskImage disk;
@@ -24,6 +32,8 @@ class OldDiskTracker {
 
   Cluster& cluster_;
   PerReplica<Image> images_;
+  PerReplica<std::vector<DiskImage>> snapshots_;
+  const ReplicaHost* snapshot_user_ = nullptr;  // Of the last restore_snapshot().
 };
 
 }  // namespace cidrel::simulation

@@ -175,6 +175,14 @@ MonotonicTime ReplicaHost::poll_process() {
     recovery_end_sequence_ = node_->get_wal().get_last_sequence();
   }
   for (const auto& observer : poll_observers_) observer();
+  if (is_rebooted_ || is_rolled_back()) {
+    const ReplicaStatus status = get_status();
+    if (status.disk_state == DiskState::kConfirmed && status.is_recovery_durable &&
+        (status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange)) {
+      is_rebooted_ = false;
+      rollback_evidence_.reset();
+    }
+  }
   return *wake_time;
 }
 
@@ -210,6 +218,12 @@ bool ReplicaHost::accept_loss(const LossPlan& plan) {
   return get_node() && node_->get_replica().accept_loss(read_clock(), plan).is_ok();
 }
 
+bool ReplicaHost::confirm_disk() {
+  world_.trace("{} is asked to confirm its disk", get_name());
+  request_poll();
+  return get_node() && node_->confirm_disk(read_clock()).is_ok();
+}
+
 void ReplicaHost::stop_cleanly() {
   if (get_node()) {
     world_.trace("{} shuts down", get_name());
@@ -223,6 +237,7 @@ void ReplicaHost::lose_power() {
   disk_.lose_power();
   crash();
   reset_monotonic_clock();
+  is_rebooted_ = true;
   if (options_.durability == Durability::kMemory) record_loss();
 }
 
@@ -249,6 +264,8 @@ void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
   crash();
   if (evidence == RestoreEvidence::kInodeNumbers) image.inode_numbers.clear();
   if (evidence != RestoreEvidence::kHighWaterMark) disk_.erase_shared_memory("cidrel-mark-");
+  is_rebooted_ |= evidence != RestoreEvidence::kHighWaterMark;
+  rollback_evidence_ = evidence;
   disk_.restore_image(image);
   record_loss();
 }
@@ -356,7 +373,7 @@ bool ReplicaHost::may_be_incomplete() {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });
     has_unrepaired_loss_ = !damaged_files_.empty();
   }
-  return has_unrepaired_loss_ ||
+  return has_unrepaired_loss_ || is_rolled_back() ||
          (is_power_loss_armed_ && options_.durability == Durability::kMemory);
 }
 

@@ -42,6 +42,7 @@ class ReplicaHost final : public Host {
   // The operator's commands. Each returns whether the running process accepted it.
   bool transfer_leadership(std::optional<ReplicaIndex> successor);
   bool accept_loss(const LossPlan& plan);
+  bool confirm_disk();
 
   // Each of these ends the process, if it runs.
   void stop_cleanly();
@@ -79,6 +80,11 @@ class ReplicaHost final : public Host {
   bool may_be_incomplete();
   // The number of faults that may have destroyed stored data.
   uint64_t get_loss_count() const { return loss_count_; }
+  bool has_flipped_bits() const { return !damaged_files_.empty(); }
+  // Each is true from the fault until the replica takes part with a durably confirmed disk.
+  bool is_rebooted() const { return is_rebooted_; }
+  bool is_rolled_back() const { return rollback_evidence_.has_value(); }
+  bool has_hidden_rollback() const { return rollback_evidence_ == RestoreEvidence::kNone; }
 
  private:
   struct DamagedFile {
@@ -118,6 +124,8 @@ class ReplicaHost final : public Host {
   bool was_space_limited_ = false;  // Since the start of the process.
   bool is_power_loss_armed_ = false;
   bool has_unrepaired_loss_ = false;
+  bool is_rebooted_ = false;
+  std::optional<RestoreEvidence> rollback_evidence_;
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;
   std::vector<DamagedFile> damaged_files_;

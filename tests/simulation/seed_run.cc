@@ -1,8 +1,10 @@
 #include "simulation/seed_run.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
 
+#include "simulation/disk_operator.h"
 #include "simulation/fault_injector.h"
 #include "simulation/history_damage_counter.h"
 #include "simulation/lasting_faults.h"
@@ -50,6 +52,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   ReplicaNodeOptions& replica = options.replica;
   replica.durability = random.draw_chance(0.7) ? Durability::kDisk : Durability::kMemory;
   replica.protocol = draw_protocol_options(random);
+  replica.protocol.trust_rebooted_disks = random.draw_chance(1.0);
   replica.wal.flushes_in_flight = random.draw_between(1, 4);
   replica.wal.catch_up_bytes = random.draw_choice<uint64_t>({0, 1 << 20, 1 << 30});
   replica.wal.segment_bytes = random.draw_choice({32, 64, 256}) << 10;
@@ -216,27 +219,19 @@ void accept_random_losses(Cluster& cluster, Workload& workload) {
   workload.start();
 }
 
-// Promise: with a connected majority of complete disks, commands commit, whatever the others do.
-void require_majority_progress(Cluster& cluster, Workload& workload) {
-  World& world = cluster.get_world();
-  Random& random = world.get_random();
-  ProxyHost& proxy = random.draw_element(cluster.get_proxies());
-  HostMask core = 0;
-  while (count_replicas(core) < Quorums(cluster.get_options().replica_count).get_majority()) {
-    ReplicaHost& replica = random.draw_element(cluster.get_replicas());
-    if (replica.may_be_incomplete()) continue;
-    core |= replica.get_host_mask();
+// Repairs and connects the replicas of `healthy_hosts`. Each other host loses random links.
+void restrict_faults(Cluster& cluster, DiskOperator& disk_operator, HostMask healthy_hosts) {
+  Random& random = cluster.get_world().get_random();
+  cluster.get_world().trace("only {} are healthy", describe_hosts(healthy_hosts));
+  for_each_replica(healthy_hosts & kAllReplicas, [&](ReplicaIndex index) {
+    ReplicaHost& replica = cluster.get_replica(index);
     replica.repair_hardware();
     replica.repair_configuration();
     replica.start();
-  }
-  core |= proxy.get_host_mask();
-  proxy.repair_configuration();
-  proxy.start();
-  world.trace("only {} are healthy", describe_hosts(core));
+  });
   cluster.get_network().remove_all_rules();
   for (const Host* outsider : cluster.get_hosts()) {
-    if ((outsider->get_host_mask() & core) != 0) continue;
+    if ((outsider->get_host_mask() & healthy_hosts) != 0) continue;
     const auto draw_hosts = [&] {
       return random.draw_choice(
           {HostMask{0}, kAllHosts, static_cast<HostMask>(random.draw_bits())});
@@ -244,8 +239,47 @@ void require_majority_progress(Cluster& cluster, Workload& workload) {
     cluster.get_network().add_rule({outsider->get_host_mask(), draw_hosts() & kAllHosts});
     cluster.get_network().add_rule({draw_hosts() & kAllHosts, outsider->get_host_mask()});
   }
+  disk_operator.set_healthy_replicas(healthy_hosts & kAllReplicas);
+}
+
+// Promise: with a connected majority of complete disks, commands commit, whatever the others do.
+// A bare majority may need the operator after a reboot, and a further replica replaces the
+// operator.
+void require_majority_progress(Cluster& cluster, Workload& workload, DiskOperator& disk_operator) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  const uint32_t complete_count =
+      cluster.get_options().replica_count -
+      std::ranges::count_if(cluster.get_replicas(), &ReplicaHost::may_be_incomplete);
+  const bool has_further_replica =
+      !cluster.get_options().replica.protocol.trust_rebooted_disks &&
+      std::ranges::any_of(cluster.get_replicas(), &ReplicaHost::is_rebooted) &&
+      random.draw_chance(0.4);
+  uint32_t healthy_count = Quorums(cluster.get_options().replica_count).get_majority();
+  if (has_further_replica && healthy_count < complete_count) ++healthy_count;
+  HostMask healthy_hosts = 0;
+  while (count_replicas(healthy_hosts) < healthy_count) {
+    ReplicaHost& replica = random.draw_element(cluster.get_replicas());
+    if (!replica.may_be_incomplete()) healthy_hosts |= replica.get_host_mask();
+  }
+  ProxyHost& proxy = random.draw_element(cluster.get_proxies());
+  healthy_hosts |= proxy.get_host_mask();
+  proxy.repair_configuration();
+  proxy.start();
   workload.restrict_proxies(proxy.get_host_mask());
-  workload.require_progress(40);
+  // After a clean shutdown beside exactly f peers, a replica needs one of those.
+  ReplicaMask awaited_peers = 0;
+  do {
+    restrict_faults(cluster, disk_operator, healthy_hosts);
+    const uint64_t end_count = workload.get_acknowledged_count() + 40;
+    const auto has_ended = [&] {
+      const bool has_committed = workload.get_acknowledged_count() >= end_count;
+      awaited_peers = has_committed ? 0 : disk_operator.find_unhealthy_shutdown_peers();
+      return has_committed || awaited_peers != 0;
+    };
+    if (!cluster.require("40 commits", world.limit_test_rate(has_ended))) break;
+    healthy_hosts |= std::bit_floor(awaited_peers);
+  } while (awaited_peers != 0);
   workload.restrict_proxies(kAllProxies);
 }
 
@@ -254,15 +288,18 @@ void require_normal_replicas(Cluster& cluster) {
   const auto are_replicas_normal = [&] {
     return std::ranges::all_of(cluster.get_replicas(), &ReplicaHost::is_normal) &&
            std::ranges::all_of(cluster.get_replicas(), [&](const ReplicaHost& replica) {
-             return replica.get_status().view == cluster.get_replica(0).get_status().view;
+             const ReplicaStatus status = replica.get_status();
+             return status.view == cluster.get_replica(0).get_status().view &&
+                    status.disk_state == DiskState::kConfirmed;
            });
   };
-  cluster.require("every replica to be normal",
+  cluster.require("every replica to be normal and confirmed",
                   cluster.get_world().limit_test_rate(are_replicas_normal), 20s);
 }
 
-void require_full_recovery(Cluster& cluster, Workload& workload) {
+void require_full_recovery(Cluster& cluster, Workload& workload, DiskOperator& disk_operator) {
   cluster.heal();
+  disk_operator.set_healthy_replicas(kAllReplicas);
   // A constant offset stays: cluster time must absorb it.
   for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
   for (ReplicaHost& replica : cluster.get_replicas()) {
@@ -297,6 +334,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random));
   FaultInjector faults(cluster, workload);
+  DiskOperator disk_operator(cluster);
   if (config_seed) random = Random(seed);
 
   HistoryDamageCounter damage_counter(cluster);
@@ -309,8 +347,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   }
   ReadBarrierChecker read_barrier_checker(cluster);
   run_with_faults(cluster, faults, kCommandsUnderFaults);
-  if (!world.get_violation()) require_majority_progress(cluster, workload);
-  if (!world.get_violation()) require_full_recovery(cluster, workload);
+  if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
+  if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
   if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.2)) {
     const bool has_small_logs = options.replica.wal.max_bytes < WalOptions().max_bytes;
     (has_small_logs ? fill_logs_with_uncommitted_entries : change_view_on_slow_links)(cluster,

@@ -1,0 +1,80 @@
+#include "simulation/disk_operator.h"
+
+#include <algorithm>
+
+namespace cidrel::simulation {
+namespace {
+
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+DiskOperator::DiskOperator(Cluster& cluster)
+    : cluster_(cluster),
+      quorums_(cluster.get_options().replica_count),
+      reaction_delay_(cluster.get_world().get_random().draw_log_uniform(10ms, 1s)) {
+  if (!cluster.get_options().replica.protocol.trust_rebooted_disks) schedule_poll();
+}
+
+void DiskOperator::set_healthy_replicas(ReplicaMask replicas) {
+  healthy_replicas_ = replicas;
+  reaction_time_ = kNever;
+}
+
+bool DiskOperator::is_healthy(const ReplicaHost& replica) const {
+  return !healthy_replicas_ || contains_replica(*healthy_replicas_, replica.get_index());
+}
+
+ReplicaMask DiskOperator::find_unhealthy_shutdown_peers() const {
+  for (const ReplicaHost& replica : cluster_.get_replicas()) {
+    const ReplicaMask peers = replica.get_status().awaited_shutdown_peers;
+    if (is_healthy(replica) && peers != 0 && (peers & healthy_replicas_.value_or(0)) == 0) {
+      return peers;
+    }
+  }
+  return 0;
+}
+
+void DiskOperator::schedule_poll() {
+  cluster_.get_world().get_scheduler().schedule_after(kPollInterval, [this] {
+    poll();
+    schedule_poll();
+  });
+}
+
+void DiskOperator::poll() {
+  World& world = cluster_.get_world();
+  bool is_wait_reported = false;
+  std::vector<ReplicaHost*> candidates;
+  for (ReplicaHost& replica : cluster_.get_replicas()) {
+    if (!is_healthy(replica)) continue;
+    const ReplicaStatus status = replica.get_status();
+    is_wait_reported |= status.awaits_disk_confirmation;
+    if (is_unconfirmed(status.disk_state) && !replica.is_rolled_back() && !replica.is_paused()) {
+      candidates.push_back(&replica);
+    }
+  }
+  if (!is_wait_reported || candidates.empty() || (healthy_replicas_ && !is_wait_documented())) {
+    reaction_time_ = kNever;
+    return;
+  }
+  reaction_time_ = std::min(reaction_time_, world.get_time() + reaction_delay_);
+  if (world.get_time() >= reaction_time_)
+    world.get_random().draw_element(candidates)->confirm_disk();
+}
+
+bool DiskOperator::is_wait_documented() const {
+  uint32_t complete_count = 0;
+  uint32_t confirmed_count = 0;
+  for (ReplicaHost& replica : cluster_.get_replicas()) {
+    if (!is_healthy(replica)) continue;
+    if (!replica.get_node()) return false;
+    const DiskState state = replica.get_status().disk_state;
+    confirmed_count += state == DiskState::kConfirmed;
+    complete_count +=
+        state == DiskState::kConfirmed || is_unconfirmed(state) || !replica.may_be_incomplete();
+  }
+  return confirmed_count < quorums_.get_majority() && complete_count == quorums_.get_majority();
+}
+
+}  // namespace cidrel::simulation
