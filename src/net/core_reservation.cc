@@ -14,6 +14,9 @@
 #include <optional>
 #include <span>
 
+#include "clock/software_clock.h"
+#include "net/starvation_detector.h"
+#include "os/thread_usage.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -26,6 +29,10 @@ std::map<pid_t, std::vector<int>> pinned_cores;
 // Whether a thread has been pinned since the last avoid_reserved_cores().
 std::atomic<bool> has_pinned_thread = false;
 std::vector<int> last_shared_cores;
+StarvationDetector starvation_detector;
+
+// Unreserved cores are scarce if they are at most one in this many. Pooled cores are unreserved.
+constexpr size_t kScarcityRatio = 8;
 
 constexpr std::string_view kReservedName = "core";
 // Several members hold one each, so that a core stays pooled while they come and go.
@@ -104,6 +111,31 @@ std::vector<int> get_pinned_cores(pid_t thread) {
   return entry == pinned_cores.end() ? std::vector<int>() : entry->second;
 }
 
+std::vector<pid_t> list_threads() {
+  std::vector<pid_t> threads;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/task", error), end;
+       !error && entry != end; entry.increment(error)) {
+    threads.push_back(std::stoi(entry->path().filename()));
+  }
+  return threads;
+}
+
+// Each cluster on a host reserves cores as if it were alone, so together they can take nearly all.
+bool detect_starvation(size_t unreserved_core_count) {
+  if (unreserved_core_count * kScarcityRatio > list_usable_cores().size()) {
+    starvation_detector = {};
+    return false;
+  }
+  RunQueueTimes times;
+  for (const pid_t thread : list_threads()) {
+    if (get_pinned_cores(thread).empty()) times[thread] = read_run_queue_time(thread);
+  }
+  const MonotonicTime now = read_monotonic_time();
+  starvation_detector.record_sample(now, std::move(times));
+  return starvation_detector.is_starved(now);
+}
+
 }  // namespace
 
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire() {
@@ -149,17 +181,18 @@ void call_with_full_affinity(const std::function<void()>& function) {
 
 void avoid_reserved_cores() {
   std::vector<int> shared_cores = remove_named_cores(kReservedName, list_usable_cores());
-  for (const std::string_view name : kPooledNames)
-    shared_cores = remove_named_cores(name, shared_cores);
+  if (detect_starvation(shared_cores.size())) {
+    shared_cores = list_usable_cores();
+  } else {
+    for (const std::string_view name : kPooledNames)
+      shared_cores = remove_named_cores(name, shared_cores);
+  }
   // Processes with other affinities can have taken all of them.
   if (shared_cores.empty()) return;
   // A new thread inherits the affinity of its creator, which may be pinned.
   if (!has_pinned_thread.exchange(false) && shared_cores == last_shared_cores) return;
   last_shared_cores = shared_cores;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc/self/task", error), end;
-       !error && entry != end; entry.increment(error)) {
-    const pid_t thread = std::stoi(entry->path().filename());
+  for (const pid_t thread : list_threads()) {
     if (!get_pinned_cores(thread).empty()) {
       has_pinned_thread = true;
       continue;

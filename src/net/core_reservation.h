@@ -51,6 +51,7 @@ class CoreReservation {
 };
 
 // Restricts this process's threads without a reservation to the cores on which no process polls.
+// If those are so few that a thread starves, it lifts the restriction instead.
 // It takes about 100 us, and should be called a few times a second.
 void avoid_reserved_cores();
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <string>
 
 namespace cidrel {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 Duration convert_to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
 // The second field of the file, in nanoseconds.
-Duration read_run_queue_time(const Descriptor& scheduler_statistics) {
+Duration read_run_queue_field(const Descriptor& scheduler_statistics) {
   std::array<char, 64> text{};
   const ssize_t size = pread(scheduler_statistics.get(), text.data(), text.size(), 0);
   char* end = text.data() + std::max<ssize_t>(size, 0);
@@ -26,6 +27,11 @@ Duration read_run_queue_time(const Descriptor& scheduler_statistics) {
 
 }  // namespace
 
+Duration read_run_queue_time(pid_t thread) {
+  const std::string path = "/proc/self/task/" + std::to_string(thread) + "/schedstat";
+  return read_run_queue_field(Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
 ThreadUsageReader::ThreadUsageReader()
     : scheduler_statistics_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 
@@ -33,7 +39,7 @@ ThreadUsage ThreadUsageReader::read_usage() const {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
   return {.cpu_time = convert_to_duration(usage.ru_utime) + convert_to_duration(usage.ru_stime),
-          .run_queue_time = read_run_queue_time(scheduler_statistics_),
+          .run_queue_time = read_run_queue_field(scheduler_statistics_),
           .block_count = usage.ru_nvcsw,
           .page_fault_count = usage.ru_minflt + usage.ru_majflt};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 
 #include "base/time.h"
@@ -14,6 +16,9 @@ struct ThreadUsage {
   int64_t block_count = 0;    // Voluntary context switches.
   int64_t page_fault_count = 0;
 };
+
+// Returns ThreadUsage::run_queue_time of any `thread` of this process, or 0 if it has ended.
+Duration read_run_queue_time(pid_t thread);
 
 // Reads the usage of the thread that constructs and calls it.
 class ThreadUsageReader {

@@ -98,6 +98,26 @@ TEST_F(CoreReservationTest, GivesConcurrentThreadsDistinctCoresAndLeavesSomeShar
   EXPECT_EQ(list_thread_cores(), shared_cores);
 }
 
+TEST_F(CoreReservationTest, StarvedThreadsMayUseReservedCores) {
+  if (list_usable_cores().size() < 16) GTEST_SKIP() << "needs 16 cores";
+  const std::list<ReservingThread> reserving_threads(list_usable_cores().size());
+  for (const ReservingThread& thread : reserving_threads) thread.get_reserved_cores();
+  avoid_reserved_cores();
+  ASSERT_THAT(list_thread_cores(), testing::SizeIs(kUnpolledCoreCount));
+
+  std::list<std::jthread> busy_threads;
+  while (busy_threads.size() < 3 * kUnpolledCoreCount) {
+    busy_threads.emplace_back([](const std::stop_token& token) {
+      while (!token.stop_requested()) continue;
+    });
+  }
+  for (int attempt = 0; attempt < 200 && list_thread_cores() != list_usable_cores(); ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    avoid_reserved_cores();
+  }
+  EXPECT_EQ(list_thread_cores(), list_usable_cores());
+}
+
 TEST_F(CoreReservationTest, TheInterruptCoreHasOneOwnerAndOtherThreadsAvoidIt) {
   const int last_core = list_usable_cores().back();
   const auto reservation = CoreReservation::try_acquire_interrupt_core();
