@@ -2,6 +2,9 @@ cmake_minimum_required(VERSION 3.25)
 project(cidrel VERSION 0.3.0 LANGUAGES CXX)
 
 option(CIDREL_BUILD_TESTS "Build the tests and the benchmarks" ON)
+# It cuts the build time, but changes inlining, so only the sanitizer presets turn it on
+# (journal/build-time.md).
+option(CIDREL_UNITY_BUILD "Compile several sources in each translation unit" OFF)
 set(CIDREL_SANITIZERS "" CACHE STRING "Value for -fsanitize=, or empty")
 
 include(cmake/Toolchain.cmake)
@@ -14,7 +17,12 @@ include(cmake/Packaging.cmake)
 if(CIDREL_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
-  cidrel_add_subdirectories(tests)
+  if(CIDREL_SANITIZERS STREQUAL "thread")
+    # The simulator and the fuzzers have one thread.
+    add_subdirectory(tests/support)
+  else()
+    cidrel_add_subdirectories(tests)
+  endif()
   cidrel_add_subdirectories(tests/unit)
   if(NOT CIDREL_SANITIZERS)
     cidrel_add_subdirectories(benchmarks)

@@ -20,3 +20,8 @@ if(CIDREL_SANITIZERS)
   add_compile_options(-fsanitize=${CIDREL_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CIDREL_SANITIZERS})
 endif()
+
+if(CIDREL_UNITY_BUILD)
+  # A source also sees the headers of its group. The release build checks each source separately.
+  add_compile_options(-Wno-shadow)
+endif()
