@@ -50,24 +50,9 @@ build_preset() {
   if [[ $build_tests == ON || ! -f build/$preset/build.ninja ]]; then
     cmake --preset "$preset" --log-level=WARNING -DCIDREL_BUILD_TESTS="$build_tests"
   fi
+  ninja -C "build/$preset" -j "$(get_job_count)" -k 0 "$@" && return
+  grep -q '^CIDREL_UNITY_BUILD:BOOL=ON' "build/$preset/CMakeCache.txt" || return 1
+  echo "warning: the unity build of $preset failed; compiling each source separately" >&2
+  cmake -B "build/$preset" --log-level=WARNING -DCIDREL_UNITY_BUILD=OFF
   ninja -C "build/$preset" -j "$(get_job_count)" "$@"
-}
-
-# Usage: run_unit_tests PRESET
-# Builds the preset, and runs its unit tests, scenarios and simulator seeds.
-run_unit_tests() {
-  local exclusions=()
-  build_preset "$1" ON
-  # The simulator has one thread, so ThreadSanitizer would only slow it down.
-  if [[ $1 == tsan ]]; then exclusions=(--exclude-regex 'scenarios|simulat'); fi
-  ctest --test-dir "build/$1" -j "$(get_job_count)" --output-on-failure --timeout 1800 \
-    "${exclusions[@]}"
-}
-
-# Usage: run_cluster_tests PRESET [PYTEST_ARGUMENT...]
-run_cluster_tests() {
-  # A cluster has about 8 processes, and the tests of one machine share its disk and ports.
-  local worker_count=$(($(get_job_count) / 4))
-  worker_count=$((worker_count < 2 ? 2 : worker_count < 8 ? worker_count : 8))
-  CIDREL_BINARY=$PWD/build/$1/cidrel "$CIDREL_PYTHON" -m pytest -n "$worker_count" "${@:2}"
 }

@@ -1,7 +1,7 @@
 """Runs the cidrel binary, and local clusters of it, for the tests.
 
 CIDREL_BINARY selects the binary; the default is build/release/cidrel.
-CIDREL_TEST_PORTS=FIRST-END limits the clusters to the ports from FIRST to END - 1.
+CIDREL_TEST_PORTS=FIRST-END[,FIRST-END...] limits the clusters to the ports from FIRST to END - 1.
 """
 
 import contextlib
@@ -24,7 +24,10 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("CIDREL_BINARY", REPOSITORY / "build/release/cidrel")).resolve()
 IS_SANITIZED = BINARY.parent.name in ("asan", "tsan")
 PORT_RANGE_SIZE = 1000
-FIRST_PORT, END_PORT = map(int, os.environ.get("CIDREL_TEST_PORTS", "12000-32000").split("-"))
+# The default avoids the ports of tests/audit and of a default cluster, and the ephemeral ones.
+PORT_INTERVALS = os.environ.get("CIDREL_TEST_PORTS", "9000-32000,61000-65000").split(",")
+BASE_PORTS = [port for interval in PORT_INTERVALS
+              for port in range(*map(int, interval.split("-")), PORT_RANGE_SIZE)]
 # A host's scheduler can delay a healthy node beyond the 1.2 s that `cidrel status` waits.
 STATUS_ATTEMPT_COUNT = 5
 
@@ -76,21 +79,25 @@ def is_port_range_free(base_port):
 
 @contextlib.contextmanager
 def reserve_port_range():
-    """Yields the first of 1000 free ports, below the kernel's ephemeral range.
+    """Yields the first of 1000 free ports, outside the kernel's ephemeral range.
 
     A cluster leaves the offsets 950 to 999 to the test. A UDP socket on the last port is the
     reservation: it excludes other test processes, and ends with this one.
     """
-    with socket.socket(type=socket.SOCK_DGRAM) as reservation:
-        def find_free_range():
-            for base_port in range(FIRST_PORT, END_PORT, PORT_RANGE_SIZE):
-                with contextlib.suppress(OSError):
-                    if is_port_range_free(base_port):
-                        reservation.bind(("127.0.0.1", base_port + PORT_RANGE_SIZE - 1))
-                        return base_port
-            return None
+    def reserve_free_range():
+        for base_port in BASE_PORTS:
+            reservation = socket.socket(type=socket.SOCK_DGRAM)
+            with contextlib.suppress(OSError):
+                # Before the probes, which would otherwise occupy the ports of another test.
+                reservation.bind(("127.0.0.1", base_port + PORT_RANGE_SIZE - 1))
+                if is_port_range_free(base_port):
+                    return base_port, reservation
+            reservation.close()
+        return None
 
-        yield wait_until(find_free_range, timeout=600)
+    base_port, reservation = wait_until(reserve_free_range, timeout=600)
+    with reservation:
+        yield base_port
 
 
 class Cluster:

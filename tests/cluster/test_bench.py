@@ -38,6 +38,7 @@ def run_profile(directory, profile, *arguments, **options):
     return result
 
 
+@pytest.mark.exclusive
 def test_floor_receives_the_offered_rate(tmp_path):
     result = run_bench(tmp_path, "--target", "floor", duration=2)
     assert result["latency"]["commands"] == pytest.approx(2000, rel=0.15)

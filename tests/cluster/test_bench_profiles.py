@@ -8,6 +8,7 @@ from harness import BINARY, reserve_port_range, run_cidrel
 from test_bench import SMALL_LOAD, run_bench, run_profile
 
 
+@pytest.mark.exclusive
 def test_dedicated_profile_times_one_proxy_in_each_zone(tmp_path):
     with reserve_port_range() as base_port:
         result = run_bench(tmp_path, "--profile", "dedicated", "--proxies", 5, "--replicas", 3,
@@ -36,6 +37,7 @@ def test_zone_return_profile_needs_the_restarted_follower(tmp_path):
     assert result["check"]["final_retries"] > 0
 
 
+@pytest.mark.exclusive
 def test_quorum_floor_starts_local_servers(tmp_path):
     result = run_bench(tmp_path, "--target", "quorum-floor", "--replicas", 3,
                        "--data-dir", tmp_path)

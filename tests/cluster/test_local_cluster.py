@@ -138,6 +138,7 @@ def test_occupied_port_is_named(create_cluster):
             assert "proxy-0 exited" in result.stderr and "already in use" in result.stderr
 
 
+@pytest.mark.exclusive
 def test_status_and_stop_handle_paused_and_dead_nodes(cluster):
     pids = list_pids(cluster)
     for name in ("replica-0", "replica-1", "proxy-0"):

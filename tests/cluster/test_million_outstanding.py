@@ -20,7 +20,7 @@ import pytest
 from harness import wait_until
 from resp_client import RespClient, create_id, encode_command
 
-pytestmark = [pytest.mark.slow, pytest.mark.release_only]
+pytestmark = [pytest.mark.slow, pytest.mark.release_only, pytest.mark.exclusive]
 
 COMMAND_COUNT = 1_000_000
 # A connection has commands in one uncommitted batch only, so each burst has its own connection.
