@@ -32,8 +32,9 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
   for (const std::string& name : names) {
     const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
                              name.starts_with(kFoundingRecordFileName);
-    // The anchor is empty.
-    if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
+    // The anchor is empty, and the stop marker is no block file.
+    if (name == "identity.anchor" || name == "identity.stopped") continue;
+    if (!is_metadata || name.ends_with(kTemporarySuffix)) continue;
     CIDREL_RETURN_IF_ERROR(verify_block_file(file_system, join_path(directory, name)));
   }
   CIDREL_RETURN_IF_ERROR(StateHashLog::verify_files(file_system, directory));
