@@ -8,3 +8,5 @@
 - **Rejected on paper:** Starting at the latest position that a fork records. Every upgrade writes such a fork, so losses
   before it would pass `verify`, and the surviving entries could not be restored. It needs a record of abandoned ranges.
 - **Test:** `KnownIssueAbandonedGapAfterSurvivingObjectsFailsVerification`, an expected failure.
+- **Closed later:** An abandonment stores [a declaration](../archive-declarations.md) for each gap
+  (`AbandonedGapAfterSurvivingObjectsIsTrimmed`).

@@ -12,9 +12,8 @@ there. `TRIMMED` for every gap would let consumers skip lost entries that are pr
 **Cost.** Two upload connections instead of eight with that setting; not measured. A loss directly after the oldest
 object now looks like an expiry, as a loss of the oldest one already did.
 
-**Open.** A store that deletes out of age order, and objects that were uploaded without this limit, still give `ERR`
-until the earlier objects are gone. Nothing tells that from a loss.
-`KnownIssueObjectThatExpiresBeforeOlderOnesGivesAnError` shows it.
+**Replaced.** S3 deletes out of age order, so this still gave `ERR`. Now [every gap counts as expired](../archive-declarations.md),
+and the upload limit and its test are gone.
 
 **Tests.** `ObjectThatExpiresBeforeAnEarlierOneIsTrimmed` and `ExpiringObjectsOvertakeAFailedUploadByAtMostOne`. Both
 fail with the earlier code.

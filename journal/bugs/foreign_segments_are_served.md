@@ -18,7 +18,7 @@ copy as a whole block; I did not measure that. A read after a start first checks
 no replica has the entries that follow an inherited range, its last segments stay on disk but cannot be read.
 
 **Not covered.** Entries that 0.1.0 or 0.2.0 stored have no hashes, and neither have their copies. `identity.segments`
-[refuses](copied_entries_of_an_earlier_release.md) such files that arrive after the upgrade, but not files that were mixed
-before it.
+[refuses](copied_entries_of_an_earlier_release.md) such files that arrive after the upgrade. Files that were mixed
+before it are [compared with the checkpoint](../archive-declarations.md) when that list is created.
 
 **Tests.** `RequestHashChainTest`, `test_foreign_history.py`.

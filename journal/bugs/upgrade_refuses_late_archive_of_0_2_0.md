@@ -8,3 +8,4 @@
 - **Fix:** None, as for [0.1.0](upgrade_reports_never_archived_entries_as_lost.md): `TRIMMED` would let consumers skip lost
   entries. The manual and the refusal name `log.archive_expires`.
 - **Test:** `KnownIssueUpgradeReportsEntriesBeforeALateArchiveAsLost`, an expected failure.
+- **Closed later:** The error names [a declaration](../archive-declarations.md) (`EntriesBeforeALateArchiveAreTrimmedOnceDeclared`).

@@ -14,3 +14,5 @@
   proves only the log's age, and not that 0.1.0 had an archive.
 - **Tests:** `KnownIssueUpgradeReportsNeverArchivedEntriesAsLost` and
   `KnownIssueLogThatIsWhollyAbsentAtTheUpgradeCountsAsTrimmed`, both expected failures.
+- **Closed later:** Both cases give `ERR` until [a declaration](../archive-declarations.md) (`NeverArchivedEntriesAreTrimmedOnceDeclared`,
+  `LogThatIsWhollyAbsentAtTheUpgradeGivesAnError`).

@@ -27,13 +27,8 @@ A replica now records its refusal as an `.unproven` object, and `restore` and `v
 audit result covers them. `ToolsDoNotFollowAForkThatNoAuditCanProve` and `ToolsFollowAnUnprovenForkOnceAnAuditHasProof`
 fail without that. Refusing every unaudited fork was rejected: the archive of a lost 0.2.0 cluster could not be restored.
 
-**Open.** Unproven entries are still served if log 0 is from a restore whose cluster never started, and so left no fork
-(`KnownIssueOnlyForkIsFollowedToAnotherLogWithoutProof`), or if a damaged run prevents the comparison, since its repair needs
-them. The tools follow every fork until a replica has audited it.
-
-The entries of one sound `accept-loss` give `ERR` without proof
-(`KnownIssueCorrectForkOfAnAcceptedLossGivesAnErrorWithoutProof`). Trusting a fork to the only replaced log is unsound:
-0.2.0 wrote the same fork [after it had trimmed without the archive](reenabled_archive_serves_abandoned_writes.md).
+**Closed.** Both guesses above are gone, with the `.unproven` objects. Replicas and tools now refuse every entry that has
+neither proof nor [a declaration](../archive-declarations.md).
 
 **Tests.** `ForkAuditTest`, and `test_entries_of_an_earlier_restore_are_not_served` with files that 0.2.0 wrote.
 `WrongForkOfAnEarlierReleaseIsNotFollowed` and five others failed with a build that audits nothing.

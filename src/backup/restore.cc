@@ -4,11 +4,11 @@
 #include "backup/manifest_inference.h"
 #include "backup/restore_directory.h"
 #include "backup/source_agreement.h"
-#include "backup/untagged_history.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
 #include "history/segment_catalog.h"
 #include "storage/entry_hasher.h"
+#include "storage/untagged_history.h"
 
 namespace cidrel {
 namespace {
@@ -484,6 +484,28 @@ Result<Position> find_restorable_end(FileSystem& file_system, const RestoreSourc
   }
 }
 
+// A history has no gaps, so it begins after the last part of `range` that has expired from the
+// archive or is declared absent, and that no other source has.
+Result<Position> skip_trimmed_gaps(const RestoreSource& source, const JoinedHistory& joined,
+                                   PositionRange range) {
+  Position first = range.first;
+  if (joined.stored_range.get_count() > 0)
+    range.last = std::min(range.last, joined.stored_range.first - 1);
+  while (source.find_missing_position) {
+    CIDREL_ASSIGN_OR_RETURN(const auto missing, source.find_missing_position({first, range.last}));
+    const Result<HistoryPage> page = missing ? source.archive({*missing, 1}) : HistoryPage();
+    if (!page || !page->is_trimmed) break;
+    first = std::min(page->oldest_position, range.last + 1);
+  }
+  if (first > range.first) {
+    log_event(
+        LogLevel::kWarning, "log_incomplete",
+        "the restored log begins at position {}, after a gap in the archive that counts as trimmed",
+        first);
+  }
+  return first;
+}
+
 // Returns the position from which the restore stores entries on the target's disk, if it has an
 // archive for the earlier ones.
 Position choose_first_local_position(const JoinedHistory& history, Position position,
@@ -518,8 +540,12 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
   const std::string checkpoint_directory = join_path(target.directory, kCheckpointDirectoryName);
   // The manifest is written last, and the replay resumes from the newest one.
   const bool needs_base = !read_manifest(file_system, checkpoint_directory);
-  const Position first = std::min(std::max(joined.range.first, source.history_from),
-                                  base ? base_position + 1 : std::max(position, Position{1}));
+  CIDREL_ASSIGN_OR_RETURN(
+      const Position oldest,
+      skip_trimmed_gaps(source, joined,
+                        {std::max(joined.range.first, source.history_from), base_position}));
+  const Position first =
+      std::min(oldest, base ? base_position + 1 : std::max(position, Position{1}));
   if (needs_base && base) {
     CIDREL_RETURN_IF_ERROR(
         check_old_entries(file_system, *source.stored, base->manifest, history, first, target));

@@ -1,6 +1,5 @@
 #include "backup/stored_state.h"
 
-#include "backup/untagged_history.h"
 #include "history/history_tools.h"
 #include "history/segment_name.h"
 #include "replica/data_directory.h"
@@ -9,6 +8,7 @@
 #include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/storage_engine.h"
+#include "storage/untagged_history.h"
 #include "wal/segmented_log.h"
 #include "wal/segmented_wal.h"
 #include "wal/wal_manifest.h"

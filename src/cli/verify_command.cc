@@ -45,8 +45,11 @@ Status verify_archive(FileSystem& file_system, const std::string& config_path,
   CIDREL_ASSIGN_OR_RETURN(
       const HistorySource archive,
       open_history_archive(file_system, config.history.archive, config.cluster_id, log_id));
-  CIDREL_ASSIGN_OR_RETURN(const PositionRange range, verify_history(archive));
-  fmt::print("intact archive of cluster {:?}: {}\n", config.cluster_id, describe_range(range));
+  CIDREL_ASSIGN_OR_RETURN(const auto ranges, verify_history_ranges(archive));
+  std::string description;
+  for (const PositionRange& range : ranges)
+    description += (description.empty() ? "" : ", ") + describe_range(range);
+  fmt::print("intact archive of cluster {:?}: {}\n", config.cluster_id, description);
   return {};
 }
 

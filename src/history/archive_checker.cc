@@ -36,6 +36,7 @@ Result<Position> ArchiveChecker::verify_next_object(const ArchiveForks& forks, P
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, range.first, &runner));
   PositionRange gap = range;
   for (const ArchiveObject& object : objects) {
+    if (object.is_unproven) continue;  // A reader would refuse it.
     if (!object.range.contains(range.first)) {
       gap.last = std::min(gap.last, object.range.first - 1);
       continue;
@@ -79,8 +80,8 @@ Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position
                                                    TaskRunner& runner) const {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(runner));
   const auto find_missing = [&](Position first) {
-    return archive_.find_missing_position(
-        forks, {std::max(first, dropped_position + 1), range.last}, &runner);
+    return archive_.find_undeclared_gap(forks, {std::max(first, dropped_position + 1), range.last},
+                                        &runner);
   };
   // A replaced disk deletes nothing, and must not list the whole archive before it is ready.
   if (range.first == Position{1}) {
@@ -88,7 +89,7 @@ Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position
     if (!missing) return range.last + 1;
   }
   CIDREL_ASSIGN_OR_RETURN(const auto missing, find_missing(range.first));
-  return missing.value_or(range.last + 1);
+  return missing ? missing->first : range.last + 1;
 }
 
 Status ArchiveChecker::check_newest_trimmed_entry(const ArchiveForks& forks,
@@ -97,7 +98,7 @@ Status ArchiveChecker::check_newest_trimmed_entry(const ArchiveForks& forks,
   const Position position = summary.first_position - 1;
   if (options_.archive.has_expiry || position <= summary.dropped_position) return {};
   CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                          archive_.find_missing_position(forks, {position, position}, &runner));
+                          archive_.find_undeclared_gap(forks, {position, position}, &runner));
   return missing ? archive_.make_loss_error(position) : Status();
 }
 
@@ -114,23 +115,23 @@ Status check_archive_copy(const HistoryArchive& archive, const CatalogSummary& s
   if (!summary.archived_log_id) {
     CIDREL_ASSIGN_OR_RETURN(ids, archive.list_log_ids());
   }
-  std::optional<Position> missing;
+  ArchiveFork declaration;
   for (const uint64_t id : ids) {
     CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive.find_forks(id, nullptr));
-    PositionRange range{summary.dropped_position + 1, summary.archived_position};
+    PositionRange range{validate_dropped_position(forks, summary.dropped_position) + 1,
+                        summary.archived_position};
     if (has_expiry || !summary.archived_log_id) {
       CIDREL_ASSIGN_OR_RETURN(const Position dropped_position,
-                              infer_dropped_position(archive, forks, summary, has_expiry, nullptr));
+                              find_dropped_position(archive, forks, summary, has_expiry, nullptr));
       range.first = std::max(range.first, std::min(dropped_position + 1, range.last));
     }
-    CIDREL_ASSIGN_OR_RETURN(missing, archive.find_missing_position(forks, range, nullptr));
-    if (!missing) return {};
+    CIDREL_ASSIGN_OR_RETURN(const auto gap, archive.find_undeclared_gap(forks, range, nullptr));
+    if (!gap) return {};
+    declaration = ArchiveFork::create_declaration(ForkKind::kAbsentRange, id, *gap);
   }
-  const bool may_predate_archive = !summary.archived_log_id && missing == Position{1};
-  return make_error(
-      "{} lacks position {} of its log{}", archive.get_location(),
-      missing.value_or(summary.archived_position),
-      may_predate_archive ? " (if the old archive lacks it too, set log.archive_expires)" : "");
+  return make_error("{} lacks position {} of its log (if the old archive lacks it too, run {})",
+                    archive.get_location(), declaration.get_inherited_range().first,
+                    format_declaration_command(declaration));
 }
 
 }  // namespace cidrel

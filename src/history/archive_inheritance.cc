@@ -32,14 +32,16 @@ Result<ArchiveForks> find_proven_forks(const HistoryArchive& archive, const Cata
   return archive.find_forks(log_id, runner, create_proven_fork(summary, log_id));
 }
 
-// The entries before the oldest object count as lost, unless they expire or a fork begins there.
-Result<Position> infer_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
-                                        const CatalogSummary& summary, bool has_expiry,
-                                        TaskRunner* runner) {
+Result<Position> find_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
+                                       const CatalogSummary& summary, bool has_expiry,
+                                       TaskRunner* runner) {
   CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, runner));
   const Position absent_position = oldest.value_or(kMaxPosition) - 1;
   const bool is_dropped =
-      has_expiry || (oldest && HistoryArchive::find_recorded_position(forks, *oldest) == oldest);
+      has_expiry || archive
+                        .check_gap(forks, {{1}, absent_position},
+                                   find_recorded_dropped_position(forks, absent_position + 1))
+                        .is_ok();
   return is_dropped ? absent_position : std::min(absent_position, summary.dropped_position);
 }
 
@@ -60,7 +62,13 @@ Status ArchiveInheritance::identify_archived_log(const LogIdentity& log, TaskRun
     if (!is_match) continue;
     CIDREL_RETURN_IF_ERROR(expose_hidden_objects(log, forks, runner));
     CIDREL_ASSIGN_OR_RETURN(const Position dropped_position,
-                            infer_dropped_position(archive_, forks, summary, has_expiry_, runner));
+                            find_dropped_position(archive_, forks, summary, has_expiry_, runner));
+    // The bounds alone would not record the expiry once log.archive_expires is removed.
+    if (const Position last = std::min(dropped_position, summary.first_position - 1);
+        has_expiry_ && validate_dropped_position(forks, last) != last) {
+      CIDREL_RETURN_IF_ERROR(archive_.add_fork(
+          ArchiveFork::create_declaration(ForkKind::kAbsentRange, log.id, {{1}, last}), runner));
+    }
     return catalog_.set_archived_log_id(id, dropped_position);
   }
   const Position newest_trimmed = summary.first_position - 1;
@@ -93,7 +101,7 @@ Status ArchiveInheritance::expose_hidden_objects(const LogIdentity& log, const A
     return reader.read(request, kMaxPosition);
   };
   for (const ArchiveFork& fork : forks) {
-    if (fork.first_inherited_position || fork.is_placeholder) continue;
+    if (!fork.is_guessed()) continue;
     CIDREL_ASSIGN_OR_RETURN(const Position last,
                             archive_.find_last_position({.id = fork.parent_id}));
     if (last < fork.first_position) continue;
@@ -143,13 +151,13 @@ Status ArchiveInheritance::recover_lost_fork(const LogIdentity& log, TaskRunner*
 
 Status ArchiveInheritance::record_abandonment(const LogIdentity& log, TaskRunner* runner) {
   if (is_abandonment_recorded_) return {};
-  const Position first = catalog_.get_summary().dropped_position + 1;
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(log.id, runner));
-  if (const auto recorded = HistoryArchive::find_recorded_position(forks, kMaxPosition);
-      recorded && *recorded < first) {
-    CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                            archive_.find_missing_position(forks, {*recorded, *recorded}, runner));
-    if (missing) CIDREL_RETURN_IF_ERROR(write_fork({log.id, first, 0, first}, runner));
+  for (PositionRange range{{1}, catalog_.get_summary().dropped_position};;) {
+    CIDREL_ASSIGN_OR_RETURN(const auto gap, archive_.find_undeclared_gap(forks, range, runner));
+    if (!gap) break;
+    CIDREL_RETURN_IF_ERROR(archive_.add_fork(
+        ArchiveFork::create_declaration(ForkKind::kAbsentRange, log.id, *gap), runner));
+    range.first = gap->last + 1;
   }
   is_abandonment_recorded_ = true;
   return {};

@@ -15,10 +15,11 @@ Result<ArchiveForks> find_proven_forks(const HistoryArchive& archive, const Cata
                                        uint64_t log_id, TaskRunner* runner);
 
 // For a `summary` of an earlier release, which did not record what it had trimmed without an
-// archive. Returns the last position that `forks` need not lead to. Blocks.
-Result<Position> infer_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
-                                        const CatalogSummary& summary, bool has_expiry,
-                                        TaskRunner* runner);
+// archive. Returns the position before the oldest object, if `has_expiry` or a record explains the
+// absence of all positions through it. Blocks.
+Result<Position> find_dropped_position(const HistoryArchive& archive, const ArchiveForks& forks,
+                                       const CatalogSummary& summary, bool has_expiry,
+                                       TaskRunner* runner);
 
 // Writes one replica's forks. Calls block, and must not overlap.
 class ArchiveInheritance {
@@ -37,8 +38,8 @@ class ArchiveInheritance {
   // If the entry before the oldest segment cannot be found, as after the loss of a fork or of the
   // catalog's bounds, looks for it in the logs that `log` replaces. It runs once for each log.
   Status recover_lost_fork(const LogIdentity& log, TaskRunner* runner);
-  // For an abandoned archive that stays in use, or its copy. If it lacks the oldest position that
-  // its forks record as archived, records the first one that this replica keeps. It runs once.
+  // For an abandoned archive that stays in use, or its copy. Declares each gap among the positions
+  // that this replica has given up as absent. It runs once.
   Status record_abandonment(const LogIdentity& log, TaskRunner* runner);
 
  private:

@@ -72,12 +72,12 @@ class ArchiveReader::ObjectFile final : public File {
 
 ArchiveReader::ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
                              TaskRunnerFactory* runner_factory, const SegmentCatalog* catalog,
-                             ForkAudit* audit, bool has_expiry)
+                             ForkAudit* audit, ArchiveReadPolicy policy)
     : archive_(archive),
       get_log_identity_(std::move(get_log_identity)),
       catalog_(catalog),
       audit_(audit),
-      has_expiry_(has_expiry),
+      policy_(policy),
       loaders_(runner_factory != nullptr ? kLoaderCount : 0) {
   for (size_t index = 0; runner_factory != nullptr && index < kLoaderCount; ++index) {
     loaders_[index].runner = runner_factory->create_runner("archive-read", TaskPriority::kLookup);
@@ -196,28 +196,39 @@ Result<HistoryPage> ArchiveReader::run_download(const Download& download, Loader
       const ArchiveForks forks,
       catalog_ != nullptr ? find_proven_forks(archive_, catalog_->get_summary(), log->id, runner)
                           : archive_.find_forks(log->id, runner));
-  if (audit_ != nullptr)
-    CIDREL_RETURN_IF_ERROR(audit_->check_range(forks, {position, download.last_position}));
+  if (audit_ != nullptr) CIDREL_RETURN_IF_ERROR(audit_->check_position(forks, position));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, position, runner));
   add_objects(objects, download);
   status = try_listed_objects();
   if (status) return *status ? Result<HistoryPage>() : status->get_error();
 
-  CIDREL_ASSIGN_OR_RETURN(const auto first_position, archive_.find_first_position(forks, runner));
-  const Position oldest_position =
-      std::min(download.last_position + 1, first_position.value_or(kMaxPosition));
-  if (position < oldest_position)
-    return HistoryPage{.is_trimmed = true, .oldest_position = oldest_position};
-  if (has_expiry_) {
-    CIDREL_ASSIGN_OR_RETURN(const PositionRange gap, archive_.find_expired_gap(forks, runner));
-    if (gap.contains(position)) {
-      return HistoryPage{.is_trimmed = true,
-                         .oldest_position = std::min(gap.last, download.last_position) + 1};
-    }
+  const Position next = get_first_position(objects).value_or(kMaxPosition + 1);
+  if (next > position)
+    return explain_gap(forks, {position, std::min(next - 1, download.last_position)}, runner);
+  if (objects.front().is_unproven && !policy_.allows_unproven)
+    return HistoryArchive::make_unproven_error(forks);
+  return make_error("a concurrent read has evicted the archived object of position {}", position);
+}
+
+Result<HistoryPage> ArchiveReader::explain_gap(const ArchiveForks& forks, PositionRange gap,
+                                               TaskRunner* runner) const {
+  Position dropped_position;
+  if (catalog_ != nullptr) {
+    const CatalogSummary summary = catalog_->get_summary();
+    if (gap.first < summary.first_position)
+      gap.last = std::min(gap.last, summary.first_position - 1);
+    dropped_position = validate_dropped_position(forks, summary.dropped_position);
   }
-  return Error{
-      fmt::format("position {} is missing from the archive {}", position, archive_.get_location()),
-      kUnavailableObjectError};
+  const HistoryPage page{.is_trimmed = true, .oldest_position = gap.last + 1};
+  if (policy_.has_expiry) return page;
+  CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
+  if (oldest && *oldest <= gap.first) {
+    CIDREL_RETURN_IF_ERROR(archive_.check_gap(forks, gap, /*dropped_position=*/{}));
+  } else if (!policy_.skips_initial_gap && !archive_.check_gap(forks, gap, dropped_position)) {
+    // The error names the whole gap, so that one declaration suffices.
+    return archive_.check_gap(forks, {{1}, gap.last}, dropped_position).get_error();
+  }
+  return page;
 }
 
 std::vector<ArchiveReader::ListedObject> ArchiveReader::find_objects(Position position) {
@@ -233,6 +244,7 @@ void ArchiveReader::add_objects(const std::vector<ArchiveObject>& objects,
   const std::scoped_lock lock(mutex_);
   if (download.generation != generation_) return;
   for (ArchiveObject object : objects) {
+    if (object.is_unproven && !policy_.allows_unproven) continue;
     object.range.last = std::min(object.range.last, download.last_position);
     objects_.remove_if([&](const ListedObject& listed) { return listed.key == object.key; });
     objects_.push_front({std::move(object), nullptr});

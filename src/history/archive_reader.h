@@ -11,20 +11,27 @@ namespace cidrel {
 class ForkAudit;
 class SegmentCatalog;
 
+// By default, a reader serves only proven entries, and reports only recorded gaps as trimmed.
+struct ArchiveReadPolicy {
+  bool has_expiry = false;  // Every gap counts as trimmed.
+  // The gap before the oldest object counts as trimmed, because the caller checks it.
+  bool skips_initial_gap = false;
+  bool allows_unproven = false;  // The caller compares the entries with a hash.
+};
+
 // Reads entries from an archive. It downloads only the blocks that a read needs, and more for a
 // reader that has been sequential, and caches them. Thread-safe.
 class ArchiveReader {
  public:
   // Without `runner_factory`, every read waits. An object that contradicts the branches of
-  // `catalog` counts as damaged. A read fails while `audit` has yet to cover its position. With
-  // `has_expiry`, HistoryArchive::find_expired_gap() counts as trimmed.
+  // `catalog` counts as damaged. A read fails while `audit` has yet to cover its position.
   ArchiveReader(const HistoryArchive& archive, LogIdentitySource get_log_identity,
                 TaskRunnerFactory* runner_factory = nullptr,
                 const SegmentCatalog* catalog = nullptr, ForkAudit* audit = nullptr,
-                bool has_expiry = false);
+                ArchiveReadPolicy policy = {});
   ~ArchiveReader();
 
-  // Returns no entry after `last_position`. A position before the oldest object is trimmed, and any
+  // Returns no entry after `last_position`. A position in a recorded gap is trimmed, and any
   // other that is absent fails with kUnavailableObjectError. A request that cannot wait starts the
   // download, and gets a page with `is_loading` until that has ended.
   Result<HistoryPage> read(const HistoryReadRequest& request, Position last_position);
@@ -64,6 +71,9 @@ class ArchiveReader {
   Result<HistoryPage> run_download(const Download& download, Loader* loader, TaskRunner* runner);
   Status download_blocks(const ListedObject& object, const Download& download, Loader* loader,
                          TaskRunner* runner);
+  // For a `gap` from the requested position to the next object. Returns a trimmed page, or fails.
+  Result<HistoryPage> explain_gap(const ArchiveForks& forks, PositionRange gap,
+                                  TaskRunner* runner) const;
   std::vector<ListedObject> find_objects(Position position);
   void add_objects(const std::vector<ArchiveObject>& objects, const Download& download);
   // Chooses consecutive blocks that nobody has or loads, and assigns them to `loader`. Returns none
@@ -75,7 +85,7 @@ class ArchiveReader {
   const LogIdentitySource get_log_identity_;
   const SegmentCatalog* const catalog_;
   ForkAudit* const audit_;
-  const bool has_expiry_;
+  const ArchiveReadPolicy policy_;
   MonotonicTime expiry_time_;  // Used by the caller of expire_outcomes().
   std::mutex mutex_;
   uint64_t generation_ = 0;

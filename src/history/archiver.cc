@@ -81,10 +81,6 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
   }
   for (Worker& worker : workers_) {
     if (results_.size() >= round_.objects.size()) break;
-    if (options_.archive.has_expiry && round_.objects[results_.size()].key.empty() &&
-        results_.size() >= verified_count_ + kExpiringUploadCount) {
-      break;
-    }
     if (!worker.is_busy) start_task(worker);
   }
   if (std::exchange(needs_pause_, false)) next_round_time_ = now + options_.retry_interval;
@@ -235,9 +231,10 @@ Result<Archiver::Round> Archiver::plan_upload(const LogIdentity& log, Position d
     if (!round.objects.empty() || !is_takeover_due(first, due_position)) return round;
   }
 
-  const bool needs_fork = !round.forks.empty() && round.forks.back().is_placeholder;
+  const bool needs_fork = !round.forks.empty() && round.forks.back().kind == ForkKind::kPlaceholder;
   CIDREL_RETURN_IF_ERROR(check_previous_entry(round.forks, first, needs_fork));
-  if (needs_fork) CIDREL_RETURN_IF_ERROR(archive_.add_fork({log.id, first, 0, first}, runner));
+  if (const Position start = summary.dropped_position + 1; needs_fork)
+    CIDREL_RETURN_IF_ERROR(archive_.add_fork({log.id, start, 0, start}, runner));
   PositionRange gap{first, rejection ? rejection->range.last : due_position};
   for (const ArchiveObject& object : objects) {
     if (object.range.first > first) gap.last = std::min(gap.last, object.range.first - 1);
@@ -284,6 +281,7 @@ Status Archiver::check_previous_entry(const ArchiveForks& forks, Position first,
       const auto missing,
       archive_.find_missing_position(forks, {first - 1, first - 1}, planner_.runner.get()));
   if (!missing) return {};
+  if (!is_stored && subtract_absent_ranges(forks, {*missing, *missing}).empty()) return {};
   if (is_stored) has_lost_objects_ = true;
   return archive_.make_loss_error(*missing);
 }

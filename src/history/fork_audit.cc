@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <set>
 
 #include "base/logging.h"
 #include "disk/memory_file.h"
@@ -55,11 +54,10 @@ class ObjectCursor {
 };
 
 // Returns the listed positions through `last_position`. A gap or another directory begins a range.
-Result<std::vector<PositionRange>> list_ranges(const HistoryArchive& archive,
-                                               const ArchiveForks& forks, Position last_position,
-                                               TaskRunner& runner) {
-  std::vector<PositionRange> ranges;
-  uint64_t log_id = 0;
+Result<std::vector<DirectoryRange>> list_ranges(const HistoryArchive& archive,
+                                                const ArchiveForks& forks, Position last_position,
+                                                TaskRunner& runner) {
+  std::vector<DirectoryRange> ranges;
   for (Position next{1}; next <= last_position;) {
     CIDREL_ASSIGN_OR_RETURN(auto objects, archive.list_objects(forks, next, &runner));
     std::ranges::sort(objects, {}, [](const ArchiveObject& object) { return object.range.first; });
@@ -68,10 +66,10 @@ Result<std::vector<PositionRange>> list_ranges(const HistoryArchive& archive,
     for (const ArchiveObject& object : objects) {
       if (object.range.contains(range.last + 1)) range.last = object.range.last;
     }
-    if (ranges.empty() || range.first != next || objects.front().log_id != log_id)
-      ranges.push_back(range);
-    ranges.back().last = std::min(range.last, last_position);
-    log_id = objects.front().log_id;
+    const uint64_t log_id = objects.front().log_id;
+    if (ranges.empty() || range.first != next || ranges.back().log_id != log_id)
+      ranges.push_back({log_id, range});
+    ranges.back().range.last = std::min(range.last, last_position);
     next = range.last + 1;
   }
   return ranges;
@@ -82,28 +80,22 @@ ArchiveFork create_audit_result(uint64_t log_id, Position last_position, uint64_
           .first_position = last_position + 1,
           .parent_id = parent_id,
           .first_inherited_position = Position{1},
-          .is_audit_result = true};
+          .kind = ForkKind::kAuditResult};
 }
 
 }  // namespace
 
-bool ForkAudit::is_accepted(uint64_t log_id, Position last_position) const {
+bool ForkAudit::is_inconclusive(uint64_t log_id, Position position) const {
   const std::scoped_lock lock(mutex_);
-  return accepted_.log_id == log_id && accepted_.last_position >= last_position;
+  return inconclusive_.log_id == log_id && inconclusive_.last_position >= position;
 }
 
-Status ForkAudit::check_range(const ArchiveForks& forks, PositionRange range) {
-  const Position last_position = HistoryArchive::find_last_unaudited_position(forks);
-  if (range.first > last_position ||
-      is_accepted(get_log_id(forks), std::min(last_position, range.last)))
-    return {};
-  if (const std::scoped_lock lock(mutex_);
-      unproven_.log_id == get_log_id(forks) && range.first <= unproven_.last_position) {
-    return HistoryArchive::make_unproven_error(unproven_.last_position);
-  }
+Status ForkAudit::check_position(const ArchiveForks& forks, Position position) {
+  const PositionRange unaudited = find_unaudited_range(forks);
+  if (!unaudited.contains(position) || is_inconclusive(get_log_id(forks), position)) return {};
   request_audit();
   return make_error("the archived positions through {} are being compared with this log's state",
-                    last_position);
+                    unaudited.last);
 }
 
 Status ForkAudit::run_audit(TaskRunner& runner) {
@@ -115,15 +107,26 @@ Status ForkAudit::run_audit(TaskRunner& runner) {
   return status;
 }
 
+Status ForkAudit::write_result(TaskRunner& runner) {
+  if (unwritten_result_) CIDREL_RETURN_IF_ERROR(archive_.add_fork(*unwritten_result_, &runner));
+  unwritten_result_.reset();
+  return {};
+}
+
 Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
+  CIDREL_RETURN_IF_ERROR(write_result(runner));
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
                           find_proven_forks(archive_, catalog_.get_summary(), log_id, &runner));
-  const Position unaudited_position = HistoryArchive::find_last_unaudited_position(forks);
+  const Position unaudited_position = find_unaudited_range(forks).last;
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage end, local_source_({kMaxPosition, 1}));
   // Execution may be waiting for a rebuild that reads the archive, so the audit cannot wait for it.
   const Position last = std::min(unaudited_position, end.last_position);
   if (last < unaudited_position) request_audit();
-  if (last == Position() || is_accepted(log_id, last)) return {};
+  const bool is_repetition = is_inconclusive(log_id, last);
+  if (last == Position() || (is_repetition && !awaits_run_repair_)) return {};
+  const bool has_damaged_run = find_write_hash_ && !find_write_hash_(last);
+  if (has_damaged_run) request_audit();
+  if (has_damaged_run && is_repetition) return {};
   Subject subject{log_id, last};
   CIDREL_ASSIGN_OR_RETURN(const auto first, archive_.find_first_position(forks, &runner));
   // Without an inherited object there is nothing to serve or to compare.
@@ -142,17 +145,6 @@ Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
     }
   }
   CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
-  // A failed lookup means a damaged run, whose repair needs these entries.
-  if (!parent_id && comparison == Comparison::kUnavailable && first && *first <= last &&
-      (!find_write_hash_ || find_write_hash_(last))) {
-    CIDREL_ASSIGN_OR_RETURN(const bool is_ambiguous, has_ambiguous_forks(runner));
-    if (is_ambiguous) {
-      std::unique_lock lock(mutex_);
-      unproven_ = subject;
-      lock.unlock();
-      return archive_.add_unproven_marker(log_id, last, &runner);
-    }
-  }
   if (parent_id) {
     log_event(LogLevel::kWarning, "history_fork_replaced",
               "the archived positions through {} are now read from the log {:016x}, which matches "
@@ -164,26 +156,14 @@ Status ForkAudit::audit_log(uint64_t log_id, TaskRunner& runner) {
               "archived log matches this one",
               last);
     parent_id = kAbsentLogId;
-  } else {
+  } else if (comparison == Comparison::kUnavailable) {
+    awaits_run_repair_ = has_damaged_run;
     const std::scoped_lock lock(mutex_);
-    accepted_ = subject;
-    if (comparison == Comparison::kUnavailable) return {};
+    inconclusive_ = subject;
+    return {};
   }
-  return archive_.add_fork(create_audit_result(log_id, last, parent_id.value_or(log_id)), &runner);
-}
-
-Result<bool> ForkAudit::has_ambiguous_forks(TaskRunner& runner) const {
-  CIDREL_ASSIGN_OR_RETURN(const std::vector<uint64_t> ids, archive_.list_log_ids(&runner));
-  std::set<uint64_t> earlier_ids;
-  for (const uint64_t id : ids) {
-    CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive_.find_forks(id, &runner));
-    for (const ArchiveFork& fork : forks) {
-      if (!fork.first_inherited_position && !fork.is_placeholder)
-        earlier_ids.insert({fork.log_id, fork.parent_id});
-    }
-  }
-  earlier_ids.erase(0);
-  return earlier_ids.size() > 1;
+  unwritten_result_ = create_audit_result(log_id, last, parent_id.value_or(log_id));
+  return write_result(runner);
 }
 
 Result<std::optional<uint64_t>> ForkAudit::find_parent(const Subject& subject,
@@ -210,7 +190,7 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
   CIDREL_ASSIGN_OR_RETURN(const auto ranges,
                           list_ranges(archive_, forks, subject.last_position, runner));
   uint64_t entry_count = 0;
-  for (const PositionRange& range : ranges) entry_count += range.get_count();
+  for (const DirectoryRange& listed : ranges) entry_count += listed.range.get_count();
   ObjectCursor cursor(archive_, forks, runner);
   const HistorySource source = std::bind_front(&ObjectCursor::read_page, &cursor);
   if (subject.request_hash && entry_count == subject.last_position.value) {
@@ -229,8 +209,12 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
       return sum == *subject.request_hash ? Comparison::kEqual : Comparison::kDifferent;
   }
   if (needs_all_entries || !find_write_hash_) return Comparison::kUnavailable;
+  // An equal entry proves only its own range, since another may come from another log.
+  auto unproven_count =
+      std::ssize(ranges) - std::ranges::count(ranges, subject.log_id, &DirectoryRange::log_id);
   Comparison comparison = Comparison::kUnavailable;
-  for (const auto& [first, last] : ranges) {
+  for (const DirectoryRange& listed : ranges) {
+    const Position last = listed.range.last;
     CIDREL_RETURN_IF_ERROR(check_cancellation(subject, runner));
     const Result<std::optional<Hash128>> record = find_write_hash_(last);
     // The repair of a damaged run may read the archive, and so wait for this audit.
@@ -242,7 +226,8 @@ Result<ForkAudit::Comparison> ForkAudit::compare_entries(const Subject& subject,
     CIDREL_RETURN_IF_ERROR(page);
     CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, sum_page(last, *page));
     if (hash != *expected_hash) return Comparison::kDifferent;
-    if (last == subject.last_position) comparison = Comparison::kEqual;
+    if (listed.log_id != subject.log_id) --unproven_count;
+    if (last == subject.last_position && unproven_count == 0) comparison = Comparison::kEqual;
   }
   return comparison;
 }

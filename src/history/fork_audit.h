@@ -11,7 +11,8 @@ namespace cidrel {
 // Release 0.2.0 guessed a fork's parent, and its objects have no hashes. This compares the entries
 // that such forks lead to with the replica's state: their sum with the request hash, or if an entry
 // is unavailable, the newest ones with their deduplication records. If they differ, it looks for
-// the archived log that matches. It stores the result in the archive, for every reader.
+// the archived log that matches. It stores the result in the archive, for every reader. Without
+// a result, the entries stay unproven.
 class ForkAudit {
  public:
   // `local_source` is thread-safe, supplies request hashes, and never reads the archive.
@@ -27,8 +28,8 @@ class ForkAudit {
   // These three are thread-safe.
   void request_audit() { is_requested_ = true; }
   bool is_requested() const { return is_requested_; }
-  // Fails, and requests an audit, if a lookup of `range` through `forks` needs one first.
-  Status check_range(const ArchiveForks& forks, PositionRange range);
+  // Fails, and requests an audit, if a lookup of `position` through `forks` needs one first.
+  Status check_position(const ArchiveForks& forks, Position position);
 
   // Blocks. The request remains unless the audit completes.
   Status run_audit(TaskRunner& runner);
@@ -53,9 +54,8 @@ class ForkAudit {
   // Fails if the replica stops, or leaves the subject's log.
   Status check_cancellation(const Subject& subject, TaskRunner& runner) const;
   Result<Hash128> sum_page(Position first_position, const HistoryPage& page) const;
-  // Tells whether release 0.2.0 has begun several logs, so that it could choose a wrong parent.
-  Result<bool> has_ambiguous_forks(TaskRunner& runner) const;
-  bool is_accepted(uint64_t log_id, Position last_position) const;
+  bool is_inconclusive(uint64_t log_id, Position position) const;
+  Status write_result(TaskRunner& runner);
 
   HistoryArchive& archive_;
   const SegmentCatalog& catalog_;
@@ -64,8 +64,10 @@ class ForkAudit {
   const WriteHashSource find_write_hash_;
   std::atomic<bool> is_requested_ = false;
   mutable std::mutex mutex_;
-  Subject accepted_;  // The last audit that found no difference, with or without proof.
-  Subject unproven_;  // The last audit of ambiguous forks that had nothing to compare.
+  Subject inconclusive_;  // The last audit that had nothing to compare.
+  // These two are used by run_audit() only.
+  bool awaits_run_repair_ = false;  // A damaged run has hidden the records from that audit.
+  std::optional<ArchiveFork> unwritten_result_;
 };
 
 }  // namespace cidrel

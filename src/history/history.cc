@@ -116,7 +116,11 @@ class OpenHistory final : public History {
                                            get_log_identity, environment.find_write_hash);
     }
     archive_reader_.emplace(*archive_, get_log_identity, &environment.runner_factory, &catalog_,
-                            audit_.get(), options_.archive.has_expiry);
+                            audit_.get(),
+                            ArchiveReadPolicy{.has_expiry = options_.archive.has_expiry});
+    unproven_reader_.emplace(*archive_, get_log_identity, /*runner_factory=*/nullptr, &catalog_,
+                             /*audit=*/nullptr,
+                             ArchiveReadPolicy{.skips_initial_gap = true, .allows_unproven = true});
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
                       *checker_, repair_, get_log_identity, options_, environment.replica_index,
                       environment.runner_factory);
@@ -311,6 +315,16 @@ class OpenHistory final : public History {
     return page;
   }
 
+  Result<HistoryPage> read_unproven(const HistoryReadRequest& request) override {
+    Result<HistoryPage> page = read(request);
+    if (page || !unproven_reader_ || !request.is_archive_allowed || is_discarding_) return page;
+    Result<HistoryPage> unproven = unproven_reader_->read(request, get_last_position());
+    if (!unproven) return page;
+    unproven->last_position = get_last_position();
+    unproven->branches = get_branches({request.from, request.from + unproven->entry_count - 1});
+    return unproven;
+  }
+
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
     registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
@@ -475,13 +489,8 @@ class OpenHistory final : public History {
         return Error{message, is_final ? kUnavailableObjectError : 0};
       }
       if (archived->is_loading) archived->oldest_position = summary.first_position;
-      if (!archived->is_trimmed) return archived;
-      archived->oldest_position = std::min(archived->oldest_position, summary.first_position);
-      if (!is_trimmed) return make_missing_error(request, page.get_error());
-      const Position first_archived = summary.dropped_position + 1;
-      if (archived->oldest_position <= first_archived || options_.archive.has_expiry)
-        return archived;
-      return archive_->make_loss_error(std::max(request.from, first_archived));
+      if (archived->is_trimmed && !is_trimmed) return make_missing_error(request, page.get_error());
+      return archived;
     }
     if (!is_trimmed) return make_missing_error(request, page.get_error());
     return HistoryPage{.is_trimmed = true,
@@ -560,6 +569,7 @@ class OpenHistory final : public History {
           CIDREL_RETURN_IF_ERROR(catalog_.clear());
           orphan_removal_position_ = Position();
           if (archive_reader_) archive_reader_->clear_cache();
+          if (unproven_reader_) unproven_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear());
           return true;
         },
@@ -585,6 +595,7 @@ class OpenHistory final : public History {
   const std::unique_ptr<ArchiveChecker> checker_;
   std::unique_ptr<ForkAudit> audit_;
   std::optional<ArchiveReader> archive_reader_;
+  std::optional<ArchiveReader> unproven_reader_;  // No client reads from its cache.
   std::atomic<bool> is_discarding_ = false;
 
   // Used by the owner and the completions only.

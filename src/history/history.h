@@ -115,6 +115,9 @@ class History {
 
   // Thread-safe, and blocks. register_methods() serves it as kHistoryReadMethod.
   virtual Result<HistoryPage> read(const HistoryReadRequest& request) = 0;
+  // The same, but it also returns archived entries that are not proven to be this log's. The caller
+  // must compare whatever it derives from them with a hash.
+  virtual Result<HistoryPage> read_unproven(const HistoryReadRequest& request) = 0;
   virtual void register_methods(RpcRegistry& registry) = 0;
 
   // The number of positions that are known to be missing or damaged locally.

@@ -15,7 +15,6 @@ constexpr uint64_t kPositionsPerDirectory = 1'000'000'000;
 constexpr uint64_t kMaxPageBytes = 2560 << 10;  // One read of the log still covers it.
 constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
-constexpr std::string_view kAuditSuffix = ".audit";
 
 std::string format_key(std::string_view directory, PositionRange range) {
   return fmt::format("{}/{:011}/{}", directory, range.last.value / kPositionsPerDirectory,
@@ -58,97 +57,35 @@ uint32_t count_equal_entries(const HistoryPage& first, const HistoryPage& second
   return count;
 }
 
-// The positions for which a lookup may use the directory of `log_id`.
-struct Branch {
-  uint64_t log_id = 0;
-  PositionRange range;
-  bool is_guessed = false;  // A fork of release 0.2.0 leads to it.
-  Position audited_end;     // An audit result on the path covers the positions before it.
-};
-
-// Returns the audit result that replaces the most of the forks of `log_id`, or null.
-const ArchiveFork* find_replacement(const ArchiveForks& forks, uint64_t log_id) {
-  const ArchiveFork* replacement = nullptr;
-  for (const ArchiveFork& fork : forks) {
-    if (!fork.is_audit_result || fork.log_id != log_id || fork.parent_id == log_id) continue;
-    if (replacement == nullptr || std::pair(fork.first_position, replacement->parent_id) >
-                                      std::pair(replacement->first_position, fork.parent_id)) {
-      replacement = &fork;
-    }
-  }
-  return replacement;
-}
-
-// Each log precedes its parents, and the guessed branches are last.
-std::vector<Branch> list_branches(const ArchiveForks& forks) {
-  std::vector<Branch> branches;
-  for (std::vector<Branch> stack{{get_log_id(forks), {{1}, kMaxPosition}}}; !stack.empty();) {
-    const Branch branch = stack.back();
-    stack.pop_back();
-    const auto contains_branch = [&](const Branch& other) {
-      return other.log_id == branch.log_id && other.range.contains(branch.range.first) &&
-             other.range.contains(branch.range.last) && other.is_guessed == branch.is_guessed;
-    };
-    if (branch.range.get_count() == 0 || std::ranges::any_of(branches, contains_branch)) continue;
-    branches.push_back(branch);
-    const ArchiveFork* const replacement = find_replacement(forks, branch.log_id);
-    Position audited_end = branch.audited_end;
-    for (const ArchiveFork& fork : forks) {
-      if (fork.log_id == branch.log_id && fork.is_audit_result && !branch.is_guessed)
-        audited_end = std::max(audited_end, fork.first_position);
-    }
-    for (const ArchiveFork& fork : forks) {
-      if (fork.log_id != branch.log_id) continue;
-      auto [first, last] = fork.get_inherited_range();
-      if (replacement != nullptr && &fork != replacement)
-        first = std::max(first, replacement->first_position);
-      stack.push_back({fork.parent_id,
-                       {std::max(first, branch.range.first), std::min(last, branch.range.last)},
-                       branch.is_guessed || !fork.first_inherited_position,
-                       audited_end});
-    }
-  }
-  std::ranges::stable_partition(branches, [](const Branch& branch) { return !branch.is_guessed; });
-  return branches;
-}
-
 }  // namespace
+
+std::optional<Position> get_first_position(const std::vector<ArchiveObject>& objects) {
+  std::optional<Position> first;
+  for (const ArchiveObject& object : objects)
+    first = std::min(first.value_or(kMaxPosition), object.range.first);
+  return first;
+}
+
+std::string format_declaration_command(const ArchiveFork& declaration) {
+  const auto [first, last] = declaration.get_inherited_range();
+  return fmt::format("`cidrel declare-archive --config FILE --log-id {:016x} --{} {}-{}`",
+                     declaration.log_id, declaration.kind == ForkKind::kOwnRange ? "own" : "absent",
+                     first, last);
+}
 
 std::string HistoryArchive::get_log_directory(uint64_t log_id) const {
   return log_id == 0 ? cluster_id_ : fmt::format("{}/log-{:016x}", cluster_id_, log_id);
 }
 
-std::string HistoryArchive::get_fork_key(const ArchiveFork& fork) const {
-  const std::optional<Position>& first = fork.first_inherited_position;
-  return fmt::format("{}/forks/{:016x}-{:020}-{:016x}{}{}", cluster_id_, fork.log_id,
-                     fork.first_position.value, fork.parent_id,
-                     first ? fmt::format("-{:020}", first->value) : "",
-                     fork.is_audit_result ? kAuditSuffix : ".fork");
-}
-
-std::string HistoryArchive::get_unproven_marker_key(uint64_t log_id, Position end_position) const {
-  return fmt::format("{}/forks/{:016x}-{:020}.unproven", cluster_id_, log_id, end_position.value);
-}
-
-Result<std::vector<std::string>> HistoryArchive::list_fork_keys(TaskRunner* runner) const {
-  const std::string directory = join_path(cluster_id_, "forks");
-  return store_->list_keys(directory, directory + "/0", kMaxForkCount, runner);
-}
-
 Result<ArchiveForks> HistoryArchive::list_forks(TaskRunner* runner) const {
-  CIDREL_ASSIGN_OR_RETURN(const auto keys, list_fork_keys(runner));
+  const std::string directory = join_path(cluster_id_, "forks");
+  CIDREL_ASSIGN_OR_RETURN(const auto keys,
+                          store_->list_keys(directory, directory + "/0", kMaxForkCount, runner));
   ArchiveForks forks;
   for (const std::string& key : keys) {
-    ArchiveFork fork{.is_audit_result = key.ends_with(kAuditSuffix)};
-    char separator = 0;
-    std::istringstream name(key.substr(key.rfind('/') + 1));
-    name >> std::hex >> fork.log_id >> separator >> std::dec >> fork.first_position.value >>
-        separator >> std::hex >> fork.parent_id >> separator;
-    if (separator == '-') name >> std::dec >> fork.first_inherited_position.emplace().value;
-    if (get_fork_key(fork) == key && fork.log_id != 0 &&
-        PositionRange{{1}, kMaxPosition}.contains(fork.first_position)) {
-      forks.push_back(fork);
-    }
+    const std::string name = key.substr(key.rfind('/') + 1);
+    const std::optional<ArchiveFork> fork = ArchiveFork::parse_name(name);
+    if (fork && key == join_path(directory, name)) forks.push_back(*fork);
   }
   return forks;
 }
@@ -166,9 +103,9 @@ Result<ArchiveForks> HistoryArchive::find_forks(uint64_t log_id, TaskRunner* run
       if (std::ranges::count(ids, fork.parent_id) == 0) ids.push_back(fork.parent_id);
     }
   }
-  if (forks.empty() && log_id != 0)
-    forks.push_back({.log_id = log_id, .first_position = {1}, .is_placeholder = true});
   std::ranges::reverse(forks);
+  if (std::ranges::all_of(forks, &ArchiveFork::is_declaration) && log_id != 0)
+    forks.push_back({.log_id = log_id, .first_position = {1}, .kind = ForkKind::kPlaceholder});
   return forks;
 }
 
@@ -225,38 +162,8 @@ Result<LogIdentity> HistoryArchive::choose_log(std::optional<uint64_t> log_id) c
 }
 
 Status HistoryArchive::add_fork(const ArchiveFork& fork, TaskRunner* runner) {
-  return store_->put_object(get_fork_key(fork), "\n", runner);
-}
-
-Status HistoryArchive::add_unproven_marker(uint64_t log_id, Position last_position,
-                                           TaskRunner* runner) {
-  return store_->put_object(get_unproven_marker_key(log_id, last_position + 1), "\n", runner);
-}
-
-Result<Position> HistoryArchive::find_last_unproven_position(const ArchiveForks& forks) const {
-  const Position unaudited_position = find_last_unaudited_position(forks);
-  if (unaudited_position == Position()) return Position();
-  CIDREL_ASSIGN_OR_RETURN(const auto keys, list_fork_keys(nullptr));
-  Position last_end_position{1};
-  for (const std::string& key : keys) {
-    uint64_t log_id = 0;
-    Position end_position;
-    char separator = 0;
-    std::istringstream(key.substr(key.rfind('/') + 1)) >> std::hex >> log_id >> separator >>
-        std::dec >> end_position.value;
-    if (get_unproven_marker_key(log_id, end_position) == key &&
-        std::ranges::count(forks, log_id, &ArchiveFork::log_id) > 0) {
-      last_end_position = std::max(last_end_position, end_position);
-    }
-  }
-  return std::min(last_end_position - 1, unaudited_position);
-}
-
-Error HistoryArchive::make_unproven_error(Position last_position) {
-  return {fmt::format("the archived positions through {} may be another log's, since a fork of "
-                      "release 0.2.0 leads to them and nothing remains to compare them with",
-                      last_position),
-          kUnavailableObjectError};
+  return store_->put_object(fmt::format("{}/forks/{}", cluster_id_, fork.format_name()), "\n",
+                            runner);
 }
 
 Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveForks& forks,
@@ -264,7 +171,7 @@ Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveFor
                                                                 TaskRunner* runner) const {
   std::vector<ArchiveObject> earliest_objects;
   Position end = kMaxPosition + 1;  // The first position of `earliest_objects`.
-  for (const Branch& branch : list_branches(forks)) {
+  for (const DirectoryRange& branch : list_directory_ranges(forks)) {
     const PositionRange range{std::max(position, branch.range.first),
                               std::min(branch.range.last, end - 1)};
     if (range.get_count() == 0) continue;
@@ -280,7 +187,11 @@ Result<std::vector<ArchiveObject>> HistoryArchive::list_objects(const ArchiveFor
         continue;
       }
       const Position first = std::max(stored->first, branch.range.first);
-      objects.push_back({key, *stored, {first, std::min(stored->last, range.last)}, branch.log_id});
+      objects.push_back({key,
+                         *stored,
+                         {first, std::min(stored->last, range.last)},
+                         branch.log_id,
+                         branch.is_unproven});
       end = std::min(end, first);
     }
     if (!objects.empty()) earliest_objects = std::move(objects);
@@ -302,6 +213,46 @@ Result<std::optional<Position>> HistoryArchive::find_missing_position(const Arch
   return std::optional<Position>();
 }
 
+Result<std::optional<PositionRange>> HistoryArchive::find_undeclared_gap(const ArchiveForks& forks,
+                                                                         PositionRange range,
+                                                                         TaskRunner* runner) const {
+  for (const PositionRange& part : subtract_absent_ranges(forks, range)) {
+    CIDREL_ASSIGN_OR_RETURN(const auto missing, find_missing_position(forks, part, runner));
+    if (!missing) continue;
+    CIDREL_ASSIGN_OR_RETURN(const auto objects, list_objects(forks, *missing + 1, runner));
+    const Position end = get_first_position(objects).value_or(kMaxPosition);
+    return std::optional(PositionRange{*missing, std::clamp(end - 1, *missing, part.last)});
+  }
+  return std::optional<PositionRange>();
+}
+
+Status HistoryArchive::check_gap(const ArchiveForks& forks, PositionRange gap,
+                                 Position dropped_position) const {
+  const std::vector<PositionRange> parts =
+      subtract_absent_ranges(forks, {std::max(gap.first, dropped_position + 1), gap.last});
+  return parts.empty() ? Status() : make_gap_error(get_log_id(forks), parts.front());
+}
+
+Error HistoryArchive::make_gap_error(uint64_t log_id, PositionRange gap) const {
+  return {fmt::format("position {} is missing from the archive {}; mount or restore its objects, "
+                      "or if the positions {} to {} are absent intentionally, run {}",
+                      gap.first, get_location(), gap.first, gap.last,
+                      format_declaration_command(
+                          ArchiveFork::create_declaration(ForkKind::kAbsentRange, log_id, gap))),
+          kUnavailableObjectError};
+}
+
+Error HistoryArchive::make_unproven_error(const ArchiveForks& forks) {
+  const PositionRange range = find_unaudited_range(forks);
+  return {fmt::format("the archived positions through {} may be another log's, since a fork of "
+                      "release 0.2.0 leads to them and no replica has proved them; if they are "
+                      "this log's, run {}, and otherwise the same with --absent",
+                      range.last,
+                      format_declaration_command(ArchiveFork::create_declaration(
+                          ForkKind::kOwnRange, get_log_id(forks), range))),
+          EBADMSG};
+}
+
 Error HistoryArchive::make_loss_error(Position position) const {
   return {fmt::format("position {} was archived, but is missing from the archive {}; mount or "
                       "restore its objects, or see log.archive_expires and log.abandoned_archive",
@@ -312,52 +263,7 @@ Error HistoryArchive::make_loss_error(Position position) const {
 Result<std::optional<Position>> HistoryArchive::find_first_position(const ArchiveForks& forks,
                                                                     TaskRunner* runner) const {
   CIDREL_ASSIGN_OR_RETURN(const auto objects, list_objects(forks, Position{1}, runner));
-  std::optional<Position> first;
-  for (const ArchiveObject& object : objects) {
-    first = std::min(first.value_or(kMaxPosition), object.range.first);
-  }
-  return first;
-}
-
-// A fork from log 0 names the position at which its writer's archiving began. Replicas that have
-// trimmed without an archive begin at different positions, and only the latest is certain.
-std::optional<Position> HistoryArchive::find_recorded_position(const ArchiveForks& forks,
-                                                               Position last_position) {
-  std::optional<Position> recorded;
-  const std::vector<Branch> branches = list_branches(forks);
-  for (const ArchiveFork& fork : forks) {
-    const Position position = fork.first_inherited_position.value_or(fork.first_position);
-    const auto is_inherited = [&](const Branch& branch) {
-      return branch.log_id == fork.log_id && branch.range.contains(position);
-    };
-    if (fork.is_audit_result || std::ranges::none_of(branches, is_inherited)) continue;
-    if (fork.parent_id == 0 && position <= last_position)
-      recorded = std::max(recorded.value_or(position), position);
-  }
-  return recorded;
-}
-
-Position HistoryArchive::find_last_unaudited_position(const ArchiveForks& forks) {
-  Position position;
-  for (const Branch& branch : list_branches(forks)) {
-    if (branch.is_guessed && branch.range.last >= branch.audited_end)
-      position = std::max(position, branch.range.last);
-  }
-  return position;
-}
-
-Result<PositionRange> HistoryArchive::find_expired_gap(const ArchiveForks& forks,
-                                                       TaskRunner* runner) const {
-  const auto get_first = [](const ArchiveObject& object) { return object.range.first; };
-  CIDREL_ASSIGN_OR_RETURN(auto objects, list_objects(forks, Position{1}, runner));
-  if (objects.empty()) return PositionRange();
-  const PositionRange oldest = std::ranges::min_element(objects, {}, get_first)->range;
-  if (oldest.first == Position{1}) return PositionRange();
-  CIDREL_ASSIGN_OR_RETURN(objects, list_objects(forks, oldest.last + 1, runner));
-  return PositionRange{oldest.last + 1,
-                       objects.empty()
-                           ? kMaxPosition
-                           : std::ranges::min_element(objects, {}, get_first)->range.first - 1};
+  return get_first_position(objects);
 }
 
 // An exponential search, since a day at peak adds more than half a million objects.

@@ -7,43 +7,24 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "history/archive_forks.h"
 #include "history/object_store.h"
 #include "history/segment_file.h"
 
 namespace cidrel {
 
-// Each log uploads to a directory of its own. A fork adds that the log's entries in
-// get_inherited_range() are also its parent's. A log may have several forks. They add up, and none
-// hides an object.
-struct ArchiveFork {
-  uint64_t log_id = 0;
-  Position first_position;
-  uint64_t parent_id = 0;
-  std::optional<Position> first_inherited_position;  // Release 0.2.0 wrote none.
-  bool is_placeholder = false;                       // For a log without a listed fork.
-  // From a ForkAudit, for the positions before `first_position`. With `parent_id` equal to `log_id`
-  // it confirms the log's other forks there, and otherwise it replaces them.
-  bool is_audit_result = false;
-
-  PositionRange get_inherited_range() const {
-    return {first_inherited_position.value_or(Position{1}), first_position - 1};
-  }
-};
-// The parent in an audit result if no archived log has the entries.
-inline constexpr uint64_t kAbsentLogId = UINT64_MAX;
-// The forks of a log and of its ancestors. The last one is of the log itself. None means log 0.
-using ArchiveForks = std::vector<ArchiveFork>;
-
-inline uint64_t get_log_id(const ArchiveForks& forks) {
-  return forks.empty() ? 0 : forks.back().log_id;
-}
-
 struct ArchiveObject {
   std::string key;
   PositionRange stored_range;
-  PositionRange range;  // The part that belongs to the log that was searched.
-  uint64_t log_id = 0;  // Of its directory.
+  PositionRange range;       // The part that belongs to the log that was searched.
+  uint64_t log_id = 0;       // Of its directory.
+  bool is_unproven = false;  // See DirectoryRange.
 };
+
+// Returns the lowest first position of `objects`, or nothing if there is none.
+std::optional<Position> get_first_position(const std::vector<ArchiveObject>& objects);
+// Returns the command line that stores `declaration`, for an error message.
+std::string format_declaration_command(const ArchiveFork& declaration);
 
 // The layout of one cluster's segments in an object store; see docs/archive.md. There is no index:
 // one short listing finds the segment of a position. Ranges may overlap, since any replica may
@@ -68,15 +49,8 @@ class HistoryArchive {
   Result<std::map<uint64_t, Position>> find_last_positions() const;
   // For a reader that belongs to no log. Without `log_id`, it fails unless one log has every entry.
   Result<LogIdentity> choose_log(std::optional<uint64_t> log_id) const;
-  // The caller has proof that the inherited entries are the log's.
+  // Unless `fork` is a declaration, the caller has proof that the inherited entries are the log's.
   Status add_fork(const ArchiveFork& fork, TaskRunner* runner);
-
-  // Records that a ForkAudit of `log_id` had nothing to compare through `last_position`.
-  Status add_unproven_marker(uint64_t log_id, Position last_position, TaskRunner* runner);
-  // Returns the last position that such a marker covers and no audit result does, or 0.
-  Result<Position> find_last_unproven_position(const ArchiveForks& forks) const;
-  // For a read of such a position. It has kUnavailableObjectError.
-  static Error make_unproven_error(Position last_position);
 
   // Returns the first objects that end at or after `position`, by their last position. They come
   // from one directory, and a log's own precedes its parents'.
@@ -86,20 +60,22 @@ class HistoryArchive {
   Result<std::optional<Position>> find_missing_position(const ArchiveForks& forks,
                                                         PositionRange range,
                                                         TaskRunner* runner) const;
+  // Returns the first maximal part of `range` that is in no listed object and not declared absent.
+  Result<std::optional<PositionRange>> find_undeclared_gap(const ArchiveForks& forks,
+                                                           PositionRange range,
+                                                           TaskRunner* runner) const;
+  // For a `gap` that is in no listed object. Fails with make_gap_error() unless each of its
+  // positions after `dropped_position` is declared absent.
+  Status check_gap(const ArchiveForks& forks, PositionRange gap, Position dropped_position) const;
   // For an archive that lacks `position`, although it was archived. It has kUnavailableObjectError.
   Error make_loss_error(Position position) const;
+  // For a `gap` that no record explains. It has kUnavailableObjectError.
+  Error make_gap_error(uint64_t log_id, PositionRange gap) const;
+  // For a read of an unproven object. It has EBADMSG, as for an object of another log.
+  static Error make_unproven_error(const ArchiveForks& forks);
   // Returns the first position of the oldest object, or nothing without one.
   Result<std::optional<Position>> find_first_position(const ArchiveForks& forks,
                                                       TaskRunner* runner) const;
-  // Returns a position at or before `last_position` that `forks` record as archived, or nothing.
-  static std::optional<Position> find_recorded_position(const ArchiveForks& forks,
-                                                        Position last_position);
-  // Returns the last position for which a lookup may follow a fork of release 0.2.0 that no audit
-  // result covers, or 0.
-  static Position find_last_unaudited_position(const ArchiveForks& forks);
-  // For an archive whose objects expire by age: returns the gap directly after the oldest object,
-  // unless that has position 1. See kExpiringUploadCount.
-  Result<PositionRange> find_expired_gap(const ArchiveForks& forks, TaskRunner* runner) const;
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
 
@@ -120,9 +96,6 @@ class HistoryArchive {
 
  private:
   std::string get_log_directory(uint64_t log_id) const;
-  std::string get_fork_key(const ArchiveFork& fork) const;
-  std::string get_unproven_marker_key(uint64_t log_id, Position end_position) const;
-  Result<std::vector<std::string>> list_fork_keys(TaskRunner* runner) const;
   Result<ArchiveForks> list_forks(TaskRunner* runner) const;
 
   const std::shared_ptr<ObjectStore> store_;

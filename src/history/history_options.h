@@ -14,6 +14,7 @@ struct ArchiveOptions {
   std::string s3_region = "us-east-1";
   std::string s3_credentials_file;
   std::string s3_ca_file;
+  bool allows_plaintext = false;
   std::string abandoned_location;
   // Off, because expiry looks like a loss. Turn it on with a lifecycle rule (journal/archive.md).
   bool has_expiry = false;
@@ -22,9 +23,6 @@ struct ArchiveOptions {
 };
 
 inline constexpr uint64_t kArchiveConnectionCount = 8;  // For uploads. Each holds one object.
-// If objects expire, at most this many consecutive ones are uploaded at a time. An expiry by age
-// then leaves at most one object before a gap, and any other gap is a loss.
-inline constexpr uint64_t kExpiringUploadCount = 2;
 inline constexpr uint64_t kArchiveCacheBytes = uint64_t{32} << 20;
 
 struct HistoryOptions {

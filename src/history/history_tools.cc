@@ -28,9 +28,10 @@ HistorySource bound_source(HistorySource source, Position last_position) {
 
 Result<std::shared_ptr<HistoryArchive>> open_archive(FileSystem& file_system,
                                                      const ArchiveOptions& options,
-                                                     const std::string& cluster_id) {
-  CIDREL_ASSIGN_OR_RETURN(const auto store,
-                          create_object_store(file_system, options, "", kStoreRetryTimeout));
+                                                     const std::string& cluster_id,
+                                                     const std::string& writer_name = "") {
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto store, create_object_store(file_system, options, writer_name, kStoreRetryTimeout));
   if (!store) return make_error("neither log.archive_dir nor log.archive_s3_url is set");
   return std::make_shared<HistoryArchive>(store, cluster_id);
 }
@@ -39,31 +40,72 @@ Error make_empty_archive_error(const HistoryArchive& archive) {
   return make_error("the archive {} has no entries; is it mounted?", archive.get_location());
 }
 
-// The oldest fork records a position that was archived.
+Result<LogIdentity> choose_archived_log(const HistoryArchive& archive,
+                                        const std::optional<std::string>& log_id) {
+  std::optional<uint64_t> id;
+  if (log_id) {
+    const char* const end = log_id->data() + log_id->size();
+    const auto parsed = std::from_chars(log_id->data(), end, id.emplace(), 16);
+    if (parsed.ptr != end || parsed.ec != std::errc()) {
+      return make_error("--log-id is {:?}, expected 16 hexadecimal digits", *log_id);
+    }
+  }
+  return archive.choose_log(id);
+}
+
+// Fails unless a record explains the absence of each position before the oldest object.
 Status check_oldest_objects(const HistoryArchive& archive, const ArchiveForks& forks,
                             Position last_position) {
-  const auto recorded = HistoryArchive::find_recorded_position(forks, last_position);
-  if (!recorded) return {};
-  const Position first = *recorded;
+  const Position dropped_position = find_recorded_dropped_position(forks, last_position);
   for (int retry_count = 0;; ++retry_count) {
-    CIDREL_ASSIGN_OR_RETURN(const auto missing,
-                            archive.find_missing_position(forks, {first, first}, nullptr));
-    if (!missing) return {};
-    if (retry_count == kGapRetryCount) return archive.make_loss_error(first);
+    CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive.find_first_position(forks, nullptr));
+    Status status =
+        archive.check_gap(forks, {{1}, oldest ? *oldest - 1 : last_position}, dropped_position);
+    if (status || retry_count == kGapRetryCount) return status;
     std::this_thread::sleep_for(kGapRetryDelay);
   }
 }
 
-// The tools refuse the entries that the replicas refuse. See ForkAudit.
-HistorySource refuse_unproven_entries(HistorySource source, Position last_unproven_position) {
-  return [source = std::move(source),
-          last_unproven_position](const HistoryReadRequest& request) -> Result<HistoryPage> {
-    Result<HistoryPage> page = source(request);
-    if (!page || page->entry_count == 0 || request.from > last_unproven_position) return page;
-    Error error = HistoryArchive::make_unproven_error(last_unproven_position);
-    error.message += "; to use them nevertheless, delete the archive's forks/*.unproven";
-    return error;
-  };
+Status check_own_range(const HistoryArchive& archive, const ArchiveForks& forks,
+                       PositionRange range) {
+  if (const Position last = find_unaudited_range(forks).last; range.last > last) {
+    return make_error(
+        "--own ends at position {}, but no unaudited fork of release 0.2.0 leads to a position "
+        "after {}",
+        range.last, last);
+  }
+  // An earlier declaration of absence hides the objects from the listing.
+  ArchiveForks declared_forks = forks;
+  declared_forks.push_back(
+      ArchiveFork::create_declaration(ForkKind::kOwnRange, get_log_id(forks), range));
+  CIDREL_ASSIGN_OR_RETURN(const auto objects,
+                          archive.list_objects(declared_forks, range.first, nullptr));
+  if (get_first_position(objects).value_or(kMaxPosition) <= range.last) return {};
+  return make_error("the archive {} has none of the positions {} to {}", archive.get_location(),
+                    range.first, range.last);
+}
+
+// A declaration that covered readable or future entries would hide their loss.
+Status check_absent_range(const HistoryArchive& archive, const ArchiveForks& forks,
+                          PositionRange range) {
+  for (Position next = range.first;;) {
+    CIDREL_ASSIGN_OR_RETURN(const auto objects, archive.list_objects(forks, next, nullptr));
+    const std::optional<Position> first = get_first_position(objects);
+    if (!first) {
+      return make_error(
+          "--absent must end before the newest archived entry, but the archive {} has none after "
+          "position {}",
+          archive.get_location(), range.last);
+    }
+    const Position position = std::max(*first, next);
+    if (position > range.last) return {};
+    if (!objects.front().is_unproven) {
+      return make_error("--absent includes position {}, which the archive {} serves", position,
+                        archive.get_location());
+    }
+    next = objects.back().range.last + 1;
+    if (next > range.last) return {};
+  }
 }
 
 }  // namespace
@@ -97,38 +139,22 @@ Result<HistorySource> open_history_directory(FileSystem& file_system, const std:
 Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,
                                       const std::string& cluster_id,
                                       const std::optional<std::string>& log_id) {
-  std::optional<uint64_t> id;
-  if (log_id) {
-    const char* const end = log_id->data() + log_id->size();
-    const auto parsed = std::from_chars(log_id->data(), end, id.emplace(), 16);
-    if (parsed.ptr != end || parsed.ec != std::errc()) {
-      return make_error("--log-id is {:?}, expected 16 hexadecimal digits", *log_id);
-    }
-  }
   CIDREL_ASSIGN_OR_RETURN(const auto archive, open_archive(file_system, options, cluster_id));
-  CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, archive->choose_log(id));
+  CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, choose_archived_log(*archive, log_id));
   CIDREL_ASSIGN_OR_RETURN(const Position last_position, archive->find_last_position(log));
   if (last_position == Position()) return make_empty_archive_error(*archive);
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
   Status oldest_object_status;
   if (!options.has_expiry && options.abandoned_location != archive->get_location())
     oldest_object_status = check_oldest_objects(*archive, forks, last_position);
-  PositionRange expired_gap;
-  if (options.has_expiry) {
-    CIDREL_ASSIGN_OR_RETURN(expired_gap, archive->find_expired_gap(forks, nullptr));
-  }
   const auto reader = std::make_shared<ArchiveReader>(
       *archive, [log] { return std::optional(log); }, /*runner_factory=*/nullptr,
-      /*catalog=*/nullptr, /*audit=*/nullptr, options.has_expiry);
+      /*catalog=*/nullptr, /*audit=*/nullptr,
+      ArchiveReadPolicy{.has_expiry = options.has_expiry, .skips_initial_gap = true});
   HistorySource source = bound_source(
-      [archive, reader, last_position, expired_gap](const HistoryReadRequest& request) {
+      [archive, reader, last_position](const HistoryReadRequest& request) {
         for (int retry_count = 0;; ++retry_count) {
           Result<HistoryPage> page = reader->read(request, last_position);
-          // The callers take `oldest_position` for the start of a range without gaps.
-          if (page && page->is_trimmed && expired_gap.get_count() > 0 &&
-              expired_gap.last < last_position) {
-            page->oldest_position = std::max(page->oldest_position, expired_gap.last + 1);
-          }
           if (page || page.get_error().error_number != kUnavailableObjectError ||
               retry_count == kGapRetryCount) {
             return page;
@@ -137,9 +163,6 @@ Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOpti
         }
       },
       last_position);
-  CIDREL_ASSIGN_OR_RETURN(const Position unproven_position,
-                          archive->find_last_unproven_position(forks));
-  source = refuse_unproven_entries(std::move(source), unproven_position);
   return ArchivedLog{
       log.id, restrict_to_one_log(std::move(source), {}, "an object in " + archive->get_location()),
       oldest_object_status, [archive, forks](PositionRange range) {
@@ -154,6 +177,23 @@ Result<HistorySource> open_history_archive(FileSystem& file_system, const Archiv
                           open_archived_log(file_system, options, cluster_id, log_id));
   CIDREL_RETURN_IF_ERROR(log.oldest_object_status);
   return std::move(log.source);
+}
+
+Result<uint64_t> declare_archived_range(FileSystem& file_system, const ArchiveOptions& options,
+                                        const std::string& cluster_id,
+                                        const std::optional<std::string>& log_id, ForkKind kind,
+                                        PositionRange range, const std::string& writer_name) {
+  CIDREL_ASSIGN_OR_RETURN(const auto archive,
+                          open_archive(file_system, options, cluster_id, writer_name));
+  CIDREL_ASSIGN_OR_RETURN(const LogIdentity log, choose_archived_log(*archive, log_id));
+  const ArchiveFork declaration = ArchiveFork::create_declaration(kind, log.id, range);
+  CIDREL_ASSERT(declaration.is_declaration() && range.get_count() > 0, "{}",
+                declaration.format_name());
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, archive->find_forks(log.id, nullptr));
+  CIDREL_RETURN_IF_ERROR(kind == ForkKind::kOwnRange ? check_own_range(*archive, forks, range)
+                                                     : check_absent_range(*archive, forks, range));
+  CIDREL_RETURN_IF_ERROR(archive->add_fork(declaration, nullptr));
+  return log.id;
 }
 
 Result<std::map<uint64_t, Position>> list_archived_logs(FileSystem& file_system,
@@ -220,11 +260,27 @@ Result<PositionRange> get_history_range(const HistorySource& source) {
   return PositionRange{page.is_trimmed ? page.oldest_position : Position{1}, page.last_position};
 }
 
+Result<std::vector<PositionRange>> verify_history_ranges(const HistorySource& source) {
+  CIDREL_ASSIGN_OR_RETURN(PositionRange unread, get_history_range(source));
+  std::vector<PositionRange> ranges{unread};
+  while (unread.get_count() > 0) {
+    const Result<HistoryPage> page = read_next_entries(source, unread);
+    if (page) {
+      unread.first = unread.first + page->entry_count;
+      continue;
+    }
+    if (page.get_error().error_number != 0) return page.get_error();
+    const Result<HistoryPage> gap = source({unread.first, 1});
+    if (!gap || !gap->is_trimmed || gap->oldest_position <= unread.first) return page.get_error();
+    ranges.back().last = std::exchange(unread.first, gap->oldest_position) - 1;
+    ranges.push_back(unread);
+  }
+  return ranges;
+}
+
 Result<PositionRange> verify_history(const HistorySource& source) {
-  CIDREL_ASSIGN_OR_RETURN(const PositionRange range, get_history_range(source));
-  CIDREL_RETURN_IF_ERROR(
-      visit_history(source, range, [](Position, const HistoryEntry&) { return Status{}; }));
-  return range;
+  CIDREL_ASSIGN_OR_RETURN(const auto ranges, verify_history_ranges(source));
+  return ranges.back();
 }
 
 Status copy_history(const HistorySource& source, PositionRange range, FileSystem& file_system,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "disk/file_system.h"
+#include "history/archive_forks.h"
 #include "history/history_options.h"
 #include "history/history_read.h"
 
@@ -43,6 +44,12 @@ struct ArchivedLog {
 Result<ArchivedLog> open_archived_log(FileSystem& file_system, const ArchiveOptions& options,
                                       const std::string& cluster_id,
                                       const std::optional<std::string>& log_id);
+// Stores the operator's declaration of `kind` about `range`, unless the listed objects contradict
+// it. Returns the ID of the log. For `writer_name`, see create_directory_store().
+Result<uint64_t> declare_archived_range(FileSystem& file_system, const ArchiveOptions& options,
+                                        const std::string& cluster_id,
+                                        const std::optional<std::string>& log_id, ForkKind kind,
+                                        PositionRange range, const std::string& writer_name);
 // Returns the last position of each archived log, by its ID. Fails if the archive has no entry.
 Result<std::map<uint64_t, Position>> list_archived_logs(FileSystem& file_system,
                                                         const ArchiveOptions& options,
@@ -60,7 +67,10 @@ Status visit_history(const HistorySource& source, PositionRange range,
 
 // Returns the positions from the oldest one that is not trimmed to the newest one.
 Result<PositionRange> get_history_range(const HistorySource& source);
-// Reads and checks every entry, and returns their range.
+// Reads and checks every entry, and returns their ranges, at least one. Only an archive has
+// several, if positions between its objects count as trimmed.
+Result<std::vector<PositionRange>> verify_history_ranges(const HistorySource& source);
+// The same, but it returns only the newest range.
 Result<PositionRange> verify_history(const HistorySource& source);
 
 // Durably copies `range` into the history directory `directory`, which is new, or ends in or just

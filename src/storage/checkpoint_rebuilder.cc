@@ -114,12 +114,15 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
     if (should_continue()) return history_.read(request);
     return make_system_error(ECANCELED, "the rebuild has ended");
   };
+  const HistorySource unproven_history = [&](const HistoryReadRequest& request) {
+    return should_continue() ? history_.read_unproven(request) : history(request);
+  };
   const auto& state_files = attempt.manifest->state_files;
   const auto state_file = std::ranges::find_if(
       state_files, [&](const CheckpointFile& file) { return is_damaged(attempt, file); });
   Outcome outcome =
       state_file == state_files.end()
-          ? salvage_runs(attempt, history)
+          ? salvage_runs(attempt, history, unproven_history)
           : Outcome{
                 .failure = {{false, fmt::format("{} is damaged or missing", state_file->name)}}};
   if (outcome.failure && outcome.failure->lacks_only_request_ids && attempt.loss_request) {
@@ -141,7 +144,8 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
   const bool must_keep_runs = attempt.manifest->id_loss_count > 0;
   if (must_keep_runs && state_file == state_files.end()) return outcome;
 
-  Result<Manifest> replayed = replay_(history, *attempt.manifest);
+  // A replay must end with the manifest's hashes, which proves its entries.
+  Result<Manifest> replayed = replay_(unproven_history, *attempt.manifest);
   if (!replayed) {
     outcome.failure->description +=
         fmt::format(", and a replay of the history failed: {}", replayed.get_error().message);
@@ -157,16 +161,22 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
             must_keep_runs ? replayed->state_files : replayed->list_files(), true}}};
 }
 
-CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(const Attempt& attempt,
-                                                               const HistorySource& history) const {
+CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
+    const Attempt& attempt, const HistorySource& history,
+    const HistorySource& unproven_history) const {
   CheckpointStore& store = environment_.store;
   Manifest manifest = *attempt.manifest;
   Outcome outcome;
   std::vector<CheckpointFile> new_files;
   PositionRange incomplete{Position{UINT64_MAX}, {}};
   const auto replace_run = [&](CheckpointFile& file) -> Status {
-    CIDREL_ASSIGN_OR_RETURN(const SalvagedRun run,
-                            salvage_run(environment_, history, manifest, file));
+    CIDREL_ASSIGN_OR_RETURN(SalvagedRun run, salvage_run(environment_, history, manifest, file));
+    // Only the damaged file's digest can prove entries of releases 0.1.0 and 0.2.0.
+    if (!run.is_complete && manifest.branches.find_branch(run.positions.first).log_tag == 0) {
+      Result<SalvagedRun> other = salvage_run(environment_, unproven_history, manifest, file);
+      if (other && other->file.digest == file.digest) std::swap(run, *other);
+      if (other) store.retire_files({other->file});
+    }
     CIDREL_PROBE("storage.run_salvaged");
     if (run.file.digest == file.digest) {
       CIDREL_RETURN_IF_ERROR(store.get_file_system().rename_file(store.get_path(run.file.name),

@@ -70,7 +70,8 @@ class CheckpointRebuilder {
 
   // These run in the background.
   Outcome run_attempt(const Attempt& attempt) const;
-  Outcome salvage_runs(const Attempt& attempt, const HistorySource& history) const;
+  Outcome salvage_runs(const Attempt& attempt, const HistorySource& history,
+                       const HistorySource& unproven_history) const;
   bool is_damaged(const Attempt& attempt, const CheckpointFile& file) const;
 
   const RunSalvageEnvironment environment_;

@@ -6,6 +6,7 @@
 #include "history/segment_name.h"
 #include "storage/state_file.h"
 #include "storage/storage_engine.h"
+#include "storage/untagged_history.h"
 
 namespace cidrel {
 namespace {
@@ -87,9 +88,10 @@ Status write_untagged_segments(FileSystem& file_system, const std::string& direc
                              encode_values(checksums));
 }
 
-Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
-                                                  const std::string& directory,
+Result<SegmentChecksums> record_untagged_segments(const StorageEnvironment& environment,
                                                   const Manifest& manifest) {
+  FileSystem& file_system = environment.file_system;
+  const std::string& directory = environment.directory;
   CIDREL_ASSIGN_OR_RETURN(SegmentChecksums checksums,
                           read_untagged_segments(file_system, directory));
   if (checksums || manifest.summary.position == Position() ||
@@ -106,6 +108,8 @@ Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
     if (reader) checksums->push_back(reader->get_digest().checksum);
   }
   std::ranges::sort(*checksums);
+  CIDREL_ASSIGN_OR_RETURN(const bool is_compared, compare_untagged_segments(environment, manifest));
+  if (!is_compared) return checksums;  // The next start tries again.
   const Status written = write_untagged_segments(file_system, directory, *checksums);
   if (!written && !is_resource_exhaustion(written.get_error())) return written.get_error();
   return checksums;

@@ -11,6 +11,8 @@
 
 namespace cidrel {
 
+struct StorageEnvironment;
+
 // Fails if the history names another log than `manifest`. A missing or damaged file names none.
 Status check_history_origin(FileSystem& file_system, const std::string& directory,
                             const Manifest& manifest);
@@ -28,9 +30,9 @@ Status record_history_origin(FileSystem& file_system, const std::string& directo
 // returns nothing if it is missing or damaged.
 Result<SegmentChecksums> read_untagged_segments(FileSystem& file_system,
                                                 const std::string& directory);
-// The same, but it first writes such a file if `manifest` covers entries of those releases.
-Result<SegmentChecksums> record_untagged_segments(FileSystem& file_system,
-                                                  const std::string& directory,
+// The same, but it first writes such a file if `manifest` covers entries of those releases. Before
+// that it compares the readable entries with the checkpoint, and fails if they differ.
+Result<SegmentChecksums> record_untagged_segments(const StorageEnvironment& environment,
                                                   const Manifest& manifest);
 Status write_untagged_segments(FileSystem& file_system, const std::string& directory,
                                const std::vector<uint64_t>& checksums);

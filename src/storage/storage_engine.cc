@@ -131,9 +131,8 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
   CIDREL_RETURN_IF_ERROR(
       remove_recursively(environment.file_system, get_rebuild_directory(environment)));
 
-  CIDREL_ASSIGN_OR_RETURN(
-      SegmentChecksums untagged_segments,
-      record_untagged_segments(environment.file_system, environment.directory, manifest));
+  CIDREL_ASSIGN_OR_RETURN(SegmentChecksums untagged_segments,
+                          record_untagged_segments(environment, manifest));
   CIDREL_ASSIGN_OR_RETURN(
       std::unique_ptr<History> history,
       History::open(

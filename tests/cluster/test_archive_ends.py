@@ -40,4 +40,4 @@ def test_verify_misses_no_oldest_object_of_a_restored_cluster(start_cluster, tmp
     archive = tmp_path / "archive" / target.read_config()["cluster_id"]
     min(archive.rglob("*.segment"), key=lambda path: path.name).unlink()
     result = run_cidrel("verify", "--archive-of", target.config_path, check=False)
-    assert "position 1 was archived, but is missing" in result.stderr
+    assert "position 1 is missing from the archive" in result.stderr

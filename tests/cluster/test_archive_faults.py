@@ -163,7 +163,7 @@ def test_lost_objects_are_named_and_justify_no_trim(start_archiving_cluster, sto
     lost_objects = {}
     for keys in (find_keys(store, 1), store.objects):
         lost_objects |= {key: store.objects.pop(key) for key in list(keys)}
-        with pytest.raises(redis.ResponseError, match="position 1 was archived, but is missing"):
+        with pytest.raises(redis.ResponseError, match="position 1 is missing from the archive"):
             client.execute_command("LOG.READ", 1, 1)
         assert cluster.run_cidrel("verify", "--archive-of", cluster.config_path,
                                   check=False).returncode == 1
@@ -211,7 +211,7 @@ def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, 
         del store.objects[key]
     # redis-py removes the code ERR.
     for position, message in ((1, "^TRIMMED"), (300, "^no replica can read.*InvalidObjectState"),
-                              (600, "^no replica can read.*missing from the archive")):
+                              (600, "^TRIMMED")):
         with pytest.raises(redis.ResponseError, match=message):
             client.execute_command("LOG.READ", position, 1)
     assert client.execute_command("LOG.READ", 900, 1)[0][0] == 900
@@ -220,6 +220,30 @@ def test_expired_and_frozen_objects_give_a_final_error(start_archiving_cluster, 
     store.objects.clear()
     with pytest.raises(redis.ResponseError, match="^TRIMMED"):
         client.execute_command("LOG.READ", 450, 1)
+
+
+def test_replicas_start_and_commit_without_the_credentials_file(start_archiving_cluster, tmp_path):
+    cluster = start_archiving_cluster()
+    append_entries(cluster, 1, 600)
+    wait_for_trim(cluster, 100)
+    cluster.stop()
+    (tmp_path / "credentials").rename(tmp_path / "credentials.absent")
+    for name in cluster.list_node_names("replicas") + cluster.list_node_names("proxies"):
+        cluster.start_node(name)
+    for name in cluster.list_node_names("proxies"):
+        wait_until(lambda: cluster.get_node_status(name)["ready"])
+    append_entries(cluster, 601, 1500)
+    wait_until(lambda: re.search("history_archive_failed.*log.archive_s3_credentials_file",
+                                 cluster.read_log("replica-0")))
+    with pytest.raises(redis.ResponseError, match="^TIMEOUT"):
+        cluster.connect_client().execute_command("LOG.READ", 1, 1)
+    result = run_cidrel("config", "check", "--config", cluster.config_path, "--name", "replica-0",
+                        check=False)
+    assert result.returncode == 1 and "log.archive_s3_credentials_file" in result.stderr
+
+    (tmp_path / "credentials.absent").rename(tmp_path / "credentials")
+    wait_for_trim(cluster, 1000)
+    check_log(cluster, 1, 1500)
 
 
 def test_kill_in_the_middle_of_parallel_uploads_loses_nothing(start_archiving_cluster, store):

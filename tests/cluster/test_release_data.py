@@ -188,6 +188,34 @@ def test_copied_entries_of_an_earlier_release_are_tied_to_their_log(start_cluste
 
 
 @pytest.mark.release_only
+@pytest.mark.parametrize("first_position", [1, 11])
+def test_segments_that_were_mixed_before_the_upgrade_are_refused(start_cluster, tmp_path,
+                                                                 first_position):
+    """A directory without identity.segments is in the state before its upgrade."""
+    extract_release(tmp_path, "backups-0.1.0.tar.xz")
+    backup = (tmp_path / f"own-{first_position}").rename(tmp_path / "backup")
+    cluster = create_empty_cluster(start_cluster, tmp_path)
+    directory = cluster.get_data_directory("replica-0")
+    restore_replicas(cluster, "--from", backup)
+    (directory / "identity.segments").unlink()
+
+    def replace_segments(source):
+        for path in list(directory.glob("history/*.segment")):
+            path.unlink()
+        for path in source.glob("history/*.segment"):
+            shutil.copy(path, directory / "history")
+
+    replace_segments(tmp_path / f"other-{first_position}")
+    for _ in range(2):
+        result = run_cidrel("replica", "--config", cluster.config_path, "--name", "replica-0",
+                            check=False)
+        assert result.returncode == 1 and "history belongs to another log" in result.stderr
+    replace_segments(backup)
+    cluster.start()
+    assert cluster.connect_client().execute_command("LOG.READ", 164, 1)[0][0] == 164
+
+
+@pytest.mark.release_only
 def test_replica_serves_its_own_copies_of_an_earlier_releases_entries(start_cluster, tmp_path):
     """Replica 1 gets them by a state transfer, and replica 2 by a repair."""
     extract_release(tmp_path)

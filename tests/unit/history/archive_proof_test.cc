@@ -1,7 +1,6 @@
 // A replica deletes only what a reader finds in the archive, and inherits only what it has proven.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/block_file.h"
 #include "support/metric_table.h"
@@ -73,6 +72,41 @@ class ArchiveProofTest : public testing::Test, protected HistoryHarness {
         replicas[index].disk, "/history/bounds", {"bounds", 1},
         encode_values(first, Position{archived_position}, std::string("/archive/cluster"))));
   }
+  Result<std::vector<PositionRange>> verify_archive() {
+    CIDREL_ASSIGN_OR_RETURN(
+        const HistorySource source,
+        open_history_archive(archive_disk,
+                             {.directory = "/archive", .has_expiry = options.archive.has_expiry},
+                             "cluster"));
+    return verify_history_ranges(source);
+  }
+  void expect_trimmed_range(PositionRange range, ReplicaIndex index = 0) {
+    for (const Position position : {range.first, range.last}) {
+      const Result<HistoryPage> page = get_source(index)({position, 1});
+      ASSERT_TRUE(page && page->is_trimmed) << "position " << position.value;
+      EXPECT_EQ(page->oldest_position, range.last + 1);
+    }
+  }
+  // Replica 0 and the tools must fail at `gap` until it is declared absent.
+  void expect_errors_until_declared(PositionRange gap) {
+    const std::string option = fmt::format("--absent {}-{}`", gap.first, gap.last);
+    const Result<HistoryPage> page = get_source(0)({gap.first, 1});
+    auto ranges = verify_archive();
+    ASSERT_FALSE(page);
+    ASSERT_FALSE(ranges);
+    EXPECT_EQ(page.get_error().error_number, kUnavailableObjectError);
+    EXPECT_THAT(page.get_error().message, HasSubstr(option));
+    EXPECT_THAT(ranges.get_error().message, HasSubstr(option));
+
+    ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, gap));
+    expect_trimmed_range(gap);
+    ranges = verify_archive();
+    ASSERT_TRUE(ranges) << ranges.get_error().message;
+    EXPECT_EQ(ranges->back(), (PositionRange{gap.last + 1, replicas[0].checkpoint_position}));
+  }
+  static PositionRange parse_object_range(const std::string& path) {
+    return *parse_segment_name(path.substr(path.rfind('/') + 1));
+  }
   // Replica 0 continues from position 500 as log 8, while log 7 has archived through 4000.
   void abandon_archived_entries() {
     ASSERT_TRUE(open_replica(0) && open_replica(1) && commit_and_archive(0, 500));
@@ -92,7 +126,6 @@ class InterruptedStore final : public ObjectStore {
   Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override {
     if (before_upload) std::exchange(before_upload, nullptr)();
     if (runner && upload_delay > Duration{}) runner->pause_for(std::exchange(upload_delay, {}));
-    if (std::exchange(has_failing_upload, false)) return make_error("the upload has failed");
     return store_->put_object(key, content, runner);
   }
   Result<ObjectPart> get_object(const std::string& key, ByteRange range,
@@ -106,7 +139,6 @@ class InterruptedStore final : public ObjectStore {
   }
 
   std::function<void()> before_upload;
-  bool has_failing_upload = false;
   Duration upload_delay{};
 
  private:
@@ -174,30 +206,51 @@ TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeAnEarlierOneIsTrimmed) {
   EXPECT_EQ(*verify_history(*archive), (PositionRange{expired.last + 1, {2000}}));
 }
 
-TEST_F(ArchiveProofTest, ExpiringObjectsOvertakeAFailedUploadByAtMostOne) {
-  options.archive.has_expiry = true;
-  options.retention_bytes = 0;
-  options.retry_interval = 1s;
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 10));
-  const auto store = std::make_shared<InterruptedStore>(archive_store);
-  store->has_failing_upload = true;
-  ASSERT_TRUE(commit_checkpoint(0, 2000));
-  archive_store = store;
-  ASSERT_TRUE(open_replica(0));
-  run_for(500ms);
-  ASSERT_EQ(get_metric(0, "history_unarchived_entries"), 1990);
-  EXPECT_LE(list_segments(archive_disk).size(), 3);
-}
-
-// Expected to fail: such an object cannot be told from a lost one.
-TEST_F(ArchiveProofTest, KnownIssueObjectThatExpiresBeforeOlderOnesGivesAnError) {
+TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeOlderOnesIsTrimmed) {
   options.archive.has_expiry = true;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
   const std::vector<std::string> paths = list_segments(archive_disk);
-  ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[3]));
-  const PositionRange expired = *parse_segment_name(paths[3].substr(paths[3].rfind('/') + 1));
-  const Result<HistoryPage> page = get_source(0)({expired.first + 1, 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+  const PositionRange expired = parse_object_range(paths[3]);
+  for (const size_t index : {3, 0}) {
+    ASSERT_TRUE(archive_disk.remove_file(paths[index]));
+    expect_trimmed_range(expired);
+  }
+  const PositionRange older{parse_object_range(paths[1]).first, expired.first - 1};
+  EXPECT_TRUE(check_entries(get_source(0), older));
+  EXPECT_THAT(*verify_archive(),
+              testing::ElementsAre(older, PositionRange{expired.last + 1, {2000}}));
+}
+
+TEST_F(ArchiveProofTest, DeclarationHidesNoOtherLoss) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  const PositionRange gap = parse_object_range(paths[3]);
+  ASSERT_TRUE(archive_disk.remove_file(paths[3]));
+  EXPECT_FALSE(declare_range(ForkKind::kAbsentRange, {gap.first - 1, gap.last}));
+  EXPECT_FALSE(declare_range(ForkKind::kAbsentRange, {gap.first, gap.last + 1}));
+  EXPECT_FALSE(declare_range(ForkKind::kAbsentRange, {{2001}, {3000}}));
+  expect_errors_until_declared(gap);
+
+  ASSERT_TRUE(archive_disk.remove_file(paths[4]));
+  EXPECT_FALSE(get_source(0)({gap.first, 1}));
+  EXPECT_FALSE(get_source(0)({gap.last + 1, 1}));
+}
+
+TEST_F(ArchiveProofTest, DeclarationOfTheNewestTrimmedEntriesResumesTrimming) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  run_for(100ms);
+  const uint64_t first = get_first_local_position(0);
+  for (const std::string& path : list_segments(archive_disk)) {
+    if (parse_object_range(path).first.value >= first) continue;
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  }
+  ASSERT_TRUE(commit_and_archive(0, 4000));
+  run_for(100ms);
+  EXPECT_EQ(get_first_local_position(0), first);
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, {{1}, {first - 1}}));
+  ASSERT_TRUE(wait_for_trim(0, 3000));
+  expect_trimmed_range({{1}, {first - 1}});
+  EXPECT_TRUE(check_entries(get_source(0), {{first}, {4000}}));
 }
 
 TEST_F(ArchiveProofTest, ToolsDoNotTakeTheReplacedLogForAnIdleSuccessor) {
@@ -278,25 +331,22 @@ TEST_F(ArchiveProofTest, ToolsDoNotRequireEntriesThatAMoveHasAbandoned) {
   EXPECT_EQ(verify_history(*source)->last, Position{3000});
 }
 
-// Expected to fail: the tools cannot tell an abandoned gap from a later loss.
-TEST_F(ArchiveProofTest, KnownIssueAbandonedGapAfterSurvivingObjectsFailsVerification) {
+TEST_F(ArchiveProofTest, AbandonedGapAfterSurvivingObjectsIsTrimmed) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
   stop_replica(0);
   const std::vector<std::string> paths = list_segments(archive_disk);
   for (const std::string& path : std::span(paths).subspan(1))
     ASSERT_TRUE(archive_disk.remove_file(path));
   options.archive.abandoned_location = "/archive/cluster";
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3000));
-  const auto verify_archive = [this]() -> Result<PositionRange> {
-    CIDREL_ASSIGN_OR_RETURN(const HistorySource source,
-                            open_history_archive(archive_disk, {"/archive"}, "cluster"));
-    return verify_history(source);
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verify_archive()), "verify_archive");
-
-  ASSERT_TRUE(archive_disk.remove_file(paths.front()));
-  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 3100));
-  EXPECT_TRUE(verify_archive());
+  ASSERT_TRUE(open_replica(0));
+  const Position first{get_first_local_position(0)};
+  ASSERT_TRUE(commit_and_archive(0, 3000));
+  options.archive.abandoned_location = "";
+  ASSERT_TRUE(open_replica(0));
+  const PositionRange surviving = parse_object_range(paths.front());
+  EXPECT_TRUE(check_entries(get_source(0), surviving));
+  expect_trimmed_range({surviving.last + 1, first - 1});
+  EXPECT_THAT(*verify_archive(), testing::ElementsAre(surviving, PositionRange{first, {3000}}));
 }
 
 TEST_F(ArchiveProofTest, MoveToACopyWithAGapIsRefused) {
@@ -322,13 +372,19 @@ TEST_F(ArchiveProofTest, MoveAtTheUpgradeToACopyWithoutTheOldestObjectIsRefused)
   EXPECT_TRUE(open_replica(0));
 }
 
-TEST_F(ArchiveProofTest, MoveAtTheUpgradeNeedsNoEntryBeforeTheFirstFork) {
+TEST_F(ArchiveProofTest, MoveAtTheUpgradeNeedsNoEntryThatIsDeclaredAbsent) {
   ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
   replicas[0].checkpoint_position = {2000};
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
   write_bounds_of_earlier_release(0, 2100);
   remove_objects(".fork");
   write_fork_of_earlier_release(7, 2001, 0);
+  const auto old_store = std::exchange(archive_store, copy_archive("/new"));
+  const Status status = open_replica(0);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("--absent 1-2000`"));
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, {{1}, {2000}}));
+  archive_store = old_store;
   archive_store = copy_archive("/new");
   EXPECT_TRUE(open_replica(0));
 }
@@ -444,7 +500,7 @@ TEST_F(ArchiveProofTest, ObjectThatIsAbsentAtTheUpgradeIsLostUntilItReturns) {
   EXPECT_TRUE(check_entries(get_source(0), {{1}, {2100}}));
 }
 
-TEST_F(ArchiveProofTest, UpgradeKeepsEntriesBeforeTheFirstForkTrimmed) {
+TEST_F(ArchiveProofTest, EntriesBeforeAGuessedForkAreTrimmedOnceDeclared) {
   ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
   replicas[0].checkpoint_position = {2000};
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
@@ -452,12 +508,11 @@ TEST_F(ArchiveProofTest, UpgradeKeepsEntriesBeforeTheFirstForkTrimmed) {
   remove_objects(".fork");
   write_fork_of_earlier_release(7, 2001, 0);
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
-  const Result<HistoryPage> page = get_source(0)({Position{1}});
-  EXPECT_TRUE(page && page->is_trimmed);
+  expect_errors_until_declared({{1}, {2000}});
 }
 
-// Expected to fail: the files equal those of an archive that has lost its oldest objects.
-TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsNeverArchivedEntriesAsLost) {
+// The files equal those of an archive that has lost its oldest objects.
+TEST_F(ArchiveProofTest, NeverArchivedEntriesAreTrimmedOnceDeclared) {
   replicas[0].log.id = 0;
   ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
   replicas[0].checkpoint_position = {2000};
@@ -466,13 +521,12 @@ TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsNeverArchivedEntriesAsLost) {
   remove_objects(".fork");
   replicas[0].log.id = 7;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2200));
-  const Result<HistoryPage> page = get_source(0)({Position{1}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+  expect_errors_until_declared({{1}, {2000}});
 }
 
-// Expected to fail: a lagging replica of 0.2.0 uploaded the positions before the fork to log 0, so
+// A lagging replica of 0.2.0 uploaded the positions before the fork to log 0, so
 // the files equal those of an archive of 0.1.0 that has lost its oldest objects.
-TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsEntriesBeforeALateArchiveAsLost) {
+TEST_F(ArchiveProofTest, EntriesBeforeALateArchiveAreTrimmedOnceDeclared) {
   replicas[0].log.id = 0;
   ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
   replicas[0].checkpoint_position = {2000};
@@ -483,12 +537,12 @@ TEST_F(ArchiveProofTest, KnownIssueUpgradeReportsEntriesBeforeALateArchiveAsLost
   remove_objects(".fork");
   write_fork_of_earlier_release(7, 2101, 0);
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2300));
-  const Result<HistoryPage> page = get_source(0)({Position{1}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->is_trimmed), "is_trimmed");
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, {{2001}, {2100}}));  // This harness has no audit.
+  expect_errors_until_declared({{1}, {2000}});
 }
 
-// Expected to fail: the files equal those of UpgradeKeepsEntriesBeforeTheFirstForkTrimmed.
-TEST_F(ArchiveProofTest, KnownIssueLogThatIsWhollyAbsentAtTheUpgradeCountsAsTrimmed) {
+// The files equal those of EntriesBeforeAGuessedForkAreTrimmedOnceDeclared.
+TEST_F(ArchiveProofTest, LogThatIsWhollyAbsentAtTheUpgradeGivesAnError) {
   replicas[0].log.id = 0;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 500));
   const std::vector<std::string> paths = list_segments(archive_disk);
@@ -499,8 +553,28 @@ TEST_F(ArchiveProofTest, KnownIssueLogThatIsWhollyAbsentAtTheUpgradeCountsAsTrim
   write_fork_of_earlier_release(7, 501, 0);
   for (const std::string& path : paths) ASSERT_TRUE(archive_disk.remove_file(path));
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
-  const Result<HistoryPage> page = get_source(0)({Position{1}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->is_trimmed), "is_trimmed");
+  expect_errors_until_declared({{1}, {500}});
+}
+
+// Release 0.3.0 inferred the dropped position 2000 from the guessed fork, and stored it in the
+// bounds and in a fork.
+TEST_F(ArchiveProofTest, DroppedPositionThatAnEarlierUpgradeInferredIsNoRecord) {
+  ASSERT_TRUE(copy_history({}, {{2001}, {2000}}, replicas[0].disk, "/history", "cluster"));
+  replicas[0].checkpoint_position = {2000};
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2100));
+  expect_trimmed_range({{1}, {2000}});
+  EXPECT_TRUE(verify_archive());
+  write_fork_of_earlier_release(7, 2001, 0);
+  expect_errors_until_declared({{1}, {2000}});
+}
+
+TEST_F(ArchiveProofTest, ForkThatReplacesALostOneRecordsNoAbsence) {
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  const std::string path = list_segments(archive_disk).front();
+  ASSERT_TRUE(archive_disk.remove_file(path));
+  remove_objects(".fork");
+  ASSERT_TRUE(commit_and_archive(0, 2100));
+  expect_errors_until_declared(parse_object_range(path));
 }
 
 TEST_F(ArchiveProofTest, UpgradeChoosesTheParentByComparison) {

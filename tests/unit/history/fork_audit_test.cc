@@ -1,7 +1,6 @@
-// A replica serves what a fork of release 0.2.0 leads to only after comparing it with its state.
+// A replica serves what a fork of release 0.2.0 leads to only with proof or with a declaration.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/block_file.h"
 #include "history/history_archive.h"
@@ -92,12 +91,26 @@ class ForkAuditTest : public testing::Test, protected HistoryHarness {
     EXPECT_TRUE(page && page->entries == create_source()({position, 1})->entries)
         << "position " << position.value;
   }
+  // Both the replica and the tools must refuse `position`.
+  void expect_unproven_entry(Position position) {
+    const auto log = open_archived_log(archive_disk, {.directory = "/archive", .has_expiry = true},
+                                       "cluster", "7");
+    ASSERT_TRUE(log);
+    for (const Result<HistoryPage>& page : {read_entry(position), log->source({position, 1})}) {
+      ASSERT_FALSE(page) << "position " << position.value;
+      EXPECT_THAT(
+          page.get_error().message,
+          HasSubstr("declare-archive --config FILE --log-id 0000000000000007 --own 1-1000"));
+    }
+  }
   size_t count_audit_results() const {
     return std::ranges::count_if(archive_disk.list_files(),
                                  [](const std::string& path) { return path.ends_with(".audit"); });
   }
   Result<HistorySource> open_archive() {
-    return open_history_archive(archive_disk, {"/archive"}, "cluster", "7");
+    return open_history_archive(archive_disk,
+                                {.directory = "/archive", .has_expiry = options.archive.has_expiry},
+                                "cluster", "7");
   }
 };
 
@@ -120,6 +133,11 @@ TEST_F(ForkAuditTest, WrongForkOfAnEarlierReleaseIsNotFollowed) {
   ASSERT_FALSE(page);
   EXPECT_THAT(page.get_error().message, HasSubstr("missing from the archive"));
   expect_own_entry(kForkPosition);
+  EXPECT_FALSE(open_archive());
+  EXPECT_FALSE(declare_range(ForkKind::kOwnRange, kInheritedRange, "7"));
+
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, kInheritedRange, "7"));
+  EXPECT_EQ(read_entry({164})->oldest_position, kForkPosition);
   EXPECT_EQ(*verify_history(*open_archive()), (PositionRange{kForkPosition, kLocalRange.last}));
 }
 
@@ -156,12 +174,12 @@ TEST_F(ForkAuditTest, RecordRefutesAnIncompleteParent) {
   EXPECT_FALSE(read_entry({1}));
 }
 
-TEST_F(ForkAuditTest, DamagedObjectHidesNoOtherInheritedEntry) {
+TEST_F(ForkAuditTest, RecordProvesTheEntriesAfterADamagedObject) {
   upload_log(0, kInheritedRange);
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
   archive_disk.flip_bit(list_segments(archive_disk).front(), 999);
   ASSERT_TRUE(open_replica(0));
-  expect_own_entry({700});
+  expect_unproven_entry({700});
   EXPECT_EQ(count_audit_results(), 0);
 
   keep_records();
@@ -169,15 +187,36 @@ TEST_F(ForkAuditTest, DamagedObjectHidesNoOtherInheritedEntry) {
   expect_own_entry({700});
 }
 
+TEST_F(ForkAuditTest, RecordProvesNoEntryOfAnotherDirectory) {
+  find_write_hash = [](Position position) -> Result<std::optional<Hash128>> {
+    return position > Position{800} ? std::optional(hash_own_command(position)) : std::nullopt;
+  };
+  upload_log(0, {{301}, {800}}, /*foreign_range=*/kInheritedRange);
+  upload_log(kOwnLogId, {{801}, kInheritedRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(open_replica(0));
+  expect_unproven_entry({700});
+  expect_own_entry({801});
+}
+
 TEST_F(ForkAuditTest, DamagedRunDoesNotBlockTheReadsThatRepairIt) {
-  find_write_hash = [](Position) -> Result<std::optional<Hash128>> {
-    return Error{"the run is damaged", EBADMSG};
+  const auto is_damaged = std::make_shared<bool>(true);
+  find_write_hash = [is_damaged](Position position) -> Result<std::optional<Hash128>> {
+    if (*is_damaged) return Error{"the run is damaged", EBADMSG};
+    return std::optional(hash_own_command(position));
   };
   upload_log(0, {{301}, kInheritedRange.last});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
   ASSERT_TRUE(open_replica(0));
-  expect_own_entry({700});
+  ASSERT_FALSE(read_entry({700}));
+  EXPECT_TRUE(check_entries(std::bind_front(&History::read_unproven, replicas[0].history.get()),
+                            {{301}, kLocalRange.last}));
+  expect_unproven_entry({700});
   EXPECT_EQ(count_audit_results(), 0);
+
+  *is_damaged = false;
+  ASSERT_TRUE(wait_until([&] { return count_audit_results() == 1; }));
+  expect_own_entry({700});
 }
 
 TEST_F(ForkAuditTest, CheckpointBeforeTheForkIsAuditedWithoutExecution) {
@@ -240,7 +279,8 @@ TEST_F(ForkAuditTest, ToolsDoNotFollowAForkThatNoAuditCanProve) {
 TEST_F(ForkAuditTest, ToolsFollowAnUnprovenForkOnceAnAuditHasProof) {
   upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{1001}, {1100}});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
-  EXPECT_TRUE(check_entries(*open_archive(), {{301}, kLocalRange.last}));
+  options.archive.has_expiry = true;
+  EXPECT_FALSE((*open_archive())({{700}, 1}));
   ASSERT_TRUE(open_replica(0) && !read_entry({700}));
   run_for(50ms);
   EXPECT_FALSE((*open_archive())({{700}, 1}));
@@ -250,33 +290,83 @@ TEST_F(ForkAuditTest, ToolsFollowAnUnprovenForkOnceAnAuditHasProof) {
   EXPECT_TRUE(check_entries(*open_archive(), {{1}, kLocalRange.last}));
 }
 
-// Expected to fail: only the inherited entries' content differs from
-// WrongForkIsNotFollowedOnceObjectsAndRequestIdsHaveExpired.
-TEST_F(ForkAuditTest, KnownIssueCorrectForkOfAnAcceptedLossGivesAnErrorWithoutProof) {
+TEST_F(ForkAuditTest, CorrectForkOfAnAcceptedLossIsFollowedOnceDeclared) {
   options.archive.has_expiry = true;
   upload_log(6, {{301}, {1100}}, /*foreign_range=*/{{1001}, {1100}});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
   ASSERT_TRUE(open_replica(0));
-  const Result<HistoryPage> page = read_entry({700});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(page && page->entry_count > 0), "entry_count");
+  expect_unproven_entry({700});
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, kInheritedRange, "7"));
+  EXPECT_TRUE(check_entries(get_source(0), {{301}, kLocalRange.last}));
+  EXPECT_TRUE(check_entries(*open_archive(), {{301}, kLocalRange.last}));
 }
 
-// Expected to fail: only the inherited entries' content differs from the next test.
-TEST_F(ForkAuditTest, KnownIssueOnlyForkIsFollowedToAnotherLogWithoutProof) {
-  options.archive.has_expiry = true;
+// Only the inherited entries' content differs from the next test.
+TEST_F(ForkAuditTest, OnlyForkIsNotFollowedToAnotherLog) {
   upload_log(0, {{301}, kInheritedRange.last}, /*foreign_range=*/kInheritedRange);
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
   ASSERT_TRUE(open_replica(0));
+  expect_unproven_entry({700});
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, kInheritedRange));
   const Result<HistoryPage> page = read_entry({700});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(page && page->entry_count > 0), "entry_count");
+  ASSERT_TRUE(page && page->is_trimmed);
+  EXPECT_EQ(page->oldest_position, kForkPosition);
+  EXPECT_EQ(*verify_history(*open_archive()), (PositionRange{kForkPosition, kLocalRange.last}));
 }
 
-TEST_F(ForkAuditTest, OnlyForkIsFollowedWithoutProof) {
+TEST_F(ForkAuditTest, OnlyForkIsFollowedOnceDeclared) {
   options.archive.has_expiry = true;
   upload_log(0, {{301}, kInheritedRange.last});
   write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
   ASSERT_TRUE(open_replica(0));
+  expect_unproven_entry({700});
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, kInheritedRange));
   expect_own_entry({700});
+
+  replicas[0].log = {.id = 8, .replaced_ids = {kOwnLogId}};
+  ASSERT_TRUE(open_replica(0));
+  expect_own_entry({700});
+}
+
+TEST_F(ForkAuditTest, DeclarationCoversOnlyItsPositionsAndItsLog) {
+  upload_log(6, {{301}, kInheritedRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 6);
+  write_fork_of_earlier_release(9, kForkPosition, 6);
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, kInheritedRange, "9"));
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, {{700}, {705}}, "7") && open_replica(0));
+  expect_own_entry({700});
+  EXPECT_EQ(get_source(0)({{705}, 100})->entry_count, 1);
+  expect_unproven_entry({699});
+  expect_unproven_entry({706});
+}
+
+TEST_F(ForkAuditTest, AuditOverridesAWrongDeclaration) {
+  upload_log(0, kInheritedRange, /*foreign_range=*/{{164}, {164}});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  ASSERT_TRUE(declare_range(ForkKind::kOwnRange, kInheritedRange) && open_replica(0));
+  EXPECT_FALSE(read_entry({164}));
+}
+
+TEST_F(ForkAuditTest, DeclarationOfOwnEntriesNeedsAnUnprovenObject) {
+  upload_log(0, {{301}, kInheritedRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kForkPosition, 0);
+  EXPECT_THAT(declare_range(ForkKind::kOwnRange, {{1}, {300}}).get_error().message,
+              HasSubstr("has none of the positions 1 to 300"));
+  EXPECT_THAT(declare_range(ForkKind::kOwnRange, {{1}, {1001}}).get_error().message,
+              HasSubstr("a position after 1000"));
+}
+
+TEST_F(ForkAuditTest, UnprovenObjectJustifiesNoTrim) {
+  for (const std::string& path : list_segments(archive_disk))
+    ASSERT_TRUE(archive_disk.remove_file(path));
+  upload_log(0, {{301}, kLocalRange.last});
+  write_fork_of_earlier_release(kOwnLogId, kLocalRange.last + 1, 0);
+  hasher = {};
+  options.retention_bytes = 40 << 10;
+  ASSERT_TRUE(open_replica(0) && commit_checkpoint(0, 3000));
+  ASSERT_TRUE(wait_until([&] { return get_first_local_position(0) > 2000; }));
+  EXPECT_TRUE(check_entries(get_source(0), {kLocalRange.first, {3000}}));
+  EXPECT_FALSE(get_source(0)({kLocalRange.first - 1, 1}));
 }
 
 }  // namespace

@@ -69,6 +69,12 @@ class HistoryHarness {
     archive_store = create_directory_store(archive_disk, "/archive", "any");
   }
 
+  Result<uint64_t> declare_range(ForkKind kind, PositionRange range,
+                                 const std::optional<std::string>& log_id = std::nullopt) {
+    return declare_archived_range(archive_disk, {"/archive"}, "cluster", log_id, kind, range,
+                                  "operator");
+  }
+
   void stop_replica(ReplicaIndex index) {
     servers.get_server(index).stop();
     replicas[index].disk.crash_process();

@@ -92,7 +92,7 @@ TEST_F(RetentionTest, UnmountedArchiveDirectoryStopsUploadsAndTrimming) {
   run_for(200ms);
   EXPECT_LE(get_first_local_position(0), 1001);
   EXPECT_THAT(get_source(0)({Position{1}}).get_error().message,
-              testing::HasSubstr("position 1 was archived, but is missing"));
+              testing::HasSubstr("position 1 is missing from the archive"));
   options.archive.abandoned_location = "/archive/cluster";
   EXPECT_TRUE(open_replica(0) && wait_for_trim(0, 2000));
   const PositionRange range = *get_history_range(get_source(0));
