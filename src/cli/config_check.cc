@@ -3,7 +3,7 @@
 #include "config/port_conflicts.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
-#include "history/object_store.h"
+#include "history/s3_store.h"
 #include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 
@@ -22,6 +22,8 @@ Status check_shared_settings(const Config& config) {
 Status check_archive_settings(const Config& config, const std::string& replica_name) {
   const auto file_system = create_posix_file_system();
   CIDREL_RETURN_IF_ERROR(create_object_store(*file_system, config.history.archive, replica_name));
+  if (!config.history.archive.s3_url.empty())
+    CIDREL_RETURN_IF_ERROR(check_s3_credentials(*file_system, config.history.archive));
   return check_archive_credentials(config);
 }
 

@@ -89,7 +89,9 @@ Status check_secret_mode(const std::string& path) {
 Status check_archive_credentials(const Config& config) {
   const ArchiveOptions& archive = config.history.archive;
   if (archive.s3_url.empty() || archive.s3_credentials_file.empty()) return {};
-  return check_secret_mode(archive.s3_credentials_file);
+  // A file that cannot be examined is an outage of the archive, which must not prevent a start.
+  const Status status = check_secret_mode(archive.s3_credentials_file);
+  return !status && status.get_error().error_number != 0 ? Status() : status;
 }
 
 Result<std::vector<Bytes>> load_key_ring(const Config& config) {

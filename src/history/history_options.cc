@@ -36,6 +36,9 @@ void HistoryOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_string({"log.archive_s3_ca_file",
                         "PEM certificates that verify the S3 server, in place of the system's."},
                        archive.s3_ca_file);
+  visitor.visit_boolean(
+      {"log.allow_plaintext_archive", "Permits an http:// URL of an archive beyond loopback."},
+      archive.allows_plaintext);
   visitor.visit_string(
       {"log.abandoned_archive",
        "An archive whose entries the replicas may give up, as their error names it."},

@@ -6,6 +6,7 @@
 #include <openssl/md5.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 #include <cctype>
@@ -79,11 +80,22 @@ std::string encode_query(const std::map<std::string, std::string>& query) {
 Result<S3Credentials> parse_s3_credentials(std::string_view text) {
   std::map<std::string, std::string> values;
   std::istringstream lines{std::string(text)};
-  for (std::string line; std::getline(lines, line);) {
+  std::string line;
+  for (size_t line_number = 1; std::getline(lines, line); ++line_number) {
     const size_t separator_index = line.find('=');
     const std::string name = boost::trim_copy(line.substr(0, separator_index));
     if (separator_index == std::string::npos || !name.starts_with("aws_")) continue;
-    if (!values.emplace(name, boost::trim_copy(line.substr(separator_index + 1))).second) {
+    const std::string value = boost::trim_copy(line.substr(separator_index + 1));
+    const auto is_plain = [](unsigned char character) {
+      return character > ' ' && character <= '~' && character != '"' && character != '\'';
+    };
+    if (!std::ranges::all_of(value, is_plain)) {
+      return make_error(
+          "the value in line {} has a quote, white space or a byte outside ASCII; write it without "
+          "quotes and without a comment",
+          line_number);
+    }
+    if (!values.emplace(name, value).second) {
       return make_error("a key appears twice; the file must hold exactly one profile");
     }
   }

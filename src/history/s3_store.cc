@@ -1,5 +1,6 @@
 #include "history/s3_store.h"
 
+#include <arpa/inet.h>
 #include <fmt/chrono.h>
 
 #include <boost/property_tree/ptree.hpp>
@@ -49,6 +50,24 @@ Result<S3Address> parse_s3_url(const ArchiveOptions& options) {
                    prefix.empty() ? "" : prefix.substr(1) + "/"};
 }
 
+// It resolves no name, since the result could change after the check.
+bool is_loopback_host(const std::string& host) {
+  if (in_addr address{}; inet_pton(AF_INET, host.c_str(), &address) == 1)
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  if (in6_addr address{}; inet_pton(AF_INET6, host.c_str(), &address) == 1)
+    return IN6_IS_ADDR_LOOPBACK(&address);
+  return host == "localhost";
+}
+
+// The Error has no number, because callers take ENOENT for the absence of an object.
+Result<S3Credentials> read_credentials(FileSystem& file_system, const std::string& path) {
+  const Result<Bytes> text = read_whole_file(file_system, path);
+  if (!text) return make_error("log.archive_s3_credentials_file: {}", text.get_error().message);
+  Result<S3Credentials> credentials = parse_s3_credentials(*text);
+  if (!credentials) return make_error("{}: {}", path, credentials.get_error().message);
+  return credentials;
+}
+
 // Returns an empty tree for text that is not XML.
 XmlTree parse_xml(const Bytes& text) {
   XmlTree tree;
@@ -78,15 +97,6 @@ class S3Store final : public ObjectStore {
         address_(std::move(address)),
         client_(std::move(client)),
         retry_timeout_(retry_timeout) {}
-
-  Result<S3Credentials> read_credentials() const {
-    const std::string& path = options_.s3_credentials_file;
-    if (path.empty()) return make_error("log.archive_s3_url needs log.archive_s3_credentials_file");
-    CIDREL_ASSIGN_OR_RETURN(const Bytes text, read_whole_file(file_system_, path));
-    Result<S3Credentials> credentials = parse_s3_credentials(text);
-    if (!credentials) return make_error("{}: {}", path, credentials.get_error().message);
-    return credentials;
-  }
 
   std::string get_location() const override { return options_.s3_url; }
 
@@ -172,7 +182,8 @@ class S3Store final : public ObjectStore {
   }
 
   Result<HttpResponse> attempt_request(S3Request request, TaskRunner* runner) const {
-    CIDREL_ASSIGN_OR_RETURN(const S3Credentials credentials, read_credentials());
+    CIDREL_ASSIGN_OR_RETURN(const S3Credentials credentials,
+                            read_credentials(file_system_, options_.s3_credentials_file));
     request.headers["host"] = address_.authority;
     sign_s3_request(request, credentials, options_.s3_region,
                     fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr))));
@@ -211,11 +222,23 @@ Result<std::shared_ptr<ObjectStore>> create_s3_store(FileSystem& file_system,
                                                      const ArchiveOptions& options,
                                                      Duration retry_timeout) {
   CIDREL_ASSIGN_OR_RETURN(S3Address address, parse_s3_url(options));
+  if (options.s3_url.starts_with("http://") && !is_loopback_host(address.endpoint.host) &&
+      !options.allows_plaintext) {
+    return make_error(
+        "log.archive_s3_url would send the log to {}, which is not a loopback address, without "
+        "TLS; use https://, or waive it with log.allow_plaintext_archive = true",
+        address.authority);
+  }
+  if (options.s3_credentials_file.empty())
+    return make_error("log.archive_s3_url needs log.archive_s3_credentials_file");
   CIDREL_ASSIGN_OR_RETURN(auto client, create_http_client(address.endpoint));
-  auto store = std::make_shared<S3Store>(file_system, options, std::move(address),
-                                         std::move(client), retry_timeout);
-  CIDREL_RETURN_IF_ERROR(store->read_credentials());
-  return store;
+  return std::make_shared<S3Store>(file_system, options, std::move(address), std::move(client),
+                                   retry_timeout);
+}
+
+Status check_s3_credentials(FileSystem& file_system, const ArchiveOptions& options) {
+  CIDREL_RETURN_IF_ERROR(read_credentials(file_system, options.s3_credentials_file));
+  return {};
 }
 
 }  // namespace cidrel

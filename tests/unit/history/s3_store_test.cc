@@ -1,3 +1,5 @@
+#include "history/s3_store.h"
+
 #include <gmock/gmock.h>
 
 #include <boost/asio/ip/tcp.hpp>
@@ -19,6 +21,11 @@ class S3StoreTest : public testing::Test {
                                                     ByteView credentials = kCredentials) {
     EXPECT_TRUE(replace_file_atomically(disk_, "/credentials", credentials));
     return create_object_store(disk_, {.s3_url = url, .s3_credentials_file = "/credentials"}, "");
+  }
+
+  Status check_credentials(ByteView credentials) {
+    EXPECT_TRUE(replace_file_atomically(disk_, "/credentials", credentials));
+    return check_s3_credentials(disk_, {.s3_credentials_file = "/credentials"});
   }
 
   // Returns the first bytes of an upload of "abc" to a server that then closes the connection.
@@ -52,11 +59,44 @@ TEST_F(S3StoreTest, ChecksUrlWithoutQuotingIt) {
   }
 }
 
+// Creating a store makes no connection.
+TEST_F(S3StoreTest, PlaintextBeyondLoopbackNeedsConsent) {
+  for (const char* host : {"192.0.2.1", "[2001:db8::1]:9000", "127.0.0.1.invalid"}) {
+    const std::string url = fmt::format("http://{}/bucket", host);
+    const auto store = create_store(url);
+    ASSERT_FALSE(store) << url;
+    EXPECT_THAT(store.get_error().message, HasSubstr("log.allow_plaintext_archive = true"));
+    EXPECT_TRUE(create_object_store(
+        disk_, {.s3_url = url, .s3_credentials_file = "/credentials", .allows_plaintext = true},
+        ""));
+    EXPECT_TRUE(create_store(fmt::format("https://{}/bucket", host)));
+  }
+}
+
+TEST_F(S3StoreTest, MissingCredentialsAreAnOutageAndNotALoss) {
+  const auto store = create_object_store(
+      disk_, {.s3_url = "http://127.0.0.1:1/bucket", .s3_credentials_file = "/missing"}, "");
+  ASSERT_TRUE(store);
+  const Status status = check_s3_credentials(disk_, {.s3_credentials_file = "/missing"});
+  ASSERT_FALSE(status);
+  EXPECT_FALSE(indicates_absent_entry(status.get_error()));
+}
+
+TEST_F(S3StoreTest, RefusesQuotesAndCommentsWithoutQuotingTheValue) {
+  const std::string prefix = "aws_access_key_id = id\naws_secret_access_key = ";
+  EXPECT_TRUE(check_credentials(prefix + "hidden/+=#\r\n"));
+  for (const char* value : {"\"hidden\"", "'hidden'", "hidden  # production", "hidden\xC2\xA0"}) {
+    const Status status = check_credentials(prefix + value);
+    ASSERT_FALSE(status) << value;
+    EXPECT_THAT(status.get_error().message,
+                testing::AllOf(HasSubstr("line 2"), Not(HasSubstr("hidden"))));
+  }
+}
+
 TEST_F(S3StoreTest, RefusesIncompleteOrAmbiguousCredentials) {
-  const std::string url = "http://localhost/bucket";
-  EXPECT_THAT(create_store(url, "aws_access_key_id = id\n").get_error().message,
+  EXPECT_THAT(check_credentials("aws_access_key_id = id\n").get_error().message,
               HasSubstr("/credentials: aws_access_key_id or aws_secret_access_key is missing"));
-  EXPECT_THAT(create_store(url, Bytes(kCredentials).append(kCredentials)).get_error().message,
+  EXPECT_THAT(check_credentials(Bytes(kCredentials).append(kCredentials)).get_error().message,
               HasSubstr("exactly one profile"));
 }
 
