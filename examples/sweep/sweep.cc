@@ -1,4 +1,5 @@
-// The ledger with one more command, which pays out whatever an account has available.
+// The ledger with one more command, which pays out whatever an account has available. It keeps
+// the ledger's name, so it opens the data of `cidrel`.
 
 #include "cli/cli.h"
 #include "ledger/ledger.h"
@@ -11,8 +12,6 @@ constexpr Opcode kSweep = Ledger::kFirstExtensionOpcode;
 
 class PayoutLedger final : public Ledger {
  public:
-  std::string_view get_name() const override { return "payout-ledger/1"; }
-
   std::vector<CommandSpec> list_commands() const override {
     std::vector<CommandSpec> commands = Ledger::list_commands();
     commands.push_back({kSweep,
@@ -32,9 +31,9 @@ class PayoutLedger final : public Ledger {
     return Ledger::validate_command(command);
   }
 
-  void apply_write(const ParsedCommand& command, StateWriter& state,
-                   ReplyWriter& reply) const override {
-    if (command.spec->opcode != kSweep) return Ledger::apply_write(command, state, reply);
+ protected:
+  void apply_extension_write(const ParsedCommand& command, StateWriter& state,
+                             ReplyWriter& reply) const override {
     const ByteView from = command.arguments[0].bytes;
     apply_transfer(state, from, command.arguments[1].bytes, get_available_balance(state, from),
                    reply);

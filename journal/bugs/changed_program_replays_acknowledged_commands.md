@@ -1,4 +1,4 @@
-# A program with changed logic rewrote acknowledged replies (partly open)
+# A program with changed logic rewrote acknowledged replies
 
 Found by a tester model. After a clean stop, all nodes started a new version of an own state machine, with the same name.
 An acknowledged `not_found` became `ok`, and the command took effect.
@@ -15,14 +15,9 @@ was not measured. A nondeterministic state machine no longer restarts unnoticed.
 **Rejected.** A checkpoint at each clean stop does not help after a crash. One hash for the end of the log fails too
 late, when changed replies are in the history or in a checkpoint.
 
-**Still open.** No reply waits for its record. A crash loses the records of the last milliseconds, and a power loss
-those since the last flush. A follower also has none for entries that it had not yet executed, which includes all that
-it missed while it was stopped. Closing this needs a majority to execute and flush before each reply. Refusing every
-changed program after a crash would also refuse the one that fixes the crash.
+**Second fix.** No reply waits for its record, so a crash loses the records of the last milliseconds, and a follower has
+none for entries that it has not executed. Each batch now [names its program](../program-identity.md), and a replica
+stops at another program's write unless a record confirms it.
 
-Two smaller fixes were designed, and not built. Writing the leader's record before its reply protects only a single
-replica, since another one may lead after the crash and has no record. Refusing another executable while the log has
-unrecorded entries would stop every rolling upgrade under load, and would still miss the entries that a replica fetches.
-
-**Tests.** `ChangedProgramTest` and `test_program_with_changed_logic_cannot_replay_acknowledged_writes`.
-`KnownIssueChangedLogicRewritesAReplyFromJustBeforeACrash` is an expected failure.
+**Tests.** `ChangedProgramTest`, `RestoreProgramTest`, `test_changed_program.py` and
+`test_program_with_changed_logic_cannot_replay_acknowledged_writes`.

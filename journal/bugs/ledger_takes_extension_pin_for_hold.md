@@ -10,4 +10,6 @@
   check of the amount, in the write-ahead log and in a replay of the history.
 - **Cost:** `LEDGER.GETHOLD` also reads the account.
 - **Test:** `ExtensionPinTest`. `PinnedValueOfAnExtensionIsNoHold` fails with the earlier code.
+- **Second fix:** `apply_extension_write` and `apply_extension_read` get a state that adds and strips that prefix, and
+  hides holds (`ExtensionStateTest`). A program that overrides `apply_write` keeps its stored values and state hashes.
 - **Rejected:** A tag in the pinned record. It changes state hashes, and existing values would still need this check.

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "history/history_tools.h"
+#include "storage/branch_program.h"
 #include "storage/offline_storage.h"
 #include "wal/segmented_log.h"
 
@@ -179,12 +180,19 @@ Status replay_history(FileSystem& file_system, const HistorySource& history, Pos
                       const RestoreTarget& target, uint64_t retention_bytes) {
   OfflineStorage storage;
   CIDREL_RETURN_IF_ERROR(storage.open(make_parameters(file_system, target, retention_bytes)));
+  const ProgramIdentity program_identity(target.state_machine,
+                                         target.options.storage.compatible_programs);
   // A repetition resumes from the checkpoint, which must not hold a write with a wrong reply.
   bool has_source_failed = false;
   Status status = storage.replay_through(
-      [&](const HistoryReadRequest& request) {
+      [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
         Result<HistoryPage> page = history(request);
         has_source_failed = !page;
+        if (!page) return page;
+        // An equal reply does not prove an equal effect.
+        CIDREL_RETURN_IF_ERROR(
+            check_branch_programs(program_identity, page->branches,
+                                  {request.from, request.from + page->entry_count - 1}));
         return page;
       },
       last_position);

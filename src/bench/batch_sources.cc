@@ -12,6 +12,7 @@
 #include "proxy/resp_parser.h"
 #include "state/batch.h"
 #include "state/command_table.h"
+#include "state/program_identity.h"
 
 namespace cidrel::bench {
 namespace {
@@ -23,6 +24,8 @@ class BatchCodec {
   explicit BatchCodec(const StateMachine& state_machine) : commands_(state_machine) {}
 
   bool has_ledger_commands() const { return commands_.find_command("LEDGER.TRANSFER") != nullptr; }
+
+  void set_program(ProgramFingerprint program) { builder_ = BatchBuilder({.program = program}); }
 
   ByteView encode_payload(const Request& request, const BatchHeader& header) {
     text_.clear();
@@ -77,7 +80,11 @@ class BatchSources final : public RequestChannel {
     CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(PollMode::kOff));
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config));
     const ClusterSettings settings =
-        list_cluster_settings({list_replica_names(config), &state_machine});
+        list_cluster_settings({.replica_names = list_replica_names(config),
+                               .state_machine = &state_machine,
+                               .compatible_programs = config.storage.compatible_programs});
+    codec_.set_program(
+        ProgramIdentity(state_machine, config.storage.compatible_programs).get_logged_program());
     while (sources_.size() < source_count) {
       CIDREL_RETURN_IF_ERROR(
           sources_.emplace_back(std::make_unique<Source>(*this))->open(config, key_ring, settings));

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "cli/cli.h"
+#include "state/program_identity.h"
 
 namespace cidrel {
 
@@ -121,7 +122,12 @@ static int report_status(Status status) {
 
 int run_cli(int argc, char** argv, const StateMachine& state_machine) {
   CLI::App app("A replicated command log");
-  app.set_version_flag("--version", "cidrel " CIDREL_VERSION);
+  app.set_version_flag("--version", [&] {
+    std::string version = "cidrel " CIDREL_VERSION;
+    const ProgramFingerprint program = ProgramIdentity(state_machine).get_own_program();
+    if (program != kBuiltinProgram) version += "\nprogram " + format_program(program);
+    return version;
+  });
   CliCommand::Action selected_action;
   CliCommand root(&app, &selected_action);
   const CliContext context{state_machine};

@@ -4,31 +4,10 @@
 
 #include "config/config.h"
 #include "protocol/messages.h"
-#include "state/command_table.h"
 #include "state/key_hasher.h"
+#include "state/program_identity.h"
 
 namespace cidrel {
-namespace {
-
-void write_declaration(const CommandSpec& command, ByteWriter& writer) {
-  writer.write(command.opcode, command.name, command.kind, command.max_reply_bytes);
-  for (const ArgumentSpec& argument : command.arguments) {
-    writer.write(argument.type, argument.minimum, argument.maximum, argument.keyword);
-  }
-  for (const CommandSpec& operation : command.operations) write_declaration(operation, writer);
-}
-
-// Covers what decides how a logged command and its reply are decoded.
-uint64_t compute_command_fingerprint(const StateMachine& state_machine) {
-  const CommandTable table(state_machine);
-  Bytes declarations;
-  ByteWriter writer(declarations);
-  for (const CommandSpec& command : table.get_commands()) write_declaration(command, writer);
-  for (const std::string_view status : table.get_status_names()) writer.write(status);
-  return compute_checksum(declarations);
-}
-
-}  // namespace
 
 std::vector<std::string> list_replica_names(const Config& config) {
   std::vector<std::string> names(config.replicas.size());
@@ -49,6 +28,8 @@ ClusterSettings list_cluster_settings(const ClusterDefinition& definition) {
     settings.push_back(
         {.name = "command_fingerprint",
          .value = fmt::format("{:016x}", compute_command_fingerprint(*state_machine))});
+    const ProgramIdentity identity(*state_machine, definition.compatible_programs);
+    settings.push_back({.name = "program", .value = format_program(identity.get_logged_program())});
   }
   if (const std::optional<Bytes>& key = definition.request_id_key) {
     settings.push_back({.name = "request_id_key_fingerprint",
@@ -75,6 +56,9 @@ std::string describe_mismatch(std::string_view subject, const ClusterSettings& s
     std::ranges::replace(label, '_', ' ');
     differences.push_back(fmt::format("{} has {} {}, but {} has {}", subject, label, setting->value,
                                       reference_subject, reference.value));
+    if (reference.name == "program" && differences.size() == 1)
+      differences.back() += fmt::format(
+          " (run one program, or list both in {}, the older one first)", kCompatibleProgramsKey);
   }
   return fmt::to_string(fmt::join(differences, "; "));
 }

@@ -26,6 +26,7 @@ struct ClusterDefinition {
   const StateMachine* state_machine = nullptr;
   std::optional<Bytes> request_id_key;
   std::optional<Durability> durability;
+  std::string compatible_programs;  // See ProgramIdentity.
 };
 
 std::vector<std::string> list_replica_names(const Config& config);

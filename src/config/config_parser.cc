@@ -9,6 +9,7 @@
 #include "config/option_list.h"
 #include "config/table_reader.h"
 #include "os/text_file.h"
+#include "state/program_identity.h"
 
 namespace cidrel {
 namespace {
@@ -133,6 +134,9 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   }
   if (config.protocol.injected_late_percent > 0 && !config.enable_faults) {
     reader.reject_key("protocol.injected_late_percent", "needs enable_faults = true");
+  }
+  if (const auto programs = parse_programs(config.storage.compatible_programs); !programs) {
+    reader.reject_key(kCompatibleProgramsKey, programs.get_error().message);
   }
   // Logs and errors name the archive by its URL.
   if (config.history.archive.s3_url.find_first_of("@?") != std::string::npos) {

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <typeinfo>
 
+#include "ledger/extension_state.h"
 #include "ledger/staged_state.h"
 
 namespace cidrel {
@@ -79,8 +81,8 @@ class Hold {
   std::array<char, sizeof(uint64_t) + kMaxAccountNameBytes> bytes_;
 };
 
-// An extension's pinned values have the same names as holds, and no tag. So a value counts as a
-// hold only if it keeps the account's invariant, which every real hold does.
+// An extension that overrides apply_write() pins values without kExtensionPinPrefix. So a value
+// counts as a hold only if it keeps the account's invariant, which every real hold does.
 std::optional<std::pair<Hold, Account>> find_hold(StateReader& state, ByteView hold_id) {
   const auto value = state.find_pinned(hold_id);
   if (!value || value->size() < Hold::kAccountNameOffset ||
@@ -290,6 +292,12 @@ std::vector<std::string_view> Ledger::list_statuses() const {
   return {"insufficient_funds", "overflow", "hold_not_found", "exceeds_hold"};
 }
 
+// Every release replays the batches of earlier ones identically, but a derived class may not.
+std::optional<uint64_t> Ledger::compute_code_checksum() const {
+  if (typeid(*this) == typeid(Ledger)) return std::nullopt;
+  return StateMachine::compute_code_checksum();
+}
+
 Status Ledger::validate_command(const ParsedCommand& command) const {
   if (command.spec->opcode == kTransfer &&
       command.arguments[0].bytes == command.arguments[1].bytes) {
@@ -327,12 +335,19 @@ void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetch
 
 void Ledger::apply_write(const ParsedCommand& command, StateWriter& state,
                          ReplyWriter& reply) const {
+  if (command.spec->opcode < kTransaction)
+    return write_outcome(dispatch_write(command, state), reply);
   if (command.spec->opcode == kTransaction) return apply_transaction(command, state, reply);
-  write_outcome(dispatch_write(command, state), reply);
+  ExtensionWriter extension_state(state);
+  apply_extension_write(command, extension_state, reply);
 }
 
 void Ledger::apply_read(const ParsedCommand& command, StateReader& state,
                         ReplyWriter& reply) const {
+  if (command.spec->opcode >= kFirstExtensionOpcode) {
+    ExtensionReader<StateReader> extension_state(state);
+    return apply_extension_read(command, extension_state, reply);
+  }
   const ByteView name = command.arguments[0].bytes;
   if (command.spec->opcode == kBalance) {
     write_outcome({kStatusOk, load_account(state, name)}, reply);
@@ -344,6 +359,16 @@ void Ledger::apply_read(const ParsedCommand& command, StateReader& state,
   } else {
     reply.add_status(kHoldNotFound);
   }
+}
+
+void Ledger::apply_extension_write(const ParsedCommand& command, StateWriter& /*state*/,
+                                   ReplyWriter& /*reply*/) const {
+  CIDREL_ASSERT(false, "{} needs an override of apply_extension_write()", command.spec->name);
+}
+
+void Ledger::apply_extension_read(const ParsedCommand& command, StateReader& /*state*/,
+                                  ReplyWriter& /*reply*/) const {
+  CIDREL_ASSERT(false, "{} needs an override of apply_extension_read()", command.spec->name);
 }
 
 }  // namespace cidrel

@@ -10,10 +10,9 @@ namespace cidrel {
 // Invariant of every account: 0 <= held <= balance <= 2^63-1, and held is the sum of its open
 // holds.
 //
-// An application may derive from it to add commands. It passes the ledger's own commands on to
-// these functions, and gives its keys more than kMaxAccountNameBytes, so that none is an account.
-// A value that it pins is no hold, unless that begins with a little-endian 64-bit amount and
-// continues with the name of an account that has as much on hold.
+// An application may derive from it to add commands. It executes them in apply_extension_write()
+// and apply_extension_read(), and gives its keys more than kMaxAccountNameBytes, so that none is an
+// account.
 class Ledger : public StateMachine {
  public:
   static constexpr size_t kMaxAccountNameBytes = 128;
@@ -28,12 +27,22 @@ class Ledger : public StateMachine {
   std::string_view get_name() const override { return "ledger/1"; }
   std::vector<CommandSpec> list_commands() const override;
   std::vector<std::string_view> list_statuses() const override;
+  std::optional<uint64_t> compute_code_checksum() const override;
   Status validate_command(const ParsedCommand& command) const override;
   void prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const override;
   void apply_write(const ParsedCommand& command, StateWriter& state,
                    ReplyWriter& reply) const override;
   void apply_read(const ParsedCommand& command, StateReader& state,
                   ReplyWriter& reply) const override;
+
+ protected:
+  // These get the commands from kFirstExtensionOpcode on. `state` keeps their pinned values apart
+  // from holds, by a hidden prefix of eight zero bytes that counts toward kMaxValueBytes. An
+  // extension with stored pinned values that lack it overrides apply_write() and apply_read().
+  virtual void apply_extension_write(const ParsedCommand& command, StateWriter& state,
+                                     ReplyWriter& reply) const;
+  virtual void apply_extension_read(const ParsedCommand& command, StateReader& state,
+                                    ReplyWriter& reply) const;
 };
 
 }  // namespace cidrel

@@ -69,6 +69,7 @@ Result<ClusterSettings> load_cluster_settings(const Config& config, std::string_
     CIDREL_ASSIGN_OR_RETURN(definition.request_id_key, load_request_id_key(config));
     definition.durability = config.durability;
   }
+  definition.compatible_programs = config.storage.compatible_programs;
   return list_cluster_settings(definition);
 }
 

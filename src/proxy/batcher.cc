@@ -59,7 +59,9 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
       flow_(flow),
       tail_handler_(std::move(tail_handler)),
       stream_id_increment_(options.stream_id_increment),
-      last_stream_id_(first_stream_id) {}
+      last_stream_id_(first_stream_id),
+      empty_batch_({.program = options.logged_program}),
+      builder_(empty_batch_) {}
 
 void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   request.state = Request::State::kQueued;

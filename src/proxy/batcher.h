@@ -56,6 +56,7 @@ class Batcher : private CommitListener {
   uint64_t get_commit_count(CommitPath path) const {
     return commit_counts_[static_cast<size_t>(path)];
   }
+  const BatchBuilder& get_empty_batch() const { return empty_batch_; }
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -142,6 +143,7 @@ class Batcher : private CommitListener {
   MonotonicTime separation_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
+  const BatchBuilder empty_batch_;
   BatchHeader header_;  // Of the batch being built.
   BatchTrailer trailer_;
   BatchBuilder builder_;

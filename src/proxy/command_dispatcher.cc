@@ -154,7 +154,8 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
 
 Status CommandDispatcher::check_batch_capacity(const CommandSpec& spec,
                                                size_t command_bytes) const {
-  if (empty_batch_.has_capacity_for(spec, command_bytes, kMaxPayloadBytes, kMaxResultBytes))
+  if (batcher_.get_empty_batch().has_capacity_for(spec, command_bytes, kMaxPayloadBytes,
+                                                  kMaxResultBytes))
     return {};
   return make_error(
       "{} is too large: it encodes to {} bytes and its reply to at most {}, but a batch holds {} "

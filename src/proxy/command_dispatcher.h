@@ -41,7 +41,6 @@ class CommandDispatcher {
   ConnectionCommands& connection_commands_;
   Batcher& batcher_;
   LogReader& log_reader_;
-  const BatchBuilder empty_batch_;
   std::vector<ByteView> arguments_;
   Bytes immediate_reply_;
 };

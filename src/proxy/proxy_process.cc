@@ -12,6 +12,7 @@
 #include "proxy/client_server.h"
 #include "proxy/command_tracer.h"
 #include "proxy/proxy_core.h"
+#include "state/program_identity.h"
 
 namespace cidrel {
 namespace {
@@ -37,13 +38,20 @@ ProxyOptions fit_buffers_to_memory(ProxyOptions options) {
   return options;
 }
 
+ProxyOptions make_core_options(const Config& config, const StateMachine& state_machine) {
+  ProxyOptions options = fit_buffers_to_memory(config.proxy);
+  options.logged_program =
+      ProgramIdentity(state_machine, config.storage.compatible_programs).get_logged_program();
+  return options;
+}
+
 class ProxyService : public NodeService {
  public:
   ProxyService(NodeRuntime& runtime, const SocketAddress& address,
                const StateMachine& state_machine)
       : runtime_(runtime),
         address_(address),
-        core_(create_identity(runtime), fit_buffers_to_memory(runtime.get_config().proxy),
+        core_(create_identity(runtime), make_core_options(runtime.get_config(), state_machine),
               runtime.get_config().protocol, state_machine, runtime.get_message_sender(),
               runtime.get_peer_rpc_client(), runtime.get_task_runner_factory(),
               runtime.read_clock()),

@@ -15,6 +15,13 @@ size_t get_max_result_bytes(const CommandSpec& spec) {
          (spec.has_request_id() ? kMaxWriteReplyBytes : spec.max_reply_bytes);
 }
 
+BatchBuilder::BatchBuilder(const BatchAttributes& attributes) : payload_(kBatchHeaderBytes, '\0') {
+  if (attributes.program != kBuiltinProgram)
+    ByteWriter(payload_).write(kAttributeMarker, AttributeTag::kProgram, attributes.program);
+  prefix_bytes_ = payload_.size();
+  clear();
+}
+
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
   return payload_.size() + 1 + kStreamSegmentBytes + kMaxLengthPrefixBytes + command_bytes +
@@ -54,7 +61,7 @@ ByteView BatchBuilder::finish(const BatchHeader& header) {
 }
 
 void BatchBuilder::clear() {
-  payload_.assign(kBatchHeaderBytes, '\0');
+  payload_.resize(prefix_bytes_);
   command_count_ = 0;
   segment_end_offset_ = 0;
   result_bytes_ = sizeof(BatchOutcome);

@@ -11,9 +11,9 @@
 
 // The payload and the results of a batch, both opaque to the protocol.
 //
-// A payload is a BatchHeader, then canonical commands, each with a varint length. The results are a
-// BatchOutcome byte, then, if the batch was executed, one encoded reply for each command, each with
-// a varint length.
+// A payload is a BatchHeader, then BatchAttributes, then canonical commands, each with a varint
+// length. The results are a BatchOutcome byte, then, if the batch was executed, one encoded reply
+// for each command, each with a varint length.
 //
 // A command with a request ID may be followed by kDeferrableMarker. If its ID then collides with an
 // earlier one (DedupIndex::find_collision), it has no effect, and its reply may be a Deferral.
@@ -23,7 +23,8 @@
 
 namespace cidrel {
 
-inline constexpr uint8_t kBatchFormatVersion = 4;
+inline constexpr uint8_t kBatchFormatVersion = 5;
+inline constexpr uint8_t kOldestBatchVersionWithAttributes = 5;
 // Versions 2 and 3 begin no LogBranch, and version 2 also lacks StreamSegment.
 inline constexpr uint8_t kOldestBranchingBatchVersion = 4;
 // Control batches through this version also have FirstExpiry::kImmediate.
@@ -87,10 +88,53 @@ struct BatchHeader {
 };
 inline constexpr size_t kBatchHeaderBytes = 18;
 
+// Identifies an executable with its state machine. See ProgramIdentity.
+using ProgramFingerprint = uint64_t;
+inline constexpr int kProgramFingerprintBits = 40;
+inline constexpr ProgramFingerprint kBuiltinProgram = 0;  // The ledger of every release.
+
+// Never the first byte of a command's length.
+inline constexpr char kAttributeMarker = 0;
+enum class AttributeTag : uint8_t { kProgram = 1 };
+
+// An attribute at its default takes no bytes. Any other is kAttributeMarker, its AttributeTag and
+// its value. A replica refuses a batch with an unknown tag, and stops at one in its log, so a new
+// attribute needs no new batch version. A control batch has no attributes.
+struct BatchAttributes {
+  ProgramFingerprint program = kBuiltinProgram;  // That has logged the batch.
+};
+
+// `reader` is just after `header`. Returns false for an unknown or truncated attribute.
+inline bool read_batch_attributes(const BatchHeader& header, ByteReader& reader,
+                                  BatchAttributes& attributes) {
+  while (header.version >= kOldestBatchVersionWithAttributes &&
+         header.kind != BatchKind::kControl &&
+         reader.get_remainder().starts_with(kAttributeMarker)) {
+    reader.read_raw(sizeof(kAttributeMarker));
+    AttributeTag tag = AttributeTag::kProgram;
+    if (!reader.read(tag) || tag != AttributeTag::kProgram || !reader.read(attributes.program))
+      return false;
+  }
+  return true;
+}
+
+// Returns nothing for a control batch, a malformed batch, or one whose version has no attributes.
+inline std::optional<ProgramFingerprint> find_batch_program(ByteView payload) {
+  ByteReader reader(payload);
+  BatchHeader header;
+  BatchAttributes attributes;
+  if (!reader.read(header) || header.version < kOldestBatchVersionWithAttributes ||
+      header.kind == BatchKind::kControl || !read_batch_attributes(header, reader, attributes)) {
+    return std::nullopt;
+  }
+  return attributes.program;
+}
+
 // Accumulates one payload.
 class BatchBuilder {
  public:
-  BatchBuilder() { clear(); }
+  BatchBuilder() : BatchBuilder(BatchAttributes()) {}
+  explicit BatchBuilder(const BatchAttributes& attributes);
 
   // Tells whether the payload and its results would stay within the given bounds, even if the
   // command begins a segment.
@@ -113,6 +157,7 @@ class BatchBuilder {
 
  private:
   Bytes payload_;
+  size_t prefix_bytes_ = 0;  // Of the header and the attributes.
   size_t command_count_ = 0;
   size_t result_bytes_ = 0;
   size_t segment_end_offset_ = 0;  // Follows the last StreamSegment.

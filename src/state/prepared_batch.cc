@@ -40,6 +40,7 @@ bool has_unknown_command(const CommandTable& commands, ByteView payload) {
   if (!reader.read(header) || header.version <= kLastBatchVersionWithoutTrailer) return false;
   if (header.version > kBatchFormatVersion) return true;
   if (header.kind >= BatchKind::kControl) return false;
+  if (BatchAttributes attributes; !read_batch_attributes(header, reader, attributes)) return true;
   ParsedCommand command;
   size_t result_bytes = sizeof(BatchOutcome);
   for (ByteView canonical; !reader.get_remainder().empty() && reader.read(canonical);) {
@@ -150,6 +151,7 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     }
     return reader.is_ok() && reader.get_remainder().empty();
   }
+  if (!read_batch_attributes(member.header, reader, member.attributes)) return false;
   HintCollector collector(batch);
   size_t segment_end = 0;  // Follows the last command of the last segment.
   size_t result_bytes = sizeof(BatchOutcome);

@@ -35,6 +35,7 @@ struct PreparedMember {
   // Its program had smaller reply bounds. The results of its reads might not fit a message.
   bool exceeds_result_bound = false;
   BatchHeader header;
+  BatchAttributes attributes;
   DedupRetention retention;                   // Of a control batch.
   std::optional<ForcedExpiry> forced_expiry;  // Likewise.
   BatchTrailer trailer;
@@ -75,8 +76,8 @@ struct PreparedBatch {
 };
 
 // Tells whether `payload`, which is one batch, is malformed for a reason that depends on the
-// program: its version, or a command's declaration or validation. It is false before version 4,
-// since replicas then let such a batch commit without effect.
+// program: its version, an attribute, or a command's declaration or validation. It is false before
+// version 4, since replicas then let such a batch commit without effect.
 bool has_unknown_command(const CommandTable& commands, ByteView payload);
 
 class BatchPreparer {

@@ -65,6 +65,10 @@ class StateMachine {
   virtual std::vector<CommandSpec> list_commands() const = 0;
   // The names of the status codes from kFirstApplicationStatus on. Never reorder them.
   virtual std::vector<std::string_view> list_statuses() const = 0;
+  // Changes whenever a command may get another reply or effect; see docs/state-machine.md. The
+  // default covers the executable, and the shared library that defines the class, if any. Override
+  // it to add logic or parameters from elsewhere. Only the built-in ledger returns nothing.
+  virtual std::optional<uint64_t> compute_code_checksum() const;
 
   // Checks what a CommandSpec cannot express, at the proxy. The error reaches the client as ERR.
   // A replica repeats the check, so the functions below see only commands that passed it.

@@ -102,14 +102,22 @@ bool StateHashLog::has_recorded_state(const StateSummary& summary) const {
              hash_state(summary), &HashRecord::state_hash) > 0;
 }
 
+uint64_t StateHashLog::compute_log_checksum(const StateSummary& summary) const {
+  return hash_words(
+      {summary.point.hash.low, summary.point.hash.high, summary.log_bytes, key_fingerprint_});
+}
+
+bool StateHashLog::has_stored_record(const StateSummary& summary) const {
+  return std::ranges::count(
+             std::ranges::equal_range(stored_records_, summary.point.index, {}, &HashRecord::index),
+             compute_log_checksum(summary), &HashRecord::log_checksum) > 0;
+}
+
 Status StateHashLog::check_and_record(const StateSummary& summary) {
   const LogPoint& point = summary.point;
   // A replay of the history has no keys, and compares the replies themselves.
   if (point.key == OrderKey()) return {};
-  HashRecord record{
-      point.index,
-      hash_words({point.hash.low, point.hash.high, summary.log_bytes, key_fingerprint_}),
-      hash_state(summary)};
+  HashRecord record{point.index, compute_log_checksum(summary), hash_state(summary)};
   for (const HashRecord& stored :
        std::ranges::equal_range(stored_records_, point.index, {}, &HashRecord::index)) {
     if (stored.log_checksum != record.log_checksum) continue;

@@ -31,6 +31,8 @@ class StateHashLog {
 
   // Returns whether a record has the state of `summary` at its index, whatever log led there.
   bool has_recorded_state(const StateSummary& summary) const;
+  // Returns whether check_and_record() has an earlier process's record to compare with `summary`.
+  bool has_stored_record(const StateSummary& summary) const;
   // The highest index among the records of earlier processes, or 0.
   LogIndex get_last_stored_index() const {
     return stored_records_.empty() ? LogIndex() : stored_records_.back().index;
@@ -65,6 +67,7 @@ class StateHashLog {
     std::vector<uint64_t> damaged_offsets;
   };
 
+  uint64_t compute_log_checksum(const StateSummary& summary) const;
   Status write_bytes(RecordFile& target, uint64_t offset, ByteView bytes);
   Status write_records(RecordFile& target, uint64_t offset, ByteView records, bool is_sync_due);
   Status remove_files();

@@ -8,6 +8,7 @@
 #include "base/peer_order.h"
 #include "protocol/batch_group.h"
 #include "protocol/quorum.h"
+#include "storage/branch_program.h"
 #include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/offline_storage.h"
@@ -80,12 +81,11 @@ std::string get_rebuild_directory(const StorageEnvironment& environment) {
   return join_path(join_path(environment.directory, kStagingDirectoryName), "rebuild");
 }
 
-// `payload` has a write.
-uint8_t get_first_batch_version(ByteView payload) {
-  if (!is_batch_group(payload)) return payload.front();
+ByteView get_first_batch(ByteView payload) {
+  if (!is_batch_group(payload)) return payload;
   ByteView member;
   ByteReader(payload.substr(sizeof(kBatchGroupMarker))).read(member);
-  return member.empty() ? 0 : member.front();
+  return member;
 }
 
 // Entries of an earlier release have no branch for compare_history_prefix(), and the peers may have
@@ -186,6 +186,7 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
       commands_(environment.state_machine),
       hasher_(environment.request_id_key),
       identity_(StateIdentity::create(environment.state_machine, hasher_)),
+      program_identity_(environment.state_machine, options.compatible_programs),
       store_(std::move(store)),
       history_(std::move(history)),
       dedup_index_(dedup_options, environment.file_system, store_->get_directory(),
@@ -248,6 +249,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   id_loss_count_ = manifest.id_loss_count;
   commit_view_ = manifest.view;
   branch_view_ = manifest.branch_view;
+  branch_program_ = get_branch_program(manifest.branches.find_branch(manifest.summary.position));
   committed_log_bytes_ = manifest.summary.log_bytes;
   last_started_index_ = manifest.get_index();
   newest_digest_ = {};
@@ -284,6 +286,7 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     CIDREL_PROBE("storage.execution_blocked");
     return false;
   }
+  const Position previous_position = executor_.get_executed().position;
   if (!executor_.execute(point, payload, results, deduplication_)) return false;
   if (executor_.has_skipped_unknown_command()) {
     // The program that accepted the batch could decode it, and may have acknowledged its writes.
@@ -291,6 +294,13 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
         "the log entry at index {} has a command or a batch version that this program of state "
         "machine {:?} cannot decode; start the program that wrote the log",
         point.index, identity_.state_machine_name);
+  } else if (const auto program = program_identity_.find_foreign_program(*payload);
+             // A replay of the history has no keys, and builds its own batches.
+             program && point.key != OrderKey() &&
+             executor_.get_executed().position != previous_position &&
+             !state_hash_log_->has_stored_record(executor_.get_executed())) {
+    fatal_status_ = program_identity_.make_foreign_program_error(
+        fmt::format("the log entry at index {}", point.index), *program);
   } else {
     fatal_status_ = state_hash_log_->check_and_record(executor_.get_executed());
   }
@@ -299,7 +309,8 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
 }
 
 bool StorageEngine::accepts_payload(ByteView payload) const {
-  return !has_unknown_command(commands_, payload);
+  return !has_unknown_command(commands_, payload) &&
+         !program_identity_.find_foreign_program(payload);
 }
 
 uint64_t StorageEngine::get_wait_progress() const {
@@ -323,18 +334,20 @@ void StorageEngine::roll_back(LogIndex index) {
 void StorageEngine::begin_writes(const LogPoint& point, ByteView payload) {
   const View view = point.key.view;
   is_entry_inherited_ = get_epoch(view) < get_epoch(commit_view_);
+  const ByteView batch = get_first_batch(payload);
+  const ProgramFingerprint program = find_batch_program(batch).value_or(branch_program_);
   // Replicas replay different parts of an earlier release's log, so its batches begin no branch. An
   // offline replay has no keys, and keeps the branches of its source.
-  if (branch_view_ == view || get_first_batch_version(payload) < kOldestBranchingBatchVersion ||
-      point.key == OrderKey())
+  if ((branch_view_ == view && branch_program_ == program) || batch.empty() ||
+      static_cast<uint8_t>(batch.front()) < kOldestBranchingBatchVersion || point.key == OrderKey())
     return;
   const Position previous = history_->get_last_position();
-  const uint64_t tag = point.hash.low | 1;
-  LogBranch branch{previous + 1, tag, tag};
+  LogBranch branch{previous + 1, point.hash.low | 1, make_view_tag(point.hash.low, program)};
   if (branch_view_ && get_epoch(*branch_view_) == get_epoch(view)) {
     branch.log_tag = history_->get_branches({previous, previous}).find_branch(previous).log_tag;
   }
   branch_view_ = view;
+  branch_program_ = program;
   history_->append_branches({{branch}});
 }
 

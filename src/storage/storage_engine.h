@@ -6,6 +6,7 @@
 
 #include "protocol/application.h"
 #include "state/executor.h"
+#include "state/program_identity.h"
 #include "storage/checkpoint_exchange.h"
 #include "storage/checkpoint_loader.h"
 #include "storage/checkpoint_rebuilder.h"
@@ -154,6 +155,8 @@ class StorageEngine final : public Application, private CommitObserver {
   const CommandTable commands_;
   const KeyHasher hasher_;
   const StateIdentity identity_;
+  const ProgramIdentity program_identity_;
+  ProgramFingerprint branch_program_ = kBuiltinProgram;  // Of the last LogBranch.
   std::unique_ptr<CheckpointStore> store_;
   std::unique_ptr<History> history_;
   DedupIndex dedup_index_;

@@ -1,5 +1,7 @@
 #include "storage/storage_options.h"
 
+#include "state/program_identity.h"
+
 namespace cidrel {
 
 void StorageOptions::visit_options(OptionVisitor& visitor) {
@@ -24,6 +26,12 @@ void StorageOptions::visit_options(OptionVisitor& visitor) {
                          "With a retention limit, a batch that more writes than this have "
                          "overtaken gets TIMEOUT. The index keeps this many further IDs."},
                         dedup_retention.max_batch_age_commands, 1, kMaximum);
+  visitor.visit_string(
+      {kCompatibleProgramsKey,
+       "Fingerprints from `--version`, between spaces, of programs that execute "
+       "their common commands identically. `builtin` is the ledger of `cidrel`. See "
+       "[Changing the program](state-machine.md#changing-the-program)."},
+      compatible_programs);
   transfer.visit_options(visitor);
 }
 

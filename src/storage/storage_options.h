@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/option_visitor.h"
 #include "state/dedup_window.h"
@@ -15,6 +16,7 @@ struct StorageOptions {
   // What this replica proposes while it leads. The default age is 10 s at 2 million commands/s.
   DedupRetention dedup_retention{.window_commands = 0, .max_batch_age_commands = 20'000'000};
   DedupWindow source_dedup_window;  // Only a rebuild sets it: see Executor::set_source_window().
+  std::string compatible_programs;  // See ProgramIdentity.
 
   // Set by apply_memory_budget().
   uint64_t state_memory_bytes = 0;  // For the state table and the dedup runs. 0: unlimited.

@@ -67,5 +67,64 @@ TEST_F(ExtensionPinTest, BatchOfAnEarlierReleaseKeepsItsReply) {
   EXPECT_EQ(run_line("LEDGER.BALANCE shop"), "ok 7 0");
 }
 
+// Uses apply_extension_write() and apply_extension_read().
+struct NoteLedger final : Ledger {
+  enum : Opcode { kPin = kFirstExtensionOpcode, kUpdate, kUnpin, kGet };
+
+  std::vector<CommandSpec> list_commands() const override {
+    const ArgumentSpec id{"id", ArgumentType::kBytes, 1, 100};
+    const ArgumentSpec value{"value", ArgumentType::kBytes, 1, 100};
+    std::vector<CommandSpec> commands = Ledger::list_commands();
+    commands.push_back({kPin, "NOTE.PIN", CommandKind::kWrite, "", {value}});
+    commands.push_back({kUpdate, "NOTE.UPDATE", CommandKind::kWrite, "", {id, value}});
+    commands.push_back({kUnpin, "NOTE.UNPIN", CommandKind::kWrite, "", {id}});
+    commands.push_back({kGet, "NOTE.GET", CommandKind::kRead, "", {id}, 200});
+    return commands;
+  }
+  void apply_extension_write(const ParsedCommand& command, StateWriter& state,
+                             ReplyWriter& reply) const override {
+    const auto& arguments = command.arguments;
+    if (command.spec->opcode == kPin) state.pin(arguments[0].bytes);
+    if (command.spec->opcode == kUpdate)
+      state.update_pinned(arguments[0].bytes, arguments[1].bytes);
+    if (command.spec->opcode == kUnpin) state.unpin(arguments[0].bytes);
+    reply.add_status(kStatusOk);
+  }
+  void apply_extension_read(const ParsedCommand& command, StateReader& state,
+                            ReplyWriter& reply) const override {
+    reply.add_bytes(state.find_pinned(command.arguments[0].bytes).value_or("absent"));
+  }
+};
+
+TEST(ExtensionStateTest, NotesAndHoldsAreInvisibleToEachOther) {
+  LedgerExecutor environment;
+  const NoteLedger ledger;
+  const CommandTable commands(ledger);
+  Executor executor(commands, environment.hasher, environment.index);
+  const auto run_line = [&](const std::string& line) {
+    Bytes results;
+    EXPECT_TRUE(executor.execute({executor.get_executed().point.index + 1},
+                                 build_payload(commands, {line}), &results));
+    return format_results(commands, results).at(0);
+  };
+  const Bytes hold_value = encode_values(uint64_t{20}) + "alice";
+  const Bytes smaller_hold_value = encode_values(uint64_t{1}) + "alice";
+  run_line("LEDGER.CREDIT credit alice 100");
+  run_line("LEDGER.HOLD hold alice 20");
+  run_line("NOTE.PIN note " + hold_value);
+  EXPECT_EQ(run_line("NOTE.GET note"), "3 " + hold_value);
+  EXPECT_EQ(run_line("LEDGER.CAPTURE a note 1 TO shop"), "4 hold_not_found 0 0");
+  run_line("NOTE.UPDATE b note " + smaller_hold_value);
+  EXPECT_EQ(run_line("NOTE.GET note"), "5 " + smaller_hold_value);
+  EXPECT_EQ(run_line("LEDGER.GETHOLD note"), "5 hold_not_found");
+  run_line("NOTE.UNPIN c note");
+  EXPECT_EQ(run_line("NOTE.GET note"), "6 absent");
+
+  EXPECT_EQ(run_line("NOTE.GET hold"), "6 absent");
+  run_line("NOTE.UPDATE d hold text");
+  run_line("NOTE.UNPIN e hold");
+  EXPECT_EQ(run_line("LEDGER.CAPTURE f hold 20"), "9 ok 80 0");
+}
+
 }  // namespace
 }  // namespace cidrel::testing_support

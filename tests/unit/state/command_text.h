@@ -33,8 +33,9 @@ inline Result<Bytes> encode_line(const CommandTable& commands, const std::string
 }
 
 inline SharedBytes build_payload(const CommandTable& commands, const Lines& lines,
-                                 const BatchHeader& header = {}, bool is_last_deferrable = false) {
-  BatchBuilder builder;
+                                 const BatchHeader& header = {}, bool is_last_deferrable = false,
+                                 const BatchAttributes& attributes = {}) {
+  BatchBuilder builder(attributes);
   ParsedCommand command;
   for (const std::string& line : lines) {
     const Bytes canonical = *encode_line(commands, line);

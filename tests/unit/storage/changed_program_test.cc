@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "protocol/batch_group.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {
@@ -29,8 +29,15 @@ class ChangedProgramTest : public testing::Test, public StorageHarness {
     state_machine = &program;
     ASSERT_TRUE(open_storage());
   }
+  SharedBytes build_changed_batch(const std::string& line) const {
+    return build_payload(commands, {line}, {}, false, {.program = changed_program_});
+  }
+  void declare_compatible_programs() {
+    options.storage.compatible_programs = "builtin " + format_program(changed_program_);
+  }
 
   const ChangedLedger changed_ledger_;
+  const ProgramFingerprint changed_program_ = ProgramIdentity(changed_ledger_).get_own_program();
 };
 
 TEST_F(ChangedProgramTest, ReplayWithChangedLogicStopsUntilTheOriginalProgramReturns) {
@@ -64,6 +71,7 @@ TEST_F(ChangedProgramTest, CleanStopMakesTheNewestRecordDurable) {
   ASSERT_TRUE(commit_debit());
   storage->close_state_hash_log();
   file_system.lose_power();
+  declare_compatible_programs();
   restart_with(changed_ledger_);
   commit_line("LOG.APPEND first x");
   EXPECT_EQ(commit_debit(), std::nullopt);
@@ -105,6 +113,7 @@ TEST_F(ChangedProgramTest, RecordOfAnotherLogOrWithDamageIsIgnored) {
     file_system.restore_image(image);
   }
   log_hash.low = 1;
+  declare_compatible_programs();
   restart_with(changed_ledger_);
   EXPECT_TRUE(commit_debit());
 }
@@ -121,20 +130,90 @@ TEST_F(ChangedProgramTest, RestartErasesADamagedRecordAndKeepsTheOthers) {
   storage->close_state_hash_log();
   close_storage();
   EXPECT_TRUE(StateHashLog::verify_files(file_system, "/data"));
+  declare_compatible_programs();
   restart_with(changed_ledger_);
   commit_line("LOG.APPEND first x");
   EXPECT_EQ(commit_debit(), std::nullopt);
 }
 
-// An expected failure: see journal/bugs/changed_program_replays_acknowledged_commands.md.
-TEST_F(ChangedProgramTest, KnownIssueChangedLogicRewritesAReplyFromJustBeforeACrash) {
+TEST_F(ChangedProgramTest, ChangedProgramStopsAtAWriteFromJustBeforeACrash) {
   Bytes results;
   ASSERT_TRUE(storage->execute({{1}, order_key, log_hash},
                                build_payload(commands, {"LEDGER.DEBIT id account 5"}), &results));
+  // The refused execution must leave no record that confirms the next one.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_with(changed_ledger_);
+    ASSERT_EQ(commit_debit(), std::nullopt);
+    EXPECT_THAT(fatal_status.get_error().message,
+                testing::AllOf(testing::HasSubstr("index 1 was logged by program builtin"),
+                               testing::HasSubstr(kCompatibleProgramsKey)));
+    EXPECT_EQ(storage->get_committed_summary(), StateSummary());
+    storage->close_state_hash_log();
+  }
+  restart_with(ledger);
+  EXPECT_EQ(commit_debit(), format_results(commands, results));
+}
+
+TEST_F(ChangedProgramTest, BatchOfAnotherProgramIsNeitherAdmittedNorExecuted) {
+  const Bytes batch = *build_changed_batch("LEDGER.DEBIT id account 5");
+  const Bytes group =
+      encode_values(kBatchGroupMarker, *build_payload(commands, {"LOG.APPEND a x"}), batch);
+  EXPECT_FALSE(storage->accepts_payload(batch));
+  for (const Bytes& payload : {batch, group}) {
+    restart_with(ledger);
+    ASSERT_EQ(commit_payload(std::make_shared<const Bytes>(payload)), std::nullopt);
+    EXPECT_THAT(fatal_status.get_error().message, testing::HasSubstr("this is program builtin"));
+  }
   restart_with(changed_ledger_);
-  const std::optional<Lines> replies = commit_debit();
-  const bool is_refused_or_unchanged = !replies || replies == format_results(commands, results);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused_or_unchanged), "is_refused_or_unchanged");
+  EXPECT_TRUE(storage->accepts_payload(batch));
+  EXPECT_EQ(commit_payload(std::make_shared<const Bytes>(batch)), Lines{"1 ok"});
+}
+
+TEST_F(ChangedProgramTest, ExecutionHashConfirmsAnEntryOfAnotherProgram) {
+  commit_line("LOG.APPEND first x");
+  storage->close_state_hash_log();
+  restart_with(changed_ledger_);
+  EXPECT_EQ(commit_line("LOG.APPEND first x"), "1 ok");
+  // Entries without a new write need no record.
+  EXPECT_EQ(commit_line("LOG.APPEND first x"), "1 ok");
+  EXPECT_EQ(commit_line("LOG.TAIL"), "1");
+  EXPECT_EQ(commit_debit(), std::nullopt);
+}
+
+TEST_F(ChangedProgramTest, RecordOfAnotherLogConfirmsNothing) {
+  commit_line("LOG.APPEND first x");
+  storage->close_state_hash_log();
+  log_hash.low = 1;
+  restart_with(changed_ledger_);
+  EXPECT_EQ(commit_payload(build_payload(commands, {"LOG.APPEND first x"})), std::nullopt);
+}
+
+TEST_F(ChangedProgramTest, DeclarationMustListBothPrograms) {
+  for (const std::string& programs :
+       {std::string("builtin 0123456789"), format_program(changed_program_)}) {
+    options.storage.compatible_programs = programs;
+    restart_with(changed_ledger_);
+    EXPECT_EQ(commit_debit(), std::nullopt) << programs;
+  }
+  declare_compatible_programs();
+  restart_with(changed_ledger_);
+  EXPECT_TRUE(storage->accepts_payload(*build_payload(commands, {"LOG.TAIL"})));
+  EXPECT_EQ(commit_debit(), Lines{"1 ok"});
+}
+
+TEST_F(ChangedProgramTest, ExecutionHashOverridesAFalseDeclaration) {
+  ASSERT_TRUE(commit_debit());
+  storage->close_state_hash_log();
+  declare_compatible_programs();
+  restart_with(changed_ledger_);
+  ASSERT_EQ(commit_debit(), std::nullopt);
+  EXPECT_THAT(fatal_status.get_error().message, testing::HasSubstr("gets other replies"));
+}
+
+TEST_F(ChangedProgramTest, BatchOfVersion4ExecutesUnderEveryProgram) {
+  restart_with(changed_ledger_);
+  EXPECT_EQ(commit_payload(build_payload(commands, {"LOG.APPEND id x"}, {.version = 4})),
+            Lines{"1 ok"});
 }
 
 }  // namespace
