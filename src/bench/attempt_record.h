@@ -22,8 +22,9 @@ enum class RecordType : uint8_t {
 // What a worker sends to its parent, in memory layout. `payload_size` bytes follow: the reply.
 struct AttemptRecord {
   RecordType type = RecordType::kAttempt;
-  bool is_final = false;            // No retry follows. For kProgress: no record follows.
+  bool is_final = false;            // It decides the command. For kProgress: no record follows.
   bool has_failed_earlier = false;  // An earlier attempt got an error or no reply.
+  bool is_early_retry = false;      // It was scheduled while an earlier attempt was in flight.
   uint16_t proxy = 0;
   uint32_t payload_size = 0;
   uint64_t connection = 0;

@@ -52,6 +52,9 @@ Json convert_options_to_json(const BenchOptions& options) {
           {"pipeline", options.pipeline_depth},
           {"accounts", options.workload.account_count},
           {"command_bytes", options.workload.command_bytes},
+          {"max_command_bytes", options.workload.max_command_bytes},
+          {"aged_retry_share", options.workload.aged_retry_share},
+          {"early_retry_ms", options.early_retry_ms},
           {"workers", options.worker_count},
           {"wait", options.wait_mode},
           {"check", options.check_mode},
@@ -163,6 +166,7 @@ class Benchmark {
              .dedicated_proxy_count = options_.dedicated_proxy_count,
              .spins = options_.wait_mode == "spin",
              .client_timeout = convert_to_duration(options_.client_timeout_seconds),
+             .min_early_retry_delay = std::chrono::milliseconds(options_.early_retry_ms),
              .tolerates_unavailability = options_.tolerates_unavailability};
     CIDREL_ASSIGN_OR_RETURN(plan_.endpoints, resolve_endpoints(options_.client));
     if (plan_.endpoints.servers.size() <= plan_.dedicated_proxy_count) {

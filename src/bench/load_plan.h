@@ -48,6 +48,9 @@ struct LoadPlan {
   size_t dedicated_proxy_count = 0;
   bool spins = false;  // Polls instead of sleeping, which saves a wake-up on each send and reply.
   Duration client_timeout = 10s;
+  // Unless 0, an attempt that is unanswered after 1 to 10 times this delay is repeated through
+  // another proxy, and stays in flight. The first result counts.
+  Duration min_early_retry_delay{};
   bool tolerates_unavailability = false;
 };
 

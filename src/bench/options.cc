@@ -93,6 +93,10 @@ Status validate_options(const BenchOptions& options) {
   if (workload.oldest_retry_share > 0 && workload.preload_count == 0) {
     return make_error("--oldest-retry-share requires --preload");
   }
+  if (workload.max_command_bytes != 0 && workload.max_command_bytes < workload.command_bytes) {
+    return make_error("--max-command-bytes {} is below --command-bytes {}",
+                      workload.max_command_bytes, workload.command_bytes);
+  }
   const bool has_config = !options.client.config_path.empty();
   const bool has_addresses = !options.client.addresses.empty();
   if (options.target == "etcd" && !has_addresses) {

@@ -21,9 +21,11 @@ struct WorkloadOptions {
   double retry_share = 0.005;
   double oldest_retry_share = 0;  // Retries of the preloaded credits.
   double append_share = 0;
-  bool charges_fees = false;     // Each capture is a transaction that also charges a fee.
-  uint64_t command_bytes = 200;  // The sum of the arguments' sizes, or the payload of LOG.APPEND.
-  uint64_t preload_count = 0;    // Credits sent before the measurement, to the accounts in turn.
+  double aged_retry_share = 0;     // Of the writes: each is sent again within kMaxRetryAge.
+  bool charges_fees = false;       // Each capture is a transaction that also charges a fee.
+  uint64_t command_bytes = 200;    // The sum of the arguments' sizes, or the payload of LOG.APPEND.
+  uint64_t max_command_bytes = 0;  // If set, sizes are log-uniform from `command_bytes` to this.
+  uint64_t preload_count = 0;      // Credits sent before the measurement, to the accounts in turn.
 };
 
 // How to reach an existing cluster.
@@ -68,7 +70,8 @@ struct BenchOptions {
   uint64_t worker_count = 0;  // 0: by the rate and the number of cores.
   std::string wait_mode = "auto";
   double client_timeout_seconds = 10;
-  uint64_t seed = 0;  // 0: random.
+  uint64_t early_retry_ms = 0;  // See LoadPlan.
+  uint64_t seed = 0;            // 0: random.
   WorkloadOptions workload;
 
   std::string check_mode = "auto";

@@ -20,6 +20,13 @@ void use_pipelined_writes(BenchOptions& options) {
   options.workload.retry_share = 0;
 }
 
+void use_customer_load(BenchOptions& options) {
+  add_many_proxies(options);
+  add_zones(options);
+  options.early_retry_ms = 150;
+  options.workload.aged_retry_share = 0.001;
+}
+
 // A few pipelined connections need few proxies, and a wake-up is nothing next to their latency.
 // Polling processes would only take cores from the replicas (journal/execution-cost.md).
 void use_saturating_writes(BenchOptions& options) {
@@ -58,13 +65,9 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
        }},
       {"proxies", add_many_proxies},
       {"zones", add_zones},
-      {"customer", [](BenchOptions& options) {
-         add_many_proxies(options);
-         add_zones(options);
-       }},
+      {"customer", use_customer_load},
       {"dedicated", [](BenchOptions& options) {
-         add_many_proxies(options);
-         add_zones(options);
+         use_customer_load(options);
          options.dedicated_proxy_count = 3;
        }},
       {"shared-connections", [](BenchOptions& options) {
@@ -105,6 +108,7 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
       {"overload", [](BenchOptions& options) {
          use_saturating_writes(options);
          options.overload_factor = 2;
+         options.early_retry_ms = 150;
          options.duration_seconds = 15;
          options.tolerates_unavailability = true;
        }},

@@ -10,9 +10,9 @@ namespace cidrel::bench {
 using check::CommandKind;
 
 // The classes for which latency is reported separately.
-enum class RequestClass : uint8_t { kWrite, kRead, kRetry, kOldestRetry };
-inline constexpr std::array<std::string_view, 4> kRequestClassNames = {"write", "read", "retry",
-                                                                       "oldest_retry"};
+enum class RequestClass : uint8_t { kWrite, kRead, kRetry, kOldestRetry, kAgedRetry };
+inline constexpr std::array<std::string_view, 5> kRequestClassNames = {
+    "write", "read", "retry", "oldest_retry", "aged_retry"};
 
 inline constexpr uint32_t kNoAccount = UINT32_MAX;
 

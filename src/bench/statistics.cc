@@ -69,14 +69,15 @@ Statistics::Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration 
 bool Statistics::add_record(const AttemptRecord& record, ByteView reply) {
   const bool is_success = !reply.empty() && !reply.starts_with('-');
   if (is_success) {
-    add_success(record, reply);
+    // After an early retry, only the first result is goodput.
+    if (record.is_final) add_success(record, reply);
   } else {
     ByteView cause = reply.empty() ? "connection lost" : check::get_error_code(reply);
     if (record.type == RecordType::kAbandoned) cause = "abandoned";
     ++error_counts_[std::string(cause)];
     ++get_interval(record.receive_time).error_count;
   }
-  if (record.type == RecordType::kAttempt && !record.has_failed_earlier &&
+  if (record.type == RecordType::kAttempt && !record.has_failed_earlier && !record.is_early_retry &&
       record.scheduled_time >= measurement_start_) {
     send_lag_.record(record.send_time - record.scheduled_time);
   }

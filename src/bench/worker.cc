@@ -27,6 +27,7 @@ constexpr size_t kMaxBacklogBytes = size_t{256} << 20;
 constexpr size_t kMaxSendsPerIteration = 8;
 constexpr Duration kFirstRetryDelay = 2ms;
 constexpr uint32_t kMaxRetryDoublings = 8;
+constexpr int64_t kMaxEarlyRetryFactor = 10;
 
 class Worker final : ReplyListener {
  public:
@@ -53,12 +54,21 @@ class Worker final : ReplyListener {
   }
 
  private:
+  // Shared by the attempts of a command that is retried early.
+  struct SharedOutcome {
+    bool is_decided = false;
+    bool has_failed = false;
+  };
   // A command from its scheduled send to its last attempt.
   struct PendingCommand {
     AttemptRecord record;
     uint32_t connection_index = 0;
     uint16_t failure_count = 0;
     bool is_answered = false;
+    bool has_successor = false;  // An early retry of this attempt has been scheduled.
+    std::shared_ptr<SharedOutcome> outcome;
+
+    bool is_decided() const { return outcome && outcome->is_decided; }
   };
   struct Retry {
     MonotonicTime time;
@@ -97,7 +107,7 @@ class Worker final : ReplyListener {
     next_arrival_ = step_end_;
     schedule_arrival();
     MonotonicTime next_maintenance;
-    while (next_arrival_ != kNever || backlog_count_ > 0) {
+    while (next_arrival_ != kNever || backlog_count_ > 0 || !in_flight_.empty()) {
       const MonotonicTime now = read_monotonic_time();
       if (send_due_commands(now)) channel_->flush();
       if (now >= next_maintenance) {
@@ -161,7 +171,8 @@ class Worker final : ReplyListener {
          ++count) {
       const PendingCommand command = retries_.top().command;
       retries_.pop();
-      send_command(command, channel_->draw_route(command.record.proxy), now);
+      if (!command.is_decided())
+        send_command(command, channel_->draw_route(command.record.proxy), now);
     }
     return count > 0;
   }
@@ -175,7 +186,7 @@ class Worker final : ReplyListener {
         routed.request = workload_.get_preload_request(next_preload_index_);
         next_preload_index_ += plan_.worker_count;
       } else {
-        routed = workload_.draw_request();
+        routed = workload_.draw_request(now);
       }
       const PendingCommand command{{.scheduled_time = next_arrival_, .request = routed.request}};
       if (++backlog_count_ > max_backlog_) {
@@ -185,7 +196,7 @@ class Worker final : ReplyListener {
       const bool needs_other_proxy = burst_route && burst_route->proxy == routed.avoided_proxy;
       const auto route =
           needs_other_proxy ? channel_->draw_route(routed.avoided_proxy) : burst_route;
-      if (route) workload_.record_send(routed.request, route->proxy);
+      if (route) workload_.record_send(routed.request, route->proxy, now);
       send_command(command, route, now);
     }
   }
@@ -207,12 +218,17 @@ class Worker final : ReplyListener {
     command.is_answered = true;
     const ByteView code = check::get_error_code(reply);
     command.record.receive_time = time;
-    command.record.is_final = !reply.empty() && code != "TIMEOUT" && code != "OVERLOADED";
+    const bool is_result = !reply.empty() && code != "TIMEOUT" && code != "OVERLOADED";
+    command.record.is_final = is_result && !command.is_decided();
+    if (command.outcome) {
+      command.record.has_failed_earlier |= command.outcome->has_failed;
+      (is_result ? command.outcome->is_decided : command.outcome->has_failed) = true;
+    }
     append_record(records_, command.record, reply);
     if (command.record.is_final) {
       --backlog_count_;
       workload_.record_reply(command.record.request, reply);
-    } else {
+    } else if (!command.is_decided() && !command.has_successor) {
       schedule_retry(command, time);
     }
     for (; !in_flight_.empty() && in_flight_.front().is_answered; ++first_token_) {
@@ -229,7 +245,24 @@ class Worker final : ReplyListener {
     retries_.push({now + 1ns + Duration(random_.draw_below(max_delay.count())), command});
   }
 
+  void schedule_early_retries(MonotonicTime now) {
+    const Duration min_delay = plan_.min_early_retry_delay;
+    next_early_token_ = std::max(next_early_token_, first_token_);
+    for (; next_early_token_ - first_token_ < in_flight_.size(); ++next_early_token_) {
+      PendingCommand& attempt = in_flight_[next_early_token_ - first_token_];
+      if (now - attempt.record.send_time < min_delay) return;
+      if (attempt.is_answered || attempt.is_decided()) continue;
+      if (!attempt.outcome) attempt.outcome = std::make_shared<SharedOutcome>();
+      const Duration jitter(random_.draw_below(min_delay.count() * (kMaxEarlyRetryFactor - 1)));
+      Retry retry{attempt.record.send_time + min_delay + jitter, attempt};
+      retry.command.record.is_early_retry = true;
+      retries_.push(std::move(retry));
+      attempt.has_successor = true;
+    }
+  }
+
   void abandon_command(PendingCommand command, MonotonicTime now) {
+    if (command.outcome && std::exchange(command.outcome->is_decided, true)) return;
     --backlog_count_;
     command.record.type = RecordType::kAbandoned;
     command.record.is_final = true;
@@ -240,6 +273,7 @@ class Worker final : ReplyListener {
   Status run_maintenance(MonotonicTime now) {
     if (control_.should_stop) stop_arrivals();
     channel_->run_maintenance(now);
+    if (plan_.min_early_retry_delay > 0ns) schedule_early_retries(now);
     while (!in_flight_.empty() &&
            (now >= drain_deadline_ ||
             now - in_flight_.front().record.send_time > plan_.client_timeout)) {
@@ -283,6 +317,7 @@ class Worker final : ReplyListener {
   // Attempts in the order sent, from the oldest unanswered one. A token is an index in this order.
   std::deque<PendingCommand> in_flight_;
   uint64_t first_token_ = 0;
+  uint64_t next_early_token_ = 0;  // The first attempt not yet considered for an early retry.
   std::priority_queue<Retry> retries_;
   size_t backlog_count_ = 0;  // Commands that are in flight or wait for a retry.
 

@@ -30,7 +30,10 @@ Workload::Workload(const WorkloadOptions& options, uint64_t run_seed, uint64_t w
   recent_writes_.reserve(kRecentWriteCount);
 }
 
-RoutedRequest Workload::draw_request() {
+RoutedRequest Workload::draw_request(MonotonicTime now) {
+  // It avoids no proxy, so that it stays inside the caller's pipeline.
+  if (!aged_retries_.empty() && aged_retries_.begin()->first <= now)
+    return {aged_retries_.extract(aged_retries_.begin()).mapped()};
   merchant_deficit_ += options_.merchant_share;
   double point = random_.draw_fraction();
   const auto is_drawn = [&point](double share) { return (point -= share) < 0; };
@@ -67,10 +70,14 @@ Request Workload::get_preload_request(uint64_t index) {
   return request;
 }
 
-void Workload::record_send(const Request& request, uint16_t proxy) {
+void Workload::record_send(const Request& request, uint16_t proxy, MonotonicTime now) {
   if (request.request_class != RequestClass::kWrite) return;
   if (recent_writes_.size() < kRecentWriteCount) recent_writes_.emplace_back();
   recent_writes_[write_count_++ % kRecentWriteCount] = {request, proxy};
+  if (random_.draw_fraction() < options_.aged_retry_share) {
+    const MonotonicTime due_time = now + Duration(random_.draw_below(kMaxRetryAge.count()));
+    aged_retries_.emplace(due_time, request)->second.request_class = RequestClass::kAgedRetry;
+  }
 }
 
 void Workload::record_reply(const Request& request, ByteView reply) {
@@ -83,9 +90,16 @@ void Workload::record_reply(const Request& request, ByteView reply) {
 Request Workload::create_request(CommandKind kind, Random& random) const {
   return {.id = {random.draw_bits(), random.draw_bits()},
           .amount = static_cast<uint32_t>(1 + random.draw_below(kMaxAmount)),
-          .padded_size = static_cast<uint32_t>(options_.command_bytes),
+          .padded_size = draw_size(random),
           .run_tag = static_cast<uint32_t>(Random(run_seed_).draw_bits()),
           .kind = kind};
+}
+
+uint32_t Workload::draw_size(Random& random) const {
+  if (options_.max_command_bytes == 0) return options_.command_bytes;
+  const auto min_size = static_cast<double>(std::max<uint64_t>(options_.command_bytes, 1));
+  const double ratio = static_cast<double>(options_.max_command_bytes) / min_size;
+  return std::lround(min_size * std::pow(ratio, random.draw_fraction()));
 }
 
 Request Workload::draw_ledger_write() {

@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <span>
 #include <vector>
 
+#include "base/time.h"
 #include "bench/options.h"
 #include "bench/request.h"
 #include "bench/zipf_distribution.h"
@@ -12,6 +14,7 @@
 namespace cidrel::bench {
 
 inline constexpr uint16_t kNoProxy = UINT16_MAX;
+inline constexpr Duration kMaxRetryAge = 30s;
 
 struct RoutedRequest {
   Request request;
@@ -29,12 +32,12 @@ class Workload {
   Workload(const WorkloadOptions& options, uint64_t run_seed, uint64_t worker_seed,
            FundedBitmap funded);
 
-  RoutedRequest draw_request();
+  RoutedRequest draw_request(MonotonicTime now);
   // Returns the credit with `index` below `preload_count`, which depends only on `run_seed`.
   Request get_preload_request(uint64_t index);
 
   // Makes a first attempt of a write available for retries and REQUEST.GET.
-  void record_send(const Request& request, uint16_t proxy);
+  void record_send(const Request& request, uint16_t proxy, MonotonicTime now);
   // Makes a successful hold available for a capture or a release.
   void record_reply(const Request& request, ByteView reply);
 
@@ -45,6 +48,7 @@ class Workload {
   };
 
   Request create_request(CommandKind kind, Random& random) const;
+  uint32_t draw_size(Random& random) const;
   Request draw_ledger_write();
   uint32_t draw_account();
   // Returns the merchant's account while it is below its share, otherwise kNoAccount.
@@ -60,6 +64,7 @@ class Workload {
   double merchant_deficit_ = 0;
   std::deque<OpenHold> open_holds_;
   std::vector<RoutedRequest> recent_writes_;
+  std::multimap<MonotonicTime, Request> aged_retries_;  // By due time.
   uint64_t write_count_ = 0;
 };
 

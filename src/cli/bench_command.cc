@@ -95,6 +95,10 @@ void add_load_options(ProfileOverrides& overrides) {
       .add_option("--client-timeout", &BenchOptions::client_timeout_seconds,
                   "Seconds before an unanswered connection is closed")
       .restrict_to_range(0.01, 1e6);
+  overrides
+      .add_option("--early-retry-ms", &BenchOptions::early_retry_ms,
+                  "Repeat an unanswered attempt after 1 to 10 times this delay; 0: never")
+      .restrict_to_range(0, 1e6);
   overrides.add_option("--seed", &BenchOptions::seed,
                        "Determines the IDs, so one cluster needs a new one for each run");
 }
@@ -105,11 +109,17 @@ void add_workload_options(ProfileOverrides& overrides) {
   overrides.add_option("--preload", &WorkloadOptions::preload_count, "Credits before the run");
   overrides.add_option("--command-bytes", &WorkloadOptions::command_bytes, "The size of a write")
       .restrict_to_range(0, 65536);
+  overrides
+      .add_option("--max-command-bytes", &WorkloadOptions::max_command_bytes,
+                  "Vary the size of writes from --command-bytes to this")
+      .restrict_to_range(0, 65536);
   for (const auto& [name, member, description] :
        {std::tuple{"--balance-share", &WorkloadOptions::balance_share, "LEDGER.BALANCE"},
         {"--request-get-share", &WorkloadOptions::request_get_share, "REQUEST.GET"},
         {"--retry-share", &WorkloadOptions::retry_share, "retries through another proxy"},
         {"--oldest-retry-share", &WorkloadOptions::oldest_retry_share, "retries of the preload"},
+        {"--aged-retry-share", &WorkloadOptions::aged_retry_share,
+         "writes that are sent again within 30 s"},
         {"--append-share", &WorkloadOptions::append_share, "LOG.APPEND"}}) {
     overrides.add_option(name, member, fmt::format("The share of {}", description))
         .restrict_to_range(0, 1);

@@ -46,6 +46,19 @@ def test_floor_receives_the_offered_rate(tmp_path):
     assert sum(result["timeline"]["replies"]) >= result["latency"]["commands"]
 
 
+def test_early_retries_are_checked_and_count_once(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas=3", "--proxies=2", "--enable-faults",
+                            "--set=proxy.request_timeout_ms=120000")
+    cluster.inject_fault("network", "proxy-0", "all", "--delay-us", 30_000)
+    run_cidrel("bench", "--config", cluster.config_path, "--early-retry-ms=2", "--rate=200",
+               "--connections=12", "--wait=sleep", "--warmup=0", "--duration=2", "--tolerate-lag",
+               "--client-timeout=60", "--tolerate-unavailability", "--json", tmp_path / "run.json")
+    result = json.loads((tmp_path / "run.json").read_text())
+    command_count = result["latency"]["commands"]
+    assert sum(result["timeline"]["replies"]) == command_count
+    assert result["check"]["attempts"] - result["check"]["final_retries"] > 1.1 * command_count
+
+
 @pytest.mark.parametrize("check_mode", ["after", "stream"])
 def test_checks_a_cluster_with_earlier_entries(shared_cluster, tmp_path, check_mode):
     client = shared_cluster.connect_client()

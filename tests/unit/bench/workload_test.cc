@@ -37,7 +37,7 @@ TEST(WorkloadTest, HasTheStatedMixAndMostlySucceeds) {
   int merchant_count = 0;
   int declined_count = 0;
   for (int index = 0; index < kCommandCount; ++index) {
-    const auto [request, avoided_proxy] = workload.draw_request();
+    const auto [request, avoided_proxy] = workload.draw_request({});
     Bytes encoding;
     encoder.append_request(encoding, request);
     const check::Command command = check::parse_command(encoding);
@@ -51,7 +51,7 @@ TEST(WorkloadTest, HasTheStatedMixAndMostlySucceeds) {
       ASSERT_NEAR(encoding.size(), 245, 15);  // 200 bytes of arguments, and their RESP framing.
       const ByteView reply = model.apply_write({1}, command);
       declined_count += reply.find("\nok\r") == ByteView::npos ? 1 : 0;
-      workload.record_send(request, 3);
+      workload.record_send(request, 3, {});
       workload.record_reply(request, reply);
     }
   }
@@ -60,6 +60,34 @@ TEST(WorkloadTest, HasTheStatedMixAndMostlySucceeds) {
   EXPECT_NEAR(merchant_count, 0.2 * kCommandCount, 0.01 * kCommandCount);
   EXPECT_NEAR(retry_count, 0.005 * kCommandCount, 0.001 * kCommandCount);
   EXPECT_LT(declined_count, 0.01 * kCommandCount);
+}
+
+TEST(WorkloadTest, RepeatsWritesOfVariableSizeAtEveryAge) {
+  const WorkloadOptions options{.account_count = 10,
+                                .balance_share = 0,
+                                .retry_share = 0,
+                                .aged_retry_share = 0.1,
+                                .max_command_bytes = 20'000};
+  std::vector<std::atomic<uint64_t>> funded(1);
+  Workload workload(options, 1, 2, funded);
+  std::map<uint64_t, std::pair<MonotonicTime, uint32_t>> writes;
+  std::set<int64_t> ages_in_seconds;
+  double small_count = 0;
+  for (MonotonicTime now; now < MonotonicTime() + 2 * kMaxRetryAge; now += 1ms) {
+    const Request request = workload.draw_request(now).request;
+    workload.record_send(request, 0, now);
+    if (request.request_class == RequestClass::kAgedRetry) {
+      const auto [send_time, size] = writes.at(request.id.low);
+      ASSERT_EQ(request.padded_size, size);
+      ages_in_seconds.insert((now - send_time - 10ms) / 1s);
+    } else {
+      ASSERT_THAT(request.padded_size, testing::AllOf(testing::Ge(200U), testing::Le(20'000U)));
+      small_count += request.padded_size < 2000 ? 1 : 0;
+      writes[request.id.low] = {now, request.padded_size};
+    }
+  }
+  EXPECT_EQ(ages_in_seconds.size(), 30U);
+  EXPECT_NEAR(small_count / static_cast<double>(writes.size()), 0.5, 0.02);
 }
 
 TEST(WorkloadTest, FormatsVersion4Uuids) {
