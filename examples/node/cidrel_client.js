@@ -25,6 +25,10 @@ const MAX_BACKOFF_MS = 1000;
 // An error describes one attempt only. An earlier one, also of an earlier run, may have committed.
 class UnknownOutcomeError extends Error {}
 
+// The command had no effect, and a retry would get the same error, such as IDCONFLICT.
+// That says nothing about an earlier run, or about the other commands of a pipeline.
+class RefusedCommandError extends Error {}
+
 // One instance runs one command at a time.
 class CidrelClient {
   constructor(retryTimeoutMs = 60000, { returnBuffers = false } = {}) {
@@ -44,12 +48,18 @@ class CidrelClient {
   // Like runCommand(), for a pipeline. All replies come from one connection.
   async runCommands(...commands) {
     const deadline = performance.now() + this.retryTimeoutMs;
+    let mayHaveCommitted = false;
     for (let backoffMs = FIRST_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       try {
         return await this.runAttempt(commands);
       } catch (error) {
         const isRetryable = !(error instanceof ErrorReply) || RETRYABLE_REPLY.test(error.message);
         await this.closeConnection();
+        // After a lost reply, an error such as NOPERM does not exclude an earlier commit.
+        if (!isRetryable && (!mayHaveCommitted || error.message.startsWith('IDCONFLICT'))) {
+          throw new RefusedCommandError(`the command was refused: ${error.message}`);
+        }
+        mayHaveCommitted = true;
         if (!isRetryable || performance.now() >= deadline) {
           throw new UnknownOutcomeError(`the last attempt failed with: ${error.message}`);
         }
@@ -109,4 +119,4 @@ class CidrelClient {
   }
 }
 
-module.exports = { CidrelClient, UnknownOutcomeError };
+module.exports = { CidrelClient, RefusedCommandError, UnknownOutcomeError };

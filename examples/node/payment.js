@@ -10,7 +10,7 @@ process.on('uncaughtException', (error) => {
   process.exit(2);
 });
 
-const { CidrelClient, UnknownOutcomeError } = require('./cidrel_client');
+const { CidrelClient, RefusedCommandError, UnknownOutcomeError } = require('./cidrel_client');
 
 const MAX_ORDER_ID_BYTES = 255 - ':capture'.length;
 const MAX_ACCOUNT_BYTES = 128;
@@ -50,6 +50,8 @@ async function main(commandArguments) {
 
 main(process.argv.slice(2)).catch((error) => {
   const prefix = error instanceof UnknownOutcomeError ? 'the outcome is unknown: ' : '';
-  console.error(prefix + error.message);
+  const suffix =
+    error instanceof RefusedCommandError ? '; an earlier run may have paid the order' : '';
+  console.error(prefix + error.message + suffix);
   process.exit(2);
 });

@@ -30,6 +30,13 @@ class UnknownOutcomeError(Exception):
     """
 
 
+class RefusedCommandError(Exception):
+    """The command had no effect, and a retry would get the same error, such as IDCONFLICT.
+
+    That says nothing about an earlier run, or about the other commands of a pipeline.
+    """
+
+
 class LogChangedError(Exception):
     """A proxy serves the log `log_id`, not the expected one. This attempt has sent no command."""
 
@@ -88,6 +95,7 @@ class CidrelClient:
         """Like run_command(), for a pipeline. All replies come from one connection."""
         deadline = time.monotonic() + self.retry_timeout_s
         backoff_s = FIRST_BACKOFF_S
+        may_have_committed = False
         while True:
             try:
                 pipeline = self.proxies[self.proxy_index].pipeline(transaction=False)
@@ -100,6 +108,11 @@ class CidrelClient:
                         raise reply
                 return replies
             except redis.RedisError as error:
+                # After a lost reply, an error such as NOPERM does not exclude an earlier commit.
+                if not is_retryable(error) and \
+                        (not may_have_committed or str(error).startswith("IDCONFLICT")):
+                    raise RefusedCommandError(f"the command was refused: {error}") from error
+                may_have_committed = True
                 if not is_retryable(error) or time.monotonic() >= deadline:
                     raise UnknownOutcomeError(f"the last attempt failed with: {error}") from error
             self.proxy_index = (self.proxy_index + 1) % len(self.proxies)

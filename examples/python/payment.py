@@ -40,8 +40,13 @@ def run_payment(arguments: list[str]) -> int:
     if len(arguments) != 4:
         print(__doc__, file=sys.stderr)
         return 2
-    from cidrel_client import CidrelClient  # A missing library does not decline the order either.
-    result = pay_order(CidrelClient(), *map(os.fsencode, arguments))
+    # A missing library does not decline the order either.
+    from cidrel_client import CidrelClient, RefusedCommandError
+    try:
+        result = pay_order(CidrelClient(), *map(os.fsencode, arguments))
+    except RefusedCommandError as error:
+        print(f"{error}; an earlier run may have paid the order", file=sys.stderr, flush=True)
+        return 2
     print(result, flush=True)
     return 0 if result == "ok" else 1
 

@@ -21,7 +21,8 @@ from typing import NoReturn, cast
 
 import psycopg
 import redis
-from cidrel_client import CidrelClient, LogChangedError, UnknownOutcomeError, is_retryable
+from cidrel_client import (CidrelClient, LogChangedError, RefusedCommandError, UnknownOutcomeError,
+                           is_retryable)
 from projection import Database, Entry, parse_entry, project_entry
 
 BATCH_SIZE = 200
@@ -139,7 +140,7 @@ def find_readable_position(client: CidrelClient, position: int) -> int:
     """Returns `position`, or the oldest position of the log if that is later."""
     try:
         client.run_command("LOG.READ", position, 1)
-    except UnknownOutcomeError as error:
+    except (RefusedCommandError, UnknownOutcomeError) as error:
         if match := re.match(r"TRIMMED \D*(\d+)", str(error.__cause__)):
             return int(match[1])
         raise
@@ -170,7 +171,7 @@ def find_last_common_position(database: Database, client: CidrelClient, log_id: 
             position = find_readable_position(client, max(1, compared_position - BATCH_SIZE))
             lost_position = find_first_difference(
                 database, client, log_id, position, compared_position - 1) or lost_position
-        except UnknownOutcomeError as error:
+        except (RefusedCommandError, UnknownOutcomeError) as error:
             if not has_common_entry or is_retryable(cast(redis.RedisError, error.__cause__)):
                 raise
             print(f"the comparison ends at position {compared_position}: {error}", file=sys.stderr)

@@ -1,4 +1,4 @@
-# A memory snapshot that is resumed twice repeated nonces (open for TLS connections)
+# A memory snapshot that is resumed twice repeated nonces
 
 - **Found by:** The documentation of 0.2.0.
 - **Symptom:** Two forks of a sender encrypted different datagrams with one key stream.
@@ -8,6 +8,6 @@
 - **Cost:** 8 bytes and one SipHash pass for each datagram.
 - **Test:** `MemorySnapshotTest.CopiesOfADatagramSenderRepeatNoKeyStream`. It fails with the earlier nonce.
 - **Rejected:** Random nonces need a kernel and a hypervisor that reseed on resume. OpenSSL 3.0 has no AES-GCM-SIV.
-- **Open:** A TLS connection that is open in the snapshot, if both copies write to it. TLS derives each nonce from the
+- **Limit:** A TLS connection that is open in the snapshot, if both copies write to it. TLS derives each nonce from the
   record's number, and a process cannot tell that it was resumed, so no fix is possible with standard clients.
-  `KnownIssueCopiesOfAnOpenTlsConnectionRepeatAKeyStream` expects the failure.
+  `CopiesOfATlsConnectionShareKeyStreamsOnlyForRecordsAfterTheSnapshot` tests the extent.

@@ -9,7 +9,7 @@
 - **Cost:** None. A wrong key that stays until the first checkpoint still becomes the cluster's: 0.1.0 stored nothing to
   compare it with.
 - **Test:** `test_agreement.py::test_wrong_key_is_not_recorded_beside_entries_without_a_checkpoint`.
-  `test_original_key_is_accepted_after_a_checkpoint_under_a_wrong_key` is the expected failure of the open case. Both
+  `test_key_that_is_replaced_before_the_first_checkpoint_changes_no_reply` covers the remaining case. Both
   delete `settings` from a new directory, in place of one of 0.1.0. The first fails with the program of a204583.
 - **Tried without success:** Finding evidence of the key in such a directory. It has only `identity`, `state-machine`,
   the write-ahead log and perhaps history segments, and the source of 0.1.0 uses the key for none of them. In a trial,

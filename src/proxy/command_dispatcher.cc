@@ -70,7 +70,7 @@ size_t CommandDispatcher::dispatch_commands(MonotonicTime now, Connection& conne
 
 Status CommandDispatcher::dispatch_command(MonotonicTime now, Connection& connection,
                                            bool is_inline, RespWriter& writer) {
-  if (is_inline) {
+  if (is_inline && (arguments_.empty() || matches_keyword(arguments_[0], "PING"))) {
     // A health check has no credentials.
     if (!arguments_.empty()) writer.write_simple_string("PONG");
     return {};

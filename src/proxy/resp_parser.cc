@@ -1,11 +1,22 @@
 #include "proxy/resp_parser.h"
 
+#include <algorithm>
+#include <array>
+
 #include "state/client_words.h"
 
 namespace cidrel {
 namespace {
 
-constexpr std::string_view kInlinePing = "PING";
+struct InlineCommand {
+  std::string_view name;
+  bool has_arguments;
+};
+// Those of load balancers' health checks. Any other line, such as an HTTP request's first, ends the
+// connection.
+constexpr std::array<InlineCommand, 4> kInlineCommands{
+    {{"PING", false}, {"INFO", true}, {"AUTH", true}, {"QUIT", false}}};
+constexpr size_t kMaxInlineBytes = 512;
 constexpr size_t kMinBulkStringBytes = sizeof("$0\r\n\r\n") - 1;
 constexpr size_t kMaxLengthDigits = 18;
 
@@ -40,19 +51,38 @@ Error make_size_error(uint64_t size) {
                     size, kMaxCommandFrameBytes);
 }
 
-// Accepts PING, for health checks, and the empty line that `redis-cli --pipe` sends.
+// Without `is_complete`, `line` may be any prefix of a command.
+bool is_inline_command(ByteView line, bool is_complete) {
+  const ByteView name = line.substr(0, line.find(' '));
+  const bool has_arguments = name.size() < line.size();
+  return std::ranges::any_of(kInlineCommands, [&](const InlineCommand& command) {
+    const size_t name_size = is_complete || has_arguments ? command.name.size() : name.size();
+    return matches_keyword(name, command.name.substr(0, name_size)) &&
+           (command.has_arguments || !has_arguments);
+  });
+}
+
+// Accepts kInlineCommands, and the empty line that `redis-cli --pipe` sends.
 Result<size_t> parse_inline(ByteView input, std::vector<ByteView>& arguments) {
-  const ByteView start = input.substr(0, kInlinePing.size() + 2);
+  const ByteView start = input.substr(0, kMaxInlineBytes);
   const size_t line_feed_index = start.find('\n');
   ByteView line = start.substr(0, line_feed_index);
   const bool has_terminator = line_feed_index != ByteView::npos || line.ends_with('\r');
   if (line.ends_with('\r')) line.remove_suffix(1);
-  const size_t expected_size = has_terminator ? kInlinePing.size() : line.size();
-  if (!line.empty() && !matches_keyword(line, kInlinePing.substr(0, expected_size))) {
-    return make_header_error("a RESP array or an inline PING", input);
+  if (!line.empty() && !is_inline_command(line, has_terminator)) {
+    return make_header_error("a RESP array or an inline PING, INFO, AUTH or QUIT", input);
   }
-  if (line_feed_index == ByteView::npos) return size_t{0};
-  if (!line.empty()) arguments.push_back(line);
+  if (line_feed_index == ByteView::npos) {
+    if (start.size() < kMaxInlineBytes) return size_t{0};
+    return make_error("Protocol error: an inline command has at most {} bytes", kMaxInlineBytes);
+  }
+  while (!line.empty()) {
+    const ByteView word = line.substr(0, line.find(' '));
+    line.remove_prefix(std::min(word.size() + 1, line.size()));
+    if (word.starts_with('"') || word.starts_with('\''))
+      return make_error("Protocol error: an inline command has no quoting; send a RESP array");
+    if (!word.empty()) arguments.push_back(word);
+  }
   return line_feed_index + 1;
 }
 

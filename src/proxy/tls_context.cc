@@ -69,6 +69,34 @@ bool has_unusable_curve(const X509* certificate) {
   return curve != NID_X9_62_prime256v1 && curve != NID_secp384r1 && curve != NID_secp521r1;
 }
 
+// Follows the issuers from the first certificate of `chain`. Each needs one acceptable certificate.
+Status check_issuers(const Certificates& chain,
+                     const std::function<bool(const X509*)>& is_acceptable) {
+  Certificates candidates(chain.begin() + 1, chain.end());
+  for (const X509* subject = chain.front();;) {
+    const X509_NAME* issuer_name = X509_get_issuer_name(subject);
+    const auto issuers = std::ranges::stable_partition(candidates, [&](const X509* certificate) {
+      return X509_NAME_cmp(X509_get_subject_name(certificate), issuer_name) != 0;
+    });
+    if (issuers.empty()) return {};
+    if (const auto issuer = std::ranges::find_if(issuers, is_acceptable); issuer != issuers.end()) {
+      subject = *issuer;
+      candidates.erase(issuers.begin(), issuers.end());
+      continue;
+    }
+    const std::string_view problem = describe_invalidity(issuers.front()).value_or("is invalid");
+    if (subject == chain.front())
+      return make_error("the issuer's certificate in proxy.tls_certificate_file {}", problem);
+    // Only the clients' trust stores tell a needed certificate from a cross-signed root.
+    std::array<char, 256> name{};
+    X509_NAME_oneline(issuer_name, name.data(), name.size());
+    return make_error(
+        "the certificate of {:?} in proxy.tls_certificate_file {}; renew it, or remove it from "
+        "the file if clients trust that authority directly",
+        std::string_view(name.data()), problem);
+  }
+}
+
 }  // namespace
 
 Result<TlsContext> load_tls_context(const ProxyOptions& options) {
@@ -131,16 +159,7 @@ Status check_certificate_validity(const TlsContext& context, const TlsContext& c
       current_chain.empty() || !is_same_certificate(chain.front(), current_chain.front());
   if (is_new && has_unusable_curve(chain.front()))
     return make_error("the curve of proxy.tls_key_file must be P-256, P-384 or P-521");
-  // A certificate above the issuer may be a cross-signed root, which clients that trust it skip.
-  Certificates issuers(chain.begin() + 1, chain.end());
-  std::erase_if(issuers, [&](const X509* certificate) {
-    return X509_NAME_cmp(X509_get_subject_name(certificate), X509_get_issuer_name(chain.front())) !=
-           0;
-  });
-  if (!issuers.empty() && std::ranges::none_of(issuers, is_acceptable)) {
-    return make_error("the issuer's certificate in proxy.tls_certificate_file {}",
-                      describe_invalidity(issuers.front()).value_or("is invalid"));
-  }
+  CIDREL_RETURN_IF_ERROR(check_issuers(chain, is_acceptable));
   // A bundle may keep expired authorities beside a valid one.
   const Certificates authorities = list_authorities(context);
   const auto is_valid = [](const X509* certificate) { return !describe_invalidity(certificate); };

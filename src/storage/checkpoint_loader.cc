@@ -12,10 +12,11 @@ Status StateIdentity::check_manifest(const Manifest& manifest) const {
                  EPROTO};
   }
   if (manifest.key_fingerprint != key_fingerprint) {
-    return Error{fmt::format("the checkpoint was written with another request ID key (fingerprint "
-                             "{:016x}, configured {:016x}): use the cluster's original key file",
-                             manifest.key_fingerprint, key_fingerprint),
-                 EPROTO};
+    return Error{
+        fmt::format("the checkpoint was written with another request ID key (fingerprint "
+                    "{:016x}, configured {:016x}): use the key file that it was written with",
+                    manifest.key_fingerprint, key_fingerprint),
+        EPROTO};
   }
   for (const ArgumentLayout& stored : manifest.argument_layouts) {
     const auto layout = std::ranges::find(argument_layouts, stored.name, &ArgumentLayout::name);

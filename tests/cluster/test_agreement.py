@@ -272,3 +272,32 @@ def test_senders_of_release_0_1_0_are_named(start_cluster):
             wait_until(is_sender_named)
             wait_until(lambda: text in cluster.read_log("replica-0"))
     cluster.wait_until_ready()
+
+
+def test_key_that_is_replaced_before_the_first_checkpoint_changes_no_reply(start_cluster):
+    """No file of 0.1.0 depends on the key until then, and the checkpoint makes it permanent."""
+    cluster = start_cluster("--replicas", 1, "--proxies", 1,
+                            "--set", "storage.checkpoint_interval_bytes=65536")
+    commands = [("LEDGER.CREDIT", "credit", "alice", 100), ("LEDGER.HOLD", "hold", "alice", 30)]
+    replies = [cluster.connect_client().execute_command(*command) for command in commands]
+    cluster.stop()
+    # A directory of 0.1.0 has no such file.
+    directory = cluster.get_data_directory("replica-0")
+    (directory / "settings").unlink()
+    key_path = cluster.directory / "secrets/request-id.key"
+    original_key, new_key = key_path.read_text(), "5a" * 16
+    key_path.write_text(new_key)
+    cluster.start()
+    for number in range(4):
+        cluster.connect_client().execute_command("LOG.APPEND", number, bytes(60_000))
+    wait_until((directory / "checkpoint/manifest").exists)
+    cluster.stop()
+
+    key_path.write_text(original_key)
+    result = cluster.run_with_config("replica", "--name", "replica-0", check=False, timeout=60)
+    assert result.returncode == 1 and "use the key file that it was written with" in result.stderr
+    key_path.write_text(new_key)
+    cluster.start()
+    send_command = cluster.connect_client().execute_command
+    assert [send_command(*command) for command in commands] == replies
+    assert send_command("LEDGER.CAPTURE", "capture", "hold", 30) == [7, b"ok", 70, 0]

@@ -146,8 +146,10 @@ def test_payment_example_reports_a_cancelled_step(shared_cluster, language, step
 def test_payment_example_tells_an_error_from_a_decline(shared_cluster, language):
     shared_cluster.connect_client().execute_command("LEDGER.CREDIT", language, language, 100)
     assert run_payment(shared_cluster, language, language, language, "shop", 70).stdout == "ok\n"
-    result = run_payment(shared_cluster, language, language, language, "shop", "70.00")
-    assert result.returncode == 2 and "the outcome is unknown" in result.stderr
+    for amount, expected_error in (("70.00", "amount"), (71, "IDCONFLICT")):
+        result = run_payment(shared_cluster, language, language, language, "shop", amount)
+        assert result.returncode == 2 and result.stderr.startswith("the command was refused")
+        assert expected_error in result.stderr and "an earlier run may have paid" in result.stderr
 
 
 BALANCE_PROGRAMS = {

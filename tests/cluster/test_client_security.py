@@ -293,7 +293,7 @@ def test_expired_intermediate_certificate_does_not_replace_a_valid_chain(start_c
 
 
 @pytest.mark.parametrize("expired_name", ["ca", "issuer"])
-def test_chain_with_an_expired_cross_signature_is_accepted(start_cluster, tmp_path, expired_name):
+def test_expired_cross_signature_needs_a_valid_alternative(start_cluster, tmp_path, expired_name):
     cluster = start_tls_cluster(start_cluster, tmp_path)
     create_certificate(tmp_path, "old-root")
     create_certificate(tmp_path, "issuer")
@@ -303,10 +303,26 @@ def test_chain_with_an_expired_cross_signature_is_accepted(start_cluster, tmp_pa
     create_certificate(tmp_path, "server", "issuer")
     chain = [(tmp_path / f"{name}.crt").read_text() for name in ("server", "issuer", "cross")]
     (tmp_path / "server.crt").write_text("".join(chain))
+    if expired_name == "ca":
+        assert_reload_is_refused(cluster, create_client_context(tmp_path),
+                                 "remove it from the file if clients trust that authority")
+        (tmp_path / "server.crt").write_text("".join(chain[:-1]))
     cluster.run_with_config("config", "check", "--name", "proxy-0")
     reload_proxy(cluster)
     with RespClient(cluster.get_client_port(), create_client_context(tmp_path)) as client:
         assert client.call_command("LOG.TAIL") == 0
+
+
+def test_expired_certificate_above_the_issuer_does_not_replace_a_valid_chain(start_cluster,
+                                                                             tmp_path):
+    cluster = start_tls_cluster(start_cluster, tmp_path)
+    create_intermediate_authority(tmp_path, "upper", "ca", "-days", -1)
+    create_intermediate_authority(tmp_path, "issuer", "upper")
+    create_certificate(tmp_path, "server", "issuer")
+    chain = [(tmp_path / f"{name}.crt").read_text() for name in ("server", "issuer", "upper")]
+    (tmp_path / "server.crt").write_text("".join(chain))
+    assert_reload_is_refused(cluster, create_client_context(tmp_path),
+                             '"/CN=upper" in proxy.tls_certificate_file has expired')
 
 
 def test_expired_client_authority_does_not_replace_a_valid_one(start_cluster, tmp_path):

@@ -55,17 +55,25 @@ def test_input_behind_blocked_reads_stays_below_the_eviction_level(start_cluster
         assert cluster.get_metric("proxy-0", "proxy_client_buffer_bytes") < limit_bytes / 4
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError,
-                   reason="TCP does not deliver a close behind a full receive window")
-def test_blocked_read_ends_after_a_half_close_behind_a_full_window(start_cluster):
-    cluster = start_cluster(*SMALL_CLUSTER, "--set", "proxy.request_timeout_ms=3000")
-    with socket.create_connection(("127.0.0.1", cluster.get_client_port()), 1) as connection:
-        connection.sendall(encode_command("LOG.READ", 1, 1, "BLOCK", 0))
+def test_half_close_behind_a_full_window_loses_no_reply(start_cluster):
+    """TCP delivers the close only after the input before it, so the read awaits the next entry."""
+    cluster = start_cluster(*SMALL_CLUSTER)
+    message = b"x" * 1000
+    command = encode_command("ECHO", message)
+    with RespClient(cluster.get_client_port()) as client:
+        client.send_command("LOG.READ", 1, 1, "BLOCK", 0)
+        pipeline, sent_size = memoryview(command * 64000), 0
+        client.socket.settimeout(1)
         with pytest.raises(TimeoutError):
-            connection.sendall(encode_command("ECHO", "x" * 1000) * 64000)
-        connection.shutdown(socket.SHUT_WR)
-        connection.settimeout(6)
-        assert connection.recv(4) == b"*0\r\n"
+            while sent_size < len(pipeline):
+                sent_size += client.socket.send(pipeline[sent_size:])
+        client.socket.settimeout(60)
+        client.socket.shutdown(socket.SHUT_WR)
+        assert cluster.connect_client().execute_command("LOG.APPEND", "id", "text") == [1, b"ok"]
+        assert [entry[0] for entry in client.read_reply()] == [1]
+        command_count = sent_size // len(command)
+        assert [client.read_reply() for _ in range(command_count)] == [message] * command_count
+        assert client.has_ended()
 
 
 def test_shutdown_delivers_the_replies_that_a_client_has_not_received(start_cluster):

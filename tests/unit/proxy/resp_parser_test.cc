@@ -36,16 +36,24 @@ TEST(RespParserTest, AnyFragmentationYieldsTheEncodedCommands) {
   }));
 }
 
-TEST(RespParserTest, InlineInputIsOnlyPingOrAnEmptyLine) {
-  for (const ByteView line : {"PING\r\n", "ping\n", "\r\n", "\n"}) {
+TEST(RespParserTest, InlineInputIsOnlyAHealthCheckOrAnEmptyLine) {
+  for (const ByteView line : {"PING\r\n", "ping\n", "\r\n", "\n", "INFO replication\r\n", "info\n",
+                              "AUTH user password\r\n", "QUIT\r\n"}) {
     for (size_t size = 0; size < line.size(); ++size) {
       EXPECT_EQ(*parse_once(line.substr(0, size)), 0u);
     }
     EXPECT_EQ(*parse_once(Bytes(line) + "*"), line.size());
   }
-  for (const ByteView input : {"G", "PIN\r", "PIN\n", "PINGS", "PING \r\n", "PING\r\r", "\rx"}) {
+  for (const ByteView input :
+       {"G", "PIN\r", "PIN\n", "PINGS", "PING \r\n", "PING\r\r", "\rx", "INF \n", "INFOS",
+        " AUTH x\n", "AUTH \"a b\"\n", "POST / HTTP/1.1\r\n", "LOG.APPEND id x\r\n"}) {
     EXPECT_FALSE(parse_once(input)) << input;
   }
+  EXPECT_EQ(*parse_once("AUTH " + Bytes(506, 'x') + "\n"), 512U);
+  EXPECT_FALSE(parse_once("AUTH " + Bytes(507, 'x')));
+  std::vector<ByteView> arguments;
+  ASSERT_TRUE(RespParser().parse_command("AUTH  user password \r\n", arguments));
+  EXPECT_THAT(arguments, testing::ElementsAre("AUTH", "user", "password"));
 }
 
 TEST(RespParserTest, SizeLimitAppliesAsSoonAsItIsAnnounced) {
