@@ -7,3 +7,4 @@
 - **Fix:** The gap index stays until the next summary replaces it.
 - **Cost:** None.
 - **Test:** `EveryHeartbeatAfterAnAdoptionReportsTheHistoryGap`, which fails with the earlier code.
+- **Since then:** That retention and this test are deleted; see [history gaps](../history-gaps.md).

@@ -6,3 +6,4 @@
 - **Fix:** Up to half of it is reserved for the newest segments.
 - **Cost:** While both ranges compete, each gets a sixth of the free space above the reserve instead of a third.
 - **Test:** `OldestEntriesForPeerDoNotDisplaceTheNewest`.
+- **Since then:** That retention and this test are deleted; see [history gaps](../history-gaps.md).

@@ -8,7 +8,8 @@
   Peers are asked only for their history, so r0 took the range for lost. When r2 rejoined, the others had trimmed their
   logs. It also logged `history_lost`, and adopted the checkpoint at index 165, which dropped its unexecuted entries.
   That breaks the promises 10 and 12 of the [guarantees](../../docs/guarantees.md).
-- **Fix:** A replica whose entries may be the last copies can still fetch and execute them.
+- **Fix:** A replica [saves its own log](../history-gaps.md) before it skips a gap.
+- **First fix,** of which only the third point remains: A replica whose entries may be the last copies can still fetch and execute them.
   - `wal.catch_up_bytes` does not apply to the entries after the newest checkpoint of a majority.
   - A checkpoint whose transfer skipped entries is no copy of them. Its replica sends that index as
     `Heartbeat::history_gap_index` (message version 7) until its history is complete. For a peer below that index, every
@@ -17,20 +18,19 @@
     stalled.
   - Only sealed segments are retained. They do not count toward `wal.max_bytes`, and they stay within the existing third
     of the free space above the reserve, so the retention cannot stop commits.
-- **Cost:** Up to twice `wal.max_bytes`, plus the log after the majority's checkpoint, beyond `wal.catch_up_bytes`. After
+- **Its cost:** Up to twice `wal.max_bytes`, plus the log after the majority's checkpoint, beyond `wal.catch_up_bytes`. After
   a real loss, a transfer across the gap needs every peer's answers, and the replica first
   executes the retained log.
 - **Tests:** `TransferKeepsTheLastCopyOfAnEntry`, `LastCopyOfAnEntrySurvivesARestartAndATrimmedLog`,
-  `TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog` and the seed fail without the fix. The unit tests of the trimming
-  are `CatchUpBytesDoesNotLimitExemptEntries` and `OldestEntriesForPeerAreBoundedAndYieldToAFullDisk`.
+  `TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog` and the seed fail without the fix.
 - **What failed:**
   - The first version lost the entry in 3 of 9 runs. `History::get_missing_count()` was briefly 0 after each new segment,
     whose entries the catalog counted before the durable position covered them. It now counts through that segment.
   - A Boolean gap flag, set during every transfer, made `RepeatedTransferKeepsTheLoadedRuns` fail in 10 of 12 seeds: a
     slow replica executed the retained log before each adoption, and did not catch up. With the index, which only a
     skipped range or a start sets, all 12 pass.
-- **Still open:** If half of that third of the free space is too small for the segments, they are trimmed and the entry is lost
-  as before. `KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk` is the expected failure. None of these was built:
+- **What it left open:** If half of that third of the free space was too small for the segments, they were trimmed and the entry was lost
+  as before (`TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk`). The second of these options is the present fix:
   - Keep the segments at the reserve too. A full disk could then stop a connected majority until the third replica
     returns.
   - Execute the own log without a peer's. Entries above the commit point may have been replaced in a later view, so the

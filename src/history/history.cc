@@ -13,6 +13,7 @@
 #include "history/history_repair.h"
 #include "history/history_retention.h"
 #include "history/history_writer.h"
+#include "history/orphan_store.h"
 #include "history/staging_download.h"
 
 namespace cidrel {
@@ -83,6 +84,7 @@ class OpenHistory final : public History {
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
         checker_(create_checker(environment)),
+        orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes),
         repair_(catalog_, get_source(), environment.peers,
                 list_peers(environment.replica_index, environment.replica_count), options_,
                 std::bind_front(&OpenHistory::read_for_repair, this), checker_.get()),
@@ -142,6 +144,7 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(catalog_.truncate(
         get_last_position(), archive_ ? archive_->get_location() : "",
         !abandoned.empty() && abandoned == catalog_.get_archive_location(), options_.block_bytes));
+    CIDREL_RETURN_IF_ERROR(orphans_.load());
     prefix.last_position = kMaxPosition;
     catalog_.set_log_prefix(std::move(prefix));
     // The tools follow every fork, and the entries that an audit needs may expire.
@@ -207,6 +210,12 @@ class OpenHistory final : public History {
     repair_.set_live_peers({});
   }
 
+  void save_uncommitted_entries(UncommittedEntries entries,
+                                std::function<void(const Status&)> on_saved) override {
+    pending_save_ =
+        std::make_shared<PendingSave>(PendingSave{std::move(entries), std::move(on_saved)});
+  }
+
   void skip_to(Position position) override {
     CIDREL_ASSERT(position >= get_last_position(), "position {} before {}", position,
                   get_last_position());
@@ -234,6 +243,7 @@ class OpenHistory final : public History {
 
   void discard(std::function<void()> on_durable) override {
     preserved_position_.reset();
+    pending_save_.reset();
     is_discard_prepared_ = false;
     is_discarding_ = true;
     cancel_staging();
@@ -262,8 +272,10 @@ class OpenHistory final : public History {
     wake_time = std::min(wake_time, write_time);
     // Repairs and trims change the segments too, so they pause.
     const bool is_converting = preserved_position_ && !is_discard_prepared_;
-    if (is_converting && get_durable_position() >= *preserved_position_ &&
-        !retention_job_.is_running() && is_due(repair_job_)) {
+    if (pending_save_) {
+      if (!repair_job_.is_running()) start_pending_save();
+    } else if (is_converting && get_durable_position() >= *preserved_position_ &&
+               !retention_job_.is_running() && is_due(repair_job_)) {
       repair_job_.start_step([this](TaskRunner& /*runner*/) { return convert_next_segment(); },
                              [this](const Result<bool>& has_converted) {
                                is_discard_prepared_ =
@@ -352,7 +364,7 @@ class OpenHistory final : public History {
   bool is_lost(Position position) const override {
     return repair_.find_lost_range(position).has_value();
   }
-  Position get_orphaned_position() const override { return catalog_.get_orphaned_position(); }
+  Position get_orphaned_position() const override { return orphans_.get_orphaned_position(); }
   // A proxy takes earlier positions for unreadable, and the archive may have any of them.
   Position get_oldest_position() const override {
     return archive_ ? Position{1} : catalog_.get_first_position();
@@ -387,6 +399,23 @@ class OpenHistory final : public History {
   }
 
  private:
+  struct PendingSave {
+    UncommittedEntries entries;
+    std::function<void(const Status&)> on_saved;
+  };
+
+  void start_pending_save() {
+    const std::shared_ptr<PendingSave> save = std::exchange(pending_save_, nullptr);
+    repair_job_.start_step(
+        [this, save](TaskRunner& /*runner*/) -> Result<bool> {
+          CIDREL_RETURN_IF_ERROR(orphans_.save_uncommitted_entries(save->entries));
+          return true;
+        },
+        [save](const Result<bool>& result) {
+          save->on_saved(result ? Status() : result.get_error());
+        });
+  }
+
   std::unique_ptr<HistoryArchive> create_archive(const HistoryEnvironment& environment) const {
     if (!archive_store_) return nullptr;
     return std::make_unique<HistoryArchive>(archive_store_, environment.cluster_id,
@@ -511,19 +540,16 @@ class OpenHistory final : public History {
   Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position));
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
-    CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans());
+    CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
     if (has_repaired && *has_repaired) return true;
     if (!is_complete) {
-      CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, catalog_.adopt_orphaned_entries(
-                                                          durable_position, options_.block_bytes));
+      CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, orphans_.adopt_entries(durable_position));
       if (has_adopted) return true;
     }
     // An orphan may be the last copy of its entries until each of its positions is stored again.
-    if (orphan_removal_position_ && durable_position >= *orphan_removal_position_) {
-      CIDREL_ASSIGN_OR_RETURN(orphan_removal_position_, catalog_.remove_orphans(durable_position));
-    }
+    CIDREL_RETURN_IF_ERROR(orphans_.remove_redundant_orphans(durable_position));
     return has_repaired;
   }
 
@@ -543,7 +569,7 @@ class OpenHistory final : public History {
       segment = catalog_.find_at_or_after(segment->range.last + 1);
     }
     if (!segment) {
-      CIDREL_RETURN_IF_ERROR(catalog_.orphan_referenced_entries(options_.block_bytes));
+      CIDREL_RETURN_IF_ERROR(orphans_.orphan_referenced_entries());
       return false;
     }
     CIDREL_ASSIGN_OR_RETURN(
@@ -565,9 +591,9 @@ class OpenHistory final : public History {
     writer_.finish_discard(
         [this](TaskRunner& /*runner*/) -> Result<bool> {
           // The next log usually keeps most of these entries, and its copies may be damaged.
-          CIDREL_RETURN_IF_ERROR(catalog_.orphan_full_segments());
+          CIDREL_RETURN_IF_ERROR(orphans_.orphan_full_segments());
           CIDREL_RETURN_IF_ERROR(catalog_.clear());
-          orphan_removal_position_ = Position();
+          CIDREL_RETURN_IF_ERROR(orphans_.load());
           if (archive_reader_) archive_reader_->clear_cache();
           if (unproven_reader_) unproven_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear());
@@ -602,11 +628,12 @@ class OpenHistory final : public History {
   std::optional<Position> preserved_position_;  // The last one when prepare_discard() began.
   bool is_discard_prepared_ = false;
   std::vector<std::function<void()>> discard_callbacks_;
+  std::shared_ptr<PendingSave> pending_save_;
   Status status_;
   std::function<std::optional<Bytes>()> find_peer_archive_;  // Until a peer has answered.
 
   // Used by the background steps.
-  std::optional<Position> orphan_removal_position_ = Position();
+  OrphanStore orphans_;
   HistoryRepair repair_;
   HistoryRetention retention_;
   HistoryStaging staging_;

@@ -32,9 +32,10 @@ struct HistoryEnvironment {
   StoredLog* stored_log = nullptr;
   SegmentChecksums untagged_segments;
   EntryHasher hasher;  // Without one, a copy of entries gets no request hashes.
-  // Both may be empty.
+  // Each may be empty.
   SegmentChecksumsWriter write_untagged_segments;
   WriteHashSource find_write_hash;
+  RequestHashDeriver derive_request_hashes;
 };
 
 // The lasting log of committed writes; see docs/history.md. It compresses, scrubs, repairs,
@@ -98,6 +99,10 @@ class History {
   virtual void cancel_staging() = 0;
   // The uncompressed bytes that all calls of stage_through() have fetched.
   virtual uint64_t get_fetched_staging_bytes() const = 0;
+  // Stores `entries` in an orphan, from which those that prove to be committed later fill a gap.
+  // `on_saved` runs as a task completion. A later call or a discard may cancel both.
+  virtual void save_uncommitted_entries(UncommittedEntries entries,
+                                        std::function<void(const Status&)> on_saved) = 0;
   // After a state transfer: continues after `position`, which is at least get_last_position().
   virtual void skip_to(Position position) = 0;
   // Follows skip_to(), with the checkpoint's request hash.

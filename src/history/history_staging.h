@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "history/history_repair.h"
+#include "history/orphan_store.h"
 
 namespace cidrel {
 
@@ -38,10 +39,10 @@ class HistoryStaging {
   Result<FetchedBlocks> fetch_blocks(PositionRange range, std::optional<SegmentWriter>& writer);
   // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
   Status drop_trimmed_segments();
-  // Deletes the catalog's orphans whose positions are staged. Both may not fit on the disk.
+  // Deletes the orphans whose positions are staged. Both may not fit on the disk.
   // With a retention limit, that includes the orphans that the peers have trimmed.
-  Status remove_staged_orphans() {
-    return catalog_.remove_orphans_stored_in(
+  Status remove_staged_orphans(OrphanStore& orphans) const {
+    return orphans.remove_orphans_stored_in(
         staged_, options_.retention_bytes > 0 ? get_oldest_peer_position() : Position{1});
   }
   // Moves the staged entries that the catalog lacks through `durable_position` into it, and deletes

@@ -21,6 +21,18 @@ using EntryHasher =
 // newest checkpoint has none. Thread-safe.
 using WriteHashSource = std::function<Result<std::optional<Hash128>>(Position position)>;
 
+// Returns the hashes through the last positions of `range`, in ascending order: `anchor`, which is
+// at or after `range.last`, minus the terms of the newest checkpoint's deduplication records. A
+// position gets a hash only if every later one through `anchor` has a record. Thread-safe.
+using RequestHashDeriver =
+    std::function<Result<std::vector<Hash128>>(PositionRange range, const HashPoint& anchor)>;
+
+// Executed writes that are not known to be committed.
+struct UncommittedEntries {
+  Position first_position;
+  HistoryPage page;  // With `branches` and `request_hashes`.
+};
+
 // Reads from `source`. For a request with `needs_hashes`, it also sets HistoryPage::request_hashes,
 // unless `hasher` is empty or the page has no `hash_point`.
 Result<HistoryPage> read_with_hashes(const HistorySource& source, const HistoryReadRequest& request,

@@ -333,8 +333,15 @@ Status SegmentCatalog::truncate(Position last_position, const std::string& archi
     CIDREL_RETURN_IF_ERROR(file_system_.rename_file(path, path + std::string(kOrphanSuffix)));
   }
   CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  CIDREL_RETURN_IF_ERROR(retain_log_of_orphans());
   return encode_values(bounds_) == old_bounds ? Status{} : store_bounds();
+}
+
+void SegmentCatalog::retain_log_for_orphans(const ReferencedLog& referenced) {
+  const std::scoped_lock lock(mutex_);
+  first_orphan_index_ = referenced.first_index;
+  if (log_ != nullptr && referenced.last_index != LogIndex())
+    log_->retain_through(referenced.last_index);
+  update_retained_index();
 }
 
 void SegmentCatalog::update_retained_index() {
@@ -357,13 +364,13 @@ Status SegmentCatalog::clear() {
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
   for (const std::string& name : names) {
     const bool is_full_orphan =
-        name.ends_with(kOrphanSuffix) &&
-        parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size()));
+        name.ends_with(kUncommittedOrphanSuffix) ||
+        (name.ends_with(kOrphanSuffix) &&
+         parse_segment_name(name.substr(0, name.size() - kOrphanSuffix.size())));
     if (name == kArchiveMarkerName || name == kOwnerFileName || is_full_orphan) continue;
     CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system_, join_path(directory_, name)));
   }
-  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-  return retain_log_of_orphans();
+  return file_system_.sync_directory(directory_);
 }
 
 std::string SegmentCatalog::get_path(const SegmentInfo& segment) const {

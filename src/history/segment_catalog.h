@@ -14,7 +14,8 @@ namespace cidrel {
 
 // GuardedStore writes it once, so SegmentCatalog::clear() keeps it.
 inline constexpr std::string_view kArchiveMarkerName = "archive-directory";
-inline constexpr std::string_view kOrphanSuffix = ".orphan";
+inline constexpr std::string_view kOrphanSuffix = ".orphan";  // See OrphanStore.
+inline constexpr std::string_view kUncommittedOrphanSuffix = ".uncommitted.orphan";
 
 // The durable part of a history directory besides its segments.
 struct HistoryBounds {
@@ -112,20 +113,8 @@ class SegmentCatalog {
   // Before other threads use the catalog: sets aside the entries after `last_position`.
   Status truncate(Position last_position, const std::string& archive_location,
                   bool is_archive_abandoned, uint64_t block_bytes);
-  // Deletes what truncate() has set aside, as far as it ends by `position` and is stored again.
-  // Returns the `position` at which to call again, unless no orphan remains.
-  Result<std::optional<Position>> remove_orphans(Position position);
-  // Deletes what truncate() has set aside, as far as `other` has all of its positions from
-  // `first_position` on.
-  Status remove_orphans_stored_in(const SegmentCatalog& other, Position first_position);
-  Position get_orphaned_position() const;  // The last position of any orphan.
-  // Copies one missing range through `last_position` from an orphan, if the request hashes or the
-  // branches prove that those entries are this log's. Returns whether it did.
-  Result<bool> adopt_orphaned_entries(Position last_position, uint64_t block_bytes);
-  // Precedes clear(). A reference segment is of no use without its log.
-  Status orphan_full_segments();
-  // Copies the readable blocks of the reference segments, orphans included, into full orphans.
-  Status orphan_referenced_entries(uint64_t block_bytes);
+  // Each call replaces the previous one.
+  void retain_log_for_orphans(const ReferencedLog& referenced);
   // While set, a failed read is not damage, because the log has given up its entries.
   void set_discarding(bool is_discarding) { is_discarding_ = is_discarding; }
   // Deletes every segment but the full orphans, and resets the bounds.
@@ -216,12 +205,6 @@ class SegmentCatalog {
   bool record_failure(const SegmentInfo& segment, const Error& error);
   void insert_entry(const CatalogEntry& entry);
   void erase_entry(Position last_position);
-  Result<std::vector<SegmentInfo>> list_orphans() const;
-  Status retain_log_of_orphans();
-  Status orphan_readable_blocks(const SegmentInfo& segment, const std::string& path,
-                                uint64_t block_bytes);
-  Result<SegmentInfo> copy_orphaned_entries(const SegmentInfo& orphan, PositionRange range,
-                                            uint64_t block_bytes);
   bool is_inherited(Position position) const;
   // Requires `mutex_`. A call releases log segments, so it follows the durable removal of their
   // users.
@@ -247,7 +230,6 @@ class SegmentCatalog {
   Position last_unchecked_position_;            // No later segment is unchecked.
   std::map<Position, LogIndex> first_indexes_;  // Of the reference segments, by last position.
   LogIndex first_orphan_index_{UINT64_MAX};
-  Position orphaned_position_;
   std::string_view name_suffix_;  // Of the segments' files.
   uint64_t referenced_bytes_ = 0;
   uint64_t file_bytes_ = 0;

@@ -52,8 +52,6 @@ class Application {
   virtual Position get_commit_position() const = 0;
   // False when writes should be refused because disk or memory is nearly exhausted.
   virtual bool has_space() const = 0;
-  // An upper bound on the entries that a transfer has skipped and the history still lacks, or 0.
-  virtual LogIndex get_history_gap_index() const { return {}; }
 
   // Called on the leader about once a second, when its whole log is executed. Returns a payload to
   // append, for a setting that changes only by a log entry.
@@ -69,6 +67,11 @@ class Application {
   // Whether that transfer may skip entries that every peer's history lacks. It precedes each
   // request, and is false while the execution of a log may still supply them.
   virtual void allow_history_gap(bool /*is_allowed*/) {}
+  // The index of a fetched checkpoint that skips such entries, or 0. It is not published until the
+  // replica's own log through that index, committed or not, has been executed and its writes saved.
+  virtual LogIndex get_log_save_index() const { return {}; }
+  // No entry after `executed_index`, which is at most `save_index`, can be executed for that.
+  virtual void confirm_log_execution(LogIndex /*save_index*/, LogIndex /*executed_index*/) {}
   // Counts what transfers have fetched, in units comparable to the log's bytes.
   virtual uint64_t get_transferred_bytes() const { return 0; }
   // A transferred checkpoint that is on stable storage. It stays available until it is taken, the

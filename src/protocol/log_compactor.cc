@@ -21,11 +21,13 @@ void LogCompactor::update(LogIndex final_index) {
   const LogIndex index = context_.execution.get_summary().checkpoint.point.index;
   checkpoint_index_ = index <= final_index ? index : std::min(checkpoint_index_, final_index);
   oldest_peer_checkpoint_ = checkpoint_index_;
+  LogIndex first_peer_index{UINT64_MAX};
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
     oldest_peer_checkpoint_ = std::min(oldest_peer_checkpoint_, heartbeat.checkpoint_index);
+    first_peer_index = std::min(first_peer_index, heartbeat.stored_index + 1);
   });
-  context_.wal.retain_for_peers(find_peer_retention());
+  context_.wal.retain_for_peers(first_peer_index);
 
   if (pending_release_) {
     if (context_.wal.get_flushed_sequence() < pending_release_->metadata_sequence) return;
@@ -40,29 +42,6 @@ void LogCompactor::update(LogIndex final_index) {
   if (context_.state != ReplicaState::kRestarting && index == checkpoint_index_) {
     release_wal(checkpoint_index_ != context_.metadata.get().checkpoint_index, final_index);
   }
-}
-
-// A peer that cannot fetch its next entries adopts a checkpoint, and so drops the entries that it
-// has logged but not executed. They may be the last copies while no majority has a checkpoint after
-// them, or if a transfer has skipped them (journal/bugs/seed_40297.md).
-PeerRetention LogCompactor::find_peer_retention() const {
-  PeerRetention retention;
-  LogIndex gap_index = context_.execution.get_summary().history_gap_index;
-  PerReplica<LogIndex> checkpoint_indexes{};
-  checkpoint_indexes[context_.self] = checkpoint_index_;
-  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
-    checkpoint_indexes[replica] = heartbeat.checkpoint_index;
-    retention.first_index = std::min(retention.first_index, heartbeat.stored_index + 1);
-    gap_index = std::max(gap_index, heartbeat.history_gap_index);
-  });
-  std::ranges::sort(checkpoint_indexes, std::greater());
-  const LogIndex majority_index = checkpoint_indexes[context_.quorums.get_majority() - 1];
-  retention.first_exempt_index = std::max(retention.first_index, majority_index + 1);
-  // After a restart, the peers' gaps are unknown until their heartbeats arrive.
-  retention.keeps_oldest_entries =
-      retention.first_index <= gap_index || majority_index == LogIndex();
-  return retention;
 }
 
 void LogCompactor::index_entries() {

@@ -25,7 +25,6 @@ class LogCompactor {
     WalSequence floor;
   };
 
-  PeerRetention find_peer_retention() const;
   void retire_large_results(LogIndex final_index);
   void index_entries();
   void release_wal(bool has_new_checkpoint, LogIndex final_index);

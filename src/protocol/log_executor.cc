@@ -29,10 +29,16 @@ LogIndex find_widely_held_index(const ReplicaContext& context) {
                     context.log.get_sync_point(), context.log.get_last_index());
 }
 
+// The last entry to execute before a transfer skips a history gap, or 0.
+LogIndex find_last_saved_index(const ReplicaContext& context) {
+  return std::min(context.execution.get_summary().log_save_index, context.log.get_last_index());
+}
+
 // Execution ahead of the commit point may pause until that advances, which does not depend on it.
-// So only a committed entry shows a stall.
+// So only an entry that is committed or must be saved shows a stall.
 bool is_execution_awaited(const ReplicaContext& context) {
-  return context.execution.get_executed_index() < context.log.get_commit_point();
+  return context.execution.get_executed_index() <
+         std::max(context.log.get_commit_point(), find_last_saved_index(context));
 }
 
 }  // namespace
@@ -94,10 +100,12 @@ bool LogExecutor::submit_stored_entries() {
 void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
   roll_back_dropped_entries();
   ReplicaLog& log = context_.log;
+  const LogIndex last_saved_index = find_last_saved_index(context_);
   // A leader that speaks again may never sync the entries that were executed ahead.
   if (!is_leader_silent && context_.state == ReplicaState::kNormal)
-    roll_back_to(log.get_sync_point());
-  LogIndex target = is_leading ? log.get_sync_point() : log.get_commit_point();
+    roll_back_to(std::max(log.get_sync_point(), last_saved_index));
+  LogIndex target =
+      std::max(is_leading ? log.get_sync_point() : log.get_commit_point(), last_saved_index);
   if (is_leader_silent && log.count_bytes_after(log.get_commit_point()) >
                               context_.options.max_uncommitted_bytes / kLongSuffixDivisor) {
     CIDREL_PROBE("protocol.follower_executes_ahead");
@@ -115,6 +123,12 @@ void LogExecutor::submit_entries(bool is_leading, bool is_leader_silent) {
   const LogIndex final_limit = is_leading ? get_executed_index() : log.get_commit_point();
   pipeline_.set_commit_point(std::min(log.get_commit_point(), final_limit),
                              context_.get_commit_view());
+  // A damaged checkpoint or an unreadable entry blocks execution until the transfer has ended.
+  if (pipeline_.get_summary().log_save_index != LogIndex() &&
+      (pipeline_.get_executed_index() >= last_saved_index ||
+       get_blocked_duration() >= context_.options.disk_stall_timeout)) {
+    pipeline_.confirm_log_execution();
+  }
   update_stall_timer();
 }
 

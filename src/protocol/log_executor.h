@@ -10,6 +10,7 @@ namespace cidrel {
 // Keeps the application in step with the log: the leader executes every entry, speculatively, and
 // the other replicas execute committed entries. While the leader is silent they also execute a long
 // uncommitted suffix, which its successor would otherwise have to execute before its first reply.
+// Any replica executes its whole log while the application has a log save index.
 class LogExecutor {
  public:
   LogExecutor(ReplicaContext& context, ProxyTable& proxies)

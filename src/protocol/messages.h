@@ -196,8 +196,7 @@ struct Heartbeat {
   Hash128 base_hash;
   View commit_view;  // A view in which they were known to be committed.
   LogIndex checkpoint_index;
-  LogIndex history_gap_index;  // See Application::get_history_gap_index().
-  LogIndex stored_index;       // The end of the committed entries on the sender's disk.
+  LogIndex stored_index;  // The end of the committed entries on the sender's disk.
   Position commit_position;
   ExecutionProgress execution;
   uint64_t processed_bytes = 0;  // See CatchUp::get_processed_bytes().
@@ -225,11 +224,10 @@ struct Heartbeat {
                 is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
                 needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas,
                 reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
-                history_gap_index, stored_index, commit_position, execution, processed_bytes,
-                sync_point, last_index, view_start_index, policy, delays, incarnations, digest,
-                own_mark, has_copied_disk, is_role_durable, recorded_marks, view_start_checksum,
-                sequence, echoed_boot_nonce, echo, comparison_point, id_loss_count,
-                peer_id_loss_count)
+                stored_index, commit_position, execution, processed_bytes, sync_point, last_index,
+                view_start_index, policy, delays, incarnations, digest, own_mark, has_copied_disk,
+                is_role_durable, recorded_marks, view_start_checksum, sequence, echoed_boot_nonce,
+                echo, comparison_point, id_loss_count, peer_id_loss_count)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -244,7 +244,6 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
                       .commit_view = context_.get_commit_view(),
                       .checkpoint_index = compactor_.get_checkpoint_index(),
-                      .history_gap_index = context_.execution.get_summary().history_gap_index,
                       .stored_index = context_.log.get_stored_index(),
                       .commit_position = context_.execution.get_commit_position(),
                       .execution = executor_.get_progress(),

@@ -48,6 +48,7 @@ void StorageClient::handle_event(const StorageEvent& event) {
   } else {
     const CheckpointPoint known = summary_.checkpoint;
     summary_ = *std::get<std::shared_ptr<const StorageSummary>>(event.content);
+    confirmed_index_.reset();
     // A transferred checkpoint stays on disk even if commits have overtaken its adoption.
     if (summary_.checkpoint.point.index < known.point.index) summary_.checkpoint = known;
     if (digests_.empty() || digests_.back() != summary_.digest) digests_.push_back(summary_.digest);
@@ -121,6 +122,13 @@ void StorageClient::request_state_transfer(LogIndex minimum_index,
       {generation_, StorageRequest::Transfer{minimum_index, sources, allows_history_gap}});
 }
 
+void StorageClient::confirm_log_execution() {
+  const LogIndex index = std::min(executed_index_, summary_.log_save_index);
+  if (is_queue_full_ || std::exchange(confirmed_index_, index) == index) return;
+  queues_.requests.get_staged().push_back(
+      {generation_, StorageRequest::ConfirmLogExecution{summary_.log_save_index, index}});
+}
+
 std::optional<CheckpointPoint> StorageClient::adopt_transferred_checkpoint() {
   const std::optional<CheckpointPoint> checkpoint = summary_.transferred_checkpoint;
   if (!checkpoint || checkpoint->point.index <= get_final_index()) return std::nullopt;
@@ -164,8 +172,7 @@ void StorageClient::restart_at(const CheckpointPoint& checkpoint) {
   progress_.final_index = checkpoint.point.index;
   progress_.wait_progress.reset();
   is_preparing_discard_ = progress_.is_discard_prepared = false;
-  // The next heartbeat precedes the next summary, and peers trim their logs if it omits the gap.
-  summary_ = {.checkpoint = checkpoint, .history_gap_index = summary_.history_gap_index};
+  summary_ = {.checkpoint = checkpoint};
 }
 
 }  // namespace cidrel

@@ -34,7 +34,7 @@ struct StorageSummary {
   Position oldest_position;
   std::optional<CheckpointPoint> transferred_checkpoint;
   std::optional<Bytes> control_payload;
-  LogIndex history_gap_index;
+  LogIndex log_save_index;
 };
 
 // The ordering thread's end of the StorageQueues (journal/execution-thread.md). No call waits. The
@@ -86,6 +86,8 @@ class StorageClient {
   void request_state_transfer(LogIndex minimum_index, const std::vector<ReplicaIndex>& sources,
                               bool allows_history_gap);
 
+  // See Application::confirm_log_execution(). A call that repeats the previous one sends nothing.
+  void confirm_log_execution();
   // Continues after the transferred checkpoint, if there is one, and returns it.
   std::optional<CheckpointPoint> adopt_transferred_checkpoint();
   // See Application::require_id_loss_count(). It precedes each entry that is submitted later.
@@ -125,6 +127,7 @@ class StorageClient {
   StorageSummary summary_;
   std::deque<StateDigest> digests_;
   Status status_;
+  std::optional<LogIndex> confirmed_index_;  // By confirm_log_execution(), since the last summary.
   // The arguments of the last require_id_loss_count().
   uint32_t required_id_loss_count_ = 0;
   std::vector<ReplicaIndex> id_loss_sources_;

@@ -32,6 +32,11 @@ struct StorageRequest {
     std::vector<ReplicaIndex> sources;
     bool allows_history_gap = true;
   };
+  // See Application::confirm_log_execution().
+  struct ConfirmLogExecution {
+    LogIndex save_index;
+    LogIndex executed_index;
+  };
   // Execution continues after the transferred checkpoint at `index`.
   struct Adopt {
     LogIndex index;
@@ -44,8 +49,8 @@ struct StorageRequest {
   };
 
   uint64_t generation = 0;  // Each RollBack, Adopt and Discard begins a new one.
-  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, Adopt, PrepareDiscard, Discard,
-               RequireIdLoss>
+  std::variant<Checkpoint, Execute, Commit, RollBack, Transfer, ConfirmLogExecution, Adopt,
+               PrepareDiscard, Discard, RequireIdLoss>
       content;
 };
 

@@ -27,7 +27,7 @@ bool is_same_summary(const StorageSummary& left, const StorageSummary& right) {
          left.oldest_position == right.oldest_position &&
          get_transferred_index(left) == get_transferred_index(right) &&
          left.control_payload == right.control_payload &&
-         left.history_gap_index == right.history_gap_index;
+         left.log_save_index == right.log_save_index;
 }
 
 }  // namespace
@@ -99,6 +99,10 @@ class StorageServer::Implementation {
   void handle_request(const StorageRequest::Transfer& transfer) {
     application_.allow_history_gap(transfer.allows_history_gap);
     application_.request_state_transfer(transfer.minimum_index, transfer.sources);
+  }
+
+  void handle_request(const StorageRequest::ConfirmLogExecution& request) {
+    application_.confirm_log_execution(request.save_index, request.executed_index);
   }
 
   // Commits may have overtaken the checkpoint since the client saw it. The client then submits
@@ -213,7 +217,7 @@ class StorageServer::Implementation {
     StorageSummary summary{
         application_.get_checkpoint(),          application_.get_newest_digest(),
         application_.get_oldest_position(),     application_.get_transferred_checkpoint(),
-        application_.propose_control_payload(), application_.get_history_gap_index()};
+        application_.propose_control_payload(), application_.get_log_save_index()};
     if (sent_summary_ && is_same_summary(*sent_summary_, summary)) return has_changed_condition;
     sent_summary_ = std::make_shared<const StorageSummary>(std::move(summary));
     stage_event(sent_summary_);

@@ -8,15 +8,6 @@ namespace cidrel {
 
 inline constexpr size_t kMaxWalRecordBytes = size_t{2} << 20;
 
-// The released entries that peers may need. See LogCompactor::find_peer_retention().
-struct PeerRetention {
-  LogIndex first_index{UINT64_MAX};  // The oldest entry that a peer may lack.
-  // `wal.catch_up_bytes` does not apply from this index on, which is at least `first_index`.
-  LogIndex first_exempt_index{UINT64_MAX};
-  // Nor does it apply to the oldest entries from `first_index` on, which are then trimmed last.
-  bool keeps_oldest_entries = false;
-};
-
 // The protocol's view of stable storage: an ordered sequence of opaque records. No call blocks.
 // The owner starts the writes after each Replica::poll, and polls again when one completes.
 class WriteAheadLog {
@@ -50,8 +41,8 @@ class WriteAheadLog {
 
   // No replay and no later chunk needs the records before `sequence`. A replay may start earlier.
   virtual void release_before(WalSequence sequence) = 0;
-  // Keeps the released entries of `retention` readable, as far as the disk has room to spare.
-  virtual void retain_for_peers(const PeerRetention& /*retention*/) {}
+  // Keeps the released entries from `index` on readable, as far as the disk has room to spare.
+  virtual void retain_for_peers(LogIndex /*index*/) {}
 };
 
 // Receives the stored records in order when the log is opened. All of them are durable by then.

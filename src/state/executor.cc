@@ -396,30 +396,41 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   write_replies_.append_with_length(get_reply());
 }
 
+void Executor::report_writes(const SpeculativeEntry& entry, Position position,
+                             WriteObserver& observer) {
+  const ByteView locations = ByteView(entry.effects).substr(entry.undo_size + entry.redo_size);
+  const size_t write_count = entry.summary.position - position;
+  const ByteView replies = locations.substr(write_count * sizeof(WriteLocation));
+  const ByteView payload = *entry.payload;
+  prefetch_bytes(payload.substr(0, kPrefetchBytes));
+  prefetch_bytes(locations.substr(0, kPrefetchBytes));
+  if (write_count > 0) observer.begin_writes(entry.summary.point, payload);
+  for (size_t write_index = 0; write_index < write_count; ++write_index) {
+    WriteLocation location{};
+    std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));
+    const size_t ahead = std::min(location.command_offset + kPrefetchBytes, payload.size());
+    prefetch_bytes(payload.substr(ahead, kTypicalCommandBytes));
+    ByteReader reply(replies.substr(location.reply_offset));
+    observer.handle_write(++position, location.wall_time_us,
+                          payload.substr(location.command_offset, location.command_size),
+                          location.command_offset, reply.read_raw(reply.read_varint()));
+    observer.handle_request_hash(location.request_hash);
+  }
+}
+
+void Executor::report_uncommitted_writes(WriteObserver& observer) const {
+  Position position = committed_.position;
+  for (const SpeculativeEntry& entry : speculative_entries_)
+    report_writes(entry, std::exchange(position, entry.summary.position), observer);
+}
+
 void Executor::commit(LogIndex index, CommitObserver& observer) {
   CIDREL_ASSERT(index <= executed_.point.index, "commit of {}, executed through {}", index,
                 executed_.point.index);
   for (; committed_.point.index < index; speculative_entries_.pop_front()) {
     const SpeculativeEntry& entry = speculative_entries_.front();
     const ByteView effects = entry.effects;
-    const ByteView locations = effects.substr(entry.undo_size + entry.redo_size);
-    const size_t write_count = entry.summary.position - committed_.position;
-    const ByteView replies = locations.substr(write_count * sizeof(WriteLocation));
-    const ByteView payload = *entry.payload;
-    prefetch_bytes(payload.substr(0, kPrefetchBytes));
-    prefetch_bytes(locations.substr(0, kPrefetchBytes));
-    if (write_count > 0) observer.begin_writes(entry.summary.point, payload);
-    for (size_t write_index = 0; write_index < write_count; ++write_index) {
-      WriteLocation location{};
-      std::memcpy(&location, &locations[write_index * sizeof(location)], sizeof(location));
-      const size_t ahead = std::min(location.command_offset + kPrefetchBytes, payload.size());
-      prefetch_bytes(payload.substr(ahead, kTypicalCommandBytes));
-      ByteReader reply(replies.substr(location.reply_offset));
-      observer.handle_write(++committed_.position, location.wall_time_us,
-                            payload.substr(location.command_offset, location.command_size),
-                            location.command_offset, reply.read_raw(reply.read_varint()));
-      observer.handle_request_hash(location.request_hash);
-    }
+    report_writes(entry, committed_.position, observer);
     committed_ = entry.summary;
     speculative_bytes_ -= entry.charged_bytes;
     streams_.commit(committed_.point.index);

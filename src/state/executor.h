@@ -12,10 +12,10 @@
 
 namespace cidrel {
 
-// Receives the effects of committed entries, in log order. The views last for the call.
-class CommitObserver {
+// Receives the writes of executed entries, in log order. The views last for the call.
+class WriteObserver {
  public:
-  virtual ~CommitObserver() = default;
+  virtual ~WriteObserver() = default;
   // Precedes the writes of an entry that has any.
   virtual void begin_writes(const LogPoint& /*point*/, ByteView /*payload*/) {}
   // `command` starts at `command_offset` in the entry's payload.
@@ -23,6 +23,11 @@ class CommitObserver {
                             uint32_t command_offset, ByteView reply) = 0;
   // Follows each write, with StateSummary::request_hash through it.
   virtual void handle_request_hash(Hash128 /*hash*/) {}
+};
+
+// Receives the effects of committed entries.
+class CommitObserver : public WriteObserver {
+ public:
   // Follows the entry's writes. `mutations` is a concatenation (see record.h).
   virtual void handle_entry(const StateSummary& summary, ByteView mutations) = 0;
 };
@@ -50,6 +55,8 @@ class Executor {
   // Whether the last executed entry had a batch for which has_unknown_command() is true.
   bool has_skipped_unknown_command() const { return has_skipped_unknown_command_; }
   void commit(LogIndex index, CommitObserver& observer);
+  // Reports the writes after the committed index, and commits nothing.
+  void report_uncommitted_writes(WriteObserver& observer) const;
   // Returns null, or the memory of the undone entries, whose release may take long.
   std::shared_ptr<void> roll_back(LogIndex index);
 
@@ -91,6 +98,9 @@ class Executor {
     Bytes effects;  // The undo log, the redo log, each WriteLocation, and each write's reply.
   };
 
+  // `position` is that of the last write before `entry`.
+  static void report_writes(const SpeculativeEntry& entry, Position position,
+                            WriteObserver& observer);
   BatchOutcome classify_batch(const PreparedMember& batch, Deduplication deduplication);
   // These execute `*member_`, and append its results to `results_`.
   void execute_member(const PreparedBatch& batch, Deduplication deduplication);

@@ -6,9 +6,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "base/peer_order.h"
-#include "protocol/batch_group.h"
 #include "protocol/quorum.h"
-#include "storage/branch_program.h"
 #include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/offline_storage.h"
@@ -81,13 +79,6 @@ std::string get_rebuild_directory(const StorageEnvironment& environment) {
   return join_path(join_path(environment.directory, kStagingDirectoryName), "rebuild");
 }
 
-ByteView get_first_batch(ByteView payload) {
-  if (!is_batch_group(payload)) return payload;
-  ByteView member;
-  ByteReader(payload.substr(sizeof(kBatchGroupMarker))).read(member);
-  return member;
-}
-
 // Entries of an earlier release have no branch for compare_history_prefix(), and the peers may have
 // trimmed them.
 Status check_untagged_prefix(const CheckpointPin& local, const std::optional<LogIdentity>& log) {
@@ -152,7 +143,8 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
            .hasher = create_entry_hasher(environment.state_machine, environment.request_id_key),
            .write_untagged_segments = std::bind_front(
                write_untagged_segments, std::ref(environment.file_system), environment.directory),
-           .find_write_hash = std::bind_front(find_write_hash, std::cref(*store))},
+           .find_write_hash = std::bind_front(find_write_hash, std::cref(*store)),
+           .derive_request_hashes = std::bind_front(derive_request_hashes, std::cref(*store))},
           history_options, manifest.summary.position, manifest.branches, manifest.inherited_ranges,
           manifest.summary.request_hash));
   if (stored && environment.keeps_manifest_copy) {
@@ -169,7 +161,6 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
     storage->lifecycle_ = StorageLifecycle::kRepairing;
     storage->exchange_.get_scrubber().report_suspected_damage(file);
   }
-  storage->history_gap_index_ = manifest.get_index();  // The exact index is not stored.
   storage->dedup_index_.open_runs_now();
   return storage;
 }
@@ -248,8 +239,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   exchange_.get_scrubber().drop_unpublished_files();
   id_loss_count_ = manifest.id_loss_count;
   commit_view_ = manifest.view;
-  branch_view_ = manifest.branch_view;
-  branch_program_ = get_branch_program(manifest.branches.find_branch(manifest.summary.position));
+  branch_cursor_ = {manifest.branch_view, manifest.branches.find_branch(manifest.summary.position)};
   committed_log_bytes_ = manifest.summary.log_bytes;
   last_started_index_ = manifest.get_index();
   newest_digest_ = {};
@@ -271,10 +261,14 @@ bool StorageEngine::can_execute() const {
   const bool awaits_replacement =
       transferred_ && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == executor_.get_executed().point.index;
+  // The bound would cut off the log that is being saved, because no commit will release memory.
+  const bool has_speculative_memory =
+      log_saver_.get_save_index() > executor_.get_executed().point.index ||
+      executor_.get_speculative_bytes() <= options_.speculative_memory_bytes;
   return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
          !keeps_given_up_ids() && lifecycle_ != StorageLifecycle::kRewriting &&
          fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
-         executor_.get_speculative_bytes() <= options_.speculative_memory_bytes &&
+         has_speculative_memory &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
 }
 
@@ -334,21 +328,9 @@ void StorageEngine::roll_back(LogIndex index) {
 void StorageEngine::begin_writes(const LogPoint& point, ByteView payload) {
   const View view = point.key.view;
   is_entry_inherited_ = get_epoch(view) < get_epoch(commit_view_);
-  const ByteView batch = get_first_batch(payload);
-  const ProgramFingerprint program = find_batch_program(batch).value_or(branch_program_);
-  // Replicas replay different parts of an earlier release's log, so its batches begin no branch. An
-  // offline replay has no keys, and keeps the branches of its source.
-  if ((branch_view_ == view && branch_program_ == program) || batch.empty() ||
-      static_cast<uint8_t>(batch.front()) < kOldestBranchingBatchVersion || point.key == OrderKey())
-    return;
-  const Position previous = history_->get_last_position();
-  LogBranch branch{previous + 1, point.hash.low | 1, make_view_tag(point.hash.low, program)};
-  if (branch_view_ && get_epoch(*branch_view_) == get_epoch(view)) {
-    branch.log_tag = history_->get_branches({previous, previous}).find_branch(previous).log_tag;
-  }
-  branch_view_ = view;
-  branch_program_ = program;
-  history_->append_branches({{branch}});
+  if (const auto branch =
+          branch_cursor_.add_entry(point, payload, history_->get_last_position() + 1))
+    history_->append_branches({{*branch}});
 }
 
 void StorageEngine::handle_write(Position position, int64_t wall_time_us, ByteView command,
@@ -382,7 +364,7 @@ void StorageEngine::start_checkpoint() {
                                   .streams = executor_.get_streams().list_committed_records(),
                                   .log_id = get_log_identity_().value_or(LogIdentity()).id,
                                   .branches = history_->get_branches({{1}, get_commit_position()}),
-                                  .branch_view = branch_view_,
+                                  .branch_view = branch_cursor_.get_view(),
                                   .inherited_ranges = history_->get_inherited_ranges(),
                                   .closed_pins = executor_.get_closed_pins(),
                                   .argument_layouts = identity_.argument_layouts,
@@ -426,10 +408,27 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
     return;
   }
   transferred_ = fetched;
-  if (fetched.has_history_gap) history_gap_index_ = fetched.manifest->get_index();
+  if (fetched.has_history_gap) return log_saver_.start(fetched.manifest->summary);
+  publish_transferred_checkpoint();
+}
+
+void StorageEngine::poll_log_saver() {
+  if (!log_saver_.is_active()) return;
+  if (is_obsolete(*transferred_)) return drop_transferred_checkpoint();
+  const Result<bool> is_saved = log_saver_.poll(branch_cursor_);
+  if (!is_saved) {
+    log_event(LogLevel::kWarning, "transfer_interrupted", "{}", is_saved.get_error().message);
+    if (!is_resource_exhaustion(is_saved.get_error())) fatal_status_ = is_saved.get_error();
+    drop_transferred_checkpoint();
+  } else if (*is_saved) {
+    publish_transferred_checkpoint();
+  }
+}
+
+void StorageEngine::publish_transferred_checkpoint() {
   is_publishing_transferred_ = true;
   checkpointer_.publish_transferred(
-      fetched.manifest, [this, generation = store_->get_generation()](const Status& outcome) {
+      transferred_->manifest, [this, generation = store_->get_generation()](const Status& outcome) {
         is_publishing_transferred_ = false;
         if (!outcome && !is_resource_exhaustion(outcome.get_error())) fatal_status_ = outcome;
         if (!outcome || generation != store_->get_generation()) drop_transferred_checkpoint();
@@ -438,12 +437,13 @@ void StorageEngine::offer_transferred_checkpoint(const FetchedCheckpoint& fetche
 
 void StorageEngine::drop_transferred_checkpoint() {
   if (!transferred_ || is_publishing_transferred_) return;
+  log_saver_.cancel();
   // While it is the published checkpoint, the store's own pin keeps its files.
   store_->retire_files(std::exchange(transferred_, std::nullopt)->new_files);
 }
 
 std::optional<CheckpointPoint> StorageEngine::get_transferred_checkpoint() const {
-  if (!transferred_ || is_publishing_transferred_ ||
+  if (!is_transferred_checkpoint_published() ||
       transferred_->manifest->get_index() <= executor_.get_committed().point.index) {
     return std::nullopt;
   }
@@ -558,8 +558,9 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   }
   const MonotonicTime exchange_time = exchange_.poll(now);
   if (const auto fetched = exchange_.take_fetched()) offer_transferred_checkpoint(*fetched);
+  poll_log_saver();
   if (const auto state = get_local_state();
-      transferred_ && transferred_->replaces_damage && !is_publishing_transferred_ &&
+      is_transferred_checkpoint_published() && transferred_->replaces_damage &&
       transferred_->manifest->get_index() == state.committed_index &&
       state.executed_index == state.committed_index) {
     // The state stays the same, so the protocol need not know.
@@ -604,8 +605,6 @@ void StorageEngine::run_maintenance(MonotonicTime now) {
     start_checkpoint();
   }
   if (transferred_ && is_obsolete(*transferred_)) drop_transferred_checkpoint();
-  // The history counts the entries that a transfer has skipped only after the adoption.
-  if (!transferred_ && history_->get_missing_count() == 0) history_gap_index_ = {};
   space_monitor_.start_measurement(now, executor_.get_table().get_arena(), dedup_index_);
   // A merge would compete with the load for the disk.
   if (has_table()) state_files_.start_due_merge(space_monitor_.get_usable_disk_bytes());

@@ -11,6 +11,7 @@
 #include "storage/checkpoint_loader.h"
 #include "storage/checkpoint_rebuilder.h"
 #include "storage/checkpointer.h"
+#include "storage/log_saver.h"
 #include "storage/space_monitor.h"
 #include "storage/state_hash_log.h"
 
@@ -75,7 +76,10 @@ class StorageEngine final : public Application, private CommitObserver {
   Position get_oldest_position() const override { return history_->get_oldest_position(); }
   Position get_commit_position() const override { return executor_.get_committed().position; }
   bool has_space() const override { return space_monitor_.has_space(); }
-  LogIndex get_history_gap_index() const override { return history_gap_index_; }
+  LogIndex get_log_save_index() const override { return log_saver_.get_save_index(); }
+  void confirm_log_execution(LogIndex save_index, LogIndex executed_index) override {
+    log_saver_.confirm_execution(save_index, executed_index);
+  }
   void allow_history_gap(bool is_allowed) override { exchange_.allow_history_gap(is_allowed); }
   std::optional<Bytes> propose_control_payload() override;
   StateDigest get_newest_digest() const override { return newest_digest_; }
@@ -137,6 +141,11 @@ class StorageEngine final : public Application, private CommitObserver {
   CheckpointExchange::LocalState get_local_state() const;
   // The checkpoint is published and then adopted, or its new files are retired.
   void offer_transferred_checkpoint(const FetchedCheckpoint& fetched);
+  void poll_log_saver();
+  void publish_transferred_checkpoint();
+  bool is_transferred_checkpoint_published() const {
+    return transferred_ && !log_saver_.is_active() && !is_publishing_transferred_;
+  }
   bool is_obsolete(const FetchedCheckpoint& fetched) const;
   CheckpointPoint adopt_transferred_checkpoint();
   void drop_transferred_checkpoint();
@@ -156,11 +165,11 @@ class StorageEngine final : public Application, private CommitObserver {
   const KeyHasher hasher_;
   const StateIdentity identity_;
   const ProgramIdentity program_identity_;
-  ProgramFingerprint branch_program_ = kBuiltinProgram;  // Of the last LogBranch.
   std::unique_ptr<CheckpointStore> store_;
   std::unique_ptr<History> history_;
   DedupIndex dedup_index_;
   Executor executor_;
+  LogSaver log_saver_{executor_, *history_};
   StateFileSet state_files_;
   Checkpointer checkpointer_;
   CheckpointExchange exchange_;
@@ -169,7 +178,7 @@ class StorageEngine final : public Application, private CommitObserver {
 
   Deduplication deduplication_ = Deduplication::kEnabled;
   View commit_view_;
-  std::optional<View> branch_view_;  // See Manifest::branch_view.
+  BranchCursor branch_cursor_;
   bool is_entry_inherited_ = false;  // Of the entry being committed. See InheritedRange.
   uint64_t committed_log_bytes_ = 0;
   LogIndex last_started_index_;  // Of a checkpoint.
@@ -184,7 +193,6 @@ class StorageEngine final : public Application, private CommitObserver {
   StorageLifecycle lifecycle_ = StorageLifecycle::kServing;
   bool is_execution_blocked_ = false;
   bool is_checkpoint_requested_ = false;
-  LogIndex history_gap_index_;
   bool is_removing_files_ = false;
   bool is_preparing_chunk_ = false;
   bool is_writing_table_ = false;

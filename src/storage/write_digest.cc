@@ -9,9 +9,12 @@
 #include "storage/state_file.h"
 
 namespace cidrel {
+namespace {
 
-Result<WriteDigest> hash_dedup_records(FileSystem& file_system, const std::string& directory,
-                                       const Manifest& manifest, PositionRange range) {
+// Like hash_dedup_records(), and passes each term to `handle_term` once, in no particular order.
+Result<WriteDigest> visit_write_terms(FileSystem& file_system, const std::string& directory,
+                                      const Manifest& manifest, PositionRange range,
+                                      const std::function<void(Position, Hash128)>& handle_term) {
   range.last = std::min(range.last, manifest.summary.position);
   std::vector<std::shared_ptr<const Run>> runs;
   Position oldest_position = range.last + 1;
@@ -38,11 +41,51 @@ Result<WriteDigest> hash_dedup_records(FileSystem& file_system, const std::strin
       reply.clear();
       ReplyWriter(reply).begin_array(record.position);
       reply.append(record.elements);
-      digest.hash =
-          digest.hash + hash_write(cursor.get_entry().key, record.fingerprint, reply.get_view());
+      const Hash128 term = hash_write(cursor.get_entry().key, record.fingerprint, reply.get_view());
+      digest.hash = digest.hash + term;
+      handle_term(record.position, term);
     }
   }
   return digest;
+}
+
+}  // namespace
+
+Result<WriteDigest> hash_dedup_records(FileSystem& file_system, const std::string& directory,
+                                       const Manifest& manifest, PositionRange range) {
+  return visit_write_terms(file_system, directory, manifest, range, [](Position, Hash128) {});
+}
+
+Result<std::vector<Hash128>> derive_request_hashes(const CheckpointStore& store,
+                                                   PositionRange range, const HashPoint& anchor) {
+  CIDREL_ASSERT(range.get_count() > 0 && range.last <= anchor.position,
+                "positions {} to {}, anchor at position {}", range.first, range.last,
+                anchor.position);
+  std::vector<Hash128> hashes;
+  const CheckpointPin manifest = store.pin_published();
+  if (!manifest) return hashes;
+  std::vector<Hash128> terms(range.get_count());
+  Hash128 hash = anchor.hash;
+  CIDREL_ASSIGN_OR_RETURN(
+      const WriteDigest digest,
+      visit_write_terms(store.get_file_system(), store.get_directory(), *manifest,
+                        {range.first + 1, anchor.position}, [&](Position position, Hash128 term) {
+                          if (position > range.last) {
+                            hash = hash - term;
+                          } else {
+                            terms[position - range.first] = term;
+                          }
+                        }));
+  for (Position position = anchor.position; position >= range.first; position = position - 1) {
+    if (position <= range.last) {
+      hashes.push_back(hash);
+      hash = hash - terms[position - range.first];
+    }
+    if (!digest.range.contains(position) || !digest.is_included[position - digest.range.first])
+      break;
+  }
+  std::ranges::reverse(hashes);
+  return hashes;
 }
 
 Result<std::optional<Hash128>> find_write_hash(const CheckpointStore& store, Position position) {

@@ -21,6 +21,10 @@ struct WriteDigest {
 Result<WriteDigest> hash_dedup_records(FileSystem& file_system, const std::string& directory,
                                        const Manifest& manifest, PositionRange range);
 
+// A RequestHashDeriver for the published checkpoint of `store`.
+Result<std::vector<Hash128>> derive_request_hashes(const CheckpointStore& store,
+                                                   PositionRange range, const HashPoint& anchor);
+
 // A WriteHashSource for the published checkpoint of `store`.
 Result<std::optional<Hash128>> find_write_hash(const CheckpointStore& store, Position position);
 

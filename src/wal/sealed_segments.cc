@@ -73,12 +73,10 @@ void SealedSegments::seal_segments(uint64_t first_segment, uint64_t end_segment,
   }
 }
 
-SealedSegment SealedSegments::take_segment(uint64_t number) {
+SealedSegment SealedSegments::take_oldest() {
   const std::lock_guard lock(mutex_);
-  const auto found = std::ranges::lower_bound(segments_, number, {}, &SealedSegment::number);
-  CIDREL_ASSERT(found != segments_.end() && found->number == number, "segment {}", number);
-  SealedSegment segment = std::move(*found);
-  segments_.erase(found);
+  SealedSegment segment = std::move(segments_.front());
+  segments_.pop_front();
   return segment;
 }
 

@@ -34,7 +34,7 @@ class SealedSegments {
   void seal_segments(uint64_t first_segment, uint64_t end_segment, LogIndex last_index,
                      uint64_t first_intact_segment);
   // The caller takes over the file.
-  SealedSegment take_segment(uint64_t number);
+  SealedSegment take_oldest();
   // Likewise for all segments after the number `segment`, except the newest `kept_count`.
   std::vector<SealedSegment> take_segments_after(uint64_t segment, uint64_t kept_count);
 

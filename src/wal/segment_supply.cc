@@ -134,8 +134,7 @@ void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
       oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index();
   const bool may_trim = is_oldest_released || (oldest_sealed_index_ && log_.is_space_low());
   if ((may_trim && now >= next_trim_time_) ||
-      (is_oldest_released && needs_segment &&
-       *oldest_sealed_index_ < progress.peer_retention.first_index)) {
+      (is_oldest_released && needs_segment && *oldest_sealed_index_ < progress.first_peer_index)) {
     next_trim_time_ = now + kTrimInterval;
     const bool is_removal_due = now >= next_removal_time_;
     if (is_removal_due) next_removal_time_ = now + kRemovalInterval;
@@ -202,21 +201,8 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
       segment_bytes;
   SealedSegments& sealed = log_.get_sealed_segments();
   const uint64_t history_count = sealed.count_needed_from(log_.get_retained_index());
-  const PeerRetention& retention = progress.peer_retention;
-  const uint64_t needed_count = sealed.count_needed_from(retention.first_index);
-  const uint64_t newest_count =
-      std::min(needed_count, std::max(limits_.catch_up_bytes / segment_bytes,
-                                      sealed.count_needed_from(retention.first_exempt_index)));
-  // The oldest segments, for a peer that is down, must leave space for another peer's catch-up.
-  const uint64_t reserved_count = std::min(newest_count, affordable_count / 2);
-  // Segments that were sealed together have one `last_index`, so up to `max_segment_count_` precede
-  // `first_index`. The peer's unexecuted entries fill at most as many again.
-  const uint64_t oldest_count =
-      retention.keeps_oldest_entries
-          ? std::min({needed_count, affordable_count - reserved_count, 2 * max_segment_count_})
-          : 0;
-  const uint64_t peer_count = std::min(newest_count, affordable_count - oldest_count);
-  // The newest `kept_count` segments stay, and the oldest `oldest_count` of the needed ones.
+  const uint64_t peer_count = std::min({sealed.count_needed_from(progress.first_peer_index),
+                                        affordable_count, limits_.catch_up_bytes / segment_bytes});
   const uint64_t kept_count = std::max(history_count, peer_count);
 
   const WalManifest& manifest = store_.get_manifest();
@@ -232,22 +218,16 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
   const uint64_t removed_count =
       optional_count > affordable_count ? kUrgentRemovalCount : (is_removal_due ? 1 : 0);
   std::vector<SealedSegment> trimmed;
-  const std::vector<uint64_t> numbers = sealed.list_numbers();
-  const uint64_t unneeded_count = numbers.size() - needed_count;
-  for (uint64_t index = 0;
-       index + kept_count < numbers.size() && trimmed.size() < reused_count + removed_count;
-       ++index) {
-    if (index < unneeded_count || index >= unneeded_count + oldest_count)
-      trimmed.push_back(sealed.take_segment(numbers[index]));
+  while (sealed.count_needed_from({}) > kept_count &&
+         trimmed.size() < reused_count + removed_count) {
+    trimmed.push_back(sealed.take_oldest());
   }
   // A trim follows each sealing, before any creation. So reads, which the history does not retain,
   // take no more space than the unsealed segments, however slowly the history copies its entries.
   if (const LogIndex last_index = log_.get_last_retained_index();
       log_.is_space_low() && last_index != LogIndex()) {
     if (const std::optional<uint64_t> last_segment = log_.find_last_segment_through(last_index)) {
-      const uint64_t last_kept_segment = std::max(
-          *last_segment, oldest_count > 0 ? numbers[unneeded_count + oldest_count - 1] : 0);
-      std::ranges::move(sealed.take_segments_after(last_kept_segment, peer_count),
+      std::ranges::move(sealed.take_segments_after(*last_segment, peer_count),
                         std::back_inserter(trimmed));
     }
   }

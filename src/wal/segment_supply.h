@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/task_runner.h"
-#include "protocol/write_ahead_log.h"
 #include "wal/segmented_log.h"
 #include "wal/wal_recovery.h"
 
@@ -21,7 +20,7 @@ struct LogProgress {
   BlockNumber append_block = 0;
   WalSequence released_sequence;  // The records before it are both flushed and released.
   LogIndex last_chunk_index;      // No later entry has a released record.
-  PeerRetention peer_retention;
+  LogIndex first_peer_index;      // The oldest entry that a peer may lack.
 };
 
 // Keeps written-in-full segments ahead of the log's end, in the background. It seals released

@@ -146,7 +146,7 @@ class OpenWal final : public SegmentedWal {
   void release_before(WalSequence sequence) override {
     released_sequence_ = std::max(released_sequence_, sequence);
   }
-  void retain_for_peers(const PeerRetention& retention) override { peer_retention_ = retention; }
+  void retain_for_peers(LogIndex index) override { first_peer_index_ = index; }
 
   Status collect_completions(MonotonicTime now) override {
     if (status_ && !supply_->get_status()) status_ = supply_->get_status();
@@ -171,7 +171,7 @@ class OpenWal final : public SegmentedWal {
     if (has_backlog()) report_log_activity(now);
     supply_->poll(now, {flushed_end_, encoder_.get_append_block(),
                         std::min(released_sequence_, flushed_sequence_ + 1),
-                        encoder_.get_bookmark().get_index(), peer_retention_});
+                        encoder_.get_bookmark().get_index(), first_peer_index_});
     if (encoder_.has_write() && supply_->awaits_content(submitted_end_)) fill_new_segment(now);
     while (encoder_.has_write() &&
            flushes_.size() < get_max_flush_count(encoder_.has_full_write())) {
@@ -324,7 +324,7 @@ class OpenWal final : public SegmentedWal {
   BlockNumber flushed_end_;
   WalSequence flushed_sequence_;
   WalSequence released_sequence_;
-  PeerRetention peer_retention_;
+  LogIndex first_peer_index_ = StoredLog::kRetainNothing;
   MonotonicTime pending_since_ = kNever;
   Duration typical_flush_time_ = 100us;
   bool is_bulk_ = false;

@@ -1,7 +1,5 @@
 // Damaged files on more replicas than the cluster tolerates, or on its last disk.
 
-#include <gtest/gtest-spi.h>
-
 #include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -171,7 +169,7 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntry) {
   expect_complete_history_after_catch_up();
 }
 
-// Replica 0 loses its record of the follower's indexes, and trims the middle of its log.
+// Replica 0 loses its record of the follower's indexes, and trims its log.
 TEST_P(SalvageScenario, LastCopyOfAnEntrySurvivesARestartAndATrimmedLog) {
   options_.replica.wal.max_bytes = 1 << 20;
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
@@ -216,44 +214,45 @@ TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   expect_complete_history_after_catch_up();
 }
 
-// One heartbeat without the gap lets replica 0 trim the log that replica 1 needs.
-TEST_P(SalvageScenario, EveryHeartbeatAfterAnAdoptionReportsTheHistoryGap) {
-  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
-  const auto gap_indexes = std::make_shared<std::vector<LogIndex>>();
-  get_network().add_observer([gap_indexes](HostIndex source, HostMask, const Message& message) {
-    const auto* heartbeat = std::get_if<Heartbeat>(&message);
-    if (source == 2 && heartbeat != nullptr && heartbeat->checkpoint_index > LogIndex())
-      gap_indexes->push_back(heartbeat->history_gap_index);
-  });
-  commit_credits_without_replica_1();
-  ASSERT_FALSE(gap_indexes->empty());
-  EXPECT_EQ(std::ranges::count(*gap_indexes, LogIndex()), 0);
-  get_replica(1).start();
-  expect_complete_history_after_catch_up();
-}
-
 // Replica 1 has the only intact copy, above its commit point.
-TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterADiskReplacement) {
-  verifies_history_ = false;
+TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterADiskReplacement) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   get_replica(0).crash();
   get_replica(0).wipe_disk();
   cluster_->start_all();
   commit_credits(0, "account", 1);
-  EXPECT_NONFATAL_FAILURE(expect_complete_history_after_catch_up(), "has_entry");
+  expect_complete_history_after_catch_up();
 }
 
-// The retention for replica 1 ends at the disk reserve, so that replica 0 can keep committing.
-TEST_P(SalvageScenario, KnownIssueTransferDropsTheLastCopyOfAnEntryAfterAFullDisk) {
-  verifies_history_ = false;
+TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   get_replica(0).limit_free_space(0);
   world_.run_for(1s);
   get_replica(0).limit_free_space(std::nullopt);
   get_replica(1).start();
-  EXPECT_NONFATAL_FAILURE(expect_complete_history_after_catch_up(), "has_entry");
+  expect_complete_history_after_catch_up();
+}
+
+// Each power loss comes one disk operation later than the previous one, counted from the start.
+TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAcrossPowerLosses) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1();
+  ReplicaHost& follower = get_replica(1);
+  for (uint64_t operation_count = 0; count_probe_hits("history.uncommitted_entries_adopted") == 0;
+       ++operation_count) {
+    ASSERT_LT(operation_count, 1000u);
+    follower.start();
+    follower.arm_crash(operation_count, /*is_power_loss=*/true);
+    wait_until("a power loss or the adoption", [&, start_count = follower.get_start_count()] {
+      return follower.get_start_count() > start_count ||
+             count_probe_hits("history.uncommitted_entries_adopted") > 0;
+    });
+  }
+  follower.repair_hardware();
+  EXPECT_GT(count_probe_hits("history.uncommitted_entries_saved"), 1u);
+  expect_complete_history_after_catch_up();
 }
 
 TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {

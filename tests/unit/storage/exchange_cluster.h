@@ -59,6 +59,8 @@ class ExchangeCluster {
     }
   }
   bool adopt_checkpoint() {
+    const LogIndex save_index = local.storage->get_log_save_index();
+    local.storage->confirm_log_execution(save_index, std::min(save_index, local.executed_index));
     const auto checkpoint = local.storage->take_transferred_checkpoint();
     if (checkpoint) local.executed_index = checkpoint->point.index;
     return checkpoint.has_value();

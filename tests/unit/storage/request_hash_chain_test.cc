@@ -185,6 +185,7 @@ class DiscardedHistoryTest : public RequestHashChainTest {
       return make_system_error(ENOENT, "the entry is missing");
     });
     local.storage->discard_state();
+    local.executed_index = {};
     run_for(100ms);
     for (int poll_count = 0; poll_count < 5000 && !adopt_checkpoint(); ++poll_count) {
       local.storage->request_state_transfer({4}, {source});

@@ -193,21 +193,21 @@ TEST_F(SegmentedLogTest, PageAfterDamageIsKeptAsFragments) {
 
 TEST_F(SegmentedLogTest, KeepsEntriesForPeerUntilItHasThem) {
   stored_->retain_from(StoredLog::kRetainNothing);
-  wal->retain_for_peers({.first_index = {450}});
+  wal->retain_for_peers({450});
   for (int round = 0; round < 3; ++round) {
     commit_entries(400);
     publish_checkpoint();
   }
   EXPECT_EQ(read_entries(1, 1), ENOENT);
   EXPECT_EQ(read_entries(450, 1200), 0);
-  wal->retain_for_peers({.first_index = {1201}});
+  wal->retain_for_peers({1201});
   ASSERT_TRUE(run_for(300ms));
   EXPECT_EQ(stored_->count_sealed_bytes_from({}), 0);
 }
 
 TEST_F(SegmentedLogTest, EntriesForPeerYieldToLowDiskSpace) {
   stored_->retain_from({801});
-  wal->retain_for_peers({.first_index = {1}});
+  wal->retain_for_peers({1});
   for (int round = 0; round < 3; ++round) {
     commit_entries(400);
     publish_checkpoint();
@@ -219,52 +219,6 @@ TEST_F(SegmentedLogTest, EntriesForPeerYieldToLowDiskSpace) {
   EXPECT_LT(disk.get_used_bytes(), used_bytes - 4 * options.segment_bytes);
   EXPECT_EQ(read_entries(1, 1), ENOENT);
   EXPECT_EQ(read_entries(801, 1200), 0);
-}
-
-TEST_F(SegmentedLogTest, CatchUpBytesDoesNotLimitExemptEntries) {
-  options.catch_up_bytes = 0;
-  restart_replica();
-  stored_->retain_from(StoredLog::kRetainNothing);
-  wal->retain_for_peers({.first_index = {1}, .first_exempt_index = {450}});
-  for (int round = 0; round < 3; ++round) {
-    commit_entries(400);
-    publish_checkpoint();
-  }
-  EXPECT_EQ(read_entries(1, 1), ENOENT);
-  EXPECT_EQ(read_entries(450, 1200), 0);
-}
-
-TEST_F(SegmentedLogTest, OldestEntriesForPeerAreBoundedAndYieldToAFullDisk) {
-  options.catch_up_bytes = 0;
-  options.max_bytes = 512 << 10;
-  restart_replica();
-  stored_->retain_from(StoredLog::kRetainNothing);
-  wal->retain_for_peers({.first_index = {450}, .keeps_oldest_entries = true});
-  for (int round = 0; round < 12; ++round) {
-    commit_entries(400);
-    publish_checkpoint();
-  }
-  EXPECT_EQ(read_entries(1, 1), ENOENT);
-  EXPECT_EQ(read_entries(450, 1200), 0);
-  EXPECT_NE(read_entries(3500, 3500), 0);
-  disk.set_capacity(disk.get_used_bytes() - stored_->count_sealed_bytes_from({}));
-  ASSERT_TRUE(run_for(30s));
-  EXPECT_EQ(stored_->count_sealed_bytes_from({}), 0);
-}
-
-TEST_F(SegmentedLogTest, OldestEntriesForPeerDoNotDisplaceTheNewest) {
-  stored_->retain_from(StoredLog::kRetainNothing);
-  wal->retain_for_peers({.first_index = {1}, .keeps_oldest_entries = true});
-  for (int round = 0; round < 12; ++round) {
-    commit_entries(400);
-    publish_checkpoint();
-    if (round == 3)
-      disk.set_capacity(disk.get_used_bytes() + 4 * stored_->count_sealed_bytes_from({}));
-  }
-  ASSERT_TRUE(run_for(30s));
-  EXPECT_EQ(read_entries(1, 100), 0);
-  EXPECT_NE(read_entries(2400, 2400), 0);
-  EXPECT_EQ(read_entries(4401, 4800), 0);
 }
 
 TEST_F(SegmentedLogTest, DamagedBlockAffectsOnlyNearbyEntries) {
@@ -418,7 +372,7 @@ TEST_F(SegmentedLogTest, EntriesAfterTheLastRetainedOneAreKeptForAPeerAboveTheRe
   restart_replica();
   ASSERT_TRUE(stored_->is_space_low());
   stored_->retain_through({100});
-  wal->retain_for_peers({.first_index = {1500}});
+  wal->retain_for_peers({1500});
   for (int round = 0; round < 6; ++round) {
     commit_entries(400);
     publish_checkpoint();

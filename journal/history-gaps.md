@@ -1,0 +1,43 @@
+# Saving the log before a history gap
+
+## Problem
+
+A transferred checkpoint replaces the write-ahead log before it. If every peer's history lacks a range, that log may hold
+its last copy, above the replica's commit point. The simulator found this in [seed 40297](bugs/seed_40297.md), and two
+scenarios still lost the entry after the first fix: one with a full disk, and one with a replaced disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Peers retain their log for the replica, and heartbeats announce gaps (c6b2515) | It fails when the peer loses its log too. It caused two further bugs, and took up to twice `wal.max_bytes`. Deleted |
+| Wait until the gap closes | After a real loss, no replica could catch up. Not built |
+| Commit the uncommitted entries | A follower's unsynced entries may be in another order than the leader's. Not built |
+| Keep the old checkpoint and log, and replay them later | It needs a second state on the disk and in memory. Not built |
+| Execute the log speculatively, store its writes as an orphan, and adopt what the request hash proves | Chosen. One file, only at a gap |
+
+## Design
+
+- **The storage engine starts the save,** when a fetched checkpoint has a gap. So it covers every cause of a transfer: a
+  catch-up, an unreadable log and the replacement of a damaged checkpoint. A transfer without a gap costs nothing more.
+- **The publication waits** for the orphan and for the committed entries' segments. A crash before it leaves the old
+  checkpoint and log, and the save repeats.
+- **`speculative_memory_bytes` does not apply** during the save, since no commit would release memory.
+  `protocol.max_uncommitted_bytes` still bounds the entries.
+- **There is one proof:** the orphan's request hash at a position equals this log's, which covers the whole prefix. At the
+  end of a gap, the next segment or the checkpoint has that hash. Inside a gap, it is that hash minus the terms of the later
+  positions' deduplication records.
+- **Equal branches were a proof before.** They held for committed orphans, but would accept reordered unsynced entries.
+  Different branches still refuse an entry.
+- **Comparing each entry with its own record** would accept an entry after a reordered pair, with a wrong stored hash. It
+  also needs the oldest records, which expire first.
+- **The suffix is `.uncommitted.orphan`.** With plain `.orphan`, the file could replace a committed orphan of the same
+  range, and `restore` and `accept-loss` would count its writes.
+
+## Limits
+
+- If the gap also has positions that no replica holds, and their records have expired, the earlier entries cannot be
+  proven. Their orphan stays on the disk.
+- The request hash does not cover an entry's time. If a follower's unsynced log has another attempt of the same request at
+  the same position and in the same view, the adopted entry has that attempt's time.
+- A replica whose own checkpoint is damaged beyond a rebuild cannot execute its log, and so cannot save it.
