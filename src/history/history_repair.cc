@@ -259,10 +259,18 @@ void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
   timed_out_mask_ = 0;
 }
 
+std::vector<ReplicaIndex> HistoryRepair::order_peers(uint64_t silent_mask) const {
+  std::vector<ReplicaIndex> peers = peers_;
+  std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(preferred_index_.load()));
+  std::ranges::stable_partition(peers,
+                                [=](ReplicaIndex peer) { return (silent_mask >> peer & 1) == 0; });
+  return peers;
+}
+
 std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
   if (peers_.empty()) return {};
   const Result<Bytes> reply =
-      client_.call(peers_[preferred_index_], kHistoryBlocksMethod,
+      client_.call(order_peers(silent_mask_).front(), kHistoryBlocksMethod,
                    encode_values(BlockRequest{.first = range.first, .last = range.last}));
   auto blocks = reply ? decode_value<std::vector<CopiedBlock>>(*reply) : std::nullopt;
   if (!blocks || blocks->empty()) return {};
@@ -282,15 +290,12 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
   uint64_t retention_bytes = UINT64_MAX;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
-  const auto is_live = [silent_mask = silent_mask_ | unresponsive_mask](ReplicaIndex peer) {
-    return (silent_mask >> peer & 1) == 0;
-  };
-  std::vector<ReplicaIndex> peers = peers_;
-  std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(preferred_index_.load()));
-  std::ranges::stable_partition(peers, is_live);
+  const uint64_t silent_mask = silent_mask_ | unresponsive_mask;
+  const std::vector<ReplicaIndex> peers = order_peers(silent_mask);
   for (const ReplicaIndex peer : peers) {
     const uint64_t limit = options_.retention_bytes;
-    if (!is_live(peer) && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
+    const bool is_silent = (silent_mask >> peer & 1) != 0;
+    if (is_silent && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
     auto page = read_history_from_replica(client_, peer, request);
     if (!page && page.get_error().error_number == ETIMEDOUT) {
       timed_out_mask_ |= uint64_t{1} << peer;

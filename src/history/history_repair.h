@@ -45,8 +45,8 @@ class HistoryRepair {
   PositionRange find_unavailable_range(Position position) const;
   // The same, if the archive cannot fill it either.
   std::optional<PositionRange> find_lost_range(Position position) const;
-  // Returns blocks from the start of `range`, or none if the preferred peer sends no valid ones. It
-  // is several times faster than reading entries, since nothing has to be compressed again.
+  // Returns blocks from the start of `range`, or none if the first live peer sends no valid ones.
+  // It is several times faster than reading entries, since nothing has to be compressed again.
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
   // Serves the peers' read_blocks_from_peer().
   Result<Bytes> handle_block_request(ByteView request) const;
@@ -57,6 +57,8 @@ class HistoryRepair {
     bool is_lost = false;
   };
 
+  // From the preferred one on, with those in `silent_mask` last.
+  std::vector<ReplicaIndex> order_peers(uint64_t silent_mask) const;
   Gap find_gap(Position position) const;
   // Sets `unavailable` to the start of `missing` that the peers' disks are known to lack. Fails
   // with ENODATA if no archive has its first position either.

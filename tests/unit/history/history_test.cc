@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "base/coverage.h"
+#include "history/history_repair.h"
 #include "history/segment_catalog.h"
 #include "unit/history/history_harness.h"
 
@@ -219,6 +221,33 @@ TEST_F(HistoryTest, StagingAsksNoSilentPeerForWhatTheLiveOnesHaveTrimmed) {
   get_history(2).set_live_peers({0});
   ASSERT_TRUE(stage_through(*this, 2, 4000));
   EXPECT_EQ(call_count, 0);
+}
+
+// Replica 2 stages the history from its source, replica 0.
+class SilentSourceTest : public HistoryTest {
+ protected:
+  void SetUp() override {
+    start_cluster(4000);
+    replicas[2].checkpoint_position = {};
+    ASSERT_TRUE(open_replica(2));
+    stop_replica(0);
+    for (const std::string_view method : {kHistoryReadMethod, kHistoryBlocksMethod}) {
+      servers.get_server(0).register_method(method, [this](ByteView) -> Result<Bytes> {
+        ++call_count_;
+        return make_system_error(ETIMEDOUT, "the peer is paused");
+      });
+    }
+  }
+
+  int call_count_ = 0;
+};
+
+TEST_F(SilentSourceTest, StagingCopiesBlocksFromALivePeerInstead) {
+  const uint64_t copy_count = get_probe_hit_counts().at("history.blocks_copied");
+  get_history(2).set_live_peers({1});
+  ASSERT_TRUE(stage_through(*this, 2, 4000));
+  EXPECT_EQ(call_count_, 0);
+  EXPECT_GT(get_probe_hit_counts().at("history.blocks_copied"), copy_count);
 }
 
 TEST_F(HistoryTest, BackfillWaitsOnlyOnceForAnUnresponsivePeer) {
