@@ -44,6 +44,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
                             &Self::fail_disk_operation,
                             &Self::wipe_disk,
                             &Self::damage_file,
+                            &Self::damage_only_executed_copy,
                             &Self::restore_old_disk,
                             &Self::abort_recoveries,
                             &Self::supersede_view_change_log,
@@ -435,6 +436,69 @@ void FaultInjector::damage_file(ReplicaHost& target) {
     // Without its identity file, a directory is refused as one with foreign content.
     target.delete_file(path);
   }
+}
+
+// A minority misses some entries, and the other followers crash before they learn of their commit.
+// The leader then loses them, and the minority's transfers skip them before those followers return.
+void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
+  ReplicaHost* const leader = cluster_.find_leader();
+  if (leader == nullptr || cluster_.get_options().replica.wal.catch_up_bytes > 0 ||
+      !may_lose_data(*leader)) {
+    return;
+  }
+  // Once in a run, since other faults would break the sequence and so must pause.
+  std::erase(enabled_faults_, &FaultInjector::damage_only_executed_copy);
+  are_faults_suspended_ = true;
+  HostMask holders = quorums_.get_all_replicas() & ~leader->get_host_mask();
+  while (count_replicas(holders) >= quorums_.get_majority()) {
+    ReplicaHost& replica = random_.draw_element(cluster_.get_replicas());
+    if (&replica != leader) replica.crash();
+    holders &= ~replica.get_host_mask();
+  }
+  const auto resume_holders = [=, this](RuleId rule) {
+    if (may_lose_data(*leader) && random_.draw_chance(0.7)) leader->wipe_disk();
+    leader->start();
+    cluster_.get_network().remove_rule(rule);
+    are_faults_suspended_ = false;
+  };
+  const auto damage_newest_segment = [=, this] {
+    const LogIndex commit_point = leader->get_status().commit_point;
+    std::vector<std::string> paths = leader->get_disk().list_files();
+    std::erase_if(paths, [](const std::string& path) {
+      return !path.starts_with("/data/history/") || !path.ends_with(".segment");
+    });
+    if (!paths.empty() && may_lose_data(*leader)) {
+      has_damaged_files_ = true;
+      leader->truncate_file(paths.back(), 0);
+    }
+    // A transfer skips a gap only if the holders answer its calls.
+    const RuleId rule = cluster_.get_network().add_rule(
+        {.destinations = holders, .types = kAllMessageTypes & ~kMessageTypes<Probe>});
+    for (ReplicaHost& replica : cluster_.get_replicas()) replica.start();
+    const auto has_caught_up = [=](ReplicaHost& replica) {
+      return (replica.get_host_mask() & holders) != 0 ||
+             replica.get_status().commit_point >= commit_point;
+    };
+    schedule_when([=, this] { return std::ranges::all_of(cluster_.get_replicas(), has_caught_up); },
+                  world_.get_time() + 1s, [=] { resume_holders(rule); });
+  };
+  const auto crash_holders = [=, this] {
+    for (ReplicaHost& replica : cluster_.get_replicas()) {
+      if ((replica.get_host_mask() & holders) != 0) replica.crash();
+    }
+    if (ReplicaNode* node = leader->get_node()) node->get_application().request_checkpoint();
+    schedule_when(
+        [=] {
+          const ReplicaNode* node = leader->get_node();
+          return node != nullptr && node->get_application().get_checkpoint().point.index >=
+                                        leader->get_status().commit_point;
+        },
+        world_.get_time() + 200ms, damage_newest_segment);
+  };
+  // The minority must miss more than a segment of the write-ahead log.
+  const LogIndex last_missed_index = leader->get_status().commit_point + 150;
+  schedule_when([=] { return leader->get_status().commit_point >= last_missed_index; },
+                world_.get_time() + 500ms, crash_holders);
 }
 
 // This counts as no loss, because each replica's history yields its checkpoint again.

@@ -70,6 +70,7 @@ class FaultInjector {
   void delay_storage_queues(ReplicaHost& target);
   void damage_file(ReplicaHost& target);
   void damage_all_checkpoints(ReplicaHost& target);
+  void damage_only_executed_copy(ReplicaHost& target);
   void restore_old_disk(ReplicaHost& target);
   void roll_back_disk(ReplicaHost& target);
   void abort_recoveries(ReplicaHost& target);
