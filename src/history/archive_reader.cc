@@ -219,7 +219,7 @@ Result<HistoryPage> ArchiveReader::explain_gap(const ArchiveForks& forks, Positi
       gap.last = std::min(gap.last, summary.first_position - 1);
     dropped_position = validate_dropped_position(forks, summary.dropped_position);
   }
-  const HistoryPage page{.is_trimmed = true, .oldest_position = gap.last + 1};
+  HistoryPage page{.is_trimmed = true, .oldest_position = gap.last + 1};
   if (policy_.has_expiry) return page;
   CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, runner));
   if (oldest && *oldest <= gap.first) {

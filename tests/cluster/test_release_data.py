@@ -208,7 +208,7 @@ def test_segments_that_were_mixed_before_the_upgrade_are_refused(start_cluster, 
     replace_segments(tmp_path / f"other-{first_position}")
     for _ in range(2):
         result = run_cidrel("replica", "--config", cluster.config_path, "--name", "replica-0",
-                            check=False)
+                            check=False, timeout=60)
         assert result.returncode == 1 and "history belongs to another log" in result.stderr
     replace_segments(backup)
     cluster.start()
