@@ -204,7 +204,7 @@ std::string ReplicaMonitor::describe_replicas(MonotonicTime now) const {
                                  quorums_.get_replica_count(), quorums_.get_majority());
   if (recovering_count > 0) {
     text += fmt::format(
-        "; {} of those that answer cannot vote until their disks are recovered or confirmed",
+        "; {} of those that answer cannot vote until their disks are complete and confirmed",
         recovering_count);
   }
   return text + "; see `cidrel status`";
