@@ -1,6 +1,6 @@
 #include "backup/history_replay.h"
 
-#include "base/logging.h"
+#include "backup/lost_id_replay.h"
 #include "history/history_tools.h"
 #include "storage/branch_program.h"
 #include "storage/offline_storage.h"
@@ -31,10 +31,8 @@ bool is_same_prefix(const LogPoint& left, const LogPoint& right) {
   return left.index == right.index && left.hash == right.hash;
 }
 
-// Returns the highest position that had committed before a batch of `payload` was built.
-Position find_known_position(const SharedBytes& payload, BatchPreparer& preparer) {
-  PreparedBatch batch;
-  preparer.prepare_batch(payload, batch);
+// Returns the highest position that had committed before a member of `batch` was built.
+Position find_known_position(const PreparedBatch& batch) {
   Position position;
   for (const PreparedMember& member : batch.members) {
     if (member.is_well_formed) position = std::max(position, member.header.known_position);
@@ -60,14 +58,10 @@ Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogInd
   return {};
 }
 
-Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                         LogPoint point, const WalEntryVisitor& visit) {
+Result<bool> visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                               LogPoint point, const WalEntryVisitor& visit) {
   CIDREL_RETURN_IF_ERROR(visit_stored_entries(stored_log, point, restored.log.base.index, visit));
-  if (!is_same_prefix(restored.log.base, point)) {
-    log_event(LogLevel::kWarning, "log_incomplete",
-              "the write-ahead log does not continue at index {}", point.index + 1);
-    return {};
-  }
+  if (!is_same_prefix(restored.log.base, point)) return false;
   for (const auto* entries : {&restored.log.synced, &restored.log.unsynced}) {
     for (const KeyedBatch& entry : *entries) {
       const LogPoint previous = std::exchange(point, extend_point(point, entry.key));
@@ -75,82 +69,110 @@ Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& store
                                     /*is_synced=*/entries == &restored.log.synced}));
     }
   }
-  if (!restored.log.unsynced.empty()) {
-    log_event(LogLevel::kWarning, "log_incomplete",
-              "the leader had not confirmed the order of the last {} batches of the write-ahead "
-              "log. They are included up to any proven gap, since they may be acknowledged fast "
-              "commits; prefer the leader's directory if it exists",
-              restored.log.unsynced.size());
-  }
-  return {};
+  return true;
 }
 
-Result<HistorySource> execute_log_entries(
-    FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const WalEntryVisitor&)>& visit_entries,
-    const std::function<void(const StateSummary&)>& observe_state) {
+Result<LoggedWrites> execute_log_entries(FileSystem& file_system, const RestoreTarget& target,
+                                         const LogSuffix& suffix) {
   const CommandTable commands(target.state_machine);
   const KeyHasher hasher(target.request_id_key);
   BatchPreparer preparer(commands, hasher);
+  PreparedBatch batch;
+  LoggedWrites writes;
   {
     OfflineStorage storage;
     CIDREL_RETURN_IF_ERROR(storage.open_for_log(make_parameters(file_system, target, 0)));
-    bool has_gap = false;
+    StateSummary summary = storage.get_storage().get_committed_summary();
+    Position committed_position = summary.position;
+    Position verified_position = summary.position;
+    QueuedTaskRunnerFactory runner_factory;
+    std::optional<StateHashLog> source_hashes;  // From the first entry that needs one.
     const auto execute_entry = [&](const WalEntry& entry) -> Status {
-      const Position tail = storage.get_storage().get_commit_position();
-      if (!has_gap && !entry.is_synced && find_known_position(entry.payload, preparer) > tail) {
-        has_gap = true;
-        log_event(LogLevel::kWarning, "log_incomplete",
-                  "the write-ahead log lacks a committed write before index {}, so the source ends "
-                  "at position {}; use another replica's directory",
-                  entry.point.index, tail);
+      if (!writes.incomplete_reason.empty()) return {};
+      preparer.prepare_batch(entry.payload, batch);
+      if (!entry.is_synced && find_known_position(batch) > summary.position) {
+        writes.incomplete_reason = fmt::format(
+            "the write-ahead log lacks a committed write before index {}", entry.point.index);
+        return {};
       }
-      if (has_gap) return {};
+      if (!source_hashes && suffix.needs_execution_hash &&
+          suffix.needs_execution_hash(entry.point.index, batch)) {
+        source_hashes.emplace(file_system, suffix.source_directory, hasher.get_key_fingerprint(),
+                              summary.point.index, runner_factory);
+      }
       CIDREL_RETURN_IF_ERROR(storage.commit_entry(entry.point, entry.payload, entry.view));
-      if (observe_state) observe_state(storage.get_storage().get_committed_summary());
+      summary = storage.get_storage().get_committed_summary();
+      if (entry.point.index <= suffix.commit_point) committed_position = summary.position;
+      if (!source_hashes || source_hashes->has_recorded_state(summary))
+        verified_position = summary.position;
       return {};
     };
-    CIDREL_RETURN_IF_ERROR(visit_entries(execute_entry));
+    CIDREL_RETURN_IF_ERROR(suffix.visit_entries(execute_entry));
     CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
+    writes.confirmed_position = std::min(committed_position, verified_position);
+    writes.unconfirmed_reason =
+        verified_position < committed_position
+            ? suffix.checkpoint_difference + ", and no execution hash confirms their effects"
+            : "they follow the stored commit point, so the cluster may have dropped them or "
+              "acknowledged them in another order";
   }
-  return open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
-                                target.identity.cluster_id);
+  CIDREL_ASSIGN_OR_RETURN(
+      writes.history,
+      open_history_directory(file_system, join_path(target.directory, kHistoryDirectoryName),
+                             target.identity.cluster_id));
+  return writes;
 }
 
-Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const HistorySource& history,
-                                           const Manifest& manifest, const std::string& directory,
-                                           const RestoreTarget& target) {
-  CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
-  CheckpointStore store(file_system, directory, target.unique_seed);
-  OfflineStorage::Parameters parameters = make_parameters(file_system, target, 0);
-  parameters.directory = join_path(directory, "replay");
+Result<Manifest> rebuild_source_checkpoint(const HistorySource& history, const Manifest& manifest,
+                                           CheckpointStore& store, const RestoreTarget& target) {
+  OfflineStorage::Parameters parameters = make_parameters(store.get_file_system(), target, 0);
+  parameters.directory = store.get_path("replay");
   return rebuild_checkpoint(parameters, history, manifest, store);
 }
 
 Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
-                                            const Manifest& manifest, const RestoreTarget& target) {
-  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, source.replay_wal(file_system, manifest));
-  if (!restored.metadata.is_complete) {
-    log_event(LogLevel::kWarning, "log_incomplete",
-              "{} is damaged or incomplete, so the source may end before its last acknowledged "
-              "write; compare it with another replica's directory",
-              join_path(source.directory, kWalDirectoryName));
-  }
+                                            const Manifest& manifest, const LostKeys& lost_keys,
+                                            const RestoreTarget& target) {
+  CIDREL_ASSIGN_OR_RETURN(const StoredWal wal, source.replay_wal(file_system, manifest));
   CIDREL_ASSIGN_OR_RETURN(
       const auto stored_log,
       SegmentedLog::open(file_system, join_path(source.directory, kWalDirectoryName)));
   CIDREL_RETURN_IF_ERROR(copy_state_hash_log(file_system, source.directory, target.directory));
-  const auto visit_entries = [&](const WalEntryVisitor& visit) {
-    return visit_wal_entries(restored, *stored_log, manifest.summary.point, visit);
+  bool is_readable = false;
+  LogSuffix suffix{.commit_point = wal.commit_point, .source_directory = source.directory};
+  suffix.visit_entries = [&](const WalEntryVisitor& visit) -> Status {
+    CIDREL_ASSIGN_OR_RETURN(
+        is_readable, visit_wal_entries(wal.replica, *stored_log, manifest.summary.point, visit));
+    return {};
   };
-  Position committed_position;
-  const auto observe_state = [&](const StateSummary& summary) {
-    if (summary.point.index <= restored.log.commit_point) committed_position = summary.position;
-  };
-  CIDREL_ASSIGN_OR_RETURN(HistorySource history,
-                          execute_log_entries(file_system, target, visit_entries, observe_state));
-  return LoggedWrites{std::move(history), restored.metadata.is_complete,
-                      restored.lineage.value_or(LogLineage()).id, committed_position};
+  if (!lost_keys.is_empty()) {
+    CIDREL_RETURN_IF_ERROR(
+        add_placeholder_records(file_system, manifest, lost_keys, suffix, target));
+    suffix.needs_execution_hash = [&](LogIndex, const PreparedBatch& batch) {
+      return depends_on_lost_key(batch, lost_keys, target.options.dedup);
+    };
+    suffix.checkpoint_difference = "a command among or before them may retry a lost request ID";
+  }
+  Result<LoggedWrites> writes = execute_log_entries(file_system, target, suffix);
+  if (!writes) {
+    // The error of a hash check names the temporary copies of the source's files.
+    Error error = writes.get_error();
+    const std::string copy_path = join_path(target.directory, kStateHashFilePrefix);
+    if (const size_t offset = error.message.find(copy_path); offset != std::string::npos) {
+      error.message.replace(offset, copy_path.size(),
+                            join_path(source.directory, kStateHashFilePrefix));
+      if (!lost_keys.is_empty())
+        error.message = fmt::format(
+            "{}, and the log may retry one; add the archive if there is one. Otherwise {}",
+            lost_keys.describe_loss(), error.message);
+    }
+    return error;
+  }
+  writes->log_id = wal.replica.lineage.value_or(LogLineage()).id;
+  if (!is_readable)
+    writes->incomplete_reason = "the write-ahead log does not continue the checkpoint";
+  if (!wal.incomplete_reason.empty()) writes->incomplete_reason = wal.incomplete_reason;
+  return writes;
 }
 
 Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,

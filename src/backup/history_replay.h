@@ -2,6 +2,7 @@
 
 #include "backup/log_alignment.h"
 #include "backup/restore.h"
+#include "storage/run_salvage.h"
 
 namespace cidrel {
 
@@ -20,11 +21,9 @@ Status replay_history_with_window(FileSystem& file_system, const HistorySource& 
                                   Position last_position, const DedupWindow& window,
                                   const RestoreTarget& target);
 
-// Builds the files of `manifest` in the new `directory`, from position 1 of `history`. Returns the
-// manifest that names them. Blocks.
-Result<Manifest> rebuild_source_checkpoint(FileSystem& file_system, const HistorySource& history,
-                                           const Manifest& manifest, const std::string& directory,
-                                           const RestoreTarget& target);
+// rebuild_checkpoint() with the settings of `target`.
+Result<Manifest> rebuild_source_checkpoint(const HistorySource& history, const Manifest& manifest,
+                                           CheckpointStore& store, const RestoreTarget& target);
 
 using WalEntryVisitor = std::function<Status(const WalEntry&)>;
 
@@ -32,27 +31,42 @@ using WalEntryVisitor = std::function<Status(const WalEntry&)>;
 Status visit_stored_entries(const StoredLog& stored_log, LogPoint& point, LogIndex last_index,
                             const WalEntryVisitor& visit);
 // The same through the last entry. A fast commit is acknowledged while it is still unsynced.
-Status visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
-                         LogPoint point, const WalEntryVisitor& visit);
-// Opens the storage in `target.directory`, executes the entries that `visit_entries` supplies, and
-// returns its history. It ends before an unsynced entry whose proxy knew of more committed writes
-// than precede it. `observe_state` may be empty, and gets the state after each entry. Blocks.
-Result<HistorySource> execute_log_entries(
-    FileSystem& file_system, const RestoreTarget& target,
-    const std::function<Status(const WalEntryVisitor&)>& visit_entries,
-    const std::function<void(const StateSummary&)>& observe_state = {});
+// Returns false if an unreadable entry has ended the visit.
+Result<bool> visit_wal_entries(const RestoredReplica& restored, const StoredLog& stored_log,
+                               LogPoint point, const WalEntryVisitor& visit);
 
+// The writes of a write-ahead log, and what its data directory proves about them.
 struct LoggedWrites {
   HistorySource history;
-  bool is_log_complete = false;
   LogId log_id;
-  Position committed_position;  // The last replayed write that the log records as committed, or 0.
+  // The writes through this position are known to have committed, with these replies.
+  Position confirmed_position;
+  std::string unconfirmed_reason;  // Why later ones are not.
+  std::string incomplete_reason;   // Why the replica may have held further writes, or empty.
 };
 
-// Opens the storage in `target.directory`, whose checkpoint is `manifest`, and executes the
-// entries that follow it in the write-ahead log of `source`, up to the first unreadable one.
-// Returns the history of their writes. Blocks.
+// The entries that follow a checkpoint.
+struct LogSuffix {
+  std::function<Status(const WalEntryVisitor&)> visit_entries;
+  LogIndex commit_point;
+  // For a checkpoint that may differ from the source's: whether that can change the effect of an
+  // entry. From the first such entry on, a write is confirmed only through the last state that has
+  // an execution hash in `source_directory`. It may be empty.
+  std::function<bool(LogIndex, const PreparedBatch&)> needs_execution_hash;
+  std::string source_directory;
+  std::string checkpoint_difference;  // For the operator.
+};
+
+// Opens the storage in `target.directory`, and executes `suffix`. It ends before an unsynced entry
+// whose proxy knew of more committed writes than precede it. Blocks.
+Result<LoggedWrites> execute_log_entries(FileSystem& file_system, const RestoreTarget& target,
+                                         const LogSuffix& suffix);
+
+// Opens the storage in `target.directory`, whose checkpoint is `manifest` and lacks `lost_keys`,
+// and executes the entries that follow it in the write-ahead log of `source`, up to the first
+// unreadable one. Blocks.
 Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const StoredState& source,
-                                            const Manifest& manifest, const RestoreTarget& target);
+                                            const Manifest& manifest, const LostKeys& lost_keys,
+                                            const RestoreTarget& target);
 
 }  // namespace cidrel

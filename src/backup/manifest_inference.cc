@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "backup/history_replay.h"
-#include "base/logging.h"
-#include "storage/queued_task_runner.h"
 #include "storage/state_file_format.h"
-#include "storage/state_hash_log.h"
 #include "wal/segmented_log.h"
-#include "wal/segmented_wal.h"
 
 namespace cidrel {
 namespace {
@@ -32,12 +27,16 @@ class ChunkFinder : public WalReplayHandler {
   LogIndex last_index;
 };
 
-Result<std::vector<WalEntry>> read_remaining_entries(FileSystem& file_system,
-                                                     const StoredState& source,
-                                                     const LogBranches& branches) {
+struct RemainingLog {
+  std::vector<WalEntry> entries;
+  StoredWal wal;
+};
+
+Result<RemainingLog> read_remaining_log(FileSystem& file_system, const StoredState& source,
+                                        const LogBranches& branches) {
   const std::string directory = join_path(source.directory, kWalDirectoryName);
   ChunkFinder chunks;
-  CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, directory, chunks));
+  CIDREL_RETURN_IF_ERROR(source.visit_wal_records(file_system, chunks));
   CIDREL_ASSIGN_OR_RETURN(const auto log, SegmentedLog::open(file_system, directory));
   LogIndex first{std::max(chunks.first_index.value, kMaxSealedEntryCount + 1) -
                  kMaxSealedEntryCount};
@@ -58,12 +57,15 @@ Result<std::vector<WalEntry>> read_remaining_entries(FileSystem& file_system,
   Manifest stored_end{.summary = {.point = page.range.previous}, .branches = branches};
   LogPoint& point = stored_end.summary.point;
   CIDREL_RETURN_IF_ERROR(visit_stored_entries(*log, point, chunks.last_index, append_entry));
-  if (entries.empty()) return entries;
+  if (entries.empty()) return RemainingLog();
   stored_end.view = entries.back().view;
-  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored,
-                          source.replay_wal(file_system, stored_end));
-  CIDREL_RETURN_IF_ERROR(visit_wal_entries(restored, *log, point, append_entry));
-  return entries;
+  CIDREL_ASSIGN_OR_RETURN(StoredWal wal, source.replay_wal(file_system, stored_end));
+  CIDREL_ASSIGN_OR_RETURN(const bool is_readable,
+                          visit_wal_entries(wal.replica, *log, point, append_entry));
+  if (!is_readable && wal.incomplete_reason.empty())
+    wal.incomplete_reason =
+        fmt::format("the write-ahead log is unreadable after index {}", entries.back().point.index);
+  return RemainingLog{std::move(entries), std::move(wal)};
 }
 
 // The history lacks the deduplication window, but a state file has it, unless none was ever set.
@@ -148,17 +150,20 @@ Status align_checkpoint(FileSystem& file_system, const std::string& directory,
 
 }  // namespace
 
-Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
-                                                  const StoredState& source,
-                                                  const HistorySource& history,
-                                                  Position last_position,
-                                                  const RestoreTarget& target) {
+Result<LoggedWrites> replay_log_without_manifest(FileSystem& file_system, const StoredState& source,
+                                                 const HistorySource& history,
+                                                 Position last_position,
+                                                 const RestoreTarget& target) {
   const Result<DedupWindow> stored_window =
       read_dedup_window(file_system, source.get_checkpoint_directory());
-  const DedupWindow window = stored_window ? *stored_window : DedupWindow();
+  DedupWindow window = stored_window ? *stored_window : DedupWindow();
+  const DedupRetention& assumed_retention = target.options.storage.dedup_retention;
+  if (!stored_window && assumed_retention.window_commands != 0)
+    window.set_retention(assumed_retention, Position());
   CIDREL_ASSIGN_OR_RETURN(const LogBranches branches, read_branches(history, {{1}, last_position}));
-  CIDREL_ASSIGN_OR_RETURN(const auto entries,
-                          read_remaining_entries(file_system, source, branches));
+  CIDREL_ASSIGN_OR_RETURN(const RemainingLog log,
+                          read_remaining_log(file_system, source, branches));
+  const std::vector<WalEntry>& entries = log.entries;
   const CommandTable commands(target.state_machine);
   const KeyHasher hasher(target.request_id_key);
   BatchPreparer preparer(commands, hasher);
@@ -172,37 +177,36 @@ Result<HistorySource> replay_log_without_manifest(FileSystem& file_system,
       replay_history_with_window(file_system, history, alignment->position, window, target));
   CIDREL_RETURN_IF_ERROR(align_checkpoint(
       file_system, join_path(target.directory, kCheckpointDirectoryName), *alignment, branches));
-  // A window is a record of the state, and is never deleted. So an equal state hash proves that the
-  // source had none either.
-  QueuedTaskRunnerFactory runner_factory;
-  const StateHashLog source_hashes(file_system, source.directory, /*key_fingerprint=*/0,
-                                   alignment->entries.front().previous.index, runner_factory);
-  bool is_window_proven = stored_window.is_ok();
-  CIDREL_ASSIGN_OR_RETURN(HistorySource logged,
-                          execute_log_entries(
-                              file_system, target,
-                              [&](const WalEntryVisitor& visit) -> Status {
-                                for (const WalEntry& entry : alignment->entries)
-                                  CIDREL_RETURN_IF_ERROR(visit(entry));
-                                return {};
-                              },
-                              [&](const StateSummary& summary) {
-                                is_window_proven |= source_hashes.has_recorded_state(summary);
-                              }));
-  if (!is_window_proven) return stored_window.get_error();
+  LogSuffix suffix{.commit_point = log.wal.commit_point, .source_directory = source.directory};
+  suffix.visit_entries = [&](const WalEntryVisitor& visit) -> Status {
+    for (const WalEntry& entry :
+         std::span(alignment->entries.data(), std::to_address(entries.end())))
+      CIDREL_RETURN_IF_ERROR(visit(entry));
+    return {};
+  };
+  if (stored_window) {
+    suffix.needs_execution_hash = [&](LogIndex index, const PreparedBatch&) {
+      return index > alignment->entries.back().point.index;
+    };
+    suffix.checkpoint_difference =
+        "without a manifest, the outcome of a pipelined write is unknown";
+  } else {
+    // The window is a record of the state, so an equal state hash proves the assumed one.
+    suffix.needs_execution_hash = [](LogIndex, const PreparedBatch&) { return true; };
+    suffix.checkpoint_difference =
+        fmt::format("{}, so the replay has assumed the new cluster's value {}",
+                    stored_window.get_error().message, assumed_retention.window_commands);
+  }
+  CIDREL_ASSIGN_OR_RETURN(LoggedWrites logged, execute_log_entries(file_system, target, suffix));
+  logged.log_id = log.wal.replica.lineage.value_or(LogLineage()).id;
+  if (!log.wal.incomplete_reason.empty()) logged.incomplete_reason = log.wal.incomplete_reason;
   const PositionRange common_range{alignment->position + 1, last_position};
   CIDREL_ASSIGN_OR_RETURN(const Hash128 expected_hash, hash_entries(history, common_range));
-  CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, hash_entries(logged, common_range));
+  CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, hash_entries(logged.history, common_range));
   if (hash != expected_hash) {
-    return make_error("it does not reproduce the positions {} to {} of the history",
-                      common_range.first, common_range.last);
-  }
-  if (const LogIndex index = alignment->entries.back().point.index;
-      index != entries.back().point.index) {
-    log_event(LogLevel::kWarning, "log_incomplete",
-              "without a manifest, the outcome of a pipelined write at index {} is unknown, so the "
-              "source ends before it",
-              index + 1);
+    return make_error("it does not reproduce the positions {} to {} of the history{}{}",
+                      common_range.first, common_range.last, stored_window ? "" : "; ",
+                      suffix.checkpoint_difference);
   }
   return logged;
 }

@@ -22,6 +22,11 @@ struct RestoreSource {
   Status oldest_object_status;  // See ArchivedLog.
   // See ArchivedLog. If it is empty, only the replay finds a gap in `archive`.
   std::function<Result<std::optional<Position>>(PositionRange)> find_missing_position;
+  // See plan_restore() for these two.
+  bool accepts_unconfirmed_writes = false;
+  bool discards_lost_request_ids = false;
+  // Gets each unconfirmed write through `position`, whether or not it is accepted. It may be empty.
+  std::function<void(Position, ByteView request_id)> report_unconfirmed_write;
 };
 
 struct RestoreTarget {

@@ -3,6 +3,7 @@
 #include "history/history_tools.h"
 #include "history/segment_name.h"
 #include "replica/data_directory.h"
+#include "replica/directory_origin.h"
 #include "replica/founding_record.h"
 #include "replica/log_origin.h"
 #include "storage/entry_hasher.h"
@@ -10,20 +11,15 @@
 #include "storage/storage_engine.h"
 #include "storage/untagged_history.h"
 #include "wal/segmented_log.h"
-#include "wal/segmented_wal.h"
 #include "wal/wal_manifest.h"
 
 namespace cidrel {
 namespace {
 
 Status verify_wal(FileSystem& file_system, const StoredState& state, const Manifest& manifest) {
-  const std::string directory = join_path(state.directory, kWalDirectoryName);
-  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, state.replay_wal(file_system, manifest));
-  if (restored.metadata.is_complete) return {};
-  return make_error(
-      "{} is damaged, does not continue the checkpoint, or belongs to a replica that has not "
-      "caught up; the replica will recover from its peers",
-      directory);
+  CIDREL_ASSIGN_OR_RETURN(const StoredWal wal, state.replay_wal(file_system, manifest));
+  if (wal.incomplete_reason.empty()) return {};
+  return make_error("{}; the replica will recover from its peers", wal.incomplete_reason);
 }
 
 // A replica starts despite damage in these files, but has then lost a spare copy or a check.
@@ -53,6 +49,20 @@ Status check_backup_segments(FileSystem& file_system, const std::string& directo
                       directory, range->last, backup.history.last);
   }
   return {};
+}
+
+// Whether `log`, which a replay from index 1 has called incomplete, lacks only its checkpoint.
+Result<bool> replaces_lost_checkpoint(FileSystem& file_system, const StoredState& state,
+                                      const RestoredLog& log) {
+  LogPoint point = log.base;
+  for (const KeyedBatch& entry : log.synced) {
+    if (point.index < log.commit_point) point = extend_point(point, entry.key);
+  }
+  if (point.index == LogIndex()) return false;
+  WalReplay replay({point, point.key.view});
+  CIDREL_RETURN_IF_ERROR(state.visit_wal_records(file_system, replay));
+  CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, replay.finish());
+  return restored.metadata.is_complete;
 }
 
 }  // namespace
@@ -95,14 +105,45 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system,
   return restrict_to_one_log(std::move(source), prefix, "a segment in " + path);
 }
 
-Result<RestoredReplica> StoredState::replay_wal(FileSystem& file_system,
-                                                const Manifest& manifest) const {
+Result<WalInspection> StoredState::visit_wal_records(FileSystem& file_system,
+                                                     WalReplayHandler& handler) const {
+  CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
+                          read_directory_identity(file_system, directory));
+  return inspect_wal(file_system, join_path(directory, kWalDirectoryName), handler,
+                     identity.get_instance_name(),
+                     DirectoryOrigin::find_previous_wal_path(file_system, directory));
+}
+
+Result<StoredWal> StoredState::replay_wal(FileSystem& file_system, const Manifest& manifest) const {
   WalReplay replay(manifest.get_checkpoint());
-  CIDREL_RETURN_IF_ERROR(inspect_wal(file_system, join_path(directory, kWalDirectoryName), replay));
+  CIDREL_ASSIGN_OR_RETURN(const WalInspection inspection, visit_wal_records(file_system, replay));
   CIDREL_ASSIGN_OR_RETURN(RestoredReplica restored, replay.finish());
   CIDREL_ASSIGN_OR_RETURN(const LogOrigin origin, LogOrigin::open(file_system, directory));
   CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, cluster_id));
-  return restored;
+  CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
+                          read_directory_identity(file_system, directory));
+  bool is_complete = restored.metadata.is_complete;
+  if (!is_complete && manifest.get_index() == LogIndex()) {
+    CIDREL_ASSIGN_OR_RETURN(is_complete,
+                            replaces_lost_checkpoint(file_system, *this, restored.log));
+  }
+  StoredWal wal{std::move(restored)};
+  // A single replica is a majority, so its restart commits its whole log.
+  wal.commit_point =
+      identity.replica_count == 1 ? LogIndex{UINT64_MAX} : wal.replica.log.commit_point;
+  const std::string path = join_path(directory, kWalDirectoryName);
+  if (inspection.is_memory_tail_lost) {
+    wal.incomplete_reason = fmt::format(
+        "{} was not shut down cleanly, and its memory tail is missing; only the original directory "
+        "has one, until its machine reboots",
+        path);
+  } else if (!is_complete) {
+    wal.incomplete_reason = fmt::format(
+        "{} is damaged or incomplete, does not continue the checkpoint, or belongs to a replica "
+        "that has not caught up",
+        path);
+  }
+  return wal;
 }
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory) {

@@ -7,11 +7,19 @@
 #include "history/history_tools.h"
 #include "protocol/wal_replay.h"
 #include "storage/checkpoint_loader.h"
+#include "wal/segmented_wal.h"
 
 // Reads a backup, or the data directory of a stopped replica. The functions block, and change no
 // file.
 
 namespace cidrel {
+
+// The write-ahead log of a data directory.
+struct StoredWal {
+  RestoredReplica replica;
+  LogIndex commit_point;          // The entries through this index are known to be committed.
+  std::string incomplete_reason;  // Why the replica may have held further entries, or empty.
+};
 
 struct StoredState {
   std::string directory;
@@ -25,7 +33,9 @@ struct StoredState {
                                      DirectoryReadMode mode = DirectoryReadMode::kStrict) const;
   // Reads the write-ahead log of a data directory on top of `manifest`. Fails if it is another
   // log's.
-  Result<RestoredReplica> replay_wal(FileSystem& file_system, const Manifest& manifest) const;
+  Result<StoredWal> replay_wal(FileSystem& file_system, const Manifest& manifest) const;
+  // Applies inspect_wal() to that log, with the memory tail that a restart would find.
+  Result<WalInspection> visit_wal_records(FileSystem& file_system, WalReplayHandler& handler) const;
 };
 
 Result<StoredState> identify_stored_state(FileSystem& file_system, const std::string& directory);

@@ -15,7 +15,6 @@ namespace {
 struct AcceptLossArguments {
   std::string config_path;
   bool is_confirmed = false;
-  bool accepts_changed_replies = false;
 };
 
 void print_plan(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source) {
@@ -164,30 +163,27 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   const CheckpointDamages damages = fetch_checkpoint_damages(*client, config);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
   CIDREL_RETURN_IF_ERROR(check_unreported_replicas(*client, config, statuses));
-  const auto confirm_losses = [&](ReplicaIndex source, bool keeps_log) {
-    Status status = print_losses(config, statuses, damages, source);
-    if (status && !damages[source])
-      status = print_history_losses(*client, config, statuses, source);
-    if (status) status = require_confirmation(arguments);
-    if (status && keeps_log && !arguments.accepts_changed_replies)
-      status = wait_for_complete_log(*client, config, statuses, source);
-    if (!status) return status;
-    return give_up_request_ids(*client, config, damages, source, arguments.accepts_changed_replies);
-  };
-  if (const auto source = choose_damaged_checkpoint(statuses, damages)) {
-    fmt::print("The cluster would resume from the checkpoint of {}.\n",
-               config.replicas[*source].name);
-    return confirm_losses(*source, true);
-  }
+  if (const auto source = choose_damaged_checkpoint(statuses, damages))
+    return check_checkpoint_is_usable(config, damages, *source);
 
-  CIDREL_ASSIGN_OR_RETURN(LossPlan plan, plan_loss_acceptance(statuses, generate_random_integer()));
+  const auto read_log_hash = [&](ReplicaIndex replica, LogIndex index) -> Result<Hash128> {
+    CIDREL_ASSIGN_OR_RETURN(
+        const nlohmann::json hash,
+        client->call(config.replicas[replica], "get_log_hash", {{"index", index.value}}, 5s));
+    return Hash128{.low = hash.value("low", uint64_t{0}), .high = hash.value("high", uint64_t{0})};
+  };
+  CIDREL_ASSIGN_OR_RETURN(LossPlan plan,
+                          plan_loss_acceptance(statuses, generate_random_integer(), read_log_hash));
   const std::vector<nlohmann::json> node_statuses = fetch_node_statuses(*client, config.replicas);
   CIDREL_RETURN_IF_ERROR(check_upgraded_logs_agree(node_statuses));
   CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
   add_replaced_stored_logs(node_statuses, plan.lineage);
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
   print_plan(config, statuses, source);
-  CIDREL_RETURN_IF_ERROR(confirm_losses(source, false));
+  CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
+  print_losses(config, statuses, source, plan.commit_point);
+  CIDREL_RETURN_IF_ERROR(print_history_losses(*client, config, statuses, source));
+  CIDREL_RETURN_IF_ERROR(require_confirmation(arguments));
 
   // The source goes first: if it refuses, no other replica has given anything up.
   nlohmann::json request{{"view", plan.view.value}};
@@ -214,8 +210,6 @@ void register_accept_loss_command(CliCommand& root, const CliContext& /*context*
   command.add_config_option(arguments->config_path);
   command.add_option("--confirm-data-loss", &arguments->is_confirmed,
                      "Give up the writes that the log lacks. Without it, only the plan is shown");
-  command.add_option("--accept-changed-replies", &arguments->accepts_changed_replies,
-                     "Give up request IDs even if a logged retry of one may then take effect");
   command.set_action([arguments] { return accept_loss(*arguments); });
 }
 

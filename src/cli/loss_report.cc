@@ -13,8 +13,6 @@ namespace {
 
 using Stage = CheckpointDamage::Stage;
 
-constexpr Duration kSourceTimeout = 20s;
-
 CheckpointDamages survey_checkpoints(AdminClient& client, const Config& config) {
   CheckpointDamages damages;
   for (const nlohmann::json& status : fetch_node_statuses(client, config.replicas)) {
@@ -51,46 +49,6 @@ void print_archive_losses(const Config& config, const ReplicaStatus& kept) {
   }
 }
 
-// No log entry records that request IDs were given up. So a replica that still has them would
-// answer retries differently from the others.
-Status check_no_replica_keeps_request_ids(const Config& config, const ReplicaStatuses& statuses,
-                                          const CheckpointDamages& damages) {
-  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
-    const std::optional<ReplicaStatus>& status = statuses[index];
-    const std::optional<CheckpointDamage>& damage = damages[index];
-    if (status &&
-        (damage ? damage->stage != Stage::kRepairing : status->commit_position == Position())) {
-      continue;
-    }
-    return make_error(
-        "nothing was changed: {} {}, and may hold request IDs that the others would give up. If it "
-        "has stopped with `gets other replies`, keep its directory and follow that error. "
-        "Otherwise let it run until it has supplied the IDs, or give up its data directory for "
-        "good and start it on an empty one",
-        config.replicas[index].name, status ? "has a state of its own" : "is unreachable");
-  }
-  return {};
-}
-
-// Every replica but `source` gets `plan`, even after an error.
-Status store_id_loss_plan(AdminClient& client, const Config& config, ReplicaIndex source,
-                          const nlohmann::json& plan) {
-  std::vector<NodeConfig> peers = config.replicas;
-  peers.erase(peers.begin() + source);
-  for (const auto& result : client.call_all(peers, "store_id_loss_plan", plan, kSourceTimeout))
-    CIDREL_RETURN_IF_ERROR(result);
-  return {};
-}
-
-void withdraw_id_loss_plan(AdminClient& client, const Config& config, ReplicaIndex source,
-                           nlohmann::json plan) {
-  plan["id_loss_count"] = 0;
-  if (const Status status = store_id_loss_plan(client, config, source, plan); !status) {
-    fmt::print(stderr, "warning: restart {}, since its peers may wait for its checkpoint: {}\n",
-               config.replicas[source].name, status.get_error().message);
-  }
-}
-
 }  // namespace
 
 CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& config) {
@@ -107,42 +65,58 @@ CheckpointDamages fetch_checkpoint_damages(AdminClient& client, const Config& co
 
 std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& statuses,
                                                       const CheckpointDamages& damages) {
+  const auto get_log_rank = [&](ReplicaIndex index) {
+    return std::tuple(statuses[index]->last_normal_view, statuses[index]->sync_point,
+                      damages[index]->hashed_index);
+  };
   std::optional<ReplicaIndex> choice;
   uint32_t complete_count = 0;
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (!statuses[index] || statuses[index]->state == ReplicaState::kRecovering) continue;
     if (!damages[index]) return std::nullopt;
     ++complete_count;
-    if (!choice || std::pair(damages[index]->stage, damages[*choice]->hashed_index) <
-                       std::pair(damages[*choice]->stage, damages[index]->hashed_index))
+    if (!choice || std::pair(damages[index]->stage, get_log_rank(*choice)) <
+                       std::pair(damages[*choice]->stage, get_log_rank(index)))
       choice = index;
   }
   return 2 * complete_count > statuses.size() ? choice : std::nullopt;
 }
 
-Status print_losses(const Config& config, const ReplicaStatuses& statuses,
-                    const CheckpointDamages& damages, ReplicaIndex source) {
-  const std::string& name = config.replicas[source].name;
-  if (const std::optional<CheckpointDamage>& damage = damages[source]) {
-    if (damage->stage == Stage::kRepairing) {
-      return make_error("nothing was changed: on {}, {}; repeat the command once that has ended",
-                        name, damage->description);
-    }
-    if (damage->stage == Stage::kLacksState) {
-      return make_error(
-          "nothing was changed: on {}, {}. Use `cidrel restore` with a backup, or move that data "
-          "directory aside to resume from another log",
-          name, damage->description);
-    }
-    CIDREL_RETURN_IF_ERROR(check_no_replica_keeps_request_ids(config, statuses, damages));
-    fmt::print("It would give up request IDs, whose retries would take effect again: {}.\n",
-               damage->description);
+Status check_checkpoint_is_usable(const Config& config, const CheckpointDamages& damages,
+                                  ReplicaIndex source) {
+  const std::optional<CheckpointDamage>& damage = damages[source];
+  if (!damage) return {};
+  const NodeConfig& replica = config.replicas[source];
+  if (damage->stage == Stage::kRepairing) {
+    return make_error("nothing was changed: on {}, {}; repeat the command once that has ended",
+                      replica.name, damage->description);
   }
+  if (damage->stage == Stage::kLacksRequestIds) {
+    return make_error(
+        "nothing was changed: on {}, {}. Bring back a replica or the archive that has them. "
+        "Otherwise stop all nodes, and found a new cluster with `cidrel restore --from {} "
+        "--discard-lost-request-ids`",
+        replica.name, damage->description, replica.data_directory);
+  }
+  return make_error(
+      "nothing was changed: on {}, {}. Use `cidrel restore` with a backup, or move that data "
+      "directory aside to resume from another log",
+      replica.name, damage->description);
+}
 
+void print_losses(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source,
+                  LogIndex commit_point) {
   const ReplicaStatus& kept = *statuses[source];
   fmt::print("It would keep the writes through position {}, and those of {} further batches.\n",
              kept.commit_position,
              kept.last_index - std::min(kept.executed_index, kept.commit_point));
+  // A single replica is a majority, so its whole log commits.
+  if (statuses.size() > 1 && kept.last_index > commit_point) {
+    fmt::print(
+        "The last {} of those batches, at the indexes {} to {}, are unconfirmed: the cluster may "
+        "have dropped their writes, or acknowledged them with other positions and replies.\n",
+        kept.last_index - commit_point, commit_point + 1, kept.last_index);
+  }
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     const std::optional<ReplicaStatus>& status = statuses[index];
     if (!status || get_epoch(status->last_normal_view) < get_epoch(kept.last_normal_view)) continue;
@@ -153,7 +127,6 @@ Status print_losses(const Config& config, const ReplicaStatuses& statuses,
     }
   }
   fmt::print("It would give up any later write that only a lost disk or damaged record held.\n");
-  return {};
 }
 
 Status print_history_losses(AdminClient& client, const Config& config,
@@ -184,66 +157,6 @@ Status print_history_losses(AdminClient& client, const Config& config,
         name, position);
   }
   return {};
-}
-
-Status give_up_request_ids(AdminClient& client, const Config& config,
-                           const CheckpointDamages& damages, ReplicaIndex source,
-                           bool accepts_changed_replies) {
-  if (!damages[source]) return {};
-  const NodeConfig& replica = config.replicas[source];
-  // The peers record the loss first. Otherwise they could serve with the IDs while the source is
-  // down, and its state would later replace theirs.
-  CIDREL_ASSIGN_OR_RETURN(nlohmann::json plan, client.call(replica, "create_id_loss_plan",
-                                                           nlohmann::json::object(), 5s));
-  if (const Status stored = store_id_loss_plan(client, config, source, plan); !stored) {
-    withdraw_id_loss_plan(client, config, source, plan);
-    return make_error("nothing was changed: {}", stored.get_error().message);
-  }
-  plan["accepts_changed_replies"] = accepts_changed_replies;
-  CIDREL_RETURN_IF_ERROR(client.call(replica, "give_up_request_ids", plan, 5s));
-  // The duration of a rebuild grows with the checkpoint, so only an unreachable source times out.
-  for (MonotonicTime deadline = read_monotonic_time() + kSourceTimeout;
-       read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
-    const nlohmann::json status = fetch_node_statuses(client, {replica}).front();
-    if (!is_node_reachable(status) || !status.contains("checkpoint_index")) continue;
-    const bool is_usable = !status.contains("checkpoint_damage");
-    const bool has_refused =
-        status.contains("checkpoint_lacks") && !status.value("is_id_loss_pending", false);
-    if ((is_usable || has_refused) &&
-        status.value("id_loss_count", 0U) < plan.value("id_loss_count", 0U))
-      withdraw_id_loss_plan(client, config, source, plan);
-    if (is_usable) return {};
-    if (has_refused) {
-      return make_error("nothing was changed: on {}, {}", replica.name,
-                        status.value("id_loss_refusal", status.value("checkpoint_damage", "")));
-    }
-    deadline = read_monotonic_time() + kSourceTimeout;
-  }
-  return make_error(
-      "{} has not reported whether it gave up the request IDs. A replica that was executing exits "
-      "to load its rebuilt checkpoint: start it, and repeat the command unless the cluster resumes",
-      replica.name);
-}
-
-Status wait_for_complete_log(AdminClient& client, const Config& config,
-                             const ReplicaStatuses& statuses, ReplicaIndex source) {
-  std::pair<View, LogIndex> newest;
-  for (const std::optional<ReplicaStatus>& status : statuses) {
-    if (status && status->lineage.id == statuses[source]->lineage.id)
-      newest = std::max(newest, {status->last_normal_view, status->sync_point});
-  }
-  for (const MonotonicTime deadline = read_monotonic_time() + kSourceTimeout;
-       read_monotonic_time() < deadline; std::this_thread::sleep_for(100ms)) {
-    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses current, fetch_replica_statuses(client, config));
-    const std::optional<ReplicaStatus>& status = current[source];
-    if (status && status->state == ReplicaState::kNormal &&
-        std::pair(status->last_normal_view, status->sync_point) >= newest)
-      return {};
-  }
-  return make_error(
-      "nothing was changed: {} is not in a view with the log through index {}, so it cannot check "
-      "that log for retries; repeat the command, or add --accept-changed-replies",
-      config.replicas[source].name, newest.second);
 }
 
 }  // namespace cidrel

@@ -19,6 +19,8 @@ struct RestoreArguments {
   std::optional<std::string> log_id;
   std::optional<uint64_t> position;
   std::optional<uint64_t> history_from;
+  bool accepts_unconfirmed_writes = false;
+  bool discards_lost_request_ids = false;
 };
 
 Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArguments& arguments) {
@@ -31,6 +33,11 @@ Result<RestoreSource> open_source(FileSystem& file_system, const RestoreArgument
   RestoreSource source;
   if (arguments.position) source.position = Position{*arguments.position};
   source.history_from = Position{arguments.history_from.value_or(1)};
+  source.accepts_unconfirmed_writes = arguments.accepts_unconfirmed_writes;
+  source.discards_lost_request_ids = arguments.discards_lost_request_ids;
+  source.report_unconfirmed_write = [](Position position, ByteView request_id) {
+    fmt::print("unconfirmed write at position {}: request ID {:?}\n", position, request_id);
+  };
   if (arguments.source_directory) {
     CIDREL_ASSIGN_OR_RETURN(source.stored,
                             identify_stored_state(file_system, *arguments.source_directory));
@@ -61,7 +68,7 @@ Status run_restore(const RestoreArguments& arguments, const StateMachine& state_
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const Bytes key, load_request_id_key(config));
   const auto file_system = create_posix_file_system();
-  CIDREL_ASSIGN_OR_RETURN(const RestoreSource source, open_source(*file_system, arguments));
+  CIDREL_ASSIGN_OR_RETURN(RestoreSource source, open_source(*file_system, arguments));
   std::unique_ptr<File> source_lock;
   if (source.stored && source.stored->backup) {
     const Result<Bytes> backup_key = load_backup_key(source.stored->directory);
@@ -86,6 +93,7 @@ Status run_restore(const RestoreArguments& arguments, const StateMachine& state_
                                 key, extract_replica_options(config), generate_random_integer()}));
     fmt::print("restored {} through position {}, with state hash {}\n", name, summary.position,
                format_state_hash(summary));
+    source.report_unconfirmed_write = nullptr;  // They are the same for every replica.
   }
   return {};
 }
@@ -108,6 +116,12 @@ void register_restore_command(CliCommand& root, const CliContext& context) {
                      "The last write to restore (default: the end of the backup)");
   command.add_option("--log-from", &arguments->history_from,
                      "The oldest position of the log to keep (default: all that the sources have)");
+  command.add_option("--accept-unconfirmed-writes", &arguments->accepts_unconfirmed_writes,
+                     "Include writes that the sources do not prove committed, and accept the end "
+                     "of an incomplete data directory");
+  command.add_option("--discard-lost-request-ids", &arguments->discards_lost_request_ids,
+                     "Continue without the request IDs that no source yields. Their retries take "
+                     "effect again");
   command.set_action([arguments, &state_machine = context.state_machine] {
     return run_restore(*arguments, state_machine);
   });

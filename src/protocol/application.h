@@ -82,7 +82,8 @@ class Application {
   // checkpoint's. execute() may return false until the state has been loaded.
   virtual std::optional<CheckpointPoint> take_transferred_checkpoint() = 0;
 
-  // How often `accept-loss` has given up request IDs of this state. No log entry records that.
+  // How often request IDs of this state were discarded. It differs between replicas only after
+  // release 0.3.0 or an earlier one, whose `accept-loss` did that outside the log.
   virtual uint32_t get_id_loss_count() const { return 0; }
   // While get_id_loss_count() is below `count`, the application executes nothing, and fetches a
   // checkpoint from `sources`. Each call replaces the previous one.

@@ -56,6 +56,29 @@ Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex
   return {};
 }
 
+// Returns those of `replicas` whose synced log has the prefix through the highest commit point of
+// the newest epoch.
+Result<ReplicaMask> find_committed_prefix_holders(const Statuses& statuses,
+                                                  const std::vector<ReplicaIndex>& replicas,
+                                                  const LogHashSource& read_log_hash) {
+  const ReplicaIndex newest = std::ranges::max(replicas, {}, [&](ReplicaIndex replica) {
+    const ReplicaStatus& status = *statuses[replica];
+    return std::tuple(get_log_epoch(status), status.commit_point, status.last_normal_view);
+  });
+  const LogIndex commit_point = statuses[newest]->commit_point;
+  CIDREL_ASSIGN_OR_RETURN(const Hash128 committed_hash, read_log_hash(newest, commit_point));
+  ReplicaMask holders = get_mask(newest);
+  for (const ReplicaIndex replica : replicas) {
+    const ReplicaStatus& status = *statuses[replica];
+    if (replica == newest || status.sync_point < commit_point ||
+        get_log_epoch(status) != get_log_epoch(*statuses[newest]))
+      continue;
+    CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, read_log_hash(replica, commit_point));
+    if (hash == committed_hash) holders |= get_mask(replica);
+  }
+  return holders;
+}
+
 }  // namespace
 
 bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
@@ -65,17 +88,16 @@ bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
   return !LogLineage{.renewal_point = *point}.is_past_renewal(view, commit_point);
 }
 
-Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits) {
+Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits,
+                                      const LogHashSource& read_log_hash) {
   const Quorums quorums(static_cast<uint32_t>(statuses.size()));
   std::vector<ReplicaIndex> reachable;
   std::map<LogId, uint32_t> complete_counts;
   uint32_t complete_count = 0;
-  std::pair<uint64_t, LogIndex> newest_commit;
   for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {
     const std::optional<ReplicaStatus>& status = statuses[replica];
     if (!status || status->state == ReplicaState::kDiverged) continue;
     reachable.push_back(replica);
-    newest_commit = std::max(newest_commit, {get_log_epoch(*status), status->commit_point});
     if (is_complete(*status)) {
       complete_count = std::max(complete_count, ++complete_counts[status->lineage.id]);
     }
@@ -93,10 +115,13 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
         complete_count, statuses.size());
   }
 
-  // A damaged disk can have a recent view and yet lack entries that are known to be committed.
+  // A damaged disk can have a recent view and yet lack entries that are known to be committed, and
+  // a deposed leader can have others at their indexes.
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaMask holders,
+                          find_committed_prefix_holders(statuses, reachable, read_log_hash));
   const ReplicaIndex source = *std::ranges::max_element(reachable, {}, [&](ReplicaIndex replica) {
     const ReplicaStatus& status = *statuses[replica];
-    return std::tuple(get_log_epoch(status), status.sync_point >= newest_commit.second,
+    return std::tuple(get_log_epoch(status), contains_replica(holders, replica),
                       status.last_normal_view, status.sync_point, status.last_index,
                       status.lineage.id != LogId{});
   });
@@ -118,6 +143,9 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   LossPlan plan{.view = quorums.get_next_view_of(source, View{epoch << kEpochShift}),
                 .lineage = {.id = make_log_id(random_bits),
                             .origin_hash = statuses[source]->lineage.origin_hash}};
+  for_each_replica(holders, [&](ReplicaIndex replica) {
+    plan.commit_point = std::max(plan.commit_point, statuses[replica]->commit_point);
+  });
   for (const ReplicaIndex replica : reachable) {
     plan.lineage.add_replaced_log(statuses[replica]->lineage.id);
   }

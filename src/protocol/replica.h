@@ -9,6 +9,7 @@
 #include "protocol/disk_marks.h"
 #include "protocol/divergence_detector.h"
 #include "protocol/follower.h"
+#include "protocol/id_loss_survey.h"
 #include "protocol/lag_monitor.h"
 #include "protocol/leader.h"
 #include "protocol/leadership_policy.h"
@@ -54,17 +55,21 @@ class Replica {
 
   // Makes the leader start a view change to `successor`, or to a follower of its choice.
   Status transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor);
+  // A LogHashSource for this replica.
+  Result<Hash128> get_log_hash(LogIndex index) const;
   // Joins the new log that plan_loss_acceptance has chosen.
   Status accept_loss(ClockReading now, const LossPlan& plan);
   // Takes the operator's word that the disk was not rolled back. It is idempotent, and durable once
   // ReplicaStatus::disk_state is kConfirmed. Fails for a disk that is incomplete, new or a copy.
   Status confirm_disk(ClockReading now);
-  // Returns the plan in which this process is the source.
-  IdLossPlan create_id_loss_plan() const;
-  // Requires `plan.id_loss_count` of this replica and of its peers other than the source. The plan
-  // ends once this replica has that count, or the source has restarted without it.
-  void set_id_loss_plan(const IdLossPlan& plan);
-  bool has_id_loss_plan() const { return id_loss_plan_.id_loss_count > 0; }
+  // Call it before the first message. The replica then takes no part until every peer has reported
+  // its id_loss_count. The survey ends once this replica has the highest count.
+  void start_id_loss_survey() { id_loss_survey_.emplace(context_.peers.get_all()); }
+  bool has_id_loss_survey() const {
+    return id_loss_survey_ &&
+           (!id_loss_survey_->is_complete() ||
+            id_loss_survey_->get_highest_count() > context_.execution.get_id_loss_count());
+  }
   // Appends what a restart should know. Call it before closing the write-ahead log.
   void prepare_shutdown() {
     if (is_participating()) context_.log.write_commit_marker();
@@ -158,7 +163,7 @@ class Replica {
   WalSequence role_start_sequence_;    // Of a leader or a follower.
   std::string contradiction_;          // Why the state is kDiverged.
 
-  IdLossPlan id_loss_plan_;
+  std::optional<IdLossSurvey> id_loss_survey_;
 
   ByteView current_message_;  // The encoded message being handled, for relaying.
   MonotonicTime next_tick_time_;

@@ -23,9 +23,11 @@ uint32_t find_highest_count(const PeerTable& peers, uint32_t Heartbeat::* field)
 }
 
 // A silent peer's last heartbeat counts too, since it may have executed entries without the IDs.
-void require_highest_id_loss_count(const ReplicaContext& context, const IdLossPlan& plan) {
+void require_highest_id_loss_count(const ReplicaContext& context,
+                                   const std::optional<IdLossSurvey>& survey) {
   const uint32_t count =
-      std::max({plan.id_loss_count, find_highest_count(context.peers, &Heartbeat::id_loss_count),
+      std::max({survey ? survey->get_highest_count() : 0,
+                find_highest_count(context.peers, &Heartbeat::id_loss_count),
                 find_highest_count(context.peers, &Heartbeat::peer_id_loss_count)});
   std::vector<ReplicaIndex> sources;
   for_each_replica(context.peers.get_all(), [&](ReplicaIndex replica) {
@@ -37,21 +39,22 @@ void require_highest_id_loss_count(const ReplicaContext& context, const IdLossPl
 
 }  // namespace
 
-IdLossPlan Replica::create_id_loss_plan() const {
-  return {context_.self, context_.boot_nonce, context_.execution.get_id_loss_count() + 1};
-}
-
-void Replica::set_id_loss_plan(const IdLossPlan& plan) {
-  id_loss_plan_ = plan;
-  require_highest_id_loss_count(context_, id_loss_plan_);
-}
-
 void Replica::handle_message(ClockReading now, PeerId source, ByteView message) {
   if (context_.execution.is_discarding()) return;
   inputs_.now = now;
   current_message_ = message;
   LogId log_id;
   const std::optional<Message> decoded = decode_message(message, &log_id);
+  if (id_loss_survey_ && decoded) [[unlikely]] {
+    const auto* heartbeat = std::get_if<Heartbeat>(&*decoded);
+    if (heartbeat != nullptr && source.value < kMaxReplicas)
+      id_loss_survey_->record_count(source.value, heartbeat->id_loss_count);
+    // To the protocol this is message loss. A vote could let a replica that still has the request
+    // IDs answer a retry, which the silent peer would later execute.
+    if (!id_loss_survey_->is_complete()) return;
+    require_highest_id_loss_count(context_, id_loss_survey_);
+    if (!has_id_loss_survey()) id_loss_survey_.reset();
+  }
   const bool is_same_log = log_id == context_.get_log_id();
   const auto dispatch = [&](const auto& content) {
     if constexpr (requires { this->handle_from_proxy(source, content); }) {
@@ -161,13 +164,6 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     next_tick_time_ = context_.now.monotonic;
     heartbeat_requesters_ |= get_mask(source);
   }
-  // A restarted source has forgotten the request, so its count is final.
-  const bool is_plan_abandoned = source == id_loss_plan_.source &&
-                                 heartbeat.boot_nonce != id_loss_plan_.boot_nonce &&
-                                 heartbeat.echoed_boot_nonce == context_.boot_nonce &&
-                                 heartbeat.id_loss_count < id_loss_plan_.id_loss_count;
-  if (is_plan_abandoned || context_.execution.get_id_loss_count() >= id_loss_plan_.id_loss_count)
-    id_loss_plan_ = {};
   const bool is_same_log = heartbeat.lineage.id == context_.get_log_id();
   apply_heartbeat(source, is_same_log ? heartbeat : membership_.redact_heartbeat(heartbeat));
 }
@@ -193,7 +189,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
     disk_marks_.record_peer_mark(replica, heartbeat.recorded_marks[replica]);
   });
   divergence_detector_.compare_digest(source, heartbeat);
-  require_highest_id_loss_count(context_, id_loss_plan_);
+  require_highest_id_loss_count(context_, id_loss_survey_);
   if (peer.is_participating() && !context_.metadata.is_incarnation_superseded()) {
     join_view_if_later(heartbeat.view);
   }
@@ -222,7 +218,6 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
   const Metadata& metadata = context_.metadata.get();
-  const uint32_t peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count);
   Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
                       .boot_nonce = context_.boot_nonce,
                       .sent = now,
@@ -264,13 +259,12 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });
+  heartbeat.peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count);
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = membership_.find_comparison_point(replica);
-    heartbeat.peer_id_loss_count = std::max(
-        peer_id_loss_count, replica == id_loss_plan_.source ? 0 : id_loss_plan_.id_loss_count);
     heartbeat.echo.reset();
     if (peer.last_receive_time) {
       heartbeat.echo = ReceivedTimestamp{peer.heartbeat.sent, *peer.last_receive_time}.make_echo(

@@ -9,6 +9,14 @@ bool Replica::is_backlogged_leader() const {
                      lag_monitor_.count_lag_commands() > kMaxUnexecutedWrites);
 }
 
+Result<Hash128> Replica::get_log_hash(LogIndex index) const {
+  const ReplicaLog& log = context_.log;
+  if (index >= log.get_base_index() && index <= log.get_sync_point())
+    return log.get_point(index).hash;
+  return make_error("the log of replica {} has changed, and lacks index {}; repeat the command",
+                    context_.self, index);
+}
+
 ReplicaStatus Replica::get_status() const {
   const Metadata& metadata = context_.metadata.get();
   ReplicaStatus status{.state = context_.state,
@@ -38,7 +46,13 @@ ReplicaStatus Replica::get_status() const {
     status.lineage.is_established |= status.lineage.id != LogId{} && get_epoch(entry_view) > 0 &&
                                      get_epoch(entry_view) == get_epoch(status.view);
   }
-  if (context_.execution.is_preparing_discard() && context_.state != ReplicaState::kDiverged) {
+  if (id_loss_survey_ && !id_loss_survey_->is_complete()) {
+    status.reason =
+        "id-loss-plan shows an unfinished accept-loss of an earlier release, so every replica must "
+        "report whether it has discarded request IDs; start all of them, on an empty directory if "
+        "a disk is lost";
+  } else if (context_.execution.is_preparing_discard() &&
+             context_.state != ReplicaState::kDiverged) {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "
         "replaced; this needs free disk space";

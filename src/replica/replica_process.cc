@@ -5,7 +5,7 @@
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
 #include "config/secrets.h"
-#include "disk/block_file.h"
+#include "disk/file_util.h"
 #include "disk/posix_file_system.h"
 #include "net/interrupt_core_poller.h"
 #include "node/heap_prefaulter.h"
@@ -25,8 +25,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kHandoverTimeout = 2s;
+// Release 0.3.0 wrote this file while a peer discarded request IDs.
 constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
-constexpr BlockFormat kIdLossPlanFormat{"id-loss", 1};
 
 class ReplicaService final : public NodeService {
  public:
@@ -49,25 +49,17 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::transfer_leadership, this));
     runtime.register_admin_method("confirm_disk",
                                   std::bind_front(&ReplicaService::confirm_disk, this));
+    runtime.register_admin_method("get_log_hash",
+                                  std::bind_front(&ReplicaService::get_log_hash, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
-    runtime.register_admin_method("give_up_request_ids",
-                                  std::bind_front(&ReplicaService::give_up_request_ids, this));
-    runtime.register_admin_method("create_id_loss_plan",
-                                  std::bind_front(&ReplicaService::create_id_loss_plan, this));
-    runtime.register_admin_method("store_id_loss_plan",
-                                  std::bind_front(&ReplicaService::store_id_loss_plan, this));
   }
 
-  Status load_id_loss_plan() {
-    const std::string path = get_id_loss_plan_path();
-    const Result<Bytes> content = read_metadata_file(file_system_, path, kIdLossPlanFormat);
-    if (!content)
-      return content.get_error().error_number == ENOENT ? Status() : content.get_error();
-    const auto plan = decode_value<IdLossPlan>(*content);
-    if (!plan) return make_system_error(EBADMSG, "{} is malformed", path);
-    has_id_loss_plan_file_ = true;
-    node_.get_replica().set_id_loss_plan(*plan);
+  Status detect_id_loss_plan() {
+    CIDREL_ASSIGN_OR_RETURN(const auto names,
+                            file_system_.list_directory(runtime_.get_node_config().data_directory));
+    has_id_loss_plan_file_ = std::ranges::count(names, kIdLossPlanFileName) > 0;
+    if (has_id_loss_plan_file_) node_.get_replica().start_id_loss_survey();
     return {};
   }
 
@@ -91,8 +83,8 @@ class ReplicaService final : public NodeService {
     if (disk_wait_reporter_.is_check_due(now.monotonic)) [[unlikely]] {
       disk_wait_reporter_.check_status(now.monotonic, node_.get_status());
     }
-    if (has_id_loss_plan_file_ && !node_.get_replica().has_id_loss_plan()) [[unlikely]] {
-      // A plan that a crash brings back ends again for the same reason.
+    if (has_id_loss_plan_file_ && !node_.get_replica().has_id_loss_survey()) [[unlikely]] {
+      // If a crash brings the file back, the next start repeats the survey.
       std::ignore = file_system_.remove_file(get_id_loss_plan_path());
       has_id_loss_plan_file_ = false;
     }
@@ -146,48 +138,10 @@ class ReplicaService final : public NodeService {
     return join_path(runtime_.get_node_config().data_directory, kIdLossPlanFileName);
   }
 
-  Result<json> create_id_loss_plan(const json& /*arguments*/) {
-    const IdLossPlan plan = node_.get_replica().create_id_loss_plan();
-    return json{{"source", plan.source},
-                {"boot_nonce", plan.boot_nonce},
-                {"id_loss_count", plan.id_loss_count}};
-  }
-
-  Result<json> store_id_loss_plan(const json& arguments) {
-    const IdLossPlan plan{arguments.at("source").get<ReplicaIndex>(),
-                          arguments.at("boot_nonce").get<uint64_t>(),
-                          arguments.at("id_loss_count").get<uint32_t>()};
-    CIDREL_RETURN_IF_ERROR(write_metadata_file(file_system_, get_id_loss_plan_path(),
-                                               kIdLossPlanFormat, encode_values(plan)));
-    has_id_loss_plan_file_ = true;
-    node_.get_replica().set_id_loss_plan(plan);
-    return json::object();
-  }
-
-  // The outcome appears in the status, which the execution thread reports after the posted task.
-  Result<json> give_up_request_ids(const json& arguments) {
-    if (arguments.at("boot_nonce") != node_.get_replica().create_id_loss_plan().boot_nonce)
-      return make_error("nothing was changed: the replica has restarted; repeat the command");
-    const ReplicaLog& log = node_.get_replica().get_log();
-    IdLossRequest request{
-        .data_directory = runtime_.get_node_config().data_directory,
-        .stored_log = &node_.get_stored_log(),
-        .base_index = log.get_base_index(),
-        .accepts_unverified_entries = arguments.contains("accepts_changed_replies") &&
-                                      arguments["accepts_changed_replies"] == true};
-    for (LogIndex index = log.get_base_index() + 1; index <= log.get_last_index(); ++index) {
-      const KeyedBatch& entry = log.get_keyed_batch(index);
-      request.entries.emplace_back(
-          log.get_point(index),
-          entry.batch ? entry.batch->payload
-                      : std::make_shared<const Bytes>(log.find_payload(entry.key).value()));
-    }
-    execution_thread_.get_event_loop().post(
-        [&node = node_, request = std::move(request)]() mutable {
-          std::ignore =
-              node.get_application().get_rebuilder().accept_request_id_loss(std::move(request));
-        });
-    return json::object();
+  Result<json> get_log_hash(const json& request) {
+    CIDREL_ASSIGN_OR_RETURN(const Hash128 hash, node_.get_replica().get_log_hash(
+                                                    LogIndex{request.at("index").get<uint64_t>()}));
+    return json{{"low", hash.low}, {"high", hash.high}};
   }
 
   void add_stored_log_fields(json& status) const {
@@ -314,7 +268,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   }
   founding_record.note_agreeing_node(PeerId{index});
   ReplicaService service(*runtime, *node, *execution_thread, founding_record, *file_system);
-  CIDREL_RETURN_IF_ERROR(service.load_id_loss_plan());
+  CIDREL_RETURN_IF_ERROR(service.detect_id_loss_plan());
   const StorageStatusSource storage_status(*node);
   runtime->add_status_source(execution_thread->get_event_loop(), storage_status);
   execution_thread->start(node->get_storage_server());

@@ -62,15 +62,10 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
     status["checkpoint_damage"] = std::move(damage);
     status["has_damaged_checkpoint"] = storage.has_damaged_checkpoint();
     status["hashed_index"] = storage.get_hashed_index().value;
-    status["is_id_loss_pending"] = storage.get_rebuilder().is_loss_pending();
-    if (const std::string& refusal = storage.get_rebuilder().get_loss_refusal(); !refusal.empty())
-      status["id_loss_refusal"] = refusal;
     if (failure)
       status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
   }
-  if (const uint32_t count =
-          std::max(storage.get_id_loss_count(), storage.get_rebuilder().get_id_loss_count()))
-    status["id_loss_count"] = count;
+  if (const uint32_t count = storage.get_id_loss_count()) status["id_loss_count"] = count;
   status["has_space"] = storage.has_space();
   if (std::string shortage = storage.describe_shortage(); !shortage.empty())
     status[storage.has_space() ? "space_warning" : "space_shortage"] = std::move(shortage);

@@ -44,7 +44,7 @@ std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
   }
   if (record && record->position > threshold_) return decode_index_record(*record);
   if (record && record->position > floor_) superseded_position_ = record->position;
-  // Even under a threshold of 0, the index lacks the IDs that `accept-loss` has given up. Earlier
+  // Even under a threshold of 0, the index lacks the IDs that an operator has discarded. Earlier
   // releases executed such an ID again.
   if (is_legacy_ && threshold_ == Position{}) return std::nullopt;
   // The index has reserved the outcome of its disk read until the deferred command returns.

@@ -6,6 +6,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "storage/checkpoint_loader.h"
+#include "storage/offline_storage.h"
 
 namespace cidrel {
 
@@ -49,25 +50,21 @@ void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::str
     next_attempt_time_ = now + std::max(retry_delay_, 4 * (now - *start_time));
   }
   CheckpointPin manifest = environment_.store.pin_published();
-  if (!manifest || (now < next_attempt_time_ && !loss_request_)) return;
+  if (!manifest || now < next_attempt_time_) return;
 
   is_running_ = true;
   start_time_ = now;
   submit_with_result(
       *runner_,
       [this, attempt = Attempt{std::move(manifest), std::move(damaged_names), must_keep_manifest,
-                               loss_request_, generation_}] { return run_attempt(attempt); },
-      [this, generation = generation_.load(), loss_request = loss_request_,
+                               generation_}] { return run_attempt(attempt); },
+      [this, generation = generation_.load(),
        completion = std::move(completion)](const Outcome& outcome) {
         is_running_ = false;
         if (outcome.replacement && (outcome.failure || generation != generation_)) {
           environment_.store.retire_files(outcome.replacement->new_files);
         }
         if (generation != generation_) return;
-        if (loss_request && loss_request == loss_request_) {
-          loss_request_.reset();
-          loss_refusal_ = outcome.loss_refusal;
-        }
         if (outcome.failure && !failure_) {
           log_event(LogLevel::kError, "checkpoint_rebuild_failed", "{}",
                     outcome.failure->description);
@@ -76,28 +73,14 @@ void CheckpointRebuilder::start_due_attempt(MonotonicTime now, std::set<std::str
         if (failure_) return;
         log_event(LogLevel::kWarning, "checkpoint_rebuilt",
                   "rebuilt the damaged checkpoint files from the history");
-        if (outcome.replacement) id_loss_count_ = outcome.replacement->manifest->id_loss_count;
         completion(outcome.replacement);
       });
 }
 
 void CheckpointRebuilder::cancel() {
   ++generation_;
-  loss_request_.reset();
-  loss_refusal_.clear();
   failure_.reset();
   start_time_.reset();
-}
-
-Status CheckpointRebuilder::accept_request_id_loss(IdLossRequest request) {
-  if (!failure_ || !failure_->lacks_only_request_ids) {
-    return make_error("this replica's checkpoint is not waiting for lost request IDs");
-  }
-  log_event(LogLevel::kWarning, "loss_accepted", "the operator accepts that {}",
-            failure_->description);
-  loss_request_ = std::make_shared<const IdLossRequest>(std::move(request));
-  loss_refusal_.clear();
-  return {};
 }
 
 bool CheckpointRebuilder::is_damaged(const Attempt& attempt, const CheckpointFile& file) const {
@@ -125,24 +108,11 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
           ? salvage_runs(attempt, history, unproven_history)
           : Outcome{
                 .failure = {{false, fmt::format("{} is damaged or missing", state_file->name)}}};
-  if (outcome.failure && outcome.failure->lacks_only_request_ids && attempt.loss_request) {
-    if (const Status status =
-            check_log_without_keys(environment_, *outcome.replacement->manifest, outcome.lost_keys,
-                                   *attempt.loss_request, should_continue);
-        !status) {
-      outcome.loss_refusal = status.get_error().message;
-      log_event(LogLevel::kError, "checkpoint_rebuild_failed", "no request ID was given up: {}",
-                outcome.loss_refusal);
-      return outcome;
-    }
-    outcome.failure.reset();
-  } else if (attempt.must_keep_manifest && outcome.replacement && !outcome.failure) {
+  if (attempt.must_keep_manifest && outcome.replacement && !outcome.failure) {
     outcome.failure = {false, "a deduplication run can be rebuilt only after a restart"};
   }
   if (!outcome.failure || attempt.must_keep_manifest) return outcome;
-  // The runs of a replay would also have the request IDs that all replicas have given up.
-  const bool must_keep_runs = attempt.manifest->id_loss_count > 0;
-  if (must_keep_runs && state_file == state_files.end()) return outcome;
+  if (must_keep_runs(*attempt.manifest) && state_file == state_files.end()) return outcome;
 
   // A replay must end with the manifest's hashes, which proves its entries.
   Result<Manifest> replayed = replay_(unproven_history, *attempt.manifest);
@@ -153,12 +123,8 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
   }
   CIDREL_PROBE("storage.checkpoint_rebuilt");
   if (outcome.replacement) environment_.store.retire_files(outcome.replacement->new_files);
-  if (must_keep_runs) {
-    environment_.store.retire_files(
-        std::exchange(replayed->dedup_files, attempt.manifest->dedup_files));
-  }
   return {{{environment_.store.pin_manifest(*replayed),
-            must_keep_runs ? replayed->state_files : replayed->list_files(), true}}};
+            must_keep_runs(*replayed) ? replayed->state_files : replayed->list_files(), true}}};
 }
 
 CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
@@ -168,12 +134,15 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
   Manifest manifest = *attempt.manifest;
   Outcome outcome;
   std::vector<CheckpointFile> new_files;
-  PositionRange incomplete{Position{UINT64_MAX}, {}};
+  LostKeys lost_keys;
   const auto replace_run = [&](CheckpointFile& file) -> Status {
-    CIDREL_ASSIGN_OR_RETURN(SalvagedRun run, salvage_run(environment_, history, manifest, file));
+    CIDREL_ASSIGN_OR_RETURN(
+        SalvagedRun run, salvage_run(environment_, history, store.get_directory(), manifest, file));
     // Only the damaged file's digest can prove entries of releases 0.1.0 and 0.2.0.
-    if (!run.is_complete && manifest.branches.find_branch(run.positions.first).log_tag == 0) {
-      Result<SalvagedRun> other = salvage_run(environment_, unproven_history, manifest, file);
+    if (!run.lost_keys.is_empty() &&
+        manifest.branches.find_branch(run.lost_keys.positions.first).log_tag == 0) {
+      Result<SalvagedRun> other =
+          salvage_run(environment_, unproven_history, store.get_directory(), manifest, file);
       if (other && other->file.digest == file.digest) std::swap(run, *other);
       if (other) store.retire_files({other->file});
     }
@@ -184,11 +153,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
       return store.get_file_system().sync_directory(store.get_directory());
     }
     file = new_files.emplace_back(run.file);
-    if (!run.is_complete) {
-      outcome.lost_keys.add_keys(run.lost_keys);
-      incomplete = {std::min(incomplete.first, run.positions.first),
-                    std::max(incomplete.last, run.positions.last)};
-    }
+    lost_keys.add_keys(run.lost_keys);
     return {};
   };
   Status status;
@@ -196,13 +161,11 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
     if (status && is_damaged(attempt, file)) status = replace_run(file);
   }
 
-  if (incomplete.get_count() > 0) ++manifest.id_loss_count;
   if (!new_files.empty()) outcome.replacement = {store.pin_manifest(manifest), new_files, true};
   if (!status) {
     outcome.failure = {false, status.get_error().message};
-  } else if (incomplete.get_count() > 0) {
-    outcome.failure = {true, fmt::format("some request IDs of the positions {} to {} are lost",
-                                         incomplete.first, incomplete.last)};
+  } else if (!lost_keys.is_empty()) {
+    outcome.failure = {true, lost_keys.describe_loss()};
   }
   return outcome;
 }

@@ -51,7 +51,7 @@ void Checkpointer::start_checkpoint(Manifest manifest) {
       checkpoint->manifest.summary.dedup_floor);
 }
 
-Result<MonotonicTime> Checkpointer::poll(MonotonicTime now, bool may_publish) {
+Result<MonotonicTime> Checkpointer::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   // The pauses end well before execution would stop.
   backlog_.set_amount(std::max<size_t>(pending_.size(), 1) - 1,
@@ -64,7 +64,7 @@ Result<MonotonicTime> Checkpointer::poll(MonotonicTime now, bool may_publish) {
   // Otherwise a crash would leave a hole in the log that lagging replicas read.
   const bool awaits_log =
       stored_log_ != nullptr && stored_log_->get_durable_index() < oldest.manifest.get_index();
-  if (oldest.state_part && oldest.dedup_part && may_publish && !is_suspended_ && !awaits_log &&
+  if (oldest.state_part && oldest.dedup_part && !is_suspended_ && !awaits_log &&
       history_.get_durable_position() >= oldest.manifest.summary.position) {
     publish_oldest();
   } else if (const auto next = std::ranges::find(pending_, nullptr, &PendingCheckpoint::state_part);

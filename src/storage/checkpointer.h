@@ -39,14 +39,12 @@ class Checkpointer {
   // Starts a checkpoint of the state after the mutations so far. `manifest` has no files yet.
   void start_checkpoint(Manifest manifest);
   size_t get_pending_count() const { return pending_.size(); }
-  bool is_writing() const { return is_writing_; }
 
   // Publishes a checkpoint that came from a peer, and passes the outcome to `completion`.
   void publish_transferred(const CheckpointPin& manifest, std::function<void(Status)> completion);
 
-  // Returns the time of the next call. An Error is fatal. No publication starts unless
-  // `may_publish`.
-  Result<MonotonicTime> poll(MonotonicTime now, bool may_publish = true);
+  // Returns the time of the next call. An Error is fatal.
+  Result<MonotonicTime> poll(MonotonicTime now);
 
   const CheckpointPoint& get_checkpoint() const { return checkpoint_; }
   // Grows with each state file written and each checkpoint published.

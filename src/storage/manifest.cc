@@ -38,6 +38,7 @@ Result<Manifest> decode_manifest(ByteView encoded) {
                             empty.closed_pins, empty.argument_layouts);
   }
   if (version < 4) fields += encode_values(empty.id_loss_count);
+  if (version < 5) fields += encode_values(true);  // may_have_uncounted_id_loss
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

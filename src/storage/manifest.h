@@ -37,11 +37,13 @@ struct Manifest {
   ClosedPins closed_pins;            // Likewise.
   // Of the program that took the checkpoint.
   std::vector<ArgumentLayout> argument_layouts;
-  // How often `accept-loss` has given up request IDs of this state. Not in version 3.
+  // How often request IDs of this state were discarded. Not in version 3.
   uint32_t id_loss_count = 0;
+  // From a manifest before version 5, until count_earlier_id_loss() has read its runs.
+  bool may_have_uncounted_id_loss = false;
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
                 dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins,
-                argument_layouts, id_loss_count)
+                argument_layouts, id_loss_count, may_have_uncounted_id_loss)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
@@ -53,7 +55,7 @@ struct Manifest {
 };
 
 inline constexpr BlockFormat kManifestFormat{"manifest", 1};
-inline constexpr uint32_t kManifestVersion = 4;  // Of the encoding in the file.
+inline constexpr uint32_t kManifestVersion = 5;  // Of the encoding in the file.
 inline constexpr std::string_view kManifestFileName = "manifest";
 // In the data directory. No peer has the manifest, and without it no file can be repaired.
 inline constexpr std::string_view kManifestCopyName = "manifest-copy";

@@ -260,8 +260,9 @@ Result<Manifest> rebuild_checkpoint(const OfflineStorage::Parameters& parameters
   if (const Position position = manifest.summary.position; position != Position()) {
     CIDREL_RETURN_IF_ERROR(read_next_entries(history, {Position{1}, Position{1}}));
   }
-  Result<Manifest> rebuilt =
-      rebuild_files_of_any_release(parameters, history, std::move(manifest), store);
+  Result<Manifest> rebuilt = rebuild_files_of_any_release(parameters, history, manifest, store);
+  if (rebuilt && must_keep_runs(manifest))
+    store.retire_files(std::exchange(rebuilt->dedup_files, std::move(manifest.dedup_files)));
   std::ignore = remove_recursively(store.get_file_system(), parameters.directory);
   return rebuilt;
 }

@@ -48,9 +48,13 @@ class OfflineStorage {
   Bytes results_;
 };
 
+// The runs of a replay would also have the request IDs that the cluster has discarded, and the log
+// may hold acknowledged writes that use them again.
+inline bool must_keep_runs(const Manifest& manifest) { return manifest.id_loss_count > 0; }
+
 // Builds the state of `manifest` from position 1 of `history`, in the temporary directory
 // `parameters.directory`. Returns `manifest` with new files, which are durable in `store` and have
-// the manifest's hashes.
+// the manifest's hashes. If must_keep_runs(), only the state files are new.
 Result<Manifest> rebuild_checkpoint(const OfflineStorage::Parameters& parameters,
                                     const HistorySource& history, Manifest manifest,
                                     CheckpointStore& store);

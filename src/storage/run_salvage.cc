@@ -138,12 +138,12 @@ struct RunPlacement {
 
 // For a run without readable metadata: the smallest range with all unexpired positions that no
 // readable run of `manifest` is known to have, and the tier of the run that is closest in size.
-RunPlacement infer_placement(const CheckpointStore& store, const Manifest& manifest,
-                             uint64_t file_bytes) {
+RunPlacement infer_placement(FileSystem& file_system, const std::string& directory,
+                             const Manifest& manifest, uint64_t file_bytes) {
   std::pair<uint64_t, uint32_t> closest{UINT64_MAX, 0};  // The ratio of the sizes, and the tier.
   std::vector<PositionRange> covered;
   for (const CheckpointFile& file : manifest.dedup_files) {
-    if (const RunResult run = Run::open(store.get_file_system(), store.get_directory(), file)) {
+    if (const RunResult run = Run::open(file_system, directory, file)) {
       const RunSummary& summary = (*run)->get_summary();
       const PositionRange range{summary.first_position, summary.last_position};
       // A run that was rebuilt into another tier leaves a hole in the merge of its neighbors.
@@ -234,22 +234,37 @@ LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run&
 
 }  // namespace
 
+bool LostKeys::may_match_key(const DedupKey& key, uint32_t bit_count) const {
+  return may_include_any_key ||
+         std::ranges::binary_search(
+             prefixes, get_key_prefix(key, bit_count), {},
+             [&](uint64_t prefix) { return prefix >> (kMaxPrefixBits - bit_count); });
+}
+
+std::string LostKeys::describe_loss() const {
+  return fmt::format("some request IDs of the positions {} to {} are lost", positions.first,
+                     positions.last);
+}
+
 void LostKeys::add_keys(const LostKeys& other) {
+  if (other.is_empty()) return;
+  positions = {std::min(positions.first, other.positions.first),
+               std::max(positions.last, other.positions.last)};
   may_include_any_key |= other.may_include_any_key;
   const auto middle = prefixes.insert(prefixes.end(), other.prefixes.begin(), other.prefixes.end());
   std::ranges::inplace_merge(prefixes, middle);
 }
 
 Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
-                                const HistorySource& history, const Manifest& manifest,
-                                const CheckpointFile& damaged) {
+                                const HistorySource& history, const std::string& directory,
+                                const Manifest& manifest, const CheckpointFile& damaged) {
   CheckpointStore& store = environment.store;
-  const RunResult run = Run::open(store.get_file_system(), store.get_directory(), damaged);
+  const RunResult run = Run::open(store.get_file_system(), directory, damaged);
   if (!run && !indicates_damage(run.get_error())) return run.get_error();
   const RunSummary* summary = run ? &(*run)->get_summary() : nullptr;
   const auto [positions, tier] =
       run ? RunPlacement{{summary->first_position, summary->last_position}, summary->tier}
-          : infer_placement(store, manifest, damaged.digest.size);
+          : infer_placement(store.get_file_system(), directory, manifest, damaged.digest.size);
 
   CIDREL_ASSIGN_OR_RETURN(RunWriter writer,
                           RunWriter::create(store.get_file_system(), store.get_directory(),
@@ -265,10 +280,11 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
       (!run || output->get_summary().record_count != summary->record_count);
   if (output->get_file().digest == damaged.digest ||
       (salvager.has_all_records() && !may_have_regained_ids))
-    return SalvagedRun{output->get_file(), positions, true};
-  return SalvagedRun{output->get_file(), positions, false,
-                     run ? find_lost_keys(manifest, **run, *output, lost_ranges)
-                         : LostKeys{.may_include_any_key = true}};
+    return SalvagedRun{output->get_file()};
+  LostKeys lost_keys = run ? find_lost_keys(manifest, **run, *output, lost_ranges)
+                           : LostKeys{.may_include_any_key = true};
+  lost_keys.positions = positions;
+  return SalvagedRun{output->get_file(), std::move(lost_keys)};
 }
 
 }  // namespace cidrel

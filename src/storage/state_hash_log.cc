@@ -124,7 +124,7 @@ Status StateHashLog::check_and_record(const StateSummary& summary) {
     if (stored.state_hash == record.state_hash) return {};
     return make_error(
         "the log entry at index {} gets other replies or effects than before the restart: the "
-        "state machine has changed or is not deterministic, or `cidrel accept-loss` has given up "
+        "state machine has changed or is not deterministic, or the checkpoint has lost "
         "a request ID that the entry retries; start the program that wrote the log, restore a "
         "backup, or delete {}* to accept the different replies",
         point.index, join_path(directory_, kStateHashFilePrefix));

@@ -118,6 +118,10 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
     manifest.dedup_window = *window;
     stored = store->pin_manifest(manifest);
   }
+  if (manifest.may_have_uncounted_id_loss) {
+    CIDREL_RETURN_IF_ERROR(count_earlier_id_loss(environment.file_system, directory, manifest));
+    stored = store->pin_manifest(manifest);
+  }
   CIDREL_RETURN_IF_ERROR(store->remove_all_except(stored));
   CIDREL_RETURN_IF_ERROR(
       remove_recursively(environment.file_system, get_rebuild_directory(environment)));
@@ -238,6 +242,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
   id_loss_count_ = manifest.id_loss_count;
+  may_have_uncounted_id_loss_ = manifest.may_have_uncounted_id_loss;
   commit_view_ = manifest.view;
   branch_cursor_ = {manifest.branch_view, manifest.branches.find_branch(manifest.summary.position)};
   committed_log_bytes_ = manifest.summary.log_bytes;
@@ -368,7 +373,8 @@ void StorageEngine::start_checkpoint() {
                                   .inherited_ranges = history_->get_inherited_ranges(),
                                   .closed_pins = executor_.get_closed_pins(),
                                   .argument_layouts = identity_.argument_layouts,
-                                  .id_loss_count = id_loss_count_});
+                                  .id_loss_count = id_loss_count_,
+                                  .may_have_uncounted_id_loss = may_have_uncounted_id_loss_});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
@@ -569,10 +575,7 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   }
   supply_spare_chunk();
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime history_time, history_->poll(now));
-  // The store would skip the replacement of a checkpoint that is no longer the published one.
-  const bool is_giving_up_ids = rebuilder_.is_loss_pending() && rebuilder_.is_running();
-  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time,
-                          checkpointer_.poll(now, !is_giving_up_ids));
+  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time, checkpointer_.poll(now));
   const MonotonicTime hash_log_time = state_hash_log_->poll(now, get_checkpoint().point.index);
   if (is_execution_blocked_ && can_execute()) {
     is_execution_blocked_ = false;

@@ -181,8 +181,9 @@ class StorageEngine final : public Application, private CommitObserver {
   BranchCursor branch_cursor_;
   bool is_entry_inherited_ = false;  // Of the entry being committed. See InheritedRange.
   uint64_t committed_log_bytes_ = 0;
-  LogIndex last_started_index_;  // Of a checkpoint.
-  uint32_t id_loss_count_ = 0;   // Of the live state. See Manifest::id_loss_count.
+  LogIndex last_started_index_;              // Of a checkpoint.
+  uint32_t id_loss_count_ = 0;               // Of the live state. See Manifest::id_loss_count.
+  bool may_have_uncounted_id_loss_ = false;  // Likewise.
   uint32_t required_id_loss_count_ = 0;
   std::vector<ReplicaIndex> id_loss_sources_;  // They have `required_id_loss_count_`.
   StateDigest newest_digest_;

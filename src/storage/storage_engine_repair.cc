@@ -51,8 +51,6 @@ void StorageEngine::advance_repair(MonotonicTime now) {
     if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
       start_table_load(store_->pin_published());
   } else if (!transferred_ && exchange_.has_exhausted_peers() && now >= next_rewrite_time_) {
-    // A publication in progress would supersede the checkpoint that the attempt replaces.
-    if (rebuilder_.is_loss_pending() && checkpointer_.is_writing()) return;
     rebuilder_.start_due_attempt(now, std::move(damaged_names),
                                  lifecycle_ != StorageLifecycle::kRepairing,
                                  std::bind_front(&StorageEngine::handle_rebuild, this));
@@ -90,13 +88,7 @@ void StorageEngine::rewrite_state_files() {
 
 void StorageEngine::handle_rebuild(const std::optional<FetchedCheckpoint>& replacement) {
   if (!replacement) return exchange_.get_scrubber().recheck_damaged_files();
-  if (lifecycle_ == StorageLifecycle::kRepairing) return offer_transferred_checkpoint(*replacement);
-  // The live state is ahead of the replacement, and only a start replays the log in between.
-  checkpointer_.set_suspended(true);
-  checkpointer_.publish_transferred(replacement->manifest, [this](const Status& status) {
-    fatal_status_ = status ? make_error("start the replica again, to load its rebuilt checkpoint")
-                           : status.get_error();
-  });
+  offer_transferred_checkpoint(*replacement);
 }
 
 void StorageEngine::require_id_loss_count(uint32_t count,

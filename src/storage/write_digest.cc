@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "dedup/run.h"
+#include "state/dedup_window.h"
 #include "state/logged_write.h"
 #include "state/reply.h"
 #include "state/request_record.h"
@@ -10,6 +12,22 @@
 
 namespace cidrel {
 namespace {
+
+Result<uint64_t> count_recorded_positions(FileSystem& file_system, const std::string& directory,
+                                          const Manifest& manifest, PositionRange range) {
+  // With a window, the runs also have expired records, and a second one for each unpinned ID.
+  if (!manifest.dedup_window.empty()) {
+    CIDREL_ASSIGN_OR_RETURN(const WriteDigest digest,
+                            hash_dedup_records(file_system, directory, manifest, range));
+    return static_cast<uint64_t>(std::ranges::count(digest.is_included, true));
+  }
+  uint64_t record_count = 0;
+  for (const CheckpointFile& file : manifest.dedup_files) {
+    CIDREL_ASSIGN_OR_RETURN(const auto run, Run::open(file_system, directory, file));
+    record_count += run->get_summary().record_count;
+  }
+  return record_count;
+}
 
 // Like hash_dedup_records(), and passes each term to `handle_term` once, in no particular order.
 Result<WriteDigest> visit_write_terms(FileSystem& file_system, const std::string& directory,
@@ -86,6 +104,36 @@ Result<std::vector<Hash128>> derive_request_hashes(const CheckpointStore& store,
   }
   std::ranges::reverse(hashes);
   return hashes;
+}
+
+PositionRange get_unexpired_range(const Manifest& manifest) {
+  const Position position = manifest.summary.position;
+  const DedupWindow window =
+      DedupWindow::decode_record(manifest.dedup_window).value_or(DedupWindow());
+  return {window.get_threshold(position) + 1, position};
+}
+
+Status count_earlier_id_loss(FileSystem& file_system, const std::string& directory,
+                             Manifest& manifest) {
+  // Release 0.1.0 has the window only in the state files.
+  const StateSummary& summary = manifest.summary;
+  const bool lacks_window = manifest.dedup_window.empty() && (summary.dedup_window_commands != 0 ||
+                                                              summary.dedup_floor != Position());
+  if (!manifest.may_have_uncounted_id_loss || lacks_window) return {};
+  if (manifest.id_loss_count == 0) {
+    const PositionRange range = get_unexpired_range(manifest);
+    const Result<uint64_t> count =
+        count_recorded_positions(file_system, directory, manifest, range);
+    if (!count) return indicates_damage(count.get_error()) ? Status() : count.get_error();
+    if (*count < range.get_count()) {
+      log_event(LogLevel::kWarning, "loss_accepted",
+                "an earlier release has discarded {} request IDs of the positions {} to {}",
+                range.get_count() - *count, range.first, range.last);
+      manifest.id_loss_count = 1;
+    }
+  }
+  manifest.may_have_uncounted_id_loss = false;
+  return {};
 }
 
 Result<std::optional<Hash128>> find_write_hash(const CheckpointStore& store, Position position) {

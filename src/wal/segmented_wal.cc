@@ -17,15 +17,27 @@ namespace {
 constexpr uint64_t kMaxOverflowBytes = uint64_t{256} << 20;
 
 // With the directory in the name, no other log of the machine shares the tail.
-std::string get_tail_name(const WalEnvironment& environment,
+std::string get_tail_name(const std::string& instance_name,
                           const std::string& canonical_directory) {
-  return fmt::format("cidrel-wal-{:016x}", compute_checksum(encode_values(environment.instance_name,
-                                                                          canonical_directory)));
+  return fmt::format("cidrel-wal-{:016x}",
+                     compute_checksum(encode_values(instance_name, canonical_directory)));
 }
 
 // The name that releases 0.1.0 and 0.2.0 used. It may belong to another directory.
-std::string get_legacy_tail_name(const WalEnvironment& environment) {
-  return fmt::format("cidrel-wal-{:016x}", compute_checksum(environment.instance_name));
+std::string get_legacy_tail_name(const std::string& instance_name) {
+  return fmt::format("cidrel-wal-{:016x}", compute_checksum(instance_name));
+}
+
+// The names under which the previous run's tail with `token` may be found.
+std::vector<std::string> list_tail_names(const std::string& instance_name,
+                                         const std::string& tail_name,
+                                         const std::optional<std::string>& previous_directory,
+                                         uint64_t token) {
+  const std::string previous_name =
+      previous_directory ? get_tail_name(instance_name, *previous_directory) : tail_name;
+  return {tail_name, previous_name, get_legacy_tail_name(instance_name),
+          MemoryTail::get_saved_name(tail_name, token),
+          MemoryTail::get_saved_name(previous_name, token)};
 }
 
 Status write_synchronously(SegmentStore& store, const WalWrite& write) {
@@ -69,11 +81,8 @@ Status recover_memory_tail(const WalEnvironment& environment, const std::string&
   const uint64_t token = store.get_manifest().tail_token;
   if (token == 0) return retire_foreign_tail(file_system, tail_name, store);
   const std::optional<std::string>& previous_directory = environment.previous_directory;
-  const std::string previous_name =
-      previous_directory ? get_tail_name(environment, *previous_directory) : tail_name;
-  for (const std::string& name : {tail_name, previous_name, get_legacy_tail_name(environment),
-                                  MemoryTail::get_saved_name(tail_name, token),
-                                  MemoryTail::get_saved_name(previous_name, token)}) {
+  for (const std::string& name :
+       list_tail_names(environment.instance_name, tail_name, previous_directory, token)) {
     std::vector<Bytes> records;
     CIDREL_ASSIGN_OR_RETURN(
         const bool is_complete,
@@ -368,7 +377,7 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
                      blocks_per_segment, options.flush_bytes);
   CIDREL_ASSIGN_OR_RETURN(const std::string path,
                           file_system.get_canonical_path(environment.directory));
-  const std::string tail_name = get_tail_name(environment, path);
+  const std::string tail_name = get_tail_name(environment.instance_name, path);
   CIDREL_RETURN_IF_ERROR(recover_memory_tail(environment, tail_name, store, decoder, encoder));
   environment.stored_log->attach_writer(blocks_per_segment, encoder.get_append_block());
 
@@ -391,14 +400,29 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
                                    std::move(encoder), std::move(tail), std::move(supply));
 }
 
-Status inspect_wal(FileSystem& file_system, const std::string& directory,
-                   WalReplayHandler& handler) {
+Result<WalInspection> inspect_wal(FileSystem& file_system, const std::string& directory,
+                                  WalReplayHandler& handler, const std::string& instance_name,
+                                  const std::optional<std::string>& previous_directory) {
   CIDREL_ASSIGN_OR_RETURN(const SegmentStore store,
                           SegmentStore::load(file_system, directory, WalOptions().segment_bytes));
   WalDecoder decoder(handler);
   CIDREL_RETURN_IF_ERROR(scan_wal(store, OpenMode::kRead, decoder));
-  if (store.get_manifest().tail_token == kLostManifestToken) decoder.report_gap();
-  return {};
+  const uint64_t token = store.get_manifest().tail_token;
+  if (token == kLostManifestToken) decoder.report_gap();
+  if (token == kLostManifestToken || token == 0) return WalInspection();
+  CIDREL_ASSIGN_OR_RETURN(const std::string path, file_system.get_canonical_path(directory));
+  for (const std::string& name : list_tail_names(instance_name, get_tail_name(instance_name, path),
+                                                 previous_directory, token)) {
+    std::vector<Bytes> records;
+    CIDREL_ASSIGN_OR_RETURN(
+        const bool is_complete,
+        MemoryTail::restore(file_system, name, token, decoder.get_last_sequence(), records));
+    if (!is_complete) continue;
+    for (const Bytes& record : records) decoder.deliver_record(record);
+    return WalInspection();
+  }
+  decoder.report_gap();
+  return WalInspection{.is_memory_tail_lost = true};
 }
 
 }  // namespace cidrel

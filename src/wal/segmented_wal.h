@@ -61,9 +61,14 @@ class SegmentedWal : public WriteAheadLog {
   virtual void report_metrics(MetricSink& sink) const = 0;
 };
 
-// Replays the flushed records in `directory` into `handler` without changing any file. The log must
-// not be open.
-Status inspect_wal(FileSystem& file_system, const std::string& directory,
-                   WalReplayHandler& handler);
+struct WalInspection {
+  bool is_memory_tail_lost = false;  // The handler has then got a gap after the last record.
+};
+
+// Replays the records that SegmentedWal::open() would into `handler`, without changing any file or
+// the memory tail. The last two arguments are as in WalEnvironment. The log must not be open.
+Result<WalInspection> inspect_wal(FileSystem& file_system, const std::string& directory,
+                                  WalReplayHandler& handler, const std::string& instance_name = {},
+                                  const std::optional<std::string>& previous_directory = {});
 
 }  // namespace cidrel

@@ -11,6 +11,7 @@ from harness import run_cidrel, wait_until
 SMALL_CLUSTER = ("--replicas", 3, "--proxies", 1,
                  "--set", "storage.checkpoint_interval_bytes=65536")
 MEMO = b"m" * 200
+ACCEPT_UNCONFIRMED = "--accept-unconfirmed-writes"
 
 
 def credit_account(client, number):
@@ -28,6 +29,20 @@ def create_restore_target(start_cluster):
 def restore_replicas(target, *arguments, **options):
     names = [word for name in target.list_node_names("replicas") for word in ("--name", name)]
     return target.run_with_config("restore", *names, *arguments, **options)
+
+
+def restore_unconfirmed(target, *arguments):
+    """Checks that the restore succeeds only with --accept-unconfirmed-writes."""
+    result = restore_replicas(target, *arguments, check=False)
+    assert result.returncode == 1 and ACCEPT_UNCONFIRMED in result.stderr.splitlines()[-1]
+    return restore_replicas(target, *arguments, ACCEPT_UNCONFIRMED)
+
+
+def find_source_end(target, *arguments):
+    output = restore_replicas(target, *arguments, check=False).stderr
+    match = re.search(r"the source ends at position (\d+)", output)
+    assert match, output
+    return int(match[1])
 
 
 def copy_key(source_path, target):

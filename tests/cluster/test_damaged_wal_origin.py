@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
-from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_replicas
+from test_backup import SMALL_CLUSTER, copy_key, create_restore_target, restore_unconfirmed
 from test_log_identity import (REPLICAS, accept_loss, append_entries, read_request_ids,
                                wait_for_position, wait_for_verdict)
 
@@ -124,7 +124,7 @@ def test_last_disk_with_wal_truncated_before_a_renewal_keeps_its_checkpoint(star
     result = target.run_with_config("restore", "--name", "replica-0", *source, check=False)
     match = re.search(r"the source ends at position (\d+)", result.stderr)
     assert match and int(match[1]) > 20, result.stderr
-    restore_replicas(target, *source, "--position", match[1])
+    restore_unconfirmed(target, *source, "--position", match[1])
     target.start()
     assert read_request_ids(target) == request_ids[:int(match[1])]
     target.stop()

@@ -7,7 +7,7 @@ import pytest
 import redis
 
 from harness import run_command, wait_until
-from test_backup import copy_key, create_restore_target, restore_replicas
+from test_backup import copy_key, create_restore_target, restore_unconfirmed
 from test_salvage import (CREDIT_COUNT, SHAPE, SMALL_CHECKPOINTS, SURVIVOR, accept_loss,
                           check_credits, commit_and_stop, start_nodes, start_with_last_disk)
 
@@ -34,7 +34,7 @@ def test_accept_loss_refuses_to_give_up_a_history_without_manifests(start_cluste
 
     target = create_restore_target(start_cluster)
     copy_key(cluster.directory / "secrets/request-id.key", target)
-    restore_replicas(target, "--from", directory, "--position", CREDIT_COUNT)
+    restore_unconfirmed(target, "--from", directory, "--position", CREDIT_COUNT)
     target.start()
     check_credits(target, replies)
 

@@ -1,10 +1,10 @@
-"""An open hold keeps its request ID when `accept-loss` gives up the index's record of it."""
+"""An open hold keeps its request ID when a restore discards the index's record of it."""
 
 import pytest
 
 from harness import wait_until
 from resp_client import RespClient
-from test_salvage import SMALL_CHECKPOINTS, accept_loss, flip_bit, start_nodes
+from test_salvage import SMALL_CHECKPOINTS, damage_runs, restore_without_ids
 from test_statements import execute_sql, postgres, project_writes, run_example  # noqa: F401
 
 pytestmark = pytest.mark.release_only
@@ -29,27 +29,19 @@ def trim_history(cluster, position):
         wait_until(append_and_check_trimming)
 
 
-def damage_request_ids(cluster):
-    cluster.stop()
-    for path in cluster.get_data_directory("replica-0").glob("checkpoint/dedup-*"):
-        flip_bit(path, 20)
-    start_nodes(cluster)
-    wait_until(lambda: "checkpoint_rebuild_failed" in cluster.read_log("replica-0"))
-    wait_until(lambda: "some request IDs" in
-               cluster.run_with_config("accept-loss", check=False).stdout)
-
-
-def lose_request_ids(cluster):
+def lose_request_ids(start_cluster, cluster):
+    """Returns the restored cluster."""
     cluster.stop()
     cluster.start("--set=log.retention_bytes=1")
     trim_history(cluster, len(HOLDS) + 1)
-    damage_request_ids(cluster)
-    assert "some request IDs of the positions 1 to" in accept_loss(cluster)
+    cluster.stop()
+    damage_runs(cluster, "replica-0")
+    return restore_without_ids(start_cluster, cluster, "replica-0")
 
 
 def test_retry_of_an_open_hold_gets_its_reply_and_holds_nothing_more(start_cluster):
     cluster, replies = open_holds(start_cluster)
-    lose_request_ids(cluster)
+    cluster = lose_request_ids(start_cluster, cluster)
     with RespClient(cluster.get_client_port()) as client:
         retry_replies = client.call_pipeline(HOLDS)
         assert client.call_command("LEDGER.BALANCE", "alice")[3] == len(HOLDS)
@@ -61,7 +53,7 @@ def test_expiry_releases_holds_whose_ids_were_given_up(postgres, start_cluster):
     cluster, _ = open_holds(start_cluster)
     run_example(cluster, "init")
     project_writes(cluster)
-    lose_request_ids(cluster)
+    cluster = lose_request_ids(start_cluster, cluster)
     # It stands for `rewind`, which needs an entry that has been trimmed.
     execute_sql(f"UPDATE feed_cursor SET log_id = '{cluster.get_node_status('proxy-0')['log_id']}'")
     assert run_example(cluster, "expire", 0).stdout.count(" ok\n") == len(HOLDS)

@@ -5,7 +5,7 @@ import re
 
 import pytest
 from harness import run_cidrel, wait_until
-from test_backup import restore_replicas
+from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
                                   send_credits)
 
@@ -102,8 +102,8 @@ def create_source_without_manifests(start_cluster, *options):
     return source, entries
 
 
-def check_restored_entries(start_cluster, source, entries):
-    target = create_target(start_cluster, source)
+def check_restored_entries(start_cluster, source, entries, *options):
+    target = create_target(start_cluster, source, *options)
     restore_replicas(target, "--from", source.get_data_directory("replica-0"),
                      "--position", len(entries))
     target.start()
@@ -129,14 +129,29 @@ def test_restore_without_manifests_and_state_files_reads_a_trimmed_log(start_clu
     check_restored_entries(start_cluster, *create_source_without_checkpoint(start_cluster, 0))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="only the manifests and the state files have the deduplication window")
 def test_restore_without_a_record_of_the_window_reads_a_trimmed_log(start_cluster):
-    check_restored_entries(start_cluster, *create_source_without_checkpoint(start_cluster, 100))
+    source, entries = create_source_without_checkpoint(start_cluster, 100)
+    window_option = "--set=dedup.retention_commands=100"
+    check_restored_entries(start_cluster, source, entries, window_option)
+
+    # Only the execution hashes prove that the new cluster's window is the source's.
+    directory = source.get_data_directory("replica-0")
+    for path in directory.glob("execution-hashes-*"):
+        path.unlink()
+    target = create_target(start_cluster, source, window_option)
+    arguments = ("--from", directory, "--position", len(entries))
+    result = restore_replicas(target, *arguments, check=False)
+    assert result.returncode == 1 and "no execution hash confirms" in result.stderr
+    restore_replicas(target, *arguments, ACCEPT_UNCONFIRMED)
+    target.start()
+    assert read_log(target) == entries
 
 
 def test_restore_does_not_take_a_lost_window_for_an_unset_one(start_cluster):
     source, _ = create_source_without_checkpoint(start_cluster, 100)
     target = create_target(start_cluster, source)
-    result = restore_replicas(target, "--from", source.get_data_directory("replica-0"), check=False)
+    arguments = ("--from", source.get_data_directory("replica-0"))
+    result = restore_replicas(target, *arguments, "--position", find_source_end(target, *arguments),
+                              check=False)
+    assert result.returncode == 1 and ACCEPT_UNCONFIRMED in result.stderr
     assert "do not determine dedup.retention_commands" in result.stderr

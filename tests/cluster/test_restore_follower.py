@@ -1,10 +1,8 @@
 """Restores from the directory of a follower that has missed an acknowledged write."""
 
-import re
-
 import pytest
 from harness import wait_until
-from test_backup import restore_replicas
+from test_backup import find_source_end, restore_unconfirmed
 from test_restore_sources import create_target, read_log, send_credits
 
 pytestmark = pytest.mark.release_only
@@ -27,9 +25,7 @@ def restore_follower(start_cluster, source, follower):
     source.stop()
     target = create_target(start_cluster, source)
     arguments = ("--from", source.get_data_directory(follower))
-    output = restore_replicas(target, *arguments, check=False).stderr
-    restore_replicas(target, *arguments, "--position",
-                     re.search(r"the source ends at position (\d+)", output)[1])
+    restore_unconfirmed(target, *arguments, "--position", find_source_end(target, *arguments))
     target.start()
     return entries, read_log(target)
 

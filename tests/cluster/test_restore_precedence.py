@@ -5,7 +5,7 @@ import shutil
 import pytest
 import redis
 from harness import wait_until
-from test_backup import restore_replicas
+from test_backup import restore_replicas, restore_unconfirmed
 from test_restore_damage import append_large_entries
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
                                   send_credits)
@@ -96,7 +96,7 @@ def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_clu
     wait_until(lambda: source.get_node_status("replica-0").get("orphaned_position", 0) >= 48)
     source.stop()
     target = create_target(start_cluster, source)
-    restore_replicas(target, "--from", directory, "--position", 48)
+    restore_unconfirmed(target, "--from", directory, "--position", 48)
     target.start()
     assert read_log(target) == entries[:48]
 

@@ -7,12 +7,14 @@ import pytest
 
 from harness import wait_until
 from resp_client import RespClient
+from test_backup import copy_key, find_source_end, restore_replicas
 
 SHAPE = ("--replicas", 3, "--proxies", 1, "--set=proxy.request_timeout_ms=120000")
 SMALL_CHECKPOINTS = "--set=storage.checkpoint_interval_bytes=65536"
 SHORT_HISTORY = "--set=log.retention_bytes=1"
 CREDIT_COUNT = 4000
 SURVIVOR = "replica-1"
+DISCARD_IDS = "--discard-lost-request-ids"
 
 
 def list_credits(count):
@@ -73,6 +75,47 @@ def accept_loss(cluster):
     cluster.run_with_config("accept-loss", "--confirm-data-loss")
     cluster.wait_until_ready()
     return plan.stdout
+
+
+def damage_runs(cluster, name):
+    for path in cluster.get_data_directory(name).glob("checkpoint/dedup-*"):
+        flip_bit(path, 20)
+
+
+def create_successor(start_cluster, source):
+    """Returns a stopped cluster of the size of `source`, with its key and no data directories."""
+    target = start_cluster("--replicas", len(source.list_node_names("replicas")), *SHAPE[2:])
+    target.stop()
+    shutil.rmtree(target.directory / "data")
+    copy_key(source.directory / "secrets/request-id.key", target)
+    return target
+
+
+def restore_without_ids(start_cluster, source, name):
+    """Follows the runbook with the directory of replica `name`, and returns the new cluster."""
+    source.stop()
+    target = create_successor(start_cluster, source)
+    arguments = ("--from", source.get_data_directory(name))
+    arguments += ("--position", find_source_end(target, *arguments))
+    refusal = restore_replicas(target, *arguments, check=False)
+    assert refusal.returncode == 1 and DISCARD_IDS in refusal.stderr
+    assert "some request IDs of the positions 1 to" in refusal.stderr
+    restore_replicas(target, *arguments, DISCARD_IDS)
+    target.start()
+    return target
+
+
+def run_commands(cluster, commands):
+    with RespClient(cluster.get_client_port()) as client:
+        return client.call_pipeline(commands)
+
+
+def find_replies(cluster, leader):
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.run_with_config("transfer-leader", leader,
+                                               check=False).returncode == 0)
+    return run_commands(cluster,
+                        [("REQUEST.GET", words[1]) for words in list_credits(CREDIT_COUNT)])
 
 
 def check_credits(cluster, replies):
@@ -138,7 +181,9 @@ def test_request_ids_that_nothing_yields_need_the_operator(start_cluster, is_las
     for name in cluster.list_node_names("replicas"):
         damage_file(cluster, name, "dedup-*")
     (start_with_last_disk if is_last_disk else start_nodes)(cluster)
-    assert "some request IDs of the positions 1 to" in accept_loss(cluster)
+    result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
+    assert result.returncode == 1 and DISCARD_IDS in result.stderr
+    cluster = restore_without_ids(start_cluster, cluster, SURVIVOR)
     with RespClient(cluster.get_client_port()) as client:
         assert client.call_command("LEDGER.BALANCE", "account")[2] == CREDIT_COUNT
         found = client.call_pipeline([("REQUEST.GET", words[1])

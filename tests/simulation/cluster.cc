@@ -135,7 +135,10 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
     if (contains_replica(unreachable, replica.get_index())) continue;
     if (replica.get_node()) statuses[replica.get_index()] = replica.get_status();
   }
-  const Result<LossPlan> plan = plan_loss_acceptance(statuses, world_.get_random().draw_bits());
+  const Result<LossPlan> plan = plan_loss_acceptance(
+      statuses, world_.get_random().draw_bits(), [&](ReplicaIndex replica, LogIndex index) {
+        return replicas_[replica].get_node()->get_replica().get_log_hash(index);
+      });
   if (!plan) {
     world_.trace("no loss is accepted: {}", plan.get_error().message);
     return false;

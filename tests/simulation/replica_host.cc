@@ -54,8 +54,8 @@ Metadata ReplicaHost::read_stored_metadata() const {
   SimulatedFileSystem copy(scheduler);
   copy.restore_image(disk_.copy_durable_image());
   MetadataFinder finder;
-  const Status status = inspect_wal(copy, join_path(kDataDirectory, kWalDirectoryName), finder);
-  return status ? finder.metadata : Metadata{};
+  const auto inspection = inspect_wal(copy, join_path(kDataDirectory, kWalDirectoryName), finder);
+  return inspection ? finder.metadata : Metadata{};
 }
 
 void ReplicaHost::add_poll_observer(std::function<void()> observer) {

@@ -89,16 +89,23 @@ TEST(WalEntriesTest, UnsyncedFastCommitIsIncluded) {
   restored.log.synced.push_back({{.batch_id = {1, 1}}, restored.pool->intern({1, 1}, "synced ")});
   restored.log.unsynced.push_back({{.batch_id = {1, 2}}, restored.pool->intern({1, 2}, "fast")});
   Bytes payloads;
-  ASSERT_TRUE(visit_wal_entries(restored, **SegmentedLog::open(file_system, "/wal"), {},
-                                [&](const WalEntry& entry) {
-                                  payloads += *entry.payload;
-                                  return Status();
-                                }));
+  ASSERT_TRUE(*visit_wal_entries(restored, **SegmentedLog::open(file_system, "/wal"), {},
+                                 [&](const WalEntry& entry) {
+                                   payloads += *entry.payload;
+                                   return Status();
+                                 }));
   EXPECT_EQ(payloads, "synced fast");
 }
 
-// Executes one debit of an empty account as an unsynced entry. Returns the history's last position.
-Position execute_unsynced_debit(Position known_position) {
+struct ReplayEnd {
+  Position last_position;
+  Position confirmed_position;
+  bool is_complete = true;
+  bool operator==(const ReplayEnd&) const = default;
+};
+
+// Executes one debit of an empty account as the entry at index 1.
+ReplayEnd execute_debit(Position known_position, bool is_synced, LogIndex commit_point) {
   simulation::Scheduler scheduler(1);
   simulation::SimulatedFileSystem file_system(scheduler);
   const Ledger ledger;
@@ -111,24 +118,29 @@ Position execute_unsynced_debit(Position known_position) {
   const WalEntry entry{
       .point = {.index = {1}},
       .payload = std::make_shared<const Bytes>(builder.finish({.known_position = known_position})),
-      .is_synced = false};
-  const Result<HistorySource> history = execute_log_entries(
+      .is_synced = is_synced};
+  Result<LoggedWrites> writes = execute_log_entries(
       file_system,
       {"/restored", {"new", 0, 1}, ledger, "0123456789abcdef", ReplicaNodeOptions::make_tiny()},
-      [&](const WalEntryVisitor& visit) { return visit(entry); });
-  return (*history)({kMaxPosition, 1})->last_position;
+      {.visit_entries = [&](const WalEntryVisitor& visit) { return visit(entry); },
+       .commit_point = commit_point});
+  return {writes->history({kMaxPosition, 1})->last_position, writes->confirmed_position,
+          writes->incomplete_reason.empty()};
 }
 
 TEST(WalEntriesTest, UnsyncedEntryThatKnewOfAMissingWriteIsNotExecuted) {
-  EXPECT_EQ(execute_unsynced_debit(Position{1}), Position());
-  EXPECT_EQ(execute_unsynced_debit(Position()), Position{1});
+  EXPECT_EQ(execute_debit(Position{1}, /*is_synced=*/false, {}), (ReplayEnd{.is_complete = false}));
 }
 
-// Expected to fail: the leader has ordered a concurrent credit first, which this follower never
-// received. Its files equal those of a follower whose debit is an acknowledged fast commit.
-TEST(WalEntriesTest, KnownIssueUnsyncedEntryOvertakesAConcurrentWriteThatTheFollowerMissed) {
-  const Position last_position = execute_unsynced_debit(Position());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_position, Position()), "last_position");
+// The leader may have ordered a concurrent credit first, which this follower never received. Its
+// files equal those of a follower whose debit is an acknowledged fast commit.
+TEST(WalEntriesTest, UnsyncedEntryThatMayOvertakeAMissedWriteIsUnconfirmed) {
+  EXPECT_EQ(execute_debit({}, /*is_synced=*/false, {}), (ReplayEnd{.last_position = {1}}));
+}
+
+TEST(WalEntriesTest, SyncedEntryIsConfirmedOnlyByTheCommitPoint) {
+  EXPECT_EQ(execute_debit({}, /*is_synced=*/true, {}), (ReplayEnd{.last_position = {1}}));
+  EXPECT_EQ(execute_debit({}, /*is_synced=*/true, LogIndex{1}), (ReplayEnd{{1}, {1}}));
 }
 
 }  // namespace

@@ -66,16 +66,42 @@ ReplicaStatus make_status(ReplicaState state, uint64_t view, uint64_t commit_poi
           .commit_point = LogIndex{commit_point}};
 }
 
+// For logs that are prefixes of each other.
+Result<Hash128> read_equal_hash(ReplicaIndex /*replica*/, LogIndex /*index*/) { return Hash128(); }
+
+// The entries of view 1 committed in view 3. The leader of view 2 has others at their indexes.
+TEST(LossAcceptance, PrefersACommittedEntryToADeposedLeaderOfALaterView) {
+  const std::vector<std::optional<ReplicaStatus>> statuses{
+      make_status(ReplicaState::kRecovering, 1, 20, 20),
+      make_status(ReplicaState::kRecovering, 0, 0, 0),
+      make_status(ReplicaState::kRestarting, 2, 10, 30)};
+  const Result<LossPlan> plan =
+      plan_loss_acceptance(statuses, 1, [](ReplicaIndex replica, LogIndex index) {
+        return compute_hash128(encode_values(index > LogIndex{10} ? replica : 0, index));
+      });
+  EXPECT_EQ(Quorums(3).get_leader(plan->view), 0);
+  EXPECT_EQ(plan->commit_point, LogIndex{20});
+
+  const Result<LossPlan> longer = plan_loss_acceptance(statuses, 1, read_equal_hash);
+  EXPECT_EQ(Quorums(3).get_leader(longer->view), 2);
+  EXPECT_EQ(longer->commit_point, LogIndex{20});
+  EXPECT_FALSE(plan_loss_acceptance(statuses, 1, [](ReplicaIndex replica, LogIndex) {
+    return make_error("replica {} is unreachable", replica);
+  }));
+}
+
 TEST(LossAcceptance, ChoosesTheLogWithTheCommittedEntries) {
   const ReplicaStatus empty = make_status(ReplicaState::kRecovering, 0, 0, 0);
   const ReplicaStatus damaged = make_status(ReplicaState::kRecovering, 9, 0, 0);
   const ReplicaStatus survivor = make_status(ReplicaState::kNormal, 8, 90, 100);
-  const View view = plan_loss_acceptance({empty, damaged, std::nullopt, survivor, empty}, 1)->view;
+  const View view =
+      plan_loss_acceptance({empty, damaged, std::nullopt, survivor, empty}, 1, read_equal_hash)
+          ->view;
   EXPECT_EQ(Quorums(5).get_leader(view), 3);
   EXPECT_EQ(get_epoch(view), 1);
 
-  EXPECT_FALSE(plan_loss_acceptance({survivor, survivor, empty}, 1));
-  EXPECT_FALSE(plan_loss_acceptance({std::nullopt, std::nullopt, empty}, 1));
+  EXPECT_FALSE(plan_loss_acceptance({survivor, survivor, empty}, 1, read_equal_hash));
+  EXPECT_FALSE(plan_loss_acceptance({std::nullopt, std::nullopt, empty}, 1, read_equal_hash));
 }
 
 }  // namespace

@@ -28,6 +28,9 @@ TEST(LogLineage, DerivedIdDependsOnClusterAndEpoch) {
   EXPECT_FALSE(derive_lineage("a", 2).replaces_log(derive_lineage("a", 2).id));
 }
 
+// For logs that are prefixes of each other.
+Result<Hash128> read_equal_hash(ReplicaIndex /*replica*/, LogIndex /*index*/) { return Hash128(); }
+
 TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
   const auto make_status = [](uint64_t epoch, const LogLineage& lineage) {
     const View view{epoch << kEpochShift};
@@ -36,10 +39,11 @@ TEST(LossAcceptance, LeavesTheChoiceBetweenUnrelatedLogsToTheOperator) {
   };
   const ReplicaStatus empty{.state = ReplicaState::kRecovering};
   const ReplicaStatus newest = make_status(2, derive_lineage("a", 2));
-  const auto plan =
-      plan_loss_acceptance({make_status(1, derive_lineage("a", 1)), newest, empty}, 8);
+  const auto plan = plan_loss_acceptance({make_status(1, derive_lineage("a", 1)), newest, empty}, 8,
+                                         read_equal_hash);
   EXPECT_EQ(plan->lineage.replaced_ids, derive_lineage("a", 3).replaced_ids);
-  EXPECT_THAT(plan_loss_acceptance({make_status(1, derive_lineage("b", 1)), newest, empty}, 8)
+  EXPECT_THAT(plan_loss_acceptance({make_status(1, derive_lineage("b", 1)), newest, empty}, 8,
+                                   read_equal_hash)
                   .get_error()
                   .message,
               testing::ContainsRegex("with 10 batches .* unrelated log_id .* with 10 batches"));
@@ -60,7 +64,7 @@ TEST(LossAcceptance, ComparesALogWithTheFirstOfTwoRenewals) {
                             .lineage = first};
     const ReplicaStatus current{
         .view = {2}, .last_normal_view = {2}, .last_index = {30}, .lineage = third};
-    return plan_loss_acceptance({old, current, std::nullopt}, 8).is_ok();
+    return plan_loss_acceptance({old, current, std::nullopt}, 8, read_equal_hash).is_ok();
   };
   EXPECT_TRUE(is_related({0}, {10}));
   EXPECT_FALSE(is_related({0}, {11}));
@@ -79,7 +83,8 @@ TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
                        .sync_point = {10},
                        .lineage = derive_lineage("a", 1)};
   const auto choose_source = [&] {
-    return Quorums(3).get_leader(plan_loss_acceptance({longer, source, std::nullopt}, 8)->view);
+    return Quorums(3).get_leader(
+        plan_loss_acceptance({longer, source, std::nullopt}, 8, read_equal_hash)->view);
   };
   EXPECT_EQ(choose_source(), 1);
   source.lineage.is_established = false;
@@ -89,8 +94,8 @@ TEST(LossAcceptance, PrefersALongerLogToAnAcceptanceThatNoMajorityJoined) {
 TEST(LossAcceptance, DoesNotIgnoreTheLongerLogOfADivergedReplica) {
   const ReplicaStatus empty{.state = ReplicaState::kRecovering};
   const ReplicaStatus diverged{.state = ReplicaState::kDiverged, .last_index = {10}};
-  EXPECT_FALSE(plan_loss_acceptance({empty, empty, diverged}, 8));
-  EXPECT_TRUE(plan_loss_acceptance({empty, empty, std::nullopt}, 8));
+  EXPECT_FALSE(plan_loss_acceptance({empty, empty, diverged}, 8, read_equal_hash));
+  EXPECT_TRUE(plan_loss_acceptance({empty, empty, std::nullopt}, 8, read_equal_hash));
 }
 
 }  // namespace

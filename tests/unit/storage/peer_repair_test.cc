@@ -82,13 +82,11 @@ TEST_F(PeerRepairTest, DamagedBlockOfAPeerHidesOnlyItsOwnRecords) {
 
 TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) {
   write_checkpoints_and_trim_history();
-  for (const ReplicaIndex index : {1, 2}) disconnect_peer(index);
-  damage_run(local, 10);
+  Manifest manifest = *get_manifest(local);
+  manifest.id_loss_count = 1;
+  local.close_storage();
+  ASSERT_TRUE(write_manifest(local.file_system, "/data/checkpoint", manifest));
   ASSERT_TRUE(local.open_storage());
-  local.run_for(5s);
-  ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss({}));
-  local.run_for(5s);
-  ASSERT_EQ(local.storage->describe_damage(), "");
 
   for (int round = 0; round < 2; ++round) {
     const Position position = get_manifest(local)->summary.position;
@@ -101,33 +99,54 @@ TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) 
   }
 }
 
-// The parameter is the number of writes before the acceptance, which varies the checkpoints' phase.
-class IdLossUnderLoadTest : public PeerRepairTest, public testing::WithParamInterface<int> {};
-
-TEST_P(IdLossUnderLoadTest, LaterCheckpointDoesNotSupersedeTheSalvagedOne) {
-  local.options.storage.transfer.scrub_interval = 100ms;
-  write_checkpoints_and_trim_history();
-  for (const ReplicaIndex index : {1, 2}) disconnect_peer(index);
-  damage_run(local, 10);
-  local.run_for(5s);
-
-  const std::string value(local.options.storage.checkpoint_interval_bytes / 4, 'x');
-  for (int number = 0; number < 2000 && local.fatal_status; ++number) {
-    if (number == GetParam()) {
-      ASSERT_TRUE(local.storage->get_rebuilder().accept_request_id_loss({}));
+// The parameter is the deduplication window.
+class EarlierIdLossTest : public PeerRepairTest, public testing::WithParamInterface<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(local.open_storage());
+    const BatchHeader header{.kind = BatchKind::kControl};
+    if (GetParam() != 0) {
+      local.commit_payload(
+          std::make_shared<const Bytes>(encode_values(header, DedupRetention{GetParam(), 50})));
     }
-    const BatchHeader header{.known_position = local.storage->get_commit_position()};
-    local.commit_payload(build_payload(
-        local.commands, {fmt::format("LOG.APPEND later-{} {}", number, value)}, header));
+    // With a window, this reuses expired IDs and unpins others.
+    for (int number = 0; number < 400; ++number) {
+      local.commit_line(fmt::format("LEDGER.CREDIT credit-{} a 1", number % 250));
+      local.commit_line(fmt::format("LEDGER.HOLD hold-{} a 1", number));
+      local.commit_line(fmt::format("LEDGER.RELEASE release-{} hold-{}", number, number / 2));
+    }
+    local.write_checkpoint();
   }
-  ASSERT_FALSE(local.fatal_status);
-  EXPECT_THAT(local.fatal_status.get_error().message, testing::HasSubstr("start the replica"));
-  ASSERT_TRUE(local.open_storage());
-  EXPECT_EQ(get_manifest(local)->id_loss_count, 1);
-  EXPECT_TRUE(is_checkpoint_intact());
+
+  uint32_t reopen_with_version_4(const Manifest& manifest) {
+    local.close_storage();
+    Bytes encoded = encode_values(uint32_t{4}, manifest);
+    encoded.pop_back();
+    EXPECT_TRUE(write_metadata_file(local.file_system, "/data/checkpoint/manifest", kManifestFormat,
+                                    encoded));
+    EXPECT_TRUE(local.open_storage());
+    EXPECT_FALSE(read_manifest(local.file_system, "/data/checkpoint")->may_have_uncounted_id_loss);
+    return local.storage->get_id_loss_count();
+  }
+};
+
+TEST_P(EarlierIdLossTest, CompleteRunsKeepTheCountAtZero) {
+  const Manifest manifest = *get_manifest(local);
+  EXPECT_EQ(reopen_with_version_4(manifest), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(WriteCounts, IdLossUnderLoadTest, testing::Range(0, 400, 50));
+TEST_P(EarlierIdLossTest, MissingRecordsRaiseOnlyACountOfZero) {
+  Manifest manifest = *get_manifest(local);
+  std::erase_if(manifest.dedup_files, [&](const CheckpointFile& file) {
+    return (*Run::open(local.file_system, "/data/checkpoint", file))->get_summary().last_position ==
+           manifest.summary.position;
+  });
+  EXPECT_EQ(reopen_with_version_4(manifest), 1);
+  manifest.id_loss_count = 2;
+  EXPECT_EQ(reopen_with_version_4(manifest), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Windows, EarlierIdLossTest, testing::Values(0, 500));
 
 TEST_F(PeerRepairTest, StateWithGivenUpIdsExecutesNothingUntilItIsReplaced) {
   write_checkpoints_and_trim_history();

@@ -146,8 +146,8 @@ TEST_F(StorageEngineTest, MissingRunInsideTheRangeOfAnotherIsRebuilt) {
   const KeyHasher hasher(kRequestIdKey);
   const SalvagedRun salvaged =
       *salvage_run({store, commands, hasher, options.dedup, peers},
-                   std::bind_front(&History::read, &storage->get_history()), manifest,
-                   manifest.dedup_files.back());
+                   std::bind_front(&History::read, &storage->get_history()), "/data/checkpoint",
+                   manifest, manifest.dedup_files.back());
   const auto run = *cidrel::Run::open(file_system, store.get_directory(), salvaged.file);
   EXPECT_EQ(run->get_summary().record_count, manifest.summary.position.value);
 }

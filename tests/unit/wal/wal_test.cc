@@ -211,6 +211,20 @@ TEST_F(WalTest, MemoryModeSurvivesKillWithoutFlush) {
   EXPECT_EQ(replay.records, appended);
 }
 
+TEST_F(WalTest, InspectionReadsTheMemoryTailOrReportsAGap) {
+  write_log(1, Durability::kMemory);
+  append_record(100);
+  RecordedReplay with_tail;
+  EXPECT_FALSE(inspect_wal(disk, "/wal", with_tail, "replica")->is_memory_tail_lost);
+  EXPECT_EQ(with_tail.records, appended);
+  EXPECT_THAT(with_tail.gaps, IsEmpty());
+
+  disk.erase_shared_memory("cidrel-wal-");
+  RecordedReplay without_tail;
+  EXPECT_TRUE(inspect_wal(disk, "/wal", without_tail, "replica")->is_memory_tail_lost);
+  EXPECT_THAT(without_tail.gaps, ElementsAre(1));
+}
+
 TEST_F(WalTest, LogInAnotherDirectoryLeavesMemoryTail) {
   write_log(1, Durability::kMemory);
   append_record(100);
