@@ -62,7 +62,7 @@ Result<bool> replaces_lost_checkpoint(FileSystem& file_system, const StoredState
   WalReplay replay({point, point.key.view});
   CIDREL_RETURN_IF_ERROR(state.visit_wal_records(file_system, replay));
   CIDREL_ASSIGN_OR_RETURN(const RestoredReplica restored, replay.finish());
-  return restored.metadata.is_complete;
+  return restored.metadata.is_complete();
 }
 
 }  // namespace
@@ -122,7 +122,7 @@ Result<StoredWal> StoredState::replay_wal(FileSystem& file_system, const Manifes
   CIDREL_RETURN_IF_ERROR(origin.check_replica(restored, &manifest, cluster_id));
   CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
                           read_directory_identity(file_system, directory));
-  bool is_complete = restored.metadata.is_complete;
+  bool is_complete = restored.metadata.is_complete();
   if (!is_complete && manifest.get_index() == LogIndex()) {
     CIDREL_ASSIGN_OR_RETURN(is_complete,
                             replaces_lost_checkpoint(file_system, *this, restored.log));

@@ -37,8 +37,13 @@ Duration estimate_quorum_delay(const ReplicaContext& context, ReplicaMask quorum
 
 }  // namespace
 
+bool uses_designated_quorum(const ReplicaContext& context) {
+  return context.options.fast_quorum == FastQuorum::kDesignated &&
+         (context.quorums.get_replica_count() != 3 || context.options.trust_rebooted_disks);
+}
+
 uint8_t choose_designated_quorum(const ReplicaContext& context) {
-  if (context.options.fast_quorum != FastQuorum::kDesignated) return 0;
+  if (!uses_designated_quorum(context)) return 0;
   std::vector<std::pair<Duration, ReplicaIndex>> followers;
   for_each_replica(context.peers.get_all(), [&](ReplicaIndex follower) {
     followers.emplace_back(estimate_vote_delay(context, follower), follower);
@@ -53,7 +58,7 @@ uint8_t choose_designated_quorum(const ReplicaContext& context) {
 
 bool has_better_designated_quorum(const ReplicaContext& context) {
   const ReplicaMask quorum = context.metadata.get().designated_quorum;
-  if (quorum == 0) return context.options.fast_quorum == FastQuorum::kDesignated;
+  if (quorum == 0) return uses_designated_quorum(context);
   return estimate_quorum_delay(context, quorum) >
          estimate_quorum_delay(context, choose_designated_quorum(context)) * 3 / 2 + kMinDelayGain;
 }

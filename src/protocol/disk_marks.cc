@@ -31,7 +31,7 @@ void DiskMarks::record_peer_mark(ReplicaIndex peer, DiskMark mark) {
 void DiskMarks::update() {
   const WalSequence last_sequence = context_.wal.get_last_sequence();
   if (last_sequence != last_periodic_sequence_) last_significant_sequence_ = last_sequence;
-  if (context_.metadata.get().is_complete) {
+  if (context_.metadata.get().is_complete()) {
     own_mark_ = {context_.metadata.get_incarnation(),
                  std::min(context_.wal.get_flushed_sequence(), last_significant_sequence_)};
   }
@@ -48,13 +48,13 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
   CIDREL_ASSERT(context_.wal.get_last_sequence() == start_mark_.sequence, "record {} after {}",
                 context_.wal.get_last_sequence(), start_mark_.sequence);
   const ReplicaMask answered = get_answered_peers(context_);
-  const bool is_new = context_.metadata.get().is_newly_formatted;
+  const bool is_new = context_.metadata.get().is_newly_formatted();
   const ReplicaMask ahead = context_.peers.select([&](const Peer& peer) {
     // A new disk of the first leader is also old if that leader has already synced entries.
     // A restored disk begins with one.
     const Heartbeat& heartbeat = peer.heartbeat;
     // Snapshots are never simultaneous, and a renewal reads the later one too.
-    if (is_unverified_copy() && heartbeat.has_copied_disk) return false;
+    if (is_unverified_copy() && is_copied_disk(heartbeat.disk_state)) return false;
     return heartbeat.recorded_marks[context_.self] > start_mark_ ||
            (is_new && context_.self == 0 && heartbeat.view == View{} &&
             heartbeat.sync_point > context_.log.get_sync_point());
@@ -83,7 +83,7 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
 // Disks that were formatted by mistake must not confirm each other, so a new disk needs either
 // every peer, or peers that have already run. A recovering peer may have forgotten the mark.
 ReplicaMask DiskMarks::get_witnesses() const {
-  const bool is_new = context_.metadata.get().is_newly_formatted;
+  const bool is_new = context_.metadata.get().is_newly_formatted();
   return get_answered_peers(context_) & context_.peers.select([&](const Peer& peer) {
     return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
   });
@@ -92,14 +92,6 @@ ReplicaMask DiskMarks::get_witnesses() const {
 ReplicaMask DiskMarks::get_live_peers() const {
   return context_.peers.select(
       [&](const Peer& peer) { return peer.has_answered && peer.is_alive(context_.now.monotonic); });
-}
-
-bool DiskMarks::is_unverified_copy() const {
-  return context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
-}
-
-bool DiskMarks::has_copied_disk() const {
-  return is_unverified_copy() || context_.metadata.get().is_resumed_copy;
 }
 
 // A copy recovers like a damaged disk. But after a move of most disks, no majority is left to
@@ -120,9 +112,9 @@ DiskMarks::Verdict DiskMarks::classify_copy() const {
     const Heartbeat& heartbeat = peer.heartbeat;
     if (!peer.is_participating() && heartbeat.state != ReplicaState::kRestarting) return;
     ++disk_count;
-    participant_count += peer.is_participating() && !heartbeat.has_copied_disk;
-    original_count += !heartbeat.has_copied_disk;
-    better_copy_count += heartbeat.has_copied_disk && !peer.is_participating() &&
+    participant_count += peer.is_participating() && !is_copied_disk(heartbeat.disk_state);
+    original_count += !is_copied_disk(heartbeat.disk_state);
+    better_copy_count += is_copied_disk(heartbeat.disk_state) && !peer.is_participating() &&
                          std::tuple(heartbeat.last_normal_view, heartbeat.sync_point,
                                     heartbeat.last_index, replica) > own_rank;
   });
@@ -164,12 +156,12 @@ std::string DiskMarks::describe_wait() const {
         "log",
         context_.quorums.get_majority(), count_replicas(context_.peers.get_all()), answer_count);
   }
-  if (context_.metadata.get().is_resumed_copy) {
+  if (context_.metadata.get().is_resumed_copy()) {
     return "the data directory is a copy, and may lack acknowledged writes; a view change must "
            "read the logs of all replicas. If other disks are lost for good, or a replica logs "
            "copies_ambiguous, `cidrel accept-loss` resumes from the best remaining log";
   }
-  if (context_.metadata.get().is_newly_formatted) {
+  if (context_.metadata.get().is_newly_formatted()) {
     return fmt::format("a new cluster starts once all {} other replicas answer; {} have",
                        count_replicas(context_.peers.get_all()), answer_count);
   }

@@ -32,9 +32,7 @@ class DiskMarks {
 
   // Judges the disk as it was at the start, from the peers that have answered.
   Verdict classify_own_disk();
-  bool is_unverified_copy() const;
-  // Holds for a copy until it has installed a view.
-  bool has_copied_disk() const;
+  bool is_unverified_copy() const { return context_.get_disk_state() == DiskState::kCopied; }
   std::string describe_wait() const;
 
   // Call every few milliseconds. Returns whether the leader's log ends before entries that this

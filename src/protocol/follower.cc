@@ -1,6 +1,7 @@
 #include "protocol/follower.h"
 
 #include "base/coverage.h"
+#include "base/logging.h"
 #include "protocol/ordering_controller.h"
 
 namespace cidrel {
@@ -101,6 +102,10 @@ void Follower::handle_sync(const Sync& sync) {
     ack_destinations_ = sync.ack_destinations[context_.self];
     awaited_index_ = sync.last_index;
   }
+  if (context_.metadata.get().disk_state == DiskState::kRegistered && !confirmation_index_ &&
+      sync.incarnations.values[context_.self] == context_.metadata.get_incarnation()) [[unlikely]] {
+    confirmation_index_ = sync.last_index;
+  }
   fetcher_.extend_target(sync.last_index);
   fetcher_.handle_sync(sync);
 }
@@ -110,6 +115,8 @@ void Follower::poll() {
   const MonotonicTime now = context_.now.monotonic;
   apply_synced_entries();
   if (has_contradiction_) return;
+  if (confirmation_index_) [[unlikely]]
+    confirm_disk_if_current();
   // A former leader that has restarted has nobody to fetch from.
   if (fetcher_.get_source() != context_.self) fetcher_.poll();
   log.advance_commit_point(leader_commit_point_);
@@ -134,6 +141,19 @@ void Follower::poll() {
     send_sync_ack();
   }
   answer_committed_groups();
+}
+
+// No vote of an earlier incarnation can commit an entry after `confirmation_index_`.
+void Follower::confirm_disk_if_current() {
+  if (context_.log.get_sync_point() < *confirmation_index_) return;
+  confirmation_index_.reset();
+  CIDREL_PROBE("protocol.disk_confirmed_by_sync");
+  log_event(LogLevel::kInfo, "disk_confirmed", "the disk has the leader's log through index {}",
+            context_.log.get_sync_point());
+  // The confirmation follows the marker on the disk, and a ViewChangeLog waits for both.
+  context_.log.write_sync_marker();
+  context_.metadata.set_disk_state(DiskState::kConfirmed);
+  context_.metadata.persist();
 }
 
 // The log's own commit point follows the leader's alone: a follower that trimmed its log beyond the

@@ -38,6 +38,7 @@ class Follower {
   bool may_follow_gap(const OrderKey& key) const;
   bool try_accept(const OrderKey& key, const BatchPointer& batch);
   void apply_synced_entries();
+  void confirm_disk_if_current();
   bool try_append_committed_entries();
   void answer_committed_groups();
 
@@ -50,6 +51,8 @@ class Follower {
   Hash128 first_hash_;
   bool has_contradiction_ = false;
   LogIndex leader_commit_point_;
+  // For an unconfirmed disk: the end of the leader's log, at a time when it knew this incarnation.
+  std::optional<LogIndex> confirmation_index_;
   // The leader's newest cluster time, and when it arrived. Deadlines are checked against it, since
   // accepting one from a far future would make every later batch late for the rest of the view.
   std::optional<std::pair<ClusterTime, MonotonicTime>> leader_time_;

@@ -330,6 +330,7 @@ bool LeadershipPolicy::should_resign(const Activity& activity) {
   }
   // A leader that has restarted follows its own view.
   if (activity.is_following || !has_current_log_ || has_poor_links()) return true;
+  if (context_.adopted_view == context_.get_view()) return true;
 
   const Duration timeout = leader_timer_.get_timeout();
   if (leader_timer_.get_silence() > timeout &&

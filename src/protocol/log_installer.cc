@@ -62,10 +62,12 @@ void install_view(ReplicaContext& context, uint8_t designated_quorum) {
   CIDREL_ASSERT(
       context.state == ReplicaState::kViewChange || context.state == ReplicaState::kRecovering,
       "view {}", context.get_view());
-  context.metadata.install_view(designated_quorum);
+  context.metadata.install_view(designated_quorum, context.get_leader() == context.self);
   context.log.install_staged(context.metadata.get());
+  if (!context.metadata.is_disk_state_durable()) context.metadata.persist();
   context.may_be_rolled_back = false;
   context.proxy_commit = {};
+  context.ambiguous_logs = 0;
   context.raise_commit_view(context.get_view());
 }
 

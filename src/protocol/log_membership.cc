@@ -27,7 +27,7 @@ LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
       own.is_renewal_pending() && context.disk_trust == DiskTrust::kCopied) {
     join_log(renew_lineage(own, context.boot_nonce));
   }
-  if (!metadata.is_newly_formatted || !metadata.is_complete) return;
+  if (!metadata.is_newly_formatted()) return;
   // A restore has made the state's hash that of the log's first entry.
   join_log({.id = make_log_id(context.boot_nonce),
             .origin_hash = context.log.get_point(context.log.get_base_index()).hash.low});
@@ -36,8 +36,10 @@ LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
 bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   const bool has_changed = peer_logs_[source].lineage.id != heartbeat.lineage.id;
   peer_logs_[source] = {
-      heartbeat.lineage,    heartbeat.is_newly_formatted, heartbeat.state,           heartbeat.view,
-      heartbeat.base_index, heartbeat.last_index,         heartbeat.comparison_point};
+      heartbeat.lineage,         heartbeat.disk_state == DiskState::kNewlyFormatted,
+      heartbeat.state,           heartbeat.view,
+      heartbeat.base_index,      heartbeat.last_index,
+      heartbeat.comparison_point};
   const LogLineage& own = context_.metadata.get_lineage();
   const bool is_same_log = heartbeat.lineage.id == own.id;
   peers_[source].lacks_log =
@@ -58,9 +60,13 @@ Heartbeat LogMembership::redact_heartbeat(const Heartbeat& heartbeat) const {
           .boot_nonce = heartbeat.boot_nonce,
           .sent = heartbeat.sent,
           .state = has_log ? ReplicaState::kRecovering : heartbeat.state,
+          .disk_state = has_log ? DiskState::kIncomplete : heartbeat.disk_state,
           .needs_heartbeat = heartbeat.needs_heartbeat,
+          .reachable_replicas = heartbeat.reachable_replicas,
           .echoed_boot_nonce = heartbeat.echoed_boot_nonce,
-          .echo = heartbeat.echo};
+          .echo = heartbeat.echo,
+          .token = heartbeat.token,
+          .revoked_token = heartbeat.revoked_token};
 }
 
 std::optional<LogPoint> LogMembership::find_comparison_point(ReplicaIndex peer) const {
@@ -76,7 +82,7 @@ std::optional<LogPoint> LogMembership::find_comparison_point(ReplicaIndex peer) 
 
 ReplicaMask LogMembership::get_identified_peers() const {
   // Founding counts every answer, so it must also heed those of peers that have fallen silent.
-  const bool is_founding = context_.metadata.get().is_newly_formatted;
+  const bool is_founding = context_.metadata.get().is_newly_formatted();
   ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
     // The process on a replaced machine goes on sending, but no longer receives.
     const MonotonicTime now = context_.now.monotonic;
@@ -123,7 +129,7 @@ bool LogMembership::can_log_serve() const {
   if (context_.get_log_id() == LogId{}) return false;
   // The echo tells a current heartbeat from a delayed one.
   const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
-    return peer.is_participating() && !peer.heartbeat.has_copied_disk &&
+    return peer.is_participating() && !is_copied_disk(peer.heartbeat.disk_state) &&
            peer.has_answered_since(context_.now.monotonic - kPeerTimeout);
   });
   const ReplicaMask installed_peers = peers & context_.peers.select([&](const Peer& peer) {
@@ -131,8 +137,9 @@ bool LogMembership::can_log_serve() const {
   });
   const bool is_normal = context_.state == ReplicaState::kNormal;
   const bool is_participating = is_normal || context_.state == ReplicaState::kViewChange;
-  const bool is_complete = is_participating && !context_.metadata.get().is_resumed_copy;
-  return count_replicas(peers) + is_complete >= context_.quorums.get_majority() &&
+  const bool is_complete = is_participating && !context_.metadata.get().is_resumed_copy();
+  return context_.quorums.is_view_change_quorum(peers | (is_complete ? get_mask(context_.self) : 0),
+                                                context_.find_unconfirmed_replicas()) &&
          (is_normal || installed_peers != 0);
 }
 
@@ -248,7 +255,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
   const LogLineage& own = context_.metadata.get_lineage();
   const Metadata& metadata = context_.metadata.get();
   const LogId stable_id = own.get_stable_id();
-  if (stable_id == LogId{} || metadata.is_newly_formatted) return std::nullopt;
+  if (stable_id == LogId{} || metadata.is_newly_formatted()) return std::nullopt;
   const bool is_served = count_participants(stable_id) >= context_.quorums.get_majority();
   const PeerLog* best = nullptr;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
@@ -270,7 +277,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
   }
   MajorityLog renewed{.lineage = best->lineage, .view = best->view};
   const std::optional<RenewalPoint>& point = best->lineage.renewal_point;
-  renewed.needs_recovery = is_served ? metadata.is_resumed_copy
+  renewed.needs_recovery = is_served ? metadata.is_resumed_copy()
                                      : !own.is_renewal_pending() && point && point->is_from_copies;
   if (is_served) return renewed;
   // The stored commit point trails the replies, and copies may lack a write that only this disk
@@ -319,8 +326,7 @@ void LogMembership::join_log(const LogLineage& lineage) {
   join_time_ = context_.now.monotonic;
   // Earlier copies of the peers' disks may resume, and would never reach the recorded marks.
   const LogLineage& own = context_.metadata.get_lineage();
-  const bool is_copy =
-      context_.state == ReplicaState::kRestarting && context_.disk_trust == DiskTrust::kCopied;
+  const bool is_copy = context_.get_disk_state() == DiskState::kCopied;
   const bool may_be_upgrade =
       (own.is_derived || own.is_renewal_pending()) &&
       !(lineage.renewal_point && lineage.renewal_point->is_from_copies && own.is_derived);
@@ -340,7 +346,7 @@ void LogMembership::join_log(const LogLineage& lineage) {
 std::string LogMembership::describe_founding_conflict() const {
   const LogLineage& own = context_.metadata.get_lineage();
   std::string conflict;
-  if (!context_.metadata.get().is_newly_formatted) return conflict;
+  if (!context_.metadata.get().is_newly_formatted()) return conflict;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
     const PeerLog& peer = peer_logs_[replica];
     if (peer.lineage.id == own.id || peer.state == ReplicaState::kDiverged) return;

@@ -92,14 +92,18 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
                                       const LogHashSource& read_log_hash) {
   const Quorums quorums(static_cast<uint32_t>(statuses.size()));
   std::vector<ReplicaIndex> reachable;
-  std::map<LogId, uint32_t> complete_counts;
+  std::map<LogId, ReplicaMask> complete_replicas;
+  ReplicaMask unconfirmed = 0;
   uint32_t complete_count = 0;
   for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {
     const std::optional<ReplicaStatus>& status = statuses[replica];
     if (!status || status->state == ReplicaState::kDiverged) continue;
     reachable.push_back(replica);
     if (is_complete(*status)) {
-      complete_count = std::max(complete_count, ++complete_counts[status->lineage.id]);
+      const ReplicaMask members = complete_replicas[status->lineage.id] |= get_mask(replica);
+      if (is_unconfirmed(status->disk_state)) unconfirmed |= get_mask(replica);
+      if (quorums.is_view_change_quorum(members, unconfirmed))
+        complete_count = count_replicas(members);
     }
   }
   if (reachable.size() < quorums.get_majority()) {

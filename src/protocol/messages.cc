@@ -15,6 +15,7 @@ bool is_valid(ClusterTime time) {
   return count > -(int64_t{1} << 60) && count < int64_t{1} << 62;
 }
 bool is_valid(ReplicaState state) { return state <= ReplicaState::kDiverged; }
+bool is_valid(DiskState state) { return is_known_disk_state(state); }
 template <typename Tag>
 bool is_valid(Ordinal<Tag> ordinal) {
   return ordinal.value < uint64_t{1} << 62;

@@ -182,7 +182,7 @@ struct Heartbeat {
   View view;
   View last_normal_view;
   LogLineage lineage;
-  bool is_newly_formatted = false;
+  DiskState disk_state = DiskState::kIncomplete;
   bool is_leading = false;
   bool suspects_leader = false;  // The pre-vote. A leader that cannot serve sets it too.
   bool can_lead = false;
@@ -210,7 +210,6 @@ struct Heartbeat {
   uint32_t id_loss_count = 0;       // See Application::get_id_loss_count().
   uint32_t peer_id_loss_count = 0;  // The highest `id_loss_count` in its peers' last heartbeats.
   DiskMark own_mark;
-  bool has_copied_disk = false;  // See DiskMarks::has_copied_disk().
   bool is_role_durable = false;  // A restart would find `last_normal_view` and `lineage`.
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
@@ -220,14 +219,16 @@ struct Heartbeat {
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
   std::optional<LogPoint> comparison_point;  // See LogMembership::find_comparison_point().
+  uint64_t token = 0;                        // See PeerTokens.
+  std::optional<uint64_t> revoked_token;     // The receiver must replace it, if it still has it.
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
-                is_newly_formatted, is_leading, suspects_leader, can_lead, is_lagging,
-                needs_heartbeat, is_far_behind, round_trips_us, reachable_replicas,
-                reliable_senders, base_index, base_hash, commit_view, checkpoint_index,
-                stored_index, commit_position, execution, processed_bytes, sync_point, last_index,
-                view_start_index, policy, delays, incarnations, digest, own_mark, has_copied_disk,
-                is_role_durable, recorded_marks, view_start_checksum, sequence, echoed_boot_nonce,
-                echo, comparison_point, id_loss_count, peer_id_loss_count)
+                disk_state, is_leading, suspects_leader, can_lead, is_lagging, needs_heartbeat,
+                is_far_behind, round_trips_us, reachable_replicas, reliable_senders, base_index,
+                base_hash, commit_view, checkpoint_index, stored_index, commit_position, execution,
+                processed_bytes, sync_point, last_index, view_start_index, policy, delays,
+                incarnations, digest, own_mark, is_role_durable, recorded_marks,
+                view_start_checksum, sequence, echoed_boot_nonce, echo, comparison_point,
+                id_loss_count, peer_id_loss_count, token, revoked_token)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.
@@ -291,23 +292,26 @@ struct ViewChangeLog {
   LogIndex last_index;
   Hash128 last_hash;
   IncarnationVector incarnations;
-  uint8_t designated_quorum = 0;    // Of the last normal view.
-  bool is_resumed_copy = false;     // See Metadata.
+  uint8_t designated_quorum = 0;  // Of the last normal view.
+  DiskState disk_state = DiskState::kConfirmed;
   bool may_be_rolled_back = false;  // See ReplicaContext.
   KnownCommit proxy_commit;
   ViewHistory view_history;
   CIDREL_FIELDS(view, last_normal_view, commit_point, sync_point, last_index, last_hash,
-                incarnations, designated_quorum, is_resumed_copy, may_be_rolled_back, proxy_commit,
+                incarnations, designated_quorum, disk_state, may_be_rolled_back, proxy_commit,
                 view_history)
 };
 
 struct RecoveryRequest {
   uint64_t nonce = 0;
   IncarnationVector incarnations;
-  CIDREL_FIELDS(nonce, incarnations)
+  bool has_complete_disk = false;    // It comes from a Registration, not from a Recovery.
+  bool has_new_incarnation = false;  // It belongs to the second round.
+  CIDREL_FIELDS(nonce, incarnations, has_complete_disk, has_new_incarnation)
 };
 
-// Says that the sender is normal in `view` and has durably recorded the new incarnation.
+// Says that the sender has durably recorded the incarnation. To a Recovery, it also says that the
+// sender is normal in `view`.
 struct RecoveryReply {
   uint64_t nonce = 0;
   View view;

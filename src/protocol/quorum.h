@@ -41,6 +41,11 @@ class Quorums {
     if (designated_quorum != 0) return (designated_quorum & ~replicas) == 0;
     return count_replicas(replicas) >= get_fast_quorum();
   }
+  // One of the `unconfirmed` logs may have been rolled back, and a majority must remain without it.
+  bool is_view_change_quorum(ReplicaMask members, ReplicaMask unconfirmed) const {
+    return count_replicas(members & ~unconfirmed) >= get_majority() ||
+           count_replicas(members) > get_majority();
+  }
   // The least overlap of a super-quorum and `log_count` replicas: ceil(f/2)+1 for a majority, and
   // one more for each further log. It exceeds the number of replicas outside a fast quorum, so
   // those cannot add an entry before a fast-committed one.
@@ -64,7 +69,7 @@ inline constexpr int kEpochShift = 40;
 constexpr uint64_t get_epoch(View view) { return view.value >> kEpochShift; }
 
 // The newest known incarnation of each replica. A replica takes a new incarnation whenever it has
-// lost its disk, which invalidates what it sent before.
+// lost its disk or rebooted, which invalidates what it sent before.
 struct IncarnationVector {
   PerReplica<uint32_t> values{};
   CIDREL_FIELDS(values)

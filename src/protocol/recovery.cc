@@ -3,16 +3,12 @@
 #include "base/coverage.h"
 
 namespace cidrel {
-namespace {
-
-constexpr Duration kRequestInterval = 5ms;
-
-}  // namespace
 
 Recovery::Recovery(ReplicaContext& context, uint64_t attempt)
-    : context_(context), nonce_(compute_checksum(encode_values(context.boot_nonce, attempt))) {
-  context_.metadata.set_complete(false);
+    : context_(context), round_(context, attempt) {
+  context_.metadata.set_disk_state(DiskState::kIncomplete);
   context_.metadata.persist();
+  context_.metadata.clear_shutdown_record();  // Step 2 replaces the token of a named peer.
 }
 
 ReplicaMask Recovery::get_complete_peers() const {
@@ -23,17 +19,13 @@ ReplicaMask Recovery::get_complete_peers() const {
 
 void Recovery::start_phase(Phase phase) {
   phase_ = phase;
-  ++nonce_;
-  replies_ = {};
+  round_.restart_round(phase == Phase::kRecordingNew);
   installer_.reset();
   is_copy_restarted_ = false;
-  timer_.reset();
 }
 
 void Recovery::handle_reply(ReplicaIndex source, const RecoveryReply& reply) {
-  if (phase_ == Phase::kWaitingForPeers || installer_ || reply.nonce != nonce_) return;
-  context_.metadata.merge_incarnations(reply.incarnations);
-  if (!replies_[source] || replies_[source]->view <= reply.view) replies_[source] = reply;
+  if (phase_ != Phase::kWaitingForPeers && !installer_) round_.handle_reply(source, reply);
 }
 
 LogInstaller::Progress Recovery::poll() {
@@ -62,7 +54,7 @@ LogInstaller::Progress Recovery::poll() {
       CIDREL_PROBE("protocol.recovery_restarted_by_view_change");
       start_phase(Phase::kRecordingNew);
     }
-  } else if (const std::optional<View> view = find_recorded_view()) {
+  } else if (const std::optional<View> view = round_.find_recorded_view()) {
     if (phase_ == Phase::kRecordingNew) {
       start_copy_if_leader_replied(*view);
     } else {
@@ -71,11 +63,7 @@ LogInstaller::Progress Recovery::poll() {
     }
   }
   if (!installer_) {
-    if (context_.is_due(timer_.get_due_time())) {
-      context_.outbox.multicast(context_.peers.get_all(),
-                                RecoveryRequest{nonce_, metadata.get().incarnations});
-      timer_.record_attempt(context_.now.monotonic, kRequestInterval);
-    }
+    round_.send_request_if_due();
     return LogInstaller::Progress::kFetching;
   }
 
@@ -94,26 +82,9 @@ LogInstaller::Progress Recovery::poll() {
   return progress;
 }
 
-std::optional<View> Recovery::find_recorded_view() {
-  uint32_t reply_count = 0;
-  View view;
-  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    std::optional<RecoveryReply>& reply = replies_[replica];
-    if (reply && context_.metadata.get().incarnations.supersedes(reply->incarnations, replica)) {
-      CIDREL_PROBE("protocol.stray_recovery_reply");
-      reply.reset();
-    }
-    if (!reply) return;
-    ++reply_count;
-    view = std::max(view, reply->view);
-  });
-  if (reply_count < context_.quorums.get_majority()) return std::nullopt;
-  return view;
-}
-
 void Recovery::start_copy_if_leader_replied(View view) {
   const ReplicaIndex leader = context_.quorums.get_leader(view);
-  const std::optional<RecoveryReply>& reply = replies_[leader];
+  const std::optional<RecoveryReply>& reply = round_.get_reply(leader);
   // A view below the one of the commit point would have a leader that lacks committed entries.
   if (!reply || reply->view != view || !reply->is_leading || view < context_.get_commit_view())
     return;
@@ -140,25 +111,6 @@ std::string Recovery::describe_progress() const {
       "one of them leading; {} are reachable. If the other disks are lost for good, `cidrel "
       "accept-loss` resumes from the best remaining log",
       context_.quorums.get_majority(), count_replicas(get_complete_peers()));
-}
-
-void RecoveryResponder::handle_request(ReplicaIndex source, const RecoveryRequest& request) {
-  if (context_.state != ReplicaState::kNormal) return;
-  context_.metadata.merge_incarnations(request.incarnations);
-  barrier_ = context_.metadata.persist();
-  requesters_ |= get_mask(source);
-  nonces_[source] = request.nonce;
-}
-
-void RecoveryResponder::poll(bool is_leading) {
-  if (requesters_ == 0 || context_.wal.get_durable_sequence() < barrier_) return;
-  const ReplicaMask requesters = std::exchange(requesters_, 0);
-  if (context_.state != ReplicaState::kNormal) return;
-  for_each_replica(requesters, [&](ReplicaIndex replica) {
-    context_.outbox.send(PeerId{replica}, RecoveryReply{nonces_[replica], context_.get_view(),
-                                                        is_leading, context_.log.get_last_index(),
-                                                        context_.metadata.get().incarnations});
-  });
 }
 
 }  // namespace cidrel

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "protocol/incarnation_round.h"
 #include "protocol/log_installer.h"
 
 namespace cidrel {
@@ -18,7 +19,7 @@ namespace cidrel {
 // recovery leaves a higher incarnation behind, and one that a peer reports proves an old disk.
 class Recovery {
  public:
-  // `attempt` differs for each Recovery of one process.
+  // `attempt` is as for IncarnationRound.
   Recovery(ReplicaContext& context, uint64_t attempt);
 
   void handle_reply(ReplicaIndex source, const RecoveryReply& reply);
@@ -37,32 +38,13 @@ class Recovery {
   ReplicaMask get_complete_peers() const;
   // Requests new replies, and ignores those to earlier requests.
   void start_phase(Phase phase);
-  // Returns the highest view among the replies, once f+1 of them are from current incarnations.
-  std::optional<View> find_recorded_view();
   void start_copy_if_leader_replied(View view);
 
   ReplicaContext& context_;
   Phase phase_ = Phase::kWaitingForPeers;
-  uint64_t nonce_;
-  RetryTimer timer_;
-  PerReplica<std::optional<RecoveryReply>> replies_;
+  IncarnationRound round_;
   std::optional<LogInstaller> installer_;
   bool is_copy_restarted_ = false;  // The commit point has moved since the replies.
-};
-
-// The other side: records a recovering replica's incarnation, and answers once that is durable.
-class RecoveryResponder {
- public:
-  explicit RecoveryResponder(ReplicaContext& context) : context_(context) {}
-
-  void handle_request(ReplicaIndex source, const RecoveryRequest& request);
-  void poll(bool is_leading);
-
- private:
-  ReplicaContext& context_;
-  ReplicaMask requesters_ = 0;
-  PerReplica<uint64_t> nonces_{};
-  WalSequence barrier_;
 };
 
 }  // namespace cidrel

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/designated_quorum.h"
 
 namespace cidrel {
 namespace {
@@ -30,10 +31,17 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       disk_marks_(context_),
       leadership_(context_),
       divergence_detector_(context_),
-      recovery_responder_(context_),
+      incarnation_recorder_(context_),
+      polled_log_id_(context_.get_log_id()),
       next_tick_time_(now.monotonic),
       scheduled_tick_time_(now.monotonic) {
-  if (!context_.metadata.get().is_complete) start_recovery("the disk is empty or incomplete");
+  if (!context_.metadata.get().is_complete()) start_recovery("the disk is empty or incomplete");
+  if (options.fast_quorum == FastQuorum::kDesignated && !uses_designated_quorum(context_)) {
+    log_event(LogLevel::kWarning, "designated_quorum_ignored",
+              "new views use the super-quorum: with protocol.fast_quorum = \"designated\", three "
+              "replicas could wait forever after a reboot, unless protocol.trust_rebooted_disks "
+              "is set");
+  }
 }
 
 MonotonicTime Replica::poll(ClockReading now) {
@@ -47,11 +55,16 @@ MonotonicTime Replica::poll(ClockReading now) {
   context_.wake_time = kNever;
   executor_.collect_results(leader_.has_value());
   if (now.monotonic >= next_tick_time_) tick();
+  if (std::exchange(polled_log_id_, get_log_id()) != get_log_id()) [[unlikely]] {
+    // A peer may take part in the new log without a Registration or a Recovery.
+    context_.peer_tokens.replace_all_tokens();
+    if (registration_) registration_.emplace(context_, ++recovery_count_);
+  }
   poll_role();
   poll_catch_up();
   if (membership_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
   executor_.defer_stored_entries(catch_up_.should_defer_execution());
-  recovery_responder_.poll(leader_.has_value());
+  incarnation_recorder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),
                              follower_ && leader_timer_.get_waiting_duration() >= kMaxAdaptedDelay);
@@ -72,6 +85,7 @@ MonotonicTime Replica::poll(ClockReading now) {
 }
 
 void Replica::poll_role() {
+  if (registration_) poll_registration();
   if (view_change_) {
     const ViewChange::Progress progress = view_change_->poll();
     if (progress == ViewChange::Progress::kLead) {
@@ -109,8 +123,7 @@ void Replica::tick() {
   detect_own_pause();
 
   update_membership();
-  if (context_.state == ReplicaState::kRestarting &&
-      membership_.describe_founding_conflict().empty()) {
+  if (!is_disk_classified() && membership_.describe_founding_conflict().empty()) {
     finish_restart();
   }
   if (is_participating() && divergence_detector_.has_diverged()) {
@@ -182,7 +195,8 @@ void Replica::update_leadership() {
     context_.catch_up_index =
         std::max(context_.catch_up_index, leadership_.find_required_commit_point());
   }
-  if (!view) return;
+  // The current leader, if any, may yet confirm a disk.
+  if (!view || would_view_change_stall()) return;
   if (leader_) leader_->send_sync();
   start_view_change(*view);
 }
@@ -214,40 +228,12 @@ void Replica::end_role(ReplicaState next_state) {
   follower_.reset();
   view_change_.reset();
   recovery_.reset();
+  registration_.reset();
   proxies_.reset_view();
   leadership_.note_role_end();
   inputs_.state = next_state;
   needs_heartbeat_round_ = true;
   next_tick_time_ = context_.now.monotonic;
-}
-
-void Replica::finish_restart() {
-  if (disk_marks_.is_unverified_copy() && membership_.has_peer_awaiting_renewal()) return;
-  const DiskMarks::Verdict verdict = disk_marks_.classify_own_disk();
-  if (verdict == DiskMarks::Verdict::kPending) return;
-  if (verdict == DiskMarks::Verdict::kNeedsRenewal) {
-    return renew_log_id(renew_lineage(context_.metadata.get_lineage(), context_.boot_nonce));
-  }
-  if (verdict == DiskMarks::Verdict::kOld) {
-    CIDREL_PROBE("protocol.old_disk_detected");
-    start_recovery("the disk is an old one");
-    return;
-  }
-  if (verdict == DiskMarks::Verdict::kUnneededCopy) {
-    return start_recovery("the data directory is a copy");
-  }
-  const bool is_founding = context_.metadata.get().is_newly_formatted;
-  if (verdict == DiskMarks::Verdict::kNeededCopy) context_.metadata.set_resumed_copy(true);
-  context_.metadata.set_complete(true);
-  context_.metadata.persist();
-  if (is_founding && context_.get_leader() == context_.self) {
-    end_role(ReplicaState::kViewChange);
-    view_change_.emplace(context_).start_with_own_log();
-  } else {
-    // A former leader becomes a follower of its own view, and so suspects itself: followers may
-    // hold entries that its disk never got.
-    resume_from_metadata();
-  }
 }
 
 void Replica::start_leading() {
@@ -272,7 +258,10 @@ void Replica::start_leading() {
 
 void Replica::resume_from_metadata() {
   const Metadata& metadata = context_.metadata.get();
-  CIDREL_ASSERT(metadata.is_complete && !metadata.is_newly_formatted, "view {}", metadata.view);
+  CIDREL_ASSERT(metadata.is_complete() && !metadata.is_newly_formatted() &&
+                    metadata.disk_state != DiskState::kUnregistered &&
+                    !context_.metadata.has_shutdown_record(),
+                "view {}, disk state {}", metadata.view, static_cast<int>(metadata.disk_state));
   // The leader of an earlier view may lack committed entries.
   CIDREL_ASSERT(context_.get_commit_view() <= metadata.view, "commit view {}, view {}",
                 context_.get_commit_view(), metadata.view);
@@ -483,6 +472,8 @@ Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex
   inputs_.now = now;
   if (!leader_) return make_error("replica {} is not the leader", context_.self);
   if (successor == context_.self) return {};
+  if (would_view_change_stall())
+    return make_error("a view change would wait until a rebooted replica's disk is confirmed");
   const ReplicaMask candidates = successor ? get_mask(*successor) : context_.peers.get_all();
   const ReplicaMask followers = context_.peers.select(
       [](const Peer& peer) { return peer.heartbeat.state == ReplicaState::kNormal; });

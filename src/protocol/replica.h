@@ -17,6 +17,7 @@
 #include "protocol/log_membership.h"
 #include "protocol/loss_acceptance.h"
 #include "protocol/recovery.h"
+#include "protocol/registration.h"
 #include "protocol/view_change.h"
 
 namespace cidrel {
@@ -24,9 +25,9 @@ namespace cidrel {
 // One replica of the protocol: a deterministic state machine with no system call, thread or clock.
 // It routes messages to its current role, and moves between the roles:
 //
-//   restarting --> follower <--> view change <--> leader
-//        |            ^
-//        +-> recovery +
+//   restarting ----------> follower <--> view change <--> leader
+//        +-> registration ---^
+//        +-> recovery -------^
 class Replica {
  public:
   Replica(const ReplicaIdentity& identity, const ProtocolOptions& options, RestoredReplica restored,
@@ -40,8 +41,11 @@ class Replica {
 
   bool is_leading() const { return leader_.has_value(); }
   bool is_participating() const;
+  // Whether the replica acts from this directory, which has the flag of an unconfirmed disk if it
+  // needs one. Until then, a restart of the process must still count as a reboot.
+  bool has_resumed_directory() const;
   bool is_recovering() const { return recovery_.has_value(); }
-  bool is_newly_formatted() const { return context_.metadata.get().is_newly_formatted; }
+  bool is_newly_formatted() const { return context_.metadata.get().is_newly_formatted(); }
   // Whether its log is among those that reach the commit point, so that it may have to lead next.
   bool is_in_committing_majority() const;
   ReplicaStatus get_status() const;
@@ -70,10 +74,8 @@ class Replica {
            (!id_loss_survey_->is_complete() ||
             id_loss_survey_->get_highest_count() > context_.execution.get_id_loss_count());
   }
-  // Appends what a restart should know. Call it before closing the write-ahead log.
-  void prepare_shutdown() {
-    if (is_participating()) context_.log.write_commit_marker();
-  }
+  // Appends what a restart should know. Only the closing of the write-ahead log may follow.
+  void prepare_shutdown();
   // While the replica waits for a recovery: appends the entries through `readable_index` that its
   // log lacks. It writes no sync marker while that would hide later fragments from a restart.
   void extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index);
@@ -117,7 +119,17 @@ class Replica {
   bool is_backlogged_leader() const;
 
   void end_role(ReplicaState next_state);
+  // Whether the check for an old disk has ended. Until then, no record may be appended.
+  bool is_disk_classified() const {
+    return context_.state != ReplicaState::kRestarting || registration_.has_value();
+  }
   void finish_restart();
+  void poll_registration();
+  void resume_after_restart();
+  // Whether unconfirmed disks keep the connected replicas from completing a view change.
+  bool would_view_change_stall() const;
+  // Sets the fields about the disk, and replaces `reason` during a wait.
+  void report_disk_state(ReplicaStatus& status) const;
   void start_leading();
   // Resumes as a follower or in a view change, whichever the metadata says.
   void resume_from_metadata();
@@ -151,13 +163,16 @@ class Replica {
   LeadershipPolicy leadership_;
   LeaderTimer& leader_timer_ = leadership_.get_leader_timer();
   DivergenceDetector divergence_detector_;
-  RecoveryResponder recovery_responder_;
+  IncarnationRecorder incarnation_recorder_;
+  LogId polled_log_id_;
 
   // At most one role is present.
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   std::optional<ViewChange> view_change_;
   std::optional<Recovery> recovery_;
+  std::optional<Registration> registration_;  // The state is still kRestarting.
+  bool is_confirmed_by_operator_ = false;
   uint64_t recovery_count_ = 0;
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
   WalSequence role_start_sequence_;    // Of a leader or a follower.

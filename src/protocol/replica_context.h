@@ -10,6 +10,7 @@
 #include "protocol/metadata_store.h"
 #include "protocol/options.h"
 #include "protocol/peer_table.h"
+#include "protocol/peer_tokens.h"
 #include "protocol/replica_log.h"
 #include "protocol/storage_client.h"
 #include "protocol/wal_replay.h"
@@ -32,6 +33,7 @@ struct ReplicaIdentity {
   uint64_t control_fingerprint = 0;
   DiskTrust disk_trust = DiskTrust::kOriginal;
   bool lacks_high_water_mark = false;  // As after a reboot, which hides a rollback of the disk.
+  std::span<uint64_t> shared_tokens;   // See PeerTokens.
 };
 
 struct ReplicaCounters {
@@ -67,7 +69,7 @@ struct ReplicaContext {
       : self(replica_identity.index),
         boot_nonce(replica_identity.boot_nonce),
         control_fingerprint(replica_identity.control_fingerprint),
-        disk_trust(replica_identity.disk_trust),
+        disk_trust(derive_disk_trust(replica_identity, protocol_options, restored.metadata)),
         quorums(replica_identity.replica_count),
         options(protocol_options),
         now(inputs.now),
@@ -84,10 +86,30 @@ struct ReplicaContext {
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
         metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{}),
-                 std::move(restored.view_history)),
+                 std::move(restored.view_history), restored.shutdown_record),
+        peer_tokens(replica_identity.shared_tokens, boot_nonce),
         may_be_rolled_back(replica_identity.lacks_high_water_mark &&
-                           !restored.metadata.is_newly_formatted),
-        commit_view_(restored.commit_view) {}
+                           !restored.metadata.is_newly_formatted()),
+        commit_view_(restored.commit_view) {
+    const DiskState stored_state = restored.metadata.disk_state;
+    if (options.trust_rebooted_disks) {
+      if (is_unconfirmed(stored_state)) metadata.set_disk_state(DiskState::kConfirmed);
+    } else if (may_be_rolled_back && quorums.get_replica_count() > 1 &&
+               (stored_state == DiskState::kConfirmed || stored_state == DiskState::kRegistered)) {
+      metadata.set_disk_state(DiskState::kUnregistered);
+    }
+  }
+
+  DiskState get_disk_state() const {
+    return state == ReplicaState::kRestarting && disk_trust == DiskTrust::kCopied
+               ? DiskState::kCopied
+               : metadata.get().disk_state;
+  }
+  // Among this replica and its peers, whether connected or not.
+  ReplicaMask find_unconfirmed_replicas() const {
+    return (is_unconfirmed(get_disk_state()) ? get_mask(self) : 0) |
+           peers.select([](const Peer& peer) { return is_unconfirmed(peer.heartbeat.disk_state); });
+  }
 
   View get_view() const { return metadata.get().view; }
   LogId get_log_id() const { return metadata.get_lineage().id; }
@@ -144,6 +166,7 @@ struct ReplicaContext {
   ReplicaLog log;
   MetadataStore metadata;
   ClusterClock clock;
+  PeerTokens peer_tokens;  // Replica and IncarnationRecorder.
 
   LogAdmission admission{wal};  // Replica.
   // answer_key_request(). It is a sign of lost or delayed syncs.
@@ -157,8 +180,25 @@ struct ReplicaContext {
   bool may_be_rolled_back;
   // The highest that a proxy has reported for this log. install_view() and join_log() clear it.
   KnownCommit proxy_commit;
+  // Replica: the view in which an unconfirmed disk resumed. It may have led that view before.
+  std::optional<View> adopted_view;
+  // ViewChange: the replicas whose logs last allowed two sequences. install_view() clears it.
+  ReplicaMask ambiguous_logs = 0;
 
  private:
+  static DiskTrust derive_disk_trust(const ReplicaIdentity& identity,
+                                     const ProtocolOptions& protocol_options,
+                                     const Metadata& stored) {
+    if (identity.disk_trust == DiskTrust::kRolledBack) return DiskTrust::kRolledBack;
+    // The copy of a formatted directory is as good as one that is formatted again.
+    if (stored.is_newly_formatted()) return DiskTrust::kOriginal;
+    // A resumed copy may have installed a view and voted, and then been rolled back.
+    return stored.is_resumed_copy() && identity.lacks_high_water_mark &&
+                   !protocol_options.trust_rebooted_disks
+               ? DiskTrust::kCopied
+               : identity.disk_trust;
+  }
+
   View commit_view_;
 };
 

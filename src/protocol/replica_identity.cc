@@ -23,7 +23,7 @@ void Replica::update_membership() {
     return;
   }
   const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
-  const bool is_new = context_.metadata.get().is_newly_formatted;
+  const bool is_new = context_.metadata.get().is_newly_formatted();
   // The other founding members may have begun a moment earlier.
   if (is_new && membership_.update_founding_id(majority)) {
     needs_heartbeat_round_ = true;
@@ -46,7 +46,8 @@ void Replica::update_membership() {
   // in which another disk of this replica may have voted. So it recovers.
   if (is_later_epoch && is_participating() && is_replaced) return start_view_change(majority->view);
   if (is_later_epoch) context_.metadata.set_view(majority->view);
-  if (context_.state != ReplicaState::kRestarting || is_new || !is_later_epoch) {
+  if (context_.state != ReplicaState::kRestarting || (registration_ && !is_replaced) || is_new ||
+      !is_later_epoch) {
     start_recovery("the disk lacks the log that a majority serves");
   }
 }
@@ -71,13 +72,6 @@ void Replica::renew_log_id(const LogLineage& lineage) {
   if (recovery_) start_recovery("the log_id has changed");
 }
 
-Status Replica::confirm_disk(ClockReading now) {
-  inputs_.now = now;
-  if (!context_.metadata.get().is_complete || disk_marks_.has_copied_disk())
-    return make_error("the disk of replica {} is incomplete or a copy", context_.self);
-  return {};
-}
-
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
     return make_error("replica {} is discarding its state; try again", context_.self);
@@ -92,7 +86,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   }
   const bool is_planned =
       get_epoch(metadata.view) < get_epoch(plan.view) &&
-      (log_id == LogId{} || metadata.is_newly_formatted || plan.lineage.replaces_log(log_id));
+      (log_id == LogId{} || metadata.is_newly_formatted() || plan.lineage.replaces_log(log_id));
   if (context_.state == ReplicaState::kDiverged || !(has_joined || is_planned)) {
     return make_error("replica {} has log_id {:?} and view {}, which the plan does not replace",
                       context_.self, format_log_id(log_id), metadata.view);
@@ -108,11 +102,14 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);
   if (!has_joined) membership_.join_log(plan.lineage);
-  if (!is_participating() || metadata.is_resumed_copy) {
+  if (!is_participating() || metadata.is_resumed_copy()) {
     context_.metadata.take_new_incarnation(get_epoch(plan.view));
   }
-  context_.metadata.set_resumed_copy(false);
-  context_.metadata.set_complete(true);
+  context_.metadata.set_disk_state(DiskState::kConfirmed);
+  if (context_.metadata.has_shutdown_record()) {
+    context_.metadata.set_view(plan.view);      // No record may have the new LogId without it.
+    context_.metadata.clear_shutdown_record();  // The peers replace their tokens with the LogId.
+  }
   start_view_change(plan.view);
   if (context_.get_leader() == context_.self) view_change_->start_with_own_log();
   return {};

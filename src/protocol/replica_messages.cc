@@ -183,6 +183,8 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
 
+  if (heartbeat.revoked_token == context_.peer_tokens.get_token(source))
+    context_.peer_tokens.replace_token(source);
   context_.metadata.merge_incarnations(heartbeat.incarnations);
   disk_marks_.record_peer_mark(source, heartbeat.own_mark);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
@@ -225,7 +227,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .view = metadata.view,
                       .last_normal_view = metadata.last_normal_view,
                       .lineage = context_.metadata.get_lineage(),
-                      .is_newly_formatted = metadata.is_newly_formatted,
+                      .disk_state = context_.get_disk_state(),
                       .is_leading = leader_.has_value(),
                       .suspects_leader = leadership_.suspects_leader(),
                       .can_lead = is_participating() && leadership_.can_lead(),
@@ -248,11 +250,10 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
                       .policy = leader_ ? leader_->get_policy() : SubmitPolicy{},
                       .delays = leadership_.get_own_delays(),
-                      .incarnations = metadata.incarnations,
+                      .incarnations = context_.metadata.get_public_incarnations(),
                       .digest = context_.execution.get_summary().digest,
                       .id_loss_count = context_.execution.get_id_loss_count(),
                       .own_mark = disk_marks_.get_own_mark(),
-                      .has_copied_disk = disk_marks_.has_copied_disk(),
                       .is_role_durable = is_role_durable(),
                       .recorded_marks = metadata.peer_marks,
                       .view_start_checksum = context_.metadata.compute_view_start_checksum()};
@@ -265,6 +266,9 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = membership_.find_comparison_point(replica);
+    heartbeat.token = context_.peer_tokens.get_token(replica);
+    if (registration_ && registration_->is_revoking())
+      heartbeat.revoked_token = context_.metadata.get_shutdown_record().tokens[replica];
     heartbeat.echo.reset();
     if (peer.last_receive_time) {
       heartbeat.echo = ReceivedTimestamp{peer.heartbeat.sent, *peer.last_receive_time}.make_echo(
@@ -358,11 +362,12 @@ void Replica::handle_from_replica(ReplicaIndex source, const ViewHistory& histor
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const RecoveryRequest& request) {
-  recovery_responder_.handle_request(source, request);
+  if (is_disk_classified()) incarnation_recorder_.handle_request(source, request);
 }
 
 void Replica::handle_from_replica(ReplicaIndex source, const RecoveryReply& reply) {
   if (recovery_) recovery_->handle_reply(source, reply);
+  if (registration_) registration_->handle_reply(source, reply);
 }
 
 }  // namespace cidrel

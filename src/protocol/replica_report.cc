@@ -58,6 +58,14 @@ ReplicaStatus Replica::get_status() const {
         "replaced; this needs free disk space";
   } else if (recovery_) {
     status.reason = recovery_->describe_progress();
+  } else if (registration_) {
+    status.reason =
+        is_unconfirmed(metadata.disk_state)
+            ? fmt::format(
+                  "the machine has rebooted, so {} other replicas with complete disks must "
+                  "record a new incarnation",
+                  context_.quorums.get_majority())
+            : "announcing the restart to the other replicas";
   } else if (context_.state == ReplicaState::kRestarting) {
     status.reason = membership_.describe_founding_conflict();
     if (status.reason.empty()) status.reason = disk_marks_.describe_wait();
@@ -66,7 +74,7 @@ ReplicaStatus Replica::get_status() const {
   } else if (context_.state == ReplicaState::kDiverged) {
     status.reason =
         contradiction_ + "; stop the replica, move its data directory away and start it again";
-  } else if (metadata.is_resumed_copy) {
+  } else if (metadata.is_resumed_copy()) {
     status.state = ReplicaState::kRecovering;
     status.reason = disk_marks_.describe_wait();
   } else if (context_.wal.get_durable_sequence() < recovery_end_sequence_) {
@@ -95,7 +103,10 @@ ReplicaStatus Replica::get_status() const {
     status.reason = fmt::format(
         "{} commands behind; not known to have stored and executed what was committed 1 s ago",
         status.lag_commands);
+  } else if (is_unconfirmed(context_.metadata.get_durable_disk_state())) {
+    status.reason = "the machine has rebooted; the disk is confirmed once it has the leader's log";
   }
+  report_disk_state(status);
   return status;
 }
 

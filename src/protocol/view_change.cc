@@ -48,7 +48,7 @@ ViewChangeLog ViewChange::describe_log() const {
   const ReplicaLog& log = context_.log;
   const Metadata& metadata = context_.metadata.get();
   // A restart would add a batch of the early buffer to the described log.
-  CIDREL_ASSERT(metadata.is_complete && !log.get_next_deadline(), "view {}", metadata.view);
+  CIDREL_ASSERT(metadata.is_complete() && !log.get_next_deadline(), "view {}", metadata.view);
   return {.view = metadata.view,
           .last_normal_view = metadata.last_normal_view,
           .commit_point = log.get_commit_point(),
@@ -57,7 +57,7 @@ ViewChangeLog ViewChange::describe_log() const {
           .last_hash = log.get_point(log.get_last_index()).hash,
           .incarnations = metadata.incarnations,
           .designated_quorum = metadata.designated_quorum,
-          .is_resumed_copy = metadata.is_resumed_copy,
+          .disk_state = metadata.disk_state,
           .may_be_rolled_back = context_.may_be_rolled_back,
           .proxy_commit = context_.proxy_commit,
           .view_history = context_.metadata.get_view_history()};
@@ -126,7 +126,8 @@ ViewChange::Progress ViewChange::poll_follower() {
 }
 
 ViewChange::Progress ViewChange::poll_candidate() {
-  if (are_copies_ambiguous_) return Progress::kPending;
+  if (are_copies_ambiguous_ || context_.adopted_view == context_.get_view())
+    return Progress::kPending;
   if (rebuild_ && context_.is_due(std::max(last_progress_time_, rebuild_start_time_) +
                                   rebuild_timeout_ + 2 * rebuild_->round_trip)) {
     CIDREL_PROBE("protocol.rebuild_restarted");
@@ -146,9 +147,11 @@ ViewChange::Progress ViewChange::poll_candidate() {
       const bool has_prefix = !rebuild_->prefix_installer ||
                               rebuild_->prefix_installer->poll() == LogInstaller::Progress::kStaged;
       if (!has_prefix || !has_suffix_keys) return Progress::kPending;
-      rebuild_->doubtful != 0 ? choose_suffix_of_copies() : choose_suffix();
+      (rebuild_->doubtful | rebuild_->unconfirmed) != 0 ? choose_suffix_of_doubtful_logs()
+                                                        : choose_suffix();
     }
-    if (are_copies_ambiguous_ || !stage_suffix()) return Progress::kPending;
+    if (!rebuild_->has_chosen_suffix) rebuild_.reset();
+    if (!rebuild_ || !stage_suffix()) return Progress::kPending;
     // Without a reboot, no proxy may hold up a view change.
     if (rebuild_->may_be_rolled_back &&
         context_.log.get_last_staged_point().index < context_.proxy_commit.index) {
@@ -170,6 +173,7 @@ void ViewChange::select_logs() {
   logs_[self] = describe_log();
   if (unresponsive_ != 0 && context_.is_due(exclusion_end_time_)) unresponsive_ = 0;
   ReplicaMask members = 0;
+  ReplicaMask unconfirmed = 0;
   for_each_replica(context_.quorums.get_all_replicas(), [&](ReplicaIndex replica) {
     std::optional<ViewChangeLog>& log = logs_[replica];
     if (log && context_.metadata.get().incarnations.supersedes(log->incarnations, replica)) {
@@ -177,12 +181,17 @@ void ViewChange::select_logs() {
       log.reset();
     }
     if (log && !contains_replica(unresponsive_, replica)) members |= get_mask(replica);
+    if (log && is_unconfirmed(log->disk_state)) unconfirmed |= get_mask(replica);
   });
   if (count_replicas(members) < context_.quorums.get_majority()) return;
   const ReplicaMask copies = find_doubtful_copies(members);
-  const bool needs_copies = count_replicas(members & ~copies) < context_.quorums.get_majority();
-  if (needs_copies && !has_all_logs(members)) return;
+  const bool needs_copies = !context_.quorums.is_view_change_quorum(members & ~copies, unconfirmed);
+  if (needs_copies && (copies == 0 || !has_all_logs(members))) return;
   if (!needs_copies) members &= ~copies;
+  if (count_replicas(members & ~copies & ~unconfirmed) >= context_.quorums.get_majority())
+    members &= ~unconfirmed;
+  unconfirmed &= members;
+  if (ambiguous_selection_ == std::pair(members, unconfirmed)) return;
   const ReplicaIndex best = find_best_log(members);
   if (should_await_further_logs(members, *logs_[best])) return;
 
@@ -192,6 +201,8 @@ void ViewChange::select_logs() {
   // Every member of a designated quorum holds what committed fast, and a majority includes one.
   const ReplicaMask designated_quorum = logs_[best]->designated_quorum;
   rebuild.designated_quorum = designated_quorum;
+  rebuild.unconfirmed = unconfirmed;
+  if (unconfirmed != 0) CIDREL_PROBE("protocol.rebuilt_from_unconfirmed_logs");
   if (needs_copies) rebuild.doubtful = copies | (context_.quorums.get_all_replicas() & ~members);
   const ReplicaMask witnesses = designated_quorum != 0 ? members & designated_quorum : members;
   if (designated_quorum != 0) {
@@ -240,10 +251,10 @@ ReplicaMask ViewChange::find_doubtful_copies(ReplicaMask members) const {
   // A view of this renewal has every earlier commit, and no copy has voted since.
   const ViewChangeLog& best = *logs_[find_best_log(members)];
   const std::optional<RenewalPoint>& point = context_.metadata.get_lineage().renewal_point;
-  if (point && !best.is_resumed_copy && best.last_normal_view >= point->view) return 0;
+  if (point && !is_copied_disk(best.disk_state) && best.last_normal_view >= point->view) return 0;
   ReplicaMask copies = 0;
   for_each_replica(members, [&](ReplicaIndex replica) {
-    if (logs_[replica]->is_resumed_copy) copies |= get_mask(replica);
+    if (is_copied_disk(logs_[replica]->disk_state)) copies |= get_mask(replica);
   });
   return copies;
 }
@@ -264,7 +275,8 @@ bool ViewChange::has_all_logs(ReplicaMask members) const {
 bool ViewChange::should_await_further_logs(ReplicaMask members, const ViewChangeLog& best) {
   const MonotonicTime now = context_.now.monotonic;
   const ReplicaMask expected_peers = context_.peers.select([&](const Peer& peer) {
-    return peer.is_alive(now) && peer.is_participating();
+    return peer.is_alive(now) && peer.is_participating() &&
+           !is_unconfirmed(peer.heartbeat.disk_state);
   }) & ~members & ~unresponsive_ & ~get_mask(context_.quorums.get_leader(best.last_normal_view));
   if (expected_peers == 0) return false;
   LogIndex shortest = best.last_index;
@@ -330,14 +342,24 @@ void ViewChange::choose_suffix() {
   rebuild_->has_chosen_suffix = true;
 }
 
-void ViewChange::choose_suffix_of_copies() {
+void ViewChange::choose_suffix_of_doubtful_logs() {
   PerReplica<std::vector<OrderKey>> suffixes;
   const OrderKey last_prefix_key = context_.log.get_last_staged_point().key;
   for (const auto& [key, holder] : rebuild_->suffix_keys) {
     if (key > last_prefix_key && key.view < context_.get_view()) suffixes[holder].push_back(key);
   }
-  const std::optional<CopiedSuffix> suffix = choose_copied_suffix(
-      context_.quorums, rebuild_->designated_quorum, rebuild_->doubtful, suffixes);
+  const ReplicaMask absent = context_.quorums.get_all_replicas() & ~rebuild_->members;
+  const std::optional<CopiedSuffix> suffix =
+      choose_copied_suffix(context_.quorums, rebuild_->designated_quorum,
+                           rebuild_->doubtful | absent, suffixes, rebuild_->unconfirmed);
+  if (!suffix && rebuild_->doubtful == 0) {
+    ambiguous_selection_ = {rebuild_->members, rebuild_->unconfirmed};
+    context_.ambiguous_logs = rebuild_->members;
+    return log_event(LogLevel::kWarning, "logs_ambiguous",
+                     "the logs differ after index {}, and either version may have been "
+                     "acknowledged if a rebooted disk was rolled back; waiting for another log",
+                     context_.log.get_last_staged_point().index);
+  }
   if (!suffix) {
     are_copies_ambiguous_ = true;
     return log_event(

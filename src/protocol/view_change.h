@@ -13,7 +13,8 @@ namespace cidrel {
 // Each replica describes its log to the view's candidate once both are durable. From at least a
 // majority of logs, the candidate keeps those with the highest last normal view, adopts the longest
 // synced prefix, and adds each later entry that enough of them hold. The other replicas then copy
-// its log.
+// its log. Unless a majority of the logs are confirmed, one of them may have been rolled back, so
+// the candidate needs one more.
 class ViewChange {
  public:
   enum class Progress {
@@ -41,7 +42,8 @@ class ViewChange {
  private:
   // The candidate's work on one majority of logs.
   struct Rebuild {
-    Rebuild(ReplicaContext& context, ReplicaMask members) : payload_fetcher(context) {
+    Rebuild(ReplicaContext& context, ReplicaMask selected)
+        : members(selected), payload_fetcher(context) {
       for_each_replica(members, [&](ReplicaIndex replica) {
         round_trip = std::max(round_trip, context.peers[replica].round_trip.get_median());
       });
@@ -50,8 +52,10 @@ class ViewChange {
     Duration round_trip{};                          // To the farthest member.
     PerReplica<std::optional<ViewChangeLog>> logs;  // Those with the highest last normal view.
     uint32_t threshold = 0;  // How many of `logs` must hold an unsynced entry.
-    // Unless it is 0, choose_copied_suffix() replaces `threshold`.
+    ReplicaMask members;
+    // Unless both are 0, choose_copied_suffix() replaces `threshold`.
     ReplicaMask doubtful = 0;
+    ReplicaMask unconfirmed = 0;
     ReplicaMask designated_quorum = 0;
     std::optional<LogInstaller> prefix_installer;  // Unless the candidate's prefix is longest.
     PerReplica<std::unique_ptr<LogFetcher>> suffix_fetchers;
@@ -79,7 +83,8 @@ class ViewChange {
   ReplicaMask get_awaited_sources();
   bool fetch_suffix_keys();
   void choose_suffix();
-  void choose_suffix_of_copies();
+  // Chooses nothing if two different suffixes may have committed.
+  void choose_suffix_of_doubtful_logs();
   bool stage_suffix();
   void propose_renewal();
   // Call it after the candidate has installed its view. The first view of a LogId needs no record:
@@ -101,6 +106,8 @@ class ViewChange {
   MonotonicTime exclusion_end_time_;
   bool is_installed_ = false;
   bool are_copies_ambiguous_ = false;
+  // Rebuild::members and Rebuild::unconfirmed of the last selection that chose no suffix.
+  std::pair<ReplicaMask, ReplicaMask> ambiguous_selection_;
   MonotonicTime last_progress_time_;
   MonotonicTime rebuild_start_time_;
 };

@@ -14,7 +14,7 @@ Voter::Voter(ReplicaContext& context, ProxyTable& proxies)
       first_barrier_(context.wal.get_last_sequence()),
       first_sync_point_(context.log.get_sync_point()) {
   const Metadata& metadata = context.metadata.get();
-  CIDREL_ASSERT(context.state == ReplicaState::kNormal && metadata.is_complete &&
+  CIDREL_ASSERT(context.state == ReplicaState::kNormal && metadata.is_complete() &&
                     metadata.view == metadata.last_normal_view,
                 "view {}, last normal view {}", metadata.view, metadata.last_normal_view);
   acknowledge_sync_point();

@@ -3,6 +3,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/disk_state.h"
 #include "protocol/log_page.h"
 #include "protocol/quorum.h"
 #include "protocol/tagged_variant.h"
@@ -19,24 +20,23 @@ inline constexpr uint8_t kWalRecordVersion = 1;
 struct Metadata {
   View view;
   View last_normal_view;
-  // The disk holds everything that this replica has voted for or acknowledged.
-  bool is_complete = false;
-  // Formatted for a new cluster, and not yet checked against the peers.
-  bool is_newly_formatted = false;
+  DiskState disk_state = DiskState::kIncomplete;
   IncarnationVector incarnations;
   PerReplica<DiskMark> peer_marks{};
   // The log may have been released up to here, so an older checkpoint means a loss.
   LogIndex checkpoint_index;
-  CIDREL_FIELDS(view, last_normal_view, is_complete, is_newly_formatted, incarnations, peer_marks,
-                checkpoint_index)
+  CIDREL_FIELDS(view, last_normal_view, disk_state, incarnations, peer_marks, checkpoint_index)
 
   // Of the last normal view; see Quorums::is_fast_quorum(). It is the last byte of the record's
   // payload, and 0 in a record of release 0.1.0, which has no payload.
   uint8_t designated_quorum = 0;
-  // The disk is a copy that takes part in a renewal, and has installed no view since. Its log may
-  // lack entries that the replica has voted for. It is stored as kResumedCopyBit of that byte.
-  bool is_resumed_copy = false;
+
+  // Whether the disk is not known to lack anything that the replica has voted for or acknowledged.
+  bool is_complete() const { return disk_state != DiskState::kIncomplete; }
+  bool is_newly_formatted() const { return disk_state == DiskState::kNewlyFormatted; }
+  bool is_resumed_copy() const { return disk_state == DiskState::kResumedCopy; }
 };
+// Release 0.3.0 stored DiskState::kResumedCopy as this bit of the designated quorum.
 inline constexpr uint8_t kResumedCopyBit = 1 << kMaxReplicas;
 
 // The body is the payload. A record of release 0.1.0 has only the batch ID of the key.
@@ -103,9 +103,19 @@ struct ViewHistoryRecord {
   CIDREL_FIELDS(metadata, view_history)
 };
 
+// The last record of a confirmed replica that stops while it reaches exactly f complete peers; see
+// Registration. It holds until a record without `named_peers` follows, and nothing is released
+// before then.
+struct ShutdownRecord {
+  ReplicaMask named_peers = 0;
+  PerReplica<uint64_t> tokens{};  // See PeerTokens.
+  CIDREL_FIELDS(named_peers, tokens)
+};
+
 // The order of the alternatives is part of the disk format.
-using WalRecord = std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord,
-                               InstallRecord, IndexRecord, PageRecord, ViewHistoryRecord>;
+using WalRecord =
+    std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord, InstallRecord,
+                 IndexRecord, PageRecord, ViewHistoryRecord, ShutdownRecord>;
 
 // Names an entry by the record with its payload, usually in one byte.
 struct EntryReference {

@@ -14,7 +14,7 @@ constexpr size_t kMaxHoleEntries = size_t{1} << 22;
 }  // namespace
 
 void format_replica_log(WriteAheadLog& wal) {
-  WalRecordWriter(wal).append(Metadata{.is_complete = true, .is_newly_formatted = true});
+  WalRecordWriter(wal).append(Metadata{.disk_state = DiskState::kNewlyFormatted});
 }
 
 void WalReplay::handle_record(WalSequence sequence, ByteView record) {
@@ -40,16 +40,21 @@ void WalReplay::handle_gap() {
 
 void WalReplay::set_metadata(const Metadata& metadata) {
   metadata_ = metadata;
+  if (!is_known_disk_state(metadata.disk_state) || metadata.disk_state == DiskState::kCopied) {
+    error_ = make_error("write-ahead log record {} has the unknown disk state {}", sequence_,
+                        static_cast<int>(metadata.disk_state));
+  }
   if (payload_.empty()) return;
   const auto last_byte = static_cast<uint8_t>(payload_.back());
   metadata_.designated_quorum = last_byte & ~kResumedCopyBit;
-  metadata_.is_resumed_copy = (last_byte & kResumedCopyBit) != 0;
+  if ((last_byte & kResumedCopyBit) != 0 && metadata_.is_complete())
+    metadata_.disk_state = DiskState::kResumedCopy;
   payload_.remove_suffix(1);
 }
 
 void WalReplay::apply(const Metadata& metadata) {
   set_metadata(metadata);
-  if (!metadata.is_newly_formatted) lineage_ = decode_lineage(payload_);
+  if (!metadata.is_newly_formatted()) lineage_ = decode_lineage(payload_);
 }
 
 void WalReplay::apply(const ViewHistoryRecord& record) {
@@ -193,7 +198,7 @@ void WalReplay::keep_readable_prefix(const LogFragments& fragments) {
 
 Result<RestoredReplica> WalReplay::finish() {
   if (error_) return *error_;
-  if (has_gap_) metadata_.is_complete = false;
+  if (has_gap_) metadata_.disk_state = DiskState::kIncomplete;
   bool is_consistent = validate_synced_prefix();
   // A log can contradict a checkpoint from a later view. A majority then has a higher last normal
   // view, so no view change can choose this log, and dropping it loses nothing.
@@ -201,7 +206,7 @@ Result<RestoredReplica> WalReplay::finish() {
   const LogIndex held_index = std::max(metadata_.checkpoint_index,
                                        markers_.empty() ? LogIndex() : markers_.back().last_index);
   LogFragments fragments;
-  if (!metadata_.is_complete || (!is_consistent && !is_log_obsolete)) {
+  if (!metadata_.is_complete() || (!is_consistent && !is_log_obsolete)) {
     fragments = collect_fragments();
     if (!is_consistent) keep_readable_prefix(fragments);
     fragments.payloads.merge(detached_payloads_);
@@ -231,20 +236,20 @@ Result<RestoredReplica> WalReplay::finish() {
     // A replica that has never been normal in its epoch has voted for nothing in it. It may have
     // stopped between discarding an abandoned checkpoint and flushing the records that say so.
     if (get_epoch(metadata_.last_normal_view) == get_epoch(metadata_.view)) {
-      metadata_.is_complete = false;
+      metadata_.disk_state = DiskState::kIncomplete;
     }
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
   metadata_.view = std::max(metadata_.view, stored_.view);
   const View commit_view =
-      std::max(stored_.view, metadata_.is_complete ? metadata_.last_normal_view : View{});
+      std::max(stored_.view, metadata_.is_complete() ? metadata_.last_normal_view : View{});
   batches_.clear();
   staged_.clear();
   accepted_.clear();
   accepted_at_gaps_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log),    metadata_,
-                         commit_view,      lineage_,          std::move(fragments),
-                         held_index,       checkpoint_epoch_, view_history_};
+  return RestoredReplica{std::move(pool_), std::move(log),       metadata_,  commit_view,
+                         lineage_,         std::move(fragments), held_index, checkpoint_epoch_,
+                         view_history_,    shutdown_record_};
 }
 
 }  // namespace cidrel

@@ -30,6 +30,7 @@ struct RestoredReplica {
   LogIndex held_index;
   uint64_t checkpoint_epoch = 0;  // The highest among the recorded keys that the checkpoint covers.
   ViewHistory view_history;
+  ShutdownRecord shutdown_record;
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
@@ -50,6 +51,7 @@ class WalReplay : public WalReplayHandler {
   void set_metadata(const Metadata& metadata);
   void apply(const Metadata& metadata);
   void apply(const ViewHistoryRecord& record);
+  void apply(const ShutdownRecord& record) { shutdown_record_ = record; }
   void apply(const PayloadRecord& record);
   void apply(const AcceptRecord& record);
   void apply(const SyncRecord& record);
@@ -86,6 +88,7 @@ class WalReplay : public WalReplayHandler {
   Metadata metadata_;
   std::optional<LogLineage> lineage_ = LogLineage{};
   ViewHistory view_history_;
+  ShutdownRecord shutdown_record_;
   // Both start after the base. An entry without a batch is a hole: its records have been
   // released, which is legitimate if a later record replaces it.
   std::vector<KeyedBatch> synced_;

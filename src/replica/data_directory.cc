@@ -15,8 +15,8 @@ namespace {
 
 // This version covers the whole directory. Raise it with kOldestBatchFormatVersion: a replay would
 // treat the acknowledged batches of an older write-ahead log as malformed, and skip them.
-// Releases 0.1.0 and 0.2.0 read only version 2.
-constexpr BlockFormat kIdentityFormat{"identity", 3, 2};
+// Releases 0.1.0 and 0.2.0 read only version 2, and 0.3.0 none above 3.
+constexpr BlockFormat kIdentityFormat{"identity", 4, 2};
 constexpr std::string_view kIdentityFileName = "identity";
 // The root of a freshly made ext4 file system has it.
 constexpr std::string_view kLostAndFoundName = "lost+found";

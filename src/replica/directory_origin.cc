@@ -42,6 +42,7 @@ using HighWaterMark = std::pair<uint64_t, WalSequence>;
 // The offsets of a mark's words in shared memory.
 constexpr size_t kSequenceWord = 0;
 constexpr size_t kGenerationWord = 1;
+constexpr size_t kFirstTokenWord = 8;  // In the mark that names the owner of a path.
 
 uint64_t compute_anchor_checksum(const FileOrigin& anchor) {
   return compute_checksum(
@@ -262,14 +263,17 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
                              has_valid_stop_marker(file_system, directory, last_sequence);
   const bool is_relabeled = refresh_anchor_checksums(file_system, directory, is_log_newest, record);
   if (is_relabeled) is_copied = false;
-  is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete &&
-               !restored.metadata.is_newly_formatted;
+  is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete() &&
+               !restored.metadata.is_newly_formatted();
   // A start that ended before the peers had judged the disk has left a mark, but no owner.
   origin.was_mark_missing_ = mark == HighWaterMark() || owner_id == 0;
   origin.mark_id_ = record.mark_id;
   origin.path_owner_ = map_mark(file_system, get_owner_name(path, instance_name));
   // A renamed directory takes its ownership along.
   if (owner_id == record.mark_id) origin.claim_path();
+  // A new mark must not hide the loss of the previous one from the next start.
+  if (owner_id == record.mark_id && origin.was_mark_missing_ && origin.path_owner_)
+    get_mark_word(*origin.path_owner_, kSequenceWord).store(0, std::memory_order_release);
 
   DiskTrust found_trust = DiskTrust::kOriginal;
   if (mark > HighWaterMark(record.generation, last_sequence)) {
@@ -302,7 +306,7 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     record.trust = origin.trust_;
     // A longer log that was judged earlier may yet return.
     record.judged_sequence = std::max(record.judged_sequence, last_sequence);
-    if (restored.metadata.is_complete) record.judged_log_checksum = log_checksum;
+    if (restored.metadata.is_complete()) record.judged_log_checksum = log_checksum;
   }
   if (has_no_record || found_trust != DiskTrust::kOriginal) {
     CIDREL_RETURN_IF_ERROR(write_origin(file_system, directory, record));
@@ -331,6 +335,12 @@ void DirectoryOrigin::record_clean_stop(WalSequence last_sequence) {
   if (file_system_ == nullptr) return;
   if (const Status status = write_stop_marker(*file_system_, directory_, last_sequence); !status)
     log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
+}
+
+std::span<uint64_t> DirectoryOrigin::get_shared_tokens() const {
+  if (!path_owner_) return {};
+  return {reinterpret_cast<uint64_t*>(path_owner_->get_bytes().data()) + kFirstTokenWord,
+          kMaxReplicas};
 }
 
 void DirectoryOrigin::claim_path() {

@@ -38,6 +38,8 @@ class DirectoryOrigin {
   DiskTrust get_trust() const { return trust_; }
   // Whether no mark was found at the start, as after a reboot.
   bool was_mark_missing() const { return was_mark_missing_; }
+  // For PeerTokens. It is empty if the machine has no usable shared memory.
+  std::span<uint64_t> get_shared_tokens() const;
   // Call it before any message that depends on `durable_sequence` leaves. After a rollback, the
   // mark keeps describing the lost disk until `is_participating`. It blocks once to record the end
   // of the trust, if the log is shorter than one that the trust applied to.

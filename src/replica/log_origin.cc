@@ -49,7 +49,7 @@ Status LogOrigin::check_replica(RestoredReplica& restored, const Manifest* manif
                                       epoch > get_epoch(restored.metadata.last_normal_view));
     if (needs_lineage) {
       restored.lineage = lineage_;
-      restored.metadata.is_complete = false;
+      restored.metadata.disk_state = DiskState::kIncomplete;
     }
     CIDREL_RETURN_IF_ERROR(check_checkpoint(restored, *manifest, is_change_lost && !needs_lineage));
   }
@@ -91,11 +91,11 @@ bool LogOrigin::has_lost_log_change(const RestoredReplica& restored, const LogLi
   }
   // A write-ahead log that went on under `wal_id` comes from the history that was abandoned.
   if (point == nullptr)
-    return follows_change || (!restored.metadata.is_complete && view <= manifest.view);
+    return follows_change || (!restored.metadata.is_complete() && view <= manifest.view);
   if (wal_lineage.is_renewal_pending() ? view > point->view : view >= point->view) return false;
   if (restored.held_index <= point->index) return true;
   // Entries of the renewed log can follow a gap. A lost key is 0.
-  return !restored.metadata.is_complete && manifest.get_index() > point->index &&
+  return !restored.metadata.is_complete() && manifest.get_index() > point->index &&
          std::ranges::all_of(restored.fragments.keys, [&](const OrderKey& key) {
            return key == OrderKey{} || key.view >= point->view;
          });
@@ -108,7 +108,7 @@ Status LogOrigin::check_wal(RestoredReplica& restored) const {
   // Damage to the newest records also leaves the ID of an earlier log of this directory, or none.
   if (id == LogId{} || lineage_.replaces_log(restored.lineage->get_stable_id()) ||
       lineage_.replaces_log(id) || restored.held_index == LogIndex{}) {
-    restored.metadata.is_complete = restored.metadata.is_newly_formatted = false;
+    restored.metadata.disk_state = DiskState::kIncomplete;
     return {};
   }
   return make_error(
@@ -121,7 +121,7 @@ Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& ma
                                    bool may_follow_wal) const {
   Metadata& metadata = restored.metadata;
   const uint64_t epoch = get_epoch(metadata.last_normal_view);
-  if (!restored.lineage || metadata.is_newly_formatted || epoch != get_epoch(metadata.view))
+  if (!restored.lineage || metadata.is_newly_formatted() || epoch != get_epoch(metadata.view))
     return {};
   const LogId id = restored.lineage->id;
   const LogId checkpoint_id{manifest.log_id};
@@ -137,7 +137,7 @@ Status LogOrigin::check_checkpoint(RestoredReplica& restored, const Manifest& ma
         format_log_id(checkpoint_id), format_log_id(id));
   }
   if ((!has_manifest_copy_ || checkpoint_id != id) && manifest.get_index() > restored.held_index) {
-    metadata.is_complete = false;
+    metadata.disk_state = DiskState::kIncomplete;
   }
   return {};
 }

@@ -80,11 +80,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       DirectoryOrigin::open(storage.file_system, storage.directory, identity.get_instance_name(),
                             node->wal_->get_last_sequence(), restored, storage.boot_nonce));
   const ReplicaIdentity replica_identity{
-      storage.replica_index,     storage.replica_count,
-      storage.boot_nonce,        compute_checksum(encode_values(options.storage.dedup_retention)),
-      node->origin_.get_trust(), node->origin_.was_mark_missing()};
+      storage.replica_index,
+      storage.replica_count,
+      storage.boot_nonce,
+      compute_checksum(encode_values(options.storage.dedup_retention)),
+      node->origin_.get_trust(),
+      node->origin_.was_mark_missing(),
+      node->origin_.get_shared_tokens()};
   node->held_index_ = restored.held_index;
-  if (!restored.metadata.is_newly_formatted) node->founding_sequence_ = WalSequence{};
+  if (!restored.metadata.is_newly_formatted()) node->founding_sequence_ = WalSequence{};
   if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
     node->log_salvager_
         .emplace(std::move(restored.fragments), replica_identity, storage.peers,
@@ -123,12 +127,12 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
-  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->is_participating());
+  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->has_resumed_directory());
   if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
   const MonotonicTime protocol_time = replica_->poll(now);
   io_scheduler_->set_in_majority(replica_->is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.
-  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->is_participating());
+  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->has_resumed_directory());
   publish_log_id();
   log_origin_.update_file(*replica_, *wal_, get_history(), cluster_id_);
   stored_log_->set_discarding(execution_->is_discarding());
@@ -172,7 +176,7 @@ Status ReplicaNode::close() {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   replica_->prepare_shutdown();
   CIDREL_RETURN_IF_ERROR(wal_->close());
-  origin_.set_high_water_mark(wal_->get_flushed_sequence(), replica_->is_participating());
+  origin_.set_high_water_mark(wal_->get_flushed_sequence(), replica_->has_resumed_directory());
   origin_.record_clean_stop(wal_->get_last_sequence());
   return {};
 }

@@ -91,7 +91,8 @@ struct ReplicaFixture {
     application = {};
     execution.emplace(server.emplace(application).get_queues());
     RestoredReplica restored = *WalReplay({}).finish();
-    restored.metadata = {.is_complete = is_formatted, .is_newly_formatted = is_formatted};
+    restored.metadata = {.disk_state =
+                             is_formatted ? DiskState::kNewlyFormatted : DiskState::kIncomplete};
     replica.emplace(ReplicaIdentity{index, kReplicaCount, ++start_count}, ProtocolOptions{},
                     std::move(restored), sender, wal, page_source, *execution, now);
   }

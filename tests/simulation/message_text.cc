@@ -15,7 +15,9 @@ std::string get_type_name() {
 
 template <Scalar T>
 std::string describe(T value) {
-  if constexpr (std::is_enum_v<T>) {
+  if constexpr (std::is_same_v<T, DiskState>) {
+    return fmt::to_string(static_cast<int>(value));
+  } else if constexpr (std::is_enum_v<T>) {
     return std::string(get_state_name(value));
   } else {
     return fmt::to_string(value);

@@ -21,10 +21,13 @@ class BackgroundKillScenario : public Scenario {
       prepare(victim);
       victim.arm_crash_in_task(runner_name, operation_count);
       wait_until("a crash inside the task", [&] { return !victim.is_running(); });
+      const bool is_power_loss = (operation_count + GetParam()) % 2 == 0;
       for (ReplicaHost& replica : cluster_->get_replicas()) {
-        if ((operation_count + GetParam()) % 2 == 0) replica.lose_power();
+        if (is_power_loss) replica.lose_power();
       }
       cluster_->start_all();
+      if (is_power_loss && victim.get_status().disk_state == DiskState::kIncomplete)
+        expect_wait_and_confirm_disks();
       workload_->require_progress(50);
       wait_until("the victim to rejoin",
                  [&] { return victim.is_normal() && !victim.may_be_incomplete(); });
@@ -47,7 +50,7 @@ TEST_P(BackgroundKillScenario, Trim) {
   kill_during_tasks("history-retain", 7);
 }
 
-TEST_P(BackgroundKillScenario, Transfer) {
+TEST_WITH_BOTH_DISK_POLICIES(BackgroundKillScenario, Transfer, testing::Values(1, 2)) {
   options_.has_archive = true;
   options_.replica.history.retention_bytes = 2 * options_.replica.history.segment_bytes;
   kill_during_tasks("transfer", 6, [this](ReplicaHost& victim) {

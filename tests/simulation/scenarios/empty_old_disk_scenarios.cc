@@ -9,7 +9,8 @@ class EmptyOldDiskScenario : public Scenario {};
 INSTANTIATE_TEST_SUITE_P(, EmptyOldDiskScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
 
-TEST_P(EmptyOldDiskScenario, RecoversBeforeItVotesInAnUnrelatedLog) {
+TEST_WITH_BOTH_DISK_POLICIES(EmptyOldDiskScenario, RecoversBeforeItVotesInAnUnrelatedLog,
+                             testing::Values(1, 2, 3)) {
   options_.replica_count = 3;
   start_cluster();
   world_.run_for(200ms);
@@ -32,7 +33,12 @@ TEST_P(EmptyOldDiskScenario, RecoversBeforeItVotesInAnUnrelatedLog) {
   const RuleId partition = get_network().add_rule({get_replica_mask(1, 2), get_replica_mask(1, 2)});
   for (const ReplicaIndex index : {1, 2}) get_replica(index).start();
   subject.start();
-  wait_until("replica 0 to resume its old log", [&] { return subject.is_normal(); });
+  if (options_.replica.protocol.trust_rebooted_disks) {
+    wait_until("replica 0 to resume its old log", [&] { return subject.is_normal(); });
+  } else {
+    world_.run_for(1s);
+    ASSERT_THAT(subject.get_status().reason, testing::HasSubstr("record a new incarnation"));
+  }
   get_network().remove_rule(partition);
 
   wait_until("replica 0 to join the new log", [&] {

@@ -100,7 +100,8 @@ TEST_P(LogStreamScenario, S30_FollowersWithSlowDisksAreNotReadyAndNeedNoCheckpoi
   expect_prompt_failover_without_checkpoint();
 }
 
-TEST_P(LogStreamScenario, S30_FollowersWithLessBandwidthThanTheLogNeedNoPages) {
+TEST_WITH_BOTH_DISK_POLICIES(LogStreamScenario, S30_FollowersWithLessBandwidthThanTheLogNeedNoPages,
+                             testing::Values(1)) {
   start_cluster_for_appends();
   for (const ReplicaIndex index : {3, 4})
     get_replica(index).get_disk().set_write_time_per_byte(300ns);
@@ -117,6 +118,7 @@ TEST_P(LogStreamScenario, S30_FollowersWithLessBandwidthThanTheLogNeedNoPages) {
   }
   get_replica(0).lose_power();
   get_replica(1).lose_power();
+  expect_wait_and_confirm_disks();
   append_entries_for(700ms);
   EXPECT_LT(count_uncommitted_entries(2), 20);
   EXPECT_EQ(count_probe_hits("protocol.recovered"), 0);
@@ -263,7 +265,8 @@ TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
   EXPECT_TRUE(is_ready(4));
 }
 
-TEST_P(LogStreamScenario, ReplicaVotesBeforeItHasExecutedAndSurvivesPowerLoss) {
+TEST_WITH_BOTH_DISK_POLICIES(LogStreamScenario, ReplicaVotesBeforeItHasExecutedAndSurvivesPowerLoss,
+                             testing::Values(1)) {
   options_.replica_count = 3;
   start_cluster();
   start_load_without_log_reads(2);
@@ -286,22 +289,28 @@ TEST_P(LogStreamScenario, ReplicaVotesBeforeItHasExecutedAndSurvivesPowerLoss) {
   subject.get_disk().set_read_time_per_byte({});
   subject.start();
   EXPECT_GT(subject.get_status().commit_point, missed_index);
+  expect_wait_and_confirm_disks();
   wait_until("the subject to be ready", [&] { return is_ready(2); });
   EXPECT_EQ(count_probe_hits("protocol.recovered"), 0);
   EXPECT_EQ(count_probe_hits("protocol.state_transfer_requested"), 0);
 }
 
-TEST_P(LogStreamScenario, ReplicaThatHasExecutedItsLogLeadsAfterARestartOfAll) {
+TEST_WITH_BOTH_DISK_POLICIES(LogStreamScenario, ReplicaThatHasExecutedItsLogLeadsAfterARestartOfAll,
+                             testing::Values(1)) {
   start_three_replicas_with_long_log();
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.lose_power();
   get_replica(0).start();
   world_.run_for(100ms);
   get_replica(1).start();
-  get_replica(1).delay_storage_queue(ReplicaHost::kRequests, 300ms);
+  // The backlog must last until the election, which a confirmation delays.
+  get_replica(1).delay_storage_queue(
+      ReplicaHost::kRequests, options_.replica.protocol.trust_rebooted_disks ? 300ms : 400ms);
+  expect_wait_and_confirm_disks();
   EXPECT_EQ(wait_for_leader_after(View{}).get_index(), 0);
 }
 
-TEST_P(LogStreamScenario, RestartedPeersKeepTheLogForAnAbsentReplica) {
+TEST_WITH_BOTH_DISK_POLICIES(LogStreamScenario, RestartedPeersKeepTheLogForAnAbsentReplica,
+                             testing::Values(1)) {
   options_.replica_count = 3;
   start_cluster();
   start_load_without_log_reads(2);
@@ -309,6 +318,7 @@ TEST_P(LogStreamScenario, RestartedPeersKeepTheLogForAnAbsentReplica) {
   advance_past_memory();
   for (const ReplicaIndex index : {0, 1}) get_replica(index).lose_power();
   for (const ReplicaIndex index : {0, 1}) get_replica(index).start();
+  expect_wait_and_confirm_disks();
   world_.run_for(500ms);
   get_replica(2).start();
   wait_until("replica 2 to be ready", [&] { return is_ready(2); });

@@ -150,19 +150,22 @@ TEST_P(LossScenario, AbsentReplicaCompletesAMajorityOfTheNewLog) {
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
 }
 
-TEST_P(LossScenario, PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskComplete) {
+TEST_WITH_BOTH_DISK_POLICIES(LossScenario,
+                             PowerLossWhileDiscardingAnAbandonedCheckpointLeavesTheDiskComplete,
+                             testing::Values(1, 2, 3)) {
   abandon_credits(400);
   commit_credits(1, "new", 5);
   ReplicaHost& replica = get_replica(0);
   replica.start();
   wait_until("the discard", [&] { return count_probe_hits("storage.state_discarded") > 0; });
   replica.get_disk().lose_power(0);
-  replica.crash();
+  replica.lose_power();
   replica.start();
   ASSERT_EQ(count_probe_hits("protocol.replay_inconsistent"), 1u);
 
   // No recovery can end without these two.
   for (const ReplicaIndex index : {1, 2}) get_replica(index).crash();
+  expect_wait_and_confirm_disks();
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "new"}).balance, 5);
 }
 

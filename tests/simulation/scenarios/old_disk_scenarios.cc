@@ -41,13 +41,19 @@ class OldDiskScenario : public Scenario {
     cluster_->reset_invariants();
   }
 
-  void resume_without_proxy_0(int credit_count) {
-    verifies_history_ = false;
+  // Returns the rule that drops the messages of proxy 0.
+  RuleId start_without_proxy_0() {
     roll_back_disk_that_no_proxy_hears();
     for (const uint32_t index : {1, 2}) cluster_->get_proxy(index).crash();
     cluster_->get_proxy(1).start();
     const RuleId rule = get_network().add_rule({.sources = get_proxy_mask(0)});
     for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+    return rule;
+  }
+
+  void resume_without_proxy_0(int credit_count) {
+    verifies_history_ = false;
+    const RuleId rule = start_without_proxy_0();
     wait_for_leader_after(View{});
     commit_credits(1, "bob", credit_count);
     get_network().remove_rule(rule);
@@ -81,8 +87,7 @@ class OldDiskScenario : public Scenario {
 
   // Replicas 3 and 4 miss X and the leader's syncs, but receive the later batches of proxy 1.
   // Returns the rule that isolates proxy 0.
-  RuleId resume_with_other_unsynced_entries() {
-    verifies_history_ = false;
+  RuleId start_with_other_unsynced_entries() {
     start_cluster();
     commit_credits(0, "bob", 20);
     commit_credits(1, "bob", 20);
@@ -100,8 +105,28 @@ class OldDiskScenario : public Scenario {
     get_network().remove_all_rules();
     const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
     for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
+    return rule;
+  }
+
+  RuleId resume_with_other_unsynced_entries() {
+    verifies_history_ = false;
+    const RuleId rule = start_with_other_unsynced_entries();
     wait_for_leader_after(View{});
     return rule;
+  }
+
+  // No proxy that knows of X reaches the replicas until `proxy_rule` is removed.
+  void expect_wait_for_replica_0(RuleId proxy_rule) {
+    world_.run_for(5s);
+    ASSERT_EQ(cluster_->find_leader(), nullptr);
+    for (const ReplicaIndex index : {2, 3, 4}) {
+      EXPECT_TRUE(get_replica(index).get_status().awaits_disk_confirmation);
+    }
+    get_replica(0).start();
+    cluster_->get_proxy(1).start();
+    EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 10);
+    get_network().remove_rule(proxy_rule);
+    EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 10);
   }
 
   // Rolls back all disks, and commits other writes in the view of X. Returns the rule that isolates
@@ -145,6 +170,7 @@ class OldDiskScenario : public Scenario {
       EXPECT_THAT(get_replica(2).get_status().reason, testing::HasSubstr("accept-loss"));
     }
     get_replica(0).start();
+    expect_wait_and_confirm_disks();  // Of replicas 3 and 4.
     EXPECT_EQ(parse_reply(wait_for_reply(read)).balance, 10);
   }
 
@@ -159,19 +185,29 @@ class OldDiskScenario : public Scenario {
 INSTANTIATE_TEST_SUITE_P(, OldDiskScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
 
-TEST_P(OldDiskScenario, S26_CopiedDirectory) {
+// A majority resumes with a disk that was rolled back, and only a proxy can tell.
+class TrustedOldDiskScenario : public OldDiskScenario {
+ protected:
+  void SetUp() override { options_.replica.protocol.trust_rebooted_disks = true; }
+};
+INSTANTIATE_TEST_SUITE_P(, TrustedOldDiskScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, S26_CopiedDirectory, testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(images_[2], RestoreEvidence::kInodeNumbers);
   expect_refusal_without_replica_0({2, 3, 4});
 }
 
-TEST_P(OldDiskScenario, S26_DeviceRolledBackInPlace) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, S26_DeviceRolledBackInPlace,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(images_[2], RestoreEvidence::kHighWaterMark);
   expect_refusal_without_replica_0({2, 3, 4});
 }
 
-TEST_P(OldDiskScenario, SecondRollbackToANewerSnapshotIsDetected) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, SecondRollbackToANewerSnapshotIsDetected,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(first_image_, RestoreEvidence::kHighWaterMark);
   get_replica(2).start();
@@ -197,7 +233,8 @@ TEST_P(OldDiskScenario, SlowerPeerExposesARollbackAcrossAReboot) {
   EXPECT_EQ(get_replica(2).get_status().state, ReplicaState::kRecovering);
 }
 
-TEST_P(OldDiskScenario, ProxyExposesARollbackAcrossAReboot) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, ProxyExposesARollbackAcrossAReboot,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   get_replica(2).restore_disk(images_[2]);
   world_.run_for(2s);
@@ -219,7 +256,8 @@ TEST_P(OldDiskScenario, ProxyExposesARollbackOfAllDisks) {
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "bob"}).balance, 3);
 }
 
-TEST_P(OldDiskScenario, ViewChangeWaitsForTheHolderOfAProxysCommit) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, ViewChangeWaitsForTheHolderOfAProxysCommit,
+                             testing::Values(1, 2, 3)) {
   roll_back_disk_that_no_proxy_hears();
   const Attempt& read = send_command(0, {"LEDGER.BALANCE", "alice"});
   for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
@@ -229,7 +267,8 @@ TEST_P(OldDiskScenario, ViewChangeWaitsForTheHolderOfAProxysCommit) {
   EXPECT_EQ(parse_reply(wait_for_reply(read)).balance, 10);
 }
 
-TEST_P(OldDiskScenario, AcceptedLossOverridesAProxysCommit) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, AcceptedLossOverridesAProxysCommit,
+                             testing::Values(1, 2, 3)) {
   verifies_history_ = false;
   roll_back_disk_that_no_proxy_hears();
   for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
@@ -239,7 +278,8 @@ TEST_P(OldDiskScenario, AcceptedLossOverridesAProxysCommit) {
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "bob"}).balance, 3);
 }
 
-TEST_P(OldDiskScenario, ProxysCommitCountsInAViewThatTheDisksHaveForgotten) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, ProxysCommitCountsInAViewThatTheDisksHaveForgotten,
+                             testing::Values(1, 2, 3)) {
   extra_view_change_count_ = 3;
   roll_back_disk_that_no_proxy_hears();
   for (const ReplicaIndex index : {2, 3, 4}) get_replica(index).start();
@@ -249,14 +289,14 @@ TEST_P(OldDiskScenario, ProxysCommitCountsInAViewThatTheDisksHaveForgotten) {
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 10);
 }
 
-TEST_P(OldDiskScenario, ViewThatBeganWithoutAProxysCommitIsRefusedByThatProxy) {
+TEST_P(TrustedOldDiskScenario, ViewThatBeganWithoutAProxysCommitIsRefusedByThatProxy) {
   // The log grows beyond the index of X.
   resume_without_proxy_0(10);
   EXPECT_THAT(wait_for_reply(send_command(0, {"REQUEST.GET", "x"})).reply,
               testing::AllOf(testing::StartsWith("-TIMEOUT"), testing::HasSubstr("old disks")));
 }
 
-TEST_P(OldDiskScenario, RefusingProxyDoesNotDisturbALaterReboot) {
+TEST_P(TrustedOldDiskScenario, RefusingProxyDoesNotDisturbALaterReboot) {
   resume_without_proxy_0(0);
   world_.run_for(1s);
   ReplicaHost& leader = *cluster_->find_leader();
@@ -267,7 +307,7 @@ TEST_P(OldDiskScenario, RefusingProxyDoesNotDisturbALaterReboot) {
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "bob"}).balance, 3);
 }
 
-TEST_P(OldDiskScenario, LateProxyRefusesAMajorityInALowerView) {
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesAMajorityInALowerView) {
   extra_view_change_count_ = 3;
   resume_without_proxy_0(10);
   world_.run_for(kIdleProbeInterval + 10ms);
@@ -277,14 +317,14 @@ TEST_P(OldDiskScenario, LateProxyRefusesAMajorityInALowerView) {
 }
 
 // The views catch up before the next probe of proxy 0.
-TEST_P(OldDiskScenario, LateProxyInAHigherViewRefusesARollback) {
+TEST_P(TrustedOldDiskScenario, LateProxyInAHigherViewRefusesARollback) {
   extra_view_change_count_ = 3;
   resume_without_proxy_0(10);
   for (const ReplicaIndex index : {4, 3, 2}) move_leadership_to(index);
   EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
-TEST_P(OldDiskScenario, LateProxyRefusesARollbackAfterCheckpointsAndRestarts) {
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesARollbackAfterCheckpointsAndRestarts) {
   resume_without_proxy_0(10);
   const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
   commit_in_new_views(kRecordedViewCount / 2, 20);
@@ -293,7 +333,7 @@ TEST_P(OldDiskScenario, LateProxyRefusesARollbackAfterCheckpointsAndRestarts) {
   EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
-TEST_P(OldDiskScenario, LateProxyRefusesATrimmedLogThatHasSkippedItsView) {
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesATrimmedLogThatHasSkippedItsView) {
   extra_view_change_count_ = 3;
   resume_without_proxy_0(10);
   const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
@@ -346,7 +386,15 @@ TEST_P(OldDiskScenario, LateProxyAcceptsAnIntactLogAfterAnyNumberOfViews) {
   }
 }
 
-TEST_P(OldDiskScenario, KnownIssueLateProxyAcceptsARollbackBeforeTheViewHistory) {
+TEST_P(OldDiskScenario, RollbackThatNoProxyExposesCausesAWait) {
+  expect_wait_for_replica_0(start_without_proxy_0());
+}
+
+TEST_P(OldDiskScenario, RollbackBesideOtherUnsyncedEntriesCausesAWait) {
+  expect_wait_for_replica_0(start_with_other_unsynced_entries());
+}
+
+TEST_P(TrustedOldDiskScenario, LateProxyAcceptsARollbackBeforeTheViewHistory) {
   resume_without_proxy_0(10);
   const RuleId rule = get_network().isolate_hosts(get_proxy_mask(0));
   commit_in_new_views(kRecordedViewCount, 1);
@@ -356,12 +404,12 @@ TEST_P(OldDiskScenario, KnownIssueLateProxyAcceptsARollbackBeforeTheViewHistory)
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }
 
-TEST_P(OldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
+TEST_P(TrustedOldDiskScenario, LateProxyRefusesOtherUnsyncedEntriesOfItsView) {
   get_network().remove_rule(resume_with_other_unsynced_entries());
   EXPECT_TRUE(is_log_refused_by_proxy_0());
 }
 
-TEST_P(OldDiskScenario, KnownIssueTrimmedUnsyncedEntriesHideARollback) {
+TEST_P(TrustedOldDiskScenario, TrimmedUnsyncedEntriesHideARollback) {
   const RuleId rule = resume_with_other_unsynced_entries();
   cluster_->get_proxy(1).start();
   trim_logs_and_restart();
@@ -430,7 +478,8 @@ TEST_P(OldDiskScenario, SupersededProcessAcknowledgesNoSync) {
   wait_until("a recovery", [&] { return count_probe_hits("protocol.recovered") == 1; });
 }
 
-TEST_P(OldDiskScenario, CopyOfOnlyTheWriteAheadLogIsDetected) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, CopyOfOnlyTheWriteAheadLogIsDetected,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   std::erase_if(images_[2].inode_numbers,
                 [](const auto& file) { return file.first.starts_with("/data/wal/"); });
@@ -438,7 +487,8 @@ TEST_P(OldDiskScenario, CopyOfOnlyTheWriteAheadLogIsDetected) {
   expect_refusal_without_replica_0({2, 3, 4});
 }
 
-TEST_P(OldDiskScenario, CopyWithoutItsOriginFileIsDetected) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, CopyWithoutItsOriginFileIsDetected,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   images_[2].files.erase("/data/identity.origin");
   get_replica(2).restore_disk(images_[2], RestoreEvidence::kInodeNumbers);
@@ -486,7 +536,8 @@ TEST_P(OldDiskScenario, ContradictoryCopiesNeedAnAcceptedLoss) {
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "bob"}).balance, 40);
 }
 
-TEST_P(OldDiskScenario, TwoCopiesDoNotConfirmEachOther) {
+TEST_WITH_BOTH_DISK_POLICIES(OldDiskScenario, TwoCopiesDoNotConfirmEachOther,
+                             testing::Values(1, 2, 3)) {
   commit_after_copying_disks();
   for (const ReplicaIndex index : {1, 2}) {
     get_replica(index).restore_disk(images_[index], RestoreEvidence::kInodeNumbers);

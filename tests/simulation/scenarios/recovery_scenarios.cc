@@ -42,7 +42,7 @@ class RecoveryScenario : public Scenario {
     get_subject().wipe_disk();
     for (ReplicaHost& replica : cluster_->get_replicas()) {
       replica.get_disk().lose_power(0);
-      replica.crash();
+      replica.lose_power();
       replica.repair_hardware();
     }
     world_.run_for(1ms);
@@ -140,9 +140,11 @@ TEST_P(RecoveryScenario, RepliesToAnEarlierRecoveryAreIgnored) {
   EXPECT_EQ(get_subject().get_status().incarnation, incarnation);
 }
 
-TEST_P(RecoveryScenario, IncarnationOfAnAbortedRecoveryRestartsTheRecovery) {
+TEST_WITH_BOTH_DISK_POLICIES(RecoveryScenario, IncarnationOfAnAbortedRecoveryRestartsTheRecovery,
+                             testing::Values(1, 2, 3)) {
   const RuleId strays = hold_messages_of_aborted_recoveries();
-  const RuleId replies = get_network().add_rule({.types = kMessageTypes<RecoveryReply>});
+  const RuleId replies = get_network().add_rule(
+      {.destinations = get_replica_mask(3), .types = kMessageTypes<RecoveryReply>});
   wait_until("the replies", [&] { return get_network().get_match_count(replies) >= 4; });
   ASSERT_EQ(get_subject().get_status().incarnation, 0u);
   get_network().remove_rule(strays);
@@ -153,7 +155,8 @@ TEST_P(RecoveryScenario, IncarnationOfAnAbortedRecoveryRestartsTheRecovery) {
   EXPECT_EQ(count_probe_hits("protocol.recovery_incarnation_superseded"), 1u);
 }
 
-TEST_P(RecoveryScenario, StrayMessagesOfAbortedRecoveriesLeaveTheDiskComplete) {
+TEST_WITH_BOTH_DISK_POLICIES(RecoveryScenario, StrayMessagesOfAbortedRecoveriesLeaveTheDiskComplete,
+                             testing::Values(1, 2, 3)) {
   const RuleId strays = hold_messages_of_aborted_recoveries();
   wait_until("a complete disk", [&] { return !get_subject().may_be_incomplete(); });
   for (const ReplicaIndex index : {1, 2}) get_replica(index).wipe_disk();

@@ -460,7 +460,8 @@ TEST_P(RenewalScenario, UpgradeDoesNotWaitForAReplicaWithoutAMajority) {
 }
 
 // Replicas 0 and 1 propose one log_id, and replicas 1 and 2 another. Neither leader is heard.
-TEST_P(RenewalScenario, MajorityFinishesARenewalAfterCompetingLeaders) {
+TEST_WITH_BOTH_DISK_POLICIES(RenewalScenario, MajorityFinishesARenewalAfterCompetingLeaders,
+                             testing::Values(1, 2, 3, 34, 40, 66)) {
   options_.replica_count = 3;
   start_cluster();
   wait_for_new_log_id();
@@ -477,6 +478,7 @@ TEST_P(RenewalScenario, MajorityFinishesARenewalAfterCompetingLeaders) {
         get_network().add_rule({kAllReplicas, get_mask(1), kMessageTypes<ViewChangeLog>});
     get_replica(1).restore_disk(derived_image);
     for (const ReplicaIndex started : {index, ReplicaIndex{1}}) get_replica(started).start();
+    expect_wait_and_confirm_disks();
     wait_until("a leader", [&] { return get_replica(index).get_status().is_leader; });
     world_.run_for(2ms);
     get_replica(index).crash();

@@ -46,7 +46,9 @@ void Scenario::start_cluster() {
 
 void Scenario::start_three_replicas_with_long_log() {
   options_.replica_count = 3;
-  options_.replica = {.wal = {.segment_bytes = 1 << 20}};
+  options_.replica = {
+      .protocol = {.trust_rebooted_disks = options_.replica.protocol.trust_rebooted_disks},
+      .wal = {.segment_bytes = 1 << 20}};
   verifies_history_ = false;
   start_cluster();
   for (uint64_t number = 1; number <= kLongLogWriteCount; ++number) {
@@ -114,6 +116,20 @@ void Scenario::move_leadership_to(ReplicaIndex index) {
 void Scenario::wait_for_convergence() {
   cluster_->wait_for_convergence();
   throw_on_violation();
+}
+
+void Scenario::expect_wait_and_confirm_disks() {
+  if (options_.replica.protocol.trust_rebooted_disks) return;
+  wait_until("a wait for a disk confirmation", [&] {
+    return std::ranges::any_of(cluster_->get_replicas(), [](const ReplicaHost& replica) {
+      const ReplicaStatus status = replica.get_status();
+      return status.awaits_disk_confirmation && is_unconfirmed(status.disk_state);
+    });
+  });
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    if (!is_unconfirmed(replica.get_status().disk_state)) continue;
+    wait_until("the confirmation", [&] { return replica.confirm_disk(); });
+  }
 }
 
 uint64_t Scenario::count_probe_hits(const std::string& name) const {

@@ -57,6 +57,9 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   ReplicaHost& wait_for_leader_after(View view);
   void move_leadership_to(ReplicaIndex index);
   void wait_for_convergence();
+  // Expects the cluster to wait for unconfirmed disks, and confirms them as the operator. It does
+  // nothing with ProtocolOptions::trust_rebooted_disks.
+  void expect_wait_and_confirm_disks();
   // The hits of a coverage probe during this test.
   uint64_t count_probe_hits(const std::string& name) const;
 
@@ -72,5 +75,21 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   std::map<std::string, uint64_t> initial_probe_counts_;
   int credit_count_ = 0;
 };
+
+// Like TEST_P, but runs the test both without and with ProtocolOptions::trust_rebooted_disks.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define TEST_WITH_BOTH_DISK_POLICIES(Suite, Name, seeds)                             \
+  class Suite##Name : public Suite {                                                 \
+   protected:                                                                        \
+    void run_test();                                                                 \
+  };                                                                                 \
+  INSTANTIATE_TEST_SUITE_P(, Suite##Name, seeds, testing::PrintToStringParamName()); \
+  TEST_P(Suite##Name, Default) { run_test(); }                                       \
+  TEST_P(Suite##Name, TrustedDisks) {                                                \
+    options_.replica.protocol.trust_rebooted_disks = true;                           \
+    run_test();                                                                      \
+  }                                                                                  \
+  void Suite##Name::run_test()
+// NOLINTEND(bugprone-macro-parentheses)
 
 }  // namespace cidrel::simulation

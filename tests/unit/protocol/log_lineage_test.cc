@@ -17,8 +17,8 @@ std::optional<LogLineage> replay_lineage(const Metadata& metadata, ByteView payl
 TEST(LogLineage, IsDerivedOnlyForAFoundedLogOfTheFirstRelease) {
   const LogLineage lineage{.id = make_log_id(7), .replaced_ids = {make_log_id(99)}};
   EXPECT_EQ(replay_lineage({}, encode_values(lineage, uint8_t{0})), lineage);
-  EXPECT_EQ(replay_lineage({.is_newly_formatted = true}, ""), LogLineage{});
-  EXPECT_EQ(replay_lineage({.is_complete = true}, ""), std::nullopt);
+  EXPECT_EQ(replay_lineage({.disk_state = DiskState::kNewlyFormatted}, ""), LogLineage{});
+  EXPECT_EQ(replay_lineage({.disk_state = DiskState::kConfirmed}, ""), std::nullopt);
 }
 
 TEST(LogLineage, DerivedIdDependsOnClusterAndEpoch) {

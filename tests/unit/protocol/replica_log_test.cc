@@ -108,7 +108,8 @@ TEST_F(ReplicaLogTest, InstallIsAtomic) {
   log_.take_rollback_index();
   const WalSequence before_staging = wal_.get_last_sequence();
   for (const uint64_t number : {10, 15}) stage_batch(number);
-  log_.install_staged({.view = View{1}, .last_normal_view = View{1}, .is_complete = true});
+  log_.install_staged(
+      {.view = View{1}, .last_normal_view = View{1}, .disk_state = DiskState::kConfirmed});
 
   EXPECT_EQ(log_.take_rollback_index(), LogIndex{1});
   for (WalSequence last = before_staging; last < wal_.get_last_sequence(); ++last) {
@@ -133,12 +134,12 @@ TEST_F(ReplicaLogTest, ReleasedLogNeedsItsCheckpoint) {
   const CheckpointPoint checkpoint{log_.get_point(LogIndex{2}), {}};
   wal_.release_before(log_.raise_wal_floor(checkpoint.point.index));
   const WalSequence last = WalRecordWriter(wal_).append(
-      Metadata{.is_complete = true, .checkpoint_index = checkpoint.point.index});
+      Metadata{.disk_state = DiskState::kConfirmed, .checkpoint_index = checkpoint.point.index});
 
   const RestoredReplica restored = wal_.replay_through(last, checkpoint);
-  EXPECT_TRUE(restored.metadata.is_complete);
+  EXPECT_TRUE(restored.metadata.is_complete());
   EXPECT_THAT(list_numbers(restored.log), ElementsAre(30, 40));
-  EXPECT_FALSE(wal_.replay_through(last).metadata.is_complete);
+  EXPECT_FALSE(wal_.replay_through(last).metadata.is_complete());
 }
 
 TEST_F(ReplicaLogTest, PageThatReplacesEntriesKeepsAnEarlierRollbackIndex) {
@@ -199,13 +200,14 @@ TEST_F(ReplicaLogTest, UnsyncedEntriesRetainNoCheckpointedPagesAndSurviveTheirRe
 }
 
 TEST(WalReplay, EmptyLogAndGapAreIncomplete) {
-  EXPECT_FALSE(WalReplay({}).finish()->metadata.is_complete);
+  EXPECT_FALSE(WalReplay({}).finish()->metadata.is_complete());
   Bytes buffer;
   WalReplay replay({});
   replay.handle_record(
-      {1}, encode_tagged<WalRecord>(kWalRecordVersion, Metadata{.is_complete = true}, buffer));
+      {1}, encode_tagged<WalRecord>(kWalRecordVersion,
+                                    Metadata{.disk_state = DiskState::kConfirmed}, buffer));
   replay.handle_gap();
-  EXPECT_FALSE(replay.finish()->metadata.is_complete);
+  EXPECT_FALSE(replay.finish()->metadata.is_complete());
 }
 
 TEST(WalReplay, NamesAnUnknownVersion) {

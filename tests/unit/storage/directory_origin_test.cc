@@ -43,7 +43,8 @@ class StoredTrustTest : public testing::Test {
 
   DiskTrust open_directory(uint64_t last_sequence, uint32_t incarnation) {
     RestoredReplica restored{.lineage = LogLineage{.id = make_log_id(1)}};
-    restored.metadata.is_complete = last_sequence > 0;
+    restored.metadata.disk_state =
+        last_sequence > 0 ? DiskState::kConfirmed : DiskState::kIncomplete;
     restored.metadata.incarnations.values[0] = incarnation;
     origin_ = *DirectoryOrigin::open(file_system_, "/data", "test", {last_sequence}, restored, 1);
     return origin_.get_trust();

@@ -16,7 +16,7 @@ class LogOriginTest : public testing::Test {
   LogOriginTest() {
     renewed_.renewal_point = {.view = {5}, .index = {100}, .is_confirmed = true};
     manifest_.summary.point.index = {200};
-    restored_.metadata.is_complete = true;
+    restored_.metadata.disk_state = DiskState::kConfirmed;
   }
 
   Status check_replica(const LogLineage& stored) {
@@ -30,7 +30,7 @@ class LogOriginTest : public testing::Test {
 
   void expect_recovery_under(const LogLineage& expected) {
     EXPECT_EQ(restored_.lineage, expected);
-    EXPECT_FALSE(restored_.metadata.is_complete);
+    EXPECT_FALSE(restored_.metadata.is_complete());
   }
 
   simulation::Scheduler scheduler_;
@@ -69,7 +69,7 @@ TEST_F(LogOriginTest, TruncatedWalKeepsAnIdThatAnAcceptedLossReplaces) {
   const LogLineage accepted{.id = make_log_id(8), .replaced_ids = {renewed_.id, first_.id}};
   // This lineage has no renewal point, so only damage explains the earlier ID.
   EXPECT_FALSE(check_replica(accepted));
-  restored_.metadata.is_complete = false;
+  restored_.metadata.disk_state = DiskState::kIncomplete;
   ASSERT_TRUE(check_replica(accepted));
   expect_recovery_under(first_);
 }
@@ -79,7 +79,7 @@ TEST_F(LogOriginTest, WalTruncatedBeforeAnAcceptedLossTakesTheEstablishedLineage
   manifest_.log_id = accepted.id.value;
   manifest_.view = manifest_.summary.point.key.view = {uint64_t{1} << kEpochShift};
   restored_.metadata.view = manifest_.view;
-  restored_.metadata.is_complete = false;
+  restored_.metadata.disk_state = DiskState::kIncomplete;
   ASSERT_TRUE(check_replica(accepted));
   accepted.is_established = true;
   expect_recovery_under(accepted);
@@ -97,7 +97,7 @@ TEST_F(LogOriginTest, CheckpointWithoutLogIdNeedsAnEntryOfTheRenewedLog) {
 
 TEST_F(LogOriginTest, OnlyEntriesOfTheRenewedLogMayFollowAGap) {
   restored_.held_index = {202};
-  restored_.metadata.is_complete = false;
+  restored_.metadata.disk_state = DiskState::kIncomplete;
   restored_.fragments.keys = {{}, {.view = {4}}};
   EXPECT_FALSE(check_replica(renewed_));
   restored_.fragments.keys.back().view = {5};

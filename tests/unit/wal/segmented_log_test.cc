@@ -297,7 +297,7 @@ TEST_F(SegmentedLogTest, ReadsLineageAndUncompressedPageOfEarlierRelease) {
     page.append_entry(make_key(number), make_payload(number));
   }
   WalRecordWriter writer(*wal);
-  writer.append(Metadata{.is_complete = true},
+  writer.append(Metadata{.disk_state = DiskState::kConfirmed},
                 encode_values(LogId{7}, uint64_t{0}, std::vector<LogId>(), false, uint8_t{0}));
   writer.append(PageRecord{page.range}, page.entries);
   ASSERT_TRUE(run_for(10ms));
@@ -410,7 +410,7 @@ TEST_F(SegmentedLogTest, ContinuesALogOfFormatVersion1) {
   disk.lose_power();
   restart_replica();
 
-  EXPECT_TRUE(metadata_.is_complete);
+  EXPECT_TRUE(metadata_.is_complete());
   EXPECT_EQ(metadata_.last_normal_view.value, 1);
   EXPECT_EQ(read_entries(last_old_index.value + 1, last_old_index.value + 40), 0);
   const LogPage page = *stored_->read_page({1}, last_old_index, 1 << 20);

@@ -1,0 +1,199 @@
+// From a restart to a confirmed disk, and the waits on the way.
+
+#include <fmt/ranges.h>
+
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/replica.h"
+
+namespace cidrel {
+namespace {
+
+std::string format_replicas(ReplicaMask replicas) {
+  std::vector<ReplicaIndex> indexes;
+  for_each_replica(replicas, [&](ReplicaIndex replica) { indexes.push_back(replica); });
+  return fmt::format("replica{} {}", indexes.size() == 1 ? "" : "s", fmt::join(indexes, ", "));
+}
+
+// In both directions.
+ReplicaMask find_connected_peers(const ReplicaContext& context) {
+  return context.peers.select([&](const Peer& peer) {
+    return peer.has_answered && peer.is_alive(context.now.monotonic) &&
+           contains_replica(peer.heartbeat.reachable_replicas, context.self);
+  });
+}
+
+ReplicaMask find_complete_peers(const ReplicaContext& context) {
+  return find_connected_peers(context) & context.peers.select([&](const Peer& peer) {
+    const DiskState state = peer.heartbeat.disk_state;
+    return peer.heartbeat.state != ReplicaState::kDiverged &&
+           (state == DiskState::kConfirmed || state == DiskState::kResumedCopy ||
+            is_unconfirmed(state));
+  });
+}
+
+}  // namespace
+
+void Replica::finish_restart() {
+  if (disk_marks_.is_unverified_copy() && membership_.has_peer_awaiting_renewal()) return;
+  const DiskMarks::Verdict verdict = disk_marks_.classify_own_disk();
+  if (verdict == DiskMarks::Verdict::kPending) return;
+  if (verdict == DiskMarks::Verdict::kNeedsRenewal) {
+    return renew_log_id(renew_lineage(context_.metadata.get_lineage(), context_.boot_nonce));
+  }
+  if (verdict == DiskMarks::Verdict::kOld) {
+    CIDREL_PROBE("protocol.old_disk_detected");
+    start_recovery("the disk is an old one");
+    return;
+  }
+  if (verdict == DiskMarks::Verdict::kUnneededCopy) {
+    return start_recovery("the data directory is a copy");
+  }
+  MetadataStore& metadata = context_.metadata;
+  const bool is_founding = metadata.get().is_newly_formatted();
+  DiskState disk_state = metadata.get().disk_state;
+  if (verdict == DiskMarks::Verdict::kNeededCopy) {
+    disk_state = DiskState::kResumedCopy;
+  } else if (is_founding) {
+    // Unless no peer has an entry, the disk may have been rolled back to its formatted state.
+    const ReplicaMask empty_peers = context_.peers.select([&](const Peer& peer) {
+      return peer.has_answered && peer.heartbeat.last_index <= context_.log.get_last_index();
+    });
+    disk_state = empty_peers == context_.peers.get_all() || context_.options.trust_rebooted_disks
+                     ? DiskState::kConfirmed
+                     : DiskState::kUnregistered;
+  }
+  metadata.set_disk_state(disk_state);
+  metadata.persist();
+  // The peers have replaced their tokens with the LogId.
+  if (disk_state == DiskState::kResumedCopy) metadata.clear_shutdown_record();
+  if (disk_state == DiskState::kUnregistered || metadata.has_shutdown_record()) {
+    registration_.emplace(context_, ++recovery_count_);
+  } else if (is_founding && context_.get_leader() == context_.self) {
+    end_role(ReplicaState::kViewChange);
+    view_change_.emplace(context_).start_with_own_log();
+  } else {
+    resume_after_restart();
+  }
+}
+
+void Replica::poll_registration() {
+  if (context_.metadata.is_incarnation_superseded()) {
+    return start_recovery("the disk is an old one");
+  }
+  const bool was_revoking = registration_->is_revoking();
+  if (registration_->poll(is_confirmed_by_operator_)) return resume_after_restart();
+  needs_heartbeat_round_ |= registration_->is_revoking() != was_revoking;
+}
+
+void Replica::resume_after_restart() {
+  if (context_.get_disk_state() == DiskState::kRegistered)
+    context_.adopted_view = context_.get_view();
+  // A former leader becomes a follower of its own view, and so suspects itself: followers may
+  // hold entries that its disk never got.
+  resume_from_metadata();
+}
+
+Status Replica::confirm_disk(ClockReading now) {
+  inputs_.now = now;
+  const DiskState disk_state = context_.get_disk_state();
+  if (context_.state == ReplicaState::kDiverged)
+    return make_error("replica {} has diverged: {}", context_.self, contradiction_);
+  if (context_.execution.is_discarding())
+    return make_error("replica {} is discarding its state; try again", context_.self);
+  if (disk_state == DiskState::kConfirmed) return {};
+  if (!is_unconfirmed(disk_state)) {
+    return make_error(
+        "the disk of replica {} is {}; only a complete original can be confirmed", context_.self,
+        is_copied_disk(disk_state)             ? "a copy"
+        : disk_state == DiskState::kIncomplete ? "empty, incomplete or known to be old"
+                                               : "newly formatted");
+  }
+  log_event(LogLevel::kWarning, "disk_confirmed",
+            "the operator confirms that the disk was not rolled back");
+  is_confirmed_by_operator_ = true;
+  if (disk_state == DiskState::kUnregistered) return {};  // The Registration applies it.
+  context_.metadata.set_disk_state(DiskState::kConfirmed);
+  // Otherwise finish_restart() stores it, unless the peers prove that the disk is old.
+  if (is_disk_classified()) context_.metadata.persist();
+  needs_heartbeat_round_ = true;
+  return {};
+}
+
+void Replica::prepare_shutdown() {
+  if (!is_participating()) return;
+  context_.log.write_commit_marker();
+  // With more peers, the replica can register after a reboot. Fewer would prove nothing.
+  ShutdownRecord record{.named_peers = find_complete_peers(context_)};
+  if (context_.options.trust_rebooted_disks || context_.get_disk_state() != DiskState::kConfirmed ||
+      record.named_peers == 0 ||
+      count_replicas(record.named_peers) != context_.quorums.get_fault_limit()) {
+    return;
+  }
+  for_each_replica(record.named_peers, [&](ReplicaIndex replica) {
+    record.tokens[replica] = context_.peers[replica].heartbeat.token;
+  });
+  context_.metadata.set_shutdown_record(record);
+}
+
+bool Replica::has_resumed_directory() const {
+  return is_participating() || (registration_ && context_.metadata.is_disk_state_durable());
+}
+
+bool Replica::would_view_change_stall() const {
+  const ReplicaMask members =
+      get_mask(context_.self) | (find_connected_peers(context_) &
+                                 context_.peers.select(std::mem_fn(&Peer::is_participating)));
+  const ReplicaMask unconfirmed = members & context_.find_unconfirmed_replicas();
+  return unconfirmed != 0 && !context_.quorums.is_view_change_quorum(members, unconfirmed);
+}
+
+void Replica::report_disk_state(ReplicaStatus& status) const {
+  const Quorums& quorums = context_.quorums;
+  const bool is_complete = is_participating() || registration_;
+  const ReplicaMask members =
+      find_complete_peers(context_) | (is_complete ? get_mask(context_.self) : 0);
+  const ReplicaMask unconfirmed = context_.find_unconfirmed_replicas();
+  status.disk_state = context_.get_disk_state();
+  if (status.disk_state == DiskState::kConfirmed)
+    status.disk_state = context_.metadata.get_durable_disk_state();
+  status.unconfirmed_replicas = unconfirmed & (members | get_mask(context_.self));
+  if (!is_disk_classified() || context_.state == ReplicaState::kDiverged) return;
+
+  const ReplicaMask named_peers = context_.metadata.get_shutdown_record().named_peers;
+  const ReplicaMask live_peers = find_connected_peers(context_);
+  if (named_peers != 0 && (named_peers & live_peers) == 0) {
+    status.awaits_disk_confirmation = true;
+    status.awaited_shutdown_peers = named_peers;
+    status.reason = fmt::format(
+        "this replica stopped cleanly while it reached only {}, and takes no part until one of "
+        "those answers; start one, with an empty data directory if its disk is lost. `cidrel "
+        "confirm-disk` does not end this wait",
+        format_replicas(named_peers));
+    return;
+  }
+  const ReplicaMask unregistered_peers = context_.peers.select(
+      [](const Peer& peer) { return peer.heartbeat.disk_state == DiskState::kUnregistered; });
+  const bool has_leader =
+      recovery_ ? (live_peers & context_.peers.select([](const Peer& peer) {
+                    return peer.heartbeat.is_leading && !peer.heartbeat.suspects_leader;
+                  })) != 0
+                : context_.state == ReplicaState::kNormal && !leadership_.suspects_leader();
+  if (count_replicas(members) < quorums.get_majority() ||
+      count_replicas(members & ~unconfirmed) >= quorums.get_majority() ||
+      (has_leader && count_replicas(members & ~unregistered_peers) >= quorums.get_majority())) {
+    return;
+  }
+  const bool has_quorum = quorums.is_view_change_quorum(members, unconfirmed);
+  if (has_quorum && (members & ~context_.ambiguous_logs) != 0) return;
+  status.awaits_disk_confirmation = true;
+  status.reason = fmt::format(
+      "{} rebooted, and a disk that was rolled back meanwhile would lack acknowledged writes; {} "
+      "replicas with complete disks are connected{}, and one more is needed ({}). If no disk was "
+      "rolled back, `cidrel confirm-disk` resumes without it",
+      format_replicas(members & unconfirmed), count_replicas(members),
+      has_quorum ? ", but their logs allow two orders of the last writes" : "",
+      format_replicas(quorums.get_all_replicas() & ~members));
+}
+
+}  // namespace cidrel

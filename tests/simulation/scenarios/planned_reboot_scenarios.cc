@@ -1,0 +1,163 @@
+// The tokens by which a replica that has stopped cleanly proves that its disk is current.
+
+#include "simulation/scenarios/rebooted_disk_scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class PlannedRebootScenario : public RebootedDiskScenario {
+ protected:
+  // Returns the disk of replica 2, whose record names replicas 0 and 1.
+  DiskImage stop_third_replica() {
+    start_cluster_with_credits();
+    crash_replicas({3, 4});
+    get_replica(2).stop_cleanly();
+    return get_replica(2).get_disk().copy_image();
+  }
+
+  // Replica 2 takes part in a commit, and sends no mark that would expose the rollback.
+  void expect_wait_after_rollback(const DiskImage& image) {
+    const RuleId rule =
+        get_network().add_rule({.sources = get_replica_mask(2),
+                                .types = kMessageTypes<Heartbeat>,
+                                .predicate = [](const Message& message) {
+                                  return std::get<Heartbeat>(message).own_mark != DiskMark{};
+                                }});
+    commit_credits(0, "alice", 1);
+    roll_back_disk(2, image);
+    get_network().remove_rule(rule);
+    start_replicas({2});
+    const Attempt& write = expect_wait({0, 1, 2});
+    EXPECT_EQ(get_disk_state(2), DiskState::kUnregistered);
+    start_replicas({3});
+    expect_resumption(write, 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, PlannedRebootScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(PlannedRebootScenario, RollingRebootOfABareMajorityNeedsNoOperator) {
+  start_cluster_with_credits();
+  crash_replicas({3, 4});
+  for (const ReplicaIndex index : {2, 1, 0, 0}) {
+    get_replica(index).stop_cleanly();
+    world_.run_for(1s);
+    reboot_replicas({index});
+    commit_credits(0, "alice", 1);
+  }
+  EXPECT_EQ(count_probe_hits("protocol.disk_confirmed_by_tokens"), 4u);
+}
+
+TEST_P(PlannedRebootScenario, SecondOfThreeReplicasRebootsWithoutAnOperator) {
+  options_.replica_count = 3;
+  start_cluster_with_credits();
+  crash_replicas({2});
+  get_replica(0).stop_cleanly();
+  reboot_replicas({0});
+  commit_credits(0, "alice", 1);
+}
+
+TEST_P(PlannedRebootScenario, TokensSurviveACrashOfTheirProcess) {
+  stop_third_replica();
+  crash_replicas({0, 1});
+  start_replicas({0, 1});
+  reboot_replicas({2});
+  commit_credits(0, "alice", 1);
+}
+
+TEST_P(PlannedRebootScenario, RecordSurvivesCrashesAndCleanStops) {
+  stop_third_replica();
+  const RuleId rule = get_network().isolate_hosts(get_replica_mask(2));
+  reboot_replicas({2});
+  world_.run_for(1s);
+  reboot_replicas({2});
+  world_.run_for(1s);
+  get_replica(2).stop_cleanly();
+  get_network().remove_rule(rule);
+  start_replicas({2});
+  commit_credits(0, "alice", 1);
+}
+
+TEST_P(PlannedRebootScenario, RebootOfANamedPeerVoidsTheRecord) {
+  stop_third_replica();
+  reboot_replicas({1, 2});
+  ASSERT_TRUE(get_replica(1).confirm_disk());
+  const Attempt& write = expect_wait({0, 1, 2});
+  EXPECT_EQ(get_disk_state(2), DiskState::kUnregistered);
+  ASSERT_TRUE(get_replica(2).confirm_disk());
+  expect_resumption(write);
+}
+
+TEST_P(PlannedRebootScenario, OneOfTwoNamedPeersConfirmsNoDisk) {
+  stop_third_replica();
+  crash_replicas({1});
+  start_replicas({3});
+  reboot_replicas({2});
+  const Attempt& write = expect_wait({0, 2, 3});
+  start_replicas({4});
+  expect_resumption(write);
+  wait_for_disk_state(2, DiskState::kConfirmed);
+  EXPECT_EQ(count_probe_hits("protocol.disk_confirmed_by_tokens"), 0u);
+}
+
+TEST_P(PlannedRebootScenario, RecordIsVoidAfterTheReboot) {
+  const DiskImage image = stop_third_replica();
+  reboot_replicas({2});
+  expect_wait_after_rollback(image);
+}
+
+TEST_P(PlannedRebootScenario, RecordIsVoidAfterARestartWithoutAReboot) {
+  const DiskImage image = stop_third_replica();
+  start_replicas({2});
+  expect_wait_after_rollback(image);
+}
+
+TEST_P(PlannedRebootScenario, RegistrationAndRecoveryReplaceTheToken) {
+  start_cluster_with_credits();
+  const auto tokens = std::make_shared<std::set<uint64_t>>();
+  get_network().add_observer(
+      [tokens](HostIndex source, HostMask destinations, const Message& message) {
+        const auto* heartbeat = std::get_if<Heartbeat>(&message);
+        if (heartbeat && source == 0 && destinations == get_replica_mask(2))
+          tokens->insert(heartbeat->token);
+      });
+  reboot_replicas({2});
+  world_.run_for(1s);
+  const size_t token_count = tokens->size();
+  EXPECT_GT(token_count, 1u);
+  get_replica(2).wipe_disk();
+  start_replicas({2});
+  world_.run_for(1s);
+  EXPECT_GT(tokens->size(), token_count);
+}
+
+TEST_P(PlannedRebootScenario, ReplicaWaitsForANamedPeerDespiteAConfirmation) {
+  stop_third_replica();
+  crash_replicas({0, 1});
+  start_replicas({2, 3, 4});
+  world_.run_for(1s);
+  get_replica(2).stop_cleanly();
+  reboot_replicas({2});
+  ASSERT_TRUE(get_replica(2).confirm_disk());
+  const Attempt& write = expect_wait({2});
+  EXPECT_EQ(get_replica(2).get_status().awaited_shutdown_peers, get_replica_mask(0, 1));
+  get_replica(1).wipe_disk();
+  start_replicas({1});
+  expect_resumption(write);
+}
+
+TEST_P(PlannedRebootScenario, ReplicaWithARecordRecordsNoNewIncarnation) {
+  stop_third_replica();
+  crash_replicas({1});
+  const RuleId rule = get_network().partition_hosts(get_replica_mask(0), get_replica_mask(2));
+  start_replicas({2, 3});
+  reboot_replicas({4});
+  world_.run_for(2s);
+  EXPECT_EQ(get_replica(4).get_status().incarnation, 1u);
+  EXPECT_EQ(get_disk_state(4), DiskState::kUnregistered);
+  get_network().remove_rule(rule);
+  wait_for_disk_state(4, DiskState::kConfirmed);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
