@@ -7,6 +7,7 @@
 - **Fix:** A recovering replica reports at least the view of its last committed entry; a log of an earlier view cannot
   have that entry. The checkpoint's commit view would be wrong: a lagging replica learns of old commits in later views.
   In a tie, a disk that names its log is preferred. No format or message changes.
-- **Limit:** By the code, a deposed leader of a view between that of the entry and that of its commit still ranks higher.
-  Telling that apart needs a comparison of hashes. It was not reproduced.
-- **Test:** `test_accept_loss_prefers_a_later_checkpoint_to_an_uncommitted_tail`.
+- **Second fix:** A deposed leader of a view between that of the entry and that of its commit still ranked higher. The source
+  must now have the same log hash at the highest reported commit point. That case has only a unit test.
+- **Tests:** `test_accept_loss_prefers_a_later_checkpoint_to_an_uncommitted_tail` and
+  `PrefersACommittedEntryToADeposedLeaderOfALaterView`.

@@ -21,3 +21,5 @@
 - **Tests:** `test_replay_without_the_ids_executes_no_answered_retry`, `test_accept_loss_fails_if_its_source_stops_at_an_answered_retry`,
   `test_new_ids_after_the_checkpoint_need_hashes_only_if_a_run_is_missing` and
   `ChangedProgramTest.ReplayStopsAtAnEntryThatHadNoEffectBefore`, which fails if an entry without a write has no hash.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

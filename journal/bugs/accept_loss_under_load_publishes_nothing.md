@@ -10,3 +10,5 @@
 - **Cost:** During that attempt the source releases no log, and its execution waits at the limit of pending checkpoints.
   Continuous checkpoint writes delay the attempt's start.
 - **Test:** `LaterCheckpointDoesNotSupersedeTheSalvagedOne`.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

@@ -8,3 +8,5 @@
 - **Fix:** The source is the replica with the newest checkpoint or execution hash. The tester's script then passed twice.
 - **Test:** `test_source_is_a_replica_that_can_check_its_replay` covers the choice by execution hash. No test has a source
   that needs a transfer.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

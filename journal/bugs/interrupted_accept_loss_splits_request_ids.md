@@ -15,3 +15,5 @@
   without executing.
 - **What failed:** In the first test, the peer had heard of the empty directory, so the saved one counted as outdated and never voted.
 - **Test:** `test_source_of_an_interrupted_accept_loss_changes_no_reply`.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

@@ -15,3 +15,5 @@
   last disk is the one without hashes.
 - **Tests:** `test_source_is_a_replica_that_can_check_its_replay` and `test_replica_without_hashes_executes_no_answered_retry`.
   The latter expected `accept-loss` to resume. It now requires the refusal, repairs the run, and checks the same balance.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

@@ -11,3 +11,5 @@
   complete. With a deduplication window, that can give up IDs that a replay would have recovered.
 - **Not checked:** `restore` also rebuilds a damaged checkpoint, before it replays a data directory's write-ahead log.
 - **Test:** `test_rebuild_from_a_returned_archive_regains_no_id_by_itself`.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

@@ -16,9 +16,7 @@
 - **Tests:** `test_restore_without_manifests_reads_a_trimmed_log`, an expected failure before, and `LogAlignmentTest`. Six
   runs with three replicas and six pipelining clients restored every entry, two of them after a start had orphaned the history.
   `test_restore_without_manifests_and_state_files_reads_a_trimmed_log` fails without the proof by hash.
-- **Open:** The restore only warns if a window was set and the state files are damaged or gone too, if the window has changed
-  since it was first set, or if the log shares fewer than two batches with the history. A guess could give acknowledged
-  writes other replies, and the 32-bit hashes are too short to confirm a search over the window's size, batch age and first
-  position. `test_restore_without_a_record_of_the_window_reads_a_trimmed_log` shows the first case. If only the state file
-  with the window is missing, the window counts as unset, and only the common entries check that.
+- **Later change:** The restore only warned if the window was lost or changed, or if the log shared fewer than two batches with
+  the history. A missing state file made the window count as unset. Now all three inferences are estimates, and only an
+  execution hash [confirms a write](../unconfirmed-writes.md). That removed the proofs of the start and of each stream slot.
 - **Rejected:** A third copy of the manifest, which only changes the count of files to lose.

@@ -1,4 +1,4 @@
-# `restore` replays a write-ahead log with request IDs that were given up (open)
+# `restore` replays a write-ahead log with request IDs that were given up
 
 - **Found by:** A tester model.
 - **Symptom:** `accept-loss` gives up IDs, ten retries take effect again, and a debit of those funds is acknowledged. The replica
@@ -6,5 +6,5 @@
   the directory's `execution-hashes-*`, it exits with 0, omits the ten credits, and changes the debit to `insufficient_funds`.
 - **Cause:** `recover_logged_writes` uses the request IDs from the replay of the history. Only a replica's
   [own rebuild](rebuild_regains_given_up_ids.md) keeps the manifest's runs if `id_loss_count` is above 0.
-- **Fix:** None was tried, for lack of time.
-- **Test:** `test_restore_keeps_acknowledged_retries_of_given_up_ids`, expected to fail. It covers the case without hashes.
+- **Fix:** `rebuild_checkpoint` keeps those runs for both callers.
+- **Test:** `test_restore_keeps_acknowledged_retries_of_given_up_ids`, with and without hashes.

@@ -9,11 +9,11 @@
 - **Cost:** The later writes of that directory are not restored. Another replica's directory has them.
 - **Tests:** `test_restore_ends_before_a_write_that_the_follower_has_missed`, which fails with the earlier code, and
   `UnsyncedEntryThatKnewOfAMissingWriteIsNotExecuted`.
-- **Open:** A batch that was built before its proxy learned of the missed write is still executed. A tester model
+- **Remainder:** A batch that was built before its proxy learned of the missed write was still executed. A tester model
   saw that for sequential writes 20 ms after its reply, but not after 200 ms (`restore_reorders_sequential_writes`), and for 7
   to 14 writes before a proven gap.
-  `KnownIssueUnsyncedEntryOvertakesAConcurrentWriteThatTheFollowerMissed` shows it. That follower's files equal those of
+  `UnsyncedEntryThatMayOvertakeAMissedWriteIsUnconfirmed` shows it. That follower's files equal those of
   one whose entry is an acknowledged fast commit, so one disk cannot tell. The same holds for the uncommitted entries of a
-  deposed leader.
+  deposed leader. Such writes now [need the operator's consent](../unconfirmed-writes.md).
 - **Tried without success:** Ending at the sync point, as an earlier version did. That
   [omits fast commits](restore_omits_fast_commits.md) after every crash.

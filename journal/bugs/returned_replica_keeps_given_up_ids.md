@@ -17,3 +17,5 @@
   execute the batches between the loss and that entry with its IDs.
 - **Tests:** `test_ids_are_not_given_up_while_a_replica_is_unreachable`, `test_directory_that_is_put_back_keeps_no_given_up_id`
   and `PeerRepairTest.StateWithGivenUpIdsExecutesNothingUntilItIsReplaced`.
+- **Later change:** [Only a restore discards IDs](../request-id-loss.md). `test_given_up_ids.py` and `test_earlier_id_loss.py`
+  have the current tests.

@@ -95,8 +95,7 @@ Result<LoggedWrites> execute_log_entries(FileSystem& file_system, const RestoreT
             "the write-ahead log lacks a committed write before index {}", entry.point.index);
         return {};
       }
-      if (!source_hashes && suffix.needs_execution_hash &&
-          suffix.needs_execution_hash(entry.point.index, batch)) {
+      if (!source_hashes && suffix.needs_execution_hash && suffix.needs_execution_hash(batch)) {
         source_hashes.emplace(file_system, suffix.source_directory, hasher.get_key_fingerprint(),
                               summary.point.index, runner_factory);
       }
@@ -148,7 +147,7 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
   if (!lost_keys.is_empty()) {
     CIDREL_RETURN_IF_ERROR(
         add_placeholder_records(file_system, manifest, lost_keys, suffix, target));
-    suffix.needs_execution_hash = [&](LogIndex, const PreparedBatch& batch) {
+    suffix.needs_execution_hash = [&](const PreparedBatch& batch) {
       return depends_on_lost_key(batch, lost_keys, target.options.dedup);
     };
     suffix.checkpoint_difference = "a command among or before them may retry a lost request ID";
@@ -186,10 +185,6 @@ Status replay_history_with_window(FileSystem& file_system, const HistorySource& 
   CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
   if (window.may_expire_ids() && window.get_first_change_position() <= last_position) {
     const Position position = window.get_first_change_position();
-    DedupWindow replayed_window;
-    replayed_window.set_retention(window.get_retention(), position, window.get_first_expiry());
-    if (replayed_window.encode_record() != window.encode_record())
-      return make_error("the deduplication window has changed since it was first set");
     CIDREL_RETURN_IF_ERROR(storage.replay_through(history, position));
     CIDREL_RETURN_IF_ERROR(
         storage.set_dedup_retention(window.get_retention(), window.get_first_expiry()));

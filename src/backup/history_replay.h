@@ -16,7 +16,7 @@ Status replay_history(FileSystem& file_system, const HistorySource& history, Pos
                       const RestoreTarget& target, uint64_t retention_bytes = 0);
 
 // The same from position 1, under the source's deduplication `window` instead of the target's.
-// Fails if that window has changed since it was first set, at or before `last_position`.
+// If that window was first set at or before `last_position`, it has not changed since.
 Status replay_history_with_window(FileSystem& file_system, const HistorySource& history,
                                   Position last_position, const DedupWindow& window,
                                   const RestoreTarget& target);
@@ -52,7 +52,7 @@ struct LogSuffix {
   // For a checkpoint that may differ from the source's: whether that can change the effect of an
   // entry. From the first such entry on, a write is confirmed only through the last state that has
   // an execution hash in `source_directory`. It may be empty.
-  std::function<bool(LogIndex, const PreparedBatch&)> needs_execution_hash;
+  std::function<bool(const PreparedBatch&)> needs_execution_hash;
   std::string source_directory;
   std::string checkpoint_difference;  // For the operator.
 };

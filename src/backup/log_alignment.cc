@@ -10,7 +10,6 @@ namespace {
 
 // A write of the log. Only the copies of one batch have an equal command and wall time.
 struct WriteMatch {
-  uint32_t copy_count = 0;
   Position position;  // 0 unless the history has the write.
 };
 using WriteKey = std::pair<uint64_t, uint64_t>;
@@ -32,12 +31,6 @@ struct CommandGroup {
     return std::ranges::any_of(
         writes, [position](const WriteMatch* write) { return write->position >= position; });
   }
-  // Assumes that the log has every copy of the batch.
-  bool is_proven_executed() const {
-    return std::ranges::any_of(writes, [](const WriteMatch* write) {
-      return write->position != Position() && write->copy_count == 1;
-    });
-  }
 };
 
 std::vector<CommandGroup> list_command_groups(std::span<const WalEntry> entries,
@@ -54,9 +47,8 @@ std::vector<CommandGroup> list_command_groups(std::span<const WalEntry> entries,
         for (; index < end_index; ++index) {
           const PreparedCommand& command = batch.commands[index];
           if (!command.parsed.spec->is_write()) continue;
-          WriteMatch& match =
+          const WriteMatch& match =
               matches[compute_write_key(member.header.wall_time_us, command.canonical)];
-          ++match.copy_count;
           groups.back().writes.push_back(&match);
         }
       };
@@ -71,39 +63,6 @@ std::vector<CommandGroup> list_command_groups(std::span<const WalEntry> entries,
   }
   return groups;
 }
-
-// Tracks whether the estimate of one slot of the stream table admits what the source's slot did.
-class SlotTracker {
- public:
-  // Returns whether both decide alike for the segment of `group`. `is_recent` says that its
-  // commands were first submitted after the first aligned entry had committed. The aligned entries
-  // then have every segment that was built later, and the source's record is complete for it.
-  bool track_segment(const CommandGroup& group, const StreamSegment& segment, bool is_recent) {
-    if (!stream_id_) stream_id_ = segment.stream_id;
-    is_shared_ |= segment.stream_id != stream_id_;
-    const bool needs_earlier_progress = segment.stream_id == stream_id_ && segment.is_dependent &&
-                                        segment.first_sequence <= first_exact_sequence_;
-    if (!is_recent || needs_earlier_progress) is_exact_ = false;
-    const bool is_newest =
-        segment.generation >= generation_ && segment.first_sequence >= end_sequence_;
-    if (!is_exact_ && !is_shared_ && is_recent && is_newest &&
-        (!segment.is_dependent || group.is_proven_executed())) {
-      is_exact_ = true;
-      first_exact_sequence_ = segment.first_sequence;
-    }
-    generation_ = std::max(generation_, segment.generation);
-    end_sequence_ = std::max(end_sequence_, segment.first_sequence + segment.command_count);
-    return is_exact_;
-  }
-
- private:
-  std::optional<uint64_t> stream_id_;  // Of the first segment.
-  bool is_shared_ = false;             // By several streams.
-  bool is_exact_ = false;
-  uint64_t first_exact_sequence_ = 0;
-  uint32_t generation_ = 0;  // These two are the highest so far.
-  uint64_t end_sequence_ = 0;
-};
 
 // Each record admits the first segment of its slot that has a write in the history.
 std::vector<StreamRecord> estimate_streams(std::span<const CommandGroup> groups) {
@@ -156,27 +115,8 @@ Result<std::optional<LogAlignment>> align_log(std::span<const WalEntry> entries,
   }
   if (position == last_position) return std::nullopt;
   const size_t first_offset = entry_offsets[position + 1];
-  const size_t last_common_offset = entry_offsets[last_position];
   std::erase_if(groups, [&](const auto& group) { return group.entry_offset < first_offset; });
-  if (std::ranges::none_of(groups, [position](const CommandGroup& group) {
-        return group.known_position > position && group.is_proven_executed();
-      })) {
-    return std::nullopt;
-  }
-
-  std::vector<SlotTracker> trackers(StreamTable::kSlotCount);
-  size_t end_offset = entries.size();
-  for (const CommandGroup& group : groups) {
-    if (!group.segment) continue;
-    const bool is_exact =
-        trackers[group.segment->stream_id % StreamTable::kSlotCount].track_segment(
-            group, *group.segment, /*is_recent=*/group.known_position > position);
-    if (!is_exact && !group.writes.empty() && group.entry_offset >= last_common_offset)
-      end_offset = std::min(end_offset, group.entry_offset);
-  }
-  if (end_offset == last_common_offset) return std::nullopt;
-  return LogAlignment{position, estimate_streams(groups),
-                      entries.subspan(first_offset, end_offset - first_offset)};
+  return LogAlignment{position, estimate_streams(groups), entries.subspan(first_offset)};
 }
 
 }  // namespace cidrel

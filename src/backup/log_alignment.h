@@ -28,10 +28,9 @@ struct LogAlignment {
   std::span<const WalEntry> entries;  // Not empty.
 };
 
-// Returns where an execution of the consecutive `entries` can start. If that execution reproduces
-// `history` through `last_position`, its later writes are also the source's: the returned entries
-// end before the first write that an error in `streams` could affect. Returns nothing if the common
-// writes prove no start. Blocks.
+// Estimates where an execution of the consecutive `entries` can start so that it reproduces
+// `history` through `last_position`. Only an execution hash proves the later writes. Returns
+// nothing if `entries` lack the write at `last_position`. Blocks.
 Result<std::optional<LogAlignment>> align_log(std::span<const WalEntry> entries,
                                               const HistorySource& history, Position last_position,
                                               BatchPreparer& preparer);

@@ -68,8 +68,18 @@ Result<RemainingLog> read_remaining_log(FileSystem& file_system, const StoredSta
   return RemainingLog{std::move(entries), std::move(wal)};
 }
 
+// Whether replay_history_with_window() can yield `window` as it was at `position`.
+bool can_replay_window(const DedupWindow& window, Position position) {
+  if (!window.may_expire_ids() || window.get_first_change_position() > position) return true;
+  DedupWindow replayed;
+  replayed.set_retention(window.get_retention(), window.get_first_change_position(),
+                         window.get_first_expiry());
+  return replayed.encode_record() == window.encode_record();
+}
+
 // The history lacks the deduplication window, but a state file has it, unless none was ever set.
-Result<DedupWindow> read_dedup_window(FileSystem& file_system, const std::string& directory) {
+Result<DedupWindow> read_dedup_window(FileSystem& file_system, const std::string& directory,
+                                      Position position) {
   CIDREL_ASSIGN_OR_RETURN(auto names, file_system.list_directory(directory));
   std::erase_if(names, [](const std::string& name) {
     return name == kManifestFileName || name.ends_with(kTemporarySuffix);
@@ -94,24 +104,10 @@ Result<DedupWindow> read_dedup_window(FileSystem& file_system, const std::string
   }
   if (!names.empty() && records.empty()) return DedupWindow();
   if (records.size() == 1) {
-    if (auto window = DedupWindow::decode_record(*records.begin())) return *std::move(window);
+    auto window = DedupWindow::decode_record(*records.begin());
+    if (window && can_replay_window(*window, position)) return *std::move(window);
   }
   return make_error("the files in {} do not determine dedup.retention_commands", directory);
-}
-
-// The state files may be older than a control batch among the `skipped_entries`.
-Status check_window_unchanged(std::span<const WalEntry> skipped_entries, const DedupWindow& window,
-                              BatchPreparer& preparer) {
-  PreparedBatch batch;
-  for (const WalEntry& entry : skipped_entries) {
-    preparer.prepare_batch(entry.payload, batch);
-    for (const PreparedMember& member : batch.members) {
-      if (member.header.kind == BatchKind::kControl &&
-          (member.forced_expiry || member.retention != window.get_retention()))
-        return make_error("the deduplication window changes at index {}", entry.point.index);
-    }
-  }
-  return {};
 }
 
 Result<LogBranches> read_branches(const HistorySource& history, PositionRange range) {
@@ -154,12 +150,6 @@ Result<LoggedWrites> replay_log_without_manifest(FileSystem& file_system, const 
                                                  const HistorySource& history,
                                                  Position last_position,
                                                  const RestoreTarget& target) {
-  const Result<DedupWindow> stored_window =
-      read_dedup_window(file_system, source.get_checkpoint_directory());
-  DedupWindow window = stored_window ? *stored_window : DedupWindow();
-  const DedupRetention& assumed_retention = target.options.storage.dedup_retention;
-  if (!stored_window && assumed_retention.window_commands != 0)
-    window.set_retention(assumed_retention, Position());
   CIDREL_ASSIGN_OR_RETURN(const LogBranches branches, read_branches(history, {{1}, last_position}));
   CIDREL_ASSIGN_OR_RETURN(const RemainingLog log,
                           read_remaining_log(file_system, source, branches));
@@ -169,34 +159,29 @@ Result<LoggedWrites> replay_log_without_manifest(FileSystem& file_system, const 
   BatchPreparer preparer(commands, hasher);
   CIDREL_ASSIGN_OR_RETURN(const auto alignment,
                           align_log(entries, history, last_position, preparer));
-  if (!alignment) return make_error("it has too few writes in common with the history");
-  CIDREL_RETURN_IF_ERROR(
-      check_window_unchanged({entries.data(), alignment->entries.data()}, window, preparer));
+  if (!alignment) return make_error("it lacks the history's last write");
 
+  const Result<DedupWindow> stored_window =
+      read_dedup_window(file_system, source.get_checkpoint_directory(), alignment->position);
+  DedupWindow window = stored_window ? *stored_window : DedupWindow();
+  const DedupRetention& assumed_retention = target.options.storage.dedup_retention;
+  if (!stored_window && assumed_retention.window_commands != 0)
+    window.set_retention(assumed_retention, Position());
   CIDREL_RETURN_IF_ERROR(
       replay_history_with_window(file_system, history, alignment->position, window, target));
   CIDREL_RETURN_IF_ERROR(align_checkpoint(
       file_system, join_path(target.directory, kCheckpointDirectoryName), *alignment, branches));
   LogSuffix suffix{.commit_point = log.wal.commit_point, .source_directory = source.directory};
   suffix.visit_entries = [&](const WalEntryVisitor& visit) -> Status {
-    for (const WalEntry& entry :
-         std::span(alignment->entries.data(), std::to_address(entries.end())))
-      CIDREL_RETURN_IF_ERROR(visit(entry));
+    for (const WalEntry& entry : alignment->entries) CIDREL_RETURN_IF_ERROR(visit(entry));
     return {};
   };
-  if (stored_window) {
-    suffix.needs_execution_hash = [&](LogIndex index, const PreparedBatch&) {
-      return index > alignment->entries.back().point.index;
-    };
-    suffix.checkpoint_difference =
-        "without a manifest, the outcome of a pipelined write is unknown";
-  } else {
-    // The window is a record of the state, so an equal state hash proves the assumed one.
-    suffix.needs_execution_hash = [](LogIndex, const PreparedBatch&) { return true; };
-    suffix.checkpoint_difference =
-        fmt::format("{}, so the replay has assumed the new cluster's value {}",
-                    stored_window.get_error().message, assumed_retention.window_commands);
-  }
+  suffix.needs_execution_hash = [](const PreparedBatch&) { return true; };
+  suffix.checkpoint_difference =
+      stored_window
+          ? "without a manifest, the state before the write-ahead log is an estimate"
+          : fmt::format("{}, so the replay has assumed the new cluster's value {}",
+                        stored_window.get_error().message, assumed_retention.window_commands);
   CIDREL_ASSIGN_OR_RETURN(LoggedWrites logged, execute_log_entries(file_system, target, suffix));
   logged.log_id = log.wal.replica.lineage.value_or(LogLineage()).id;
   if (!log.wal.incomplete_reason.empty()) logged.incomplete_reason = log.wal.incomplete_reason;

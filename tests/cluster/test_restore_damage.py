@@ -5,7 +5,7 @@ import re
 
 import pytest
 from harness import run_cidrel, wait_until
-from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
+from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas, restore_unconfirmed
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
                                   send_credits)
 
@@ -79,13 +79,16 @@ def send_pipelined_credits(cluster, count):
     pipeline.execute()
 
 
-def create_source_without_manifests(start_cluster, *options):
+def create_source_without_manifests(start_cluster, *options, later_option=None):
     """Returns a stopped cluster whose write-ahead log is trimmed, and its entries."""
     source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000",
                            *options)
     directory = source.get_data_directory("replica-0")
     first_segment = min(directory.glob("wal/segment-*"))
     send_credits(source, 1, 10)
+    if later_option:
+        source.stop()
+        source.start(later_option)
 
     def is_log_trimmed_after_writes():
         append_large_entries(source, 50)
@@ -115,6 +118,17 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
     source, entries = create_source_without_manifests(
         start_cluster, "--set", f"dedup.retention_commands={window}")
     check_restored_entries(start_cluster, source, entries)
+
+
+def test_restore_without_manifests_offers_the_writes_after_a_changed_window(start_cluster):
+    window_option = "--set=dedup.retention_commands=100"
+    source, entries = create_source_without_manifests(
+        start_cluster, "--set=dedup.retention_commands=5000", later_option=window_option)
+    target = create_target(start_cluster, source, window_option)
+    restore_unconfirmed(target, "--from", source.get_data_directory("replica-0"),
+                        "--position", len(entries))
+    target.start()
+    assert read_log(target) == entries
 
 
 def create_source_without_checkpoint(start_cluster, window):

@@ -9,8 +9,11 @@ from harness import run_cidrel, wait_until
 from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
 from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, read_log,
                                   send_credits, wait_for_archive)
+from test_salvage import accept_loss, start_nodes
 
 pytestmark = pytest.mark.release_only
+
+DEBIT = ("LEDGER.DEBIT", "debit", "new", 5)
 
 
 def get_refusal(target, *arguments):
@@ -20,25 +23,40 @@ def get_refusal(target, *arguments):
     return result
 
 
-def test_uncommitted_write_of_a_deposed_leader_needs_the_option(start_cluster):
+def depose_leader(start_cluster):
+    """Returns a cluster, and its stopped former leader, which has DEBIT at position 11."""
     source = start_cluster("--replicas", 3, "--proxies", 1)
     send_credits(source, 1, 10)
     followers = source.list_followers()
     [leader] = set(source.list_node_names("replicas")) - set(followers)
     wait_until(lambda: source.get_node_status(leader)["commit_position"] == 10)
     source.kill_nodes(*followers)
-    debit = ("LEDGER.DEBIT", "debit", "new", 5)
     with pytest.raises(redis.RedisError):
-        source.connect_client().execute_command(*debit)
+        source.connect_client().execute_command(*DEBIT)
     source.kill_nodes("proxy-0")
     source.stop_node(leader)
     for name in (*followers, "proxy-0"):
         source.start_node(name)
     source.wait_until_ready(*followers, "proxy-0")
     source.connect_client().execute_command("LEDGER.CREDIT", "funds", "new", 5)
-    assert source.connect_client().execute_command(*debit)[:2] == [12, b"ok"]
-    entries = read_log(source)
+    assert source.connect_client().execute_command(*DEBIT)[:2] == [12, b"ok"]
+    return source, leader
 
+
+def test_accept_loss_names_the_unconfirmed_batches_of_a_deposed_leader(start_cluster):
+    cluster, leader = depose_leader(start_cluster)
+    cluster.stop()
+    for name in set(cluster.list_node_names("replicas")) - {leader}:
+        shutil.rmtree(cluster.get_data_directory(name))
+    start_nodes(cluster)
+    status = cluster.get_node_status(leader)
+    assert (f"indexes {status['commit_point'] + 1} to {status['last_index']}, are unconfirmed"
+            in accept_loss(cluster))
+
+
+def test_uncommitted_write_of_a_deposed_leader_needs_the_option(start_cluster):
+    source, leader = depose_leader(start_cluster)
+    entries = read_log(source)
     target = create_target(start_cluster, source)
     arguments = ("--from", source.get_data_directory(leader))
     assert "ends at position 11, and its writes after position 10 need" in get_refusal(
@@ -54,7 +72,7 @@ def test_uncommitted_write_of_a_deposed_leader_needs_the_option(start_cluster):
     result = restore_replicas(target, *arguments, "--position", 11, ACCEPT_UNCONFIRMED)
     assert result.stdout.startswith(listing)
     target.start()
-    assert target.connect_client().execute_command(*debit)[:2] == [11, b"insufficient_funds"]
+    assert target.connect_client().execute_command(*DEBIT)[:2] == [11, b"insufficient_funds"]
 
 
 def test_cleanly_stopped_follower_needs_no_option(start_cluster):

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "backup/history_replay.h"
@@ -54,10 +53,16 @@ class LogAlignmentTest : public testing::Test {
   std::vector<int64_t> history_times = std::vector<int64_t>(kTrimmedCount);
 };
 
-TEST_F(LogAlignmentTest, BatchThatMayBeACopyProvesNoStart) {
+TEST_F(LogAlignmentTest, LogWithoutACommonWriteHasNoStart) {
+  append_entry(10);
+  EXPECT_EQ(count_aligned_entries(), 0);
+}
+
+TEST_F(LogAlignmentTest, StartsAtTheFirstCommonWrite) {
+  append_entry(9);
   append_common_entry(10);
   append_entry(11);
-  EXPECT_EQ(count_aligned_entries(), 0);
+  EXPECT_EQ(count_aligned_entries(), 2);
 }
 
 TEST_F(LogAlignmentTest, StreamWithACommonWriteContinues) {
@@ -65,21 +70,6 @@ TEST_F(LogAlignmentTest, StreamWithACommonWriteContinues) {
   append_common_entry(11, {{.stream_id = 1, .first_sequence = 5, .is_dependent = true}});
   append_entry(11, {{.stream_id = 1, .first_sequence = 6, .is_dependent = true}});
   EXPECT_EQ(count_aligned_entries(), 3);
-}
-
-TEST_F(LogAlignmentTest, EndsBeforeASegmentThatDependsOnTrimmedEntries) {
-  append_common_entry(10);
-  append_common_entry(11);
-  append_entry(12, {{.stream_id = 1}});
-  append_entry(12, {{.stream_id = 2, .first_sequence = 6, .is_dependent = true}});
-  EXPECT_EQ(count_aligned_entries(), 3);
-}
-
-TEST_F(LogAlignmentTest, EndsBeforeASegmentThatATrimmedGenerationMaySupersede) {
-  append_common_entry(10);
-  append_common_entry(11);
-  append_entry(9, {{.stream_id = 1}});
-  EXPECT_EQ(count_aligned_entries(), 2);
 }
 
 TEST(WalEntriesTest, UnsyncedFastCommitIsIncluded) {
@@ -105,7 +95,8 @@ struct ReplayEnd {
 };
 
 // Executes one debit of an empty account as the entry at index 1.
-ReplayEnd execute_debit(Position known_position, bool is_synced, LogIndex commit_point) {
+ReplayEnd execute_debit(Position known_position, bool is_synced, LogIndex commit_point,
+                        bool needs_execution_hash = false) {
   simulation::Scheduler scheduler(1);
   simulation::SimulatedFileSystem file_system(scheduler);
   const Ledger ledger;
@@ -123,7 +114,9 @@ ReplayEnd execute_debit(Position known_position, bool is_synced, LogIndex commit
       file_system,
       {"/restored", {"new", 0, 1}, ledger, "0123456789abcdef", ReplicaNodeOptions::make_tiny()},
       {.visit_entries = [&](const WalEntryVisitor& visit) { return visit(entry); },
-       .commit_point = commit_point});
+       .commit_point = commit_point,
+       .needs_execution_hash = [&](const PreparedBatch&) { return needs_execution_hash; },
+       .source_directory = "/source"});
   return {writes->history({kMaxPosition, 1})->last_position, writes->confirmed_position,
           writes->incomplete_reason.empty()};
 }
@@ -136,6 +129,11 @@ TEST(WalEntriesTest, UnsyncedEntryThatKnewOfAMissingWriteIsNotExecuted) {
 // files equal those of a follower whose debit is an acknowledged fast commit.
 TEST(WalEntriesTest, UnsyncedEntryThatMayOvertakeAMissedWriteIsUnconfirmed) {
   EXPECT_EQ(execute_debit({}, /*is_synced=*/false, {}), (ReplayEnd{.last_position = {1}}));
+}
+
+TEST(WalEntriesTest, CommittedEntryOnAnEstimatedCheckpointIsUnconfirmedWithoutItsHash) {
+  EXPECT_EQ(execute_debit({}, /*is_synced=*/true, LogIndex{1}, /*needs_execution_hash=*/true),
+            (ReplayEnd{.last_position = {1}}));
 }
 
 TEST(WalEntriesTest, SyncedEntryIsConfirmedOnlyByTheCommitPoint) {
