@@ -8,6 +8,8 @@
 namespace cidrel {
 namespace {
 
+constexpr Duration kPollInterval = 20ms;
+
 struct ConfirmDiskArguments {
   std::string config_path;
   std::string replica_name;
@@ -17,6 +19,7 @@ struct DiskStatus {
   DiskState state;
   std::string reason;
   std::vector<std::string> awaited_shutdown_peers;
+  size_t active_peer_count;
 };
 
 Result<DiskStatus> fetch_disk_status(AdminClient& client, const NodeConfig& replica) {
@@ -27,7 +30,8 @@ Result<DiskStatus> fetch_disk_status(AdminClient& client, const NodeConfig& repl
   }
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
   return DiskStatus{status.disk_state, status.reason,
-                    fields.value("awaited_shutdown_peers", std::vector<std::string>())};
+                    fields.value("awaited_shutdown_peers", std::vector<std::string>()),
+                    fields.value("active_replicas", nlohmann::json::array()).size()};
 }
 
 // Returns why a disk in `state` cannot be confirmed, or nothing.
@@ -44,6 +48,34 @@ std::optional<std::string_view> describe_refusal(DiskState state) {
   return std::nullopt;
 }
 
+// Without these peers, a confirmation would stay pending, and take effect at an unknown time.
+Status check_peers(const std::string& name, const DiskStatus& status, size_t min_peer_count) {
+  if (!status.awaited_shutdown_peers.empty()) {
+    return make_error(
+        "nothing was changed: {} first needs a replica that it reached at its last stop; start {}, "
+        "on an empty directory if its disk is lost",
+        name, fmt::join(status.awaited_shutdown_peers, " or "));
+  }
+  if (!is_unconfirmed(status.state) || status.active_peer_count >= min_peer_count) return {};
+  return make_error(
+      "nothing was changed: {} receives from {} other replicas, and a majority needs {}; start or "
+      "reconnect them first",
+      name, status.active_peer_count, min_peer_count);
+}
+
+// A replica that has just started has not yet received from its peers.
+Result<DiskStatus> wait_for_peers(AdminClient& client, const NodeConfig& replica,
+                                  size_t min_peer_count) {
+  const MonotonicTime deadline = read_monotonic_time() + kActionStatusTimeout;
+  while (true) {
+    CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(client, replica));
+    const Status result = check_peers(replica.name, status, min_peer_count);
+    if (result) return status;
+    if (read_monotonic_time() >= deadline) return result.get_error();
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& replica) {
   constexpr Duration kTimeout = 30s;
   const MonotonicTime deadline = read_monotonic_time() + kTimeout;
@@ -51,10 +83,12 @@ Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& 
     CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(client, replica));
     if (!is_unconfirmed(status.state)) return status;
     if (read_monotonic_time() >= deadline) {
-      return make_error("{} did not store the confirmation within {} s: {}", replica.name,
-                        kTimeout / 1s, status.reason);
+      return make_error(
+          "{} did not store the confirmation within {} s, but may still do so unless it is "
+          "restarted: {}",
+          replica.name, kTimeout / 1s, status.reason);
     }
-    std::this_thread::sleep_for(20ms);
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
@@ -64,13 +98,8 @@ Status confirm_disk(const ConfirmDiskArguments& arguments) {
                           config.find_replica_index(arguments.replica_name));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const NodeConfig& replica = config.replicas[index];
-  CIDREL_ASSIGN_OR_RETURN(DiskStatus status, fetch_disk_status(*client, replica));
-  if (!status.awaited_shutdown_peers.empty()) {
-    return make_error(
-        "nothing was changed: {} first needs a replica that it reached at its last stop; start {}, "
-        "on an empty directory if its disk is lost",
-        replica.name, fmt::join(status.awaited_shutdown_peers, " or "));
-  }
+  CIDREL_ASSIGN_OR_RETURN(DiskStatus status,
+                          wait_for_peers(*client, replica, config.replicas.size() / 2));
   const bool was_unconfirmed = is_unconfirmed(status.state);
   if (was_unconfirmed) {
     CIDREL_RETURN_IF_ERROR(

@@ -16,11 +16,21 @@ void DiskWaitReporter::check_status(MonotonicTime now, const ReplicaStatus& stat
   if (std::exchange(previous_wait_, wait) != wait || wait == logged_wait_) return;
   logged_wait_ = wait;
   if (wait) {
-    log_event(LogLevel::kWarning, "disk_wait_started", "{}", status.reason);
+    log_event(LogLevel::kWarning, "disk_wait_started", "{}", format_reason(status));
   } else {
     log_event(LogLevel::kInfo, "disk_wait_ended", "{}",
               status.reason.empty() ? "the replica serves again" : status.reason);
   }
+}
+
+std::string DiskWaitReporter::format_reason(const ReplicaStatus& status) const {
+  if (status.awaited_shutdown_peers != 0) {
+    return fmt::format("{}; awaited: {}", status.reason,
+                       fmt::join(list_names(status.awaited_shutdown_peers), " or "));
+  }
+  if (!status.awaits_disk_confirmation) return status.reason;
+  return fmt::format("{}; unconfirmed: {}", status.reason,
+                     fmt::join(list_names(status.unconfirmed_replicas), ", "));
 }
 
 void DiskWaitReporter::add_status_fields(const ReplicaStatus& status,
@@ -35,7 +45,7 @@ void DiskWaitReporter::report_metrics(const ReplicaStatus& status, MetricSink& s
       is_unconfirmed(status.disk_state) ? 1 : 0);
   sink.add_gauge({"replica_awaits_disk_confirmation",
                   "1 while a connected majority needs a further replica or `cidrel confirm-disk`."},
-                 status.awaits_disk_confirmation ? 1 : 0);
+                 status.awaits_disk_confirmation && status.awaited_shutdown_peers == 0 ? 1 : 0);
   sink.add_gauge({"replica_awaits_shutdown_peer",
                   "1 while the replica needs one of the peers that it reached at its last stop."},
                  status.awaited_shutdown_peers != 0 ? 1 : 0);

@@ -21,6 +21,8 @@ class DiskWaitReporter {
   bool is_check_due(MonotonicTime now) const { return now >= next_check_time_; }
   // Logs a wait that two consecutive checks find, and its end.
   void check_status(MonotonicTime now, const ReplicaStatus& status);
+  // Returns ReplicaStatus::reason, which has replica indexes, with the names that commands take.
+  std::string format_reason(const ReplicaStatus& status) const;
   void add_status_fields(const ReplicaStatus& status, nlohmann::json& output) const;
   static void report_metrics(const ReplicaStatus& status, MetricSink& sink);
 

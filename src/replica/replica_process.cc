@@ -111,9 +111,9 @@ class ReplicaService final : public NodeService {
 
   std::optional<std::string> describe_unreadiness() const override {
     if (handover_deadline_ != kNever) return "the replica is shutting down";
-    ReplicaStatus status = node_.get_status();
+    const ReplicaStatus status = node_.get_status();
     if (status.state != ReplicaState::kNormal || !status.reason.empty()) {
-      return std::move(status.reason);
+      return disk_wait_reporter_.format_reason(status);
     }
     return std::nullopt;
   }

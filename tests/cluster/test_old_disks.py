@@ -39,11 +39,11 @@ def roll_back_in_place(copy, directory):
     replace_changed_files(copy, directory, keeps_inodes=True)
 
 
-def restart_from_old_copy(cluster, copy, restore_copy, is_rebooted):
+def restart_from_old_copy(cluster, copy, restore_copy, is_rebooted, is_copy_clean=True):
     """Commits a credit that only HOLDER keeps, and starts the other two replicas."""
     directory = cluster.get_data_directory(COPIED)
     cluster.stop_node(LAGGING)
-    cluster.stop_node(COPIED)
+    (cluster.stop_node if is_copy_clean else cluster.kill_nodes)(COPIED)
     shutil.copytree(directory, copy)
     cluster.start_node(COPIED)
     cluster.wait_until_ready(HOLDER, COPIED, "proxy-0")
@@ -192,11 +192,24 @@ def test_majority_without_its_memory_tails_refuses_service(start_cluster):
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the reachable replicas cannot tell this rollback from a reboot")
-def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_copy_clean", [False, True])
+def test_rollback_in_place_across_a_reboot_loses_no_write(start_cluster, tmp_path, is_copy_clean):
     cluster = start_cluster("--replicas", 3, "--proxies", 1)
-    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True)
+    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True,
+                          is_copy_clean=is_copy_clean)
+
+    def is_waiting():
+        status = cluster.get_node_status(COPIED)
+        return status["awaits_disk_confirmation"] or status["awaited_shutdown_peers"] == [HOLDER]
+
+    wait_until(is_waiting)
+    cluster.get_node_status("proxy-0")
+    with pytest.raises(redis.ResponseError, match="TIMEOUT"):
+        read_balance(cluster)
+    cluster.start_node(HOLDER)
+    cluster.wait_until_ready()
+    assert read_balance(cluster) == 10
+    cluster.kill_nodes(HOLDER)
     cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
     assert read_balance(cluster) == 10
 
@@ -264,10 +277,16 @@ def test_paused_proxy_checks_a_log_that_has_grown_in_later_views(start_cluster, 
         assert read_balance(cluster) == 10
 
 
-def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path):
-    """Nothing can tell this rollback from a restart."""
-    cluster = start_cluster("--replicas", 3, "--proxies", 1)
-    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True)
+@pytest.mark.parametrize("trusts_disks", [False, True])
+def test_holder_of_a_lost_write_stops_and_keeps_it(start_cluster, tmp_path, trusts_disks):
+    """The operator wrongly trusts or confirms a disk that was rolled back."""
+    cluster = start_cluster("--replicas", 3, "--proxies", 1,
+                            "--set", f"protocol.trust_rebooted_disks={str(trusts_disks).lower()}")
+    restart_from_old_copy(cluster, tmp_path / "copy", roll_back_in_place, is_rebooted=True,
+                          is_copy_clean=trusts_disks)
+    if not trusts_disks:
+        wait_until(lambda: cluster.get_node_status(COPIED)["awaits_disk_confirmation"])
+        cluster.run_with_config("confirm-disk", COPIED)
     cluster.wait_until_ready(COPIED, LAGGING, "proxy-0")
     # The majority's log is shorter than the holder's at first, and then longer.
     for credit_count in (0, 10):
