@@ -21,6 +21,9 @@ Result<SourceSelector::Choice> SourceSelector::pin_checkpoint(const TransferRequ
   const auto pin_useful_checkpoint = [&](ReplicaIndex source) {
     return pin_remote_checkpoint(environment_, source, useful_index, request.requests_checkpoint);
   };
+  // A request omits the peers whose heartbeats have stopped. Each call to one would time out.
+  if (current_source_ && std::ranges::count(request.sources, *current_source_) == 0)
+    record_failure();
   if (current_source_ && lagging_round_count_ < kMaxLaggingRounds) {
     Result<Manifest> manifest = pin_useful_checkpoint(*current_source_);
     const bool is_lagging = !manifest || manifest->get_index() < request.minimum_index;

@@ -154,6 +154,22 @@ TEST_F(StateTransferTest, ContinuesFromAnotherSource) {
   expect_correct_state();
 }
 
+TEST_F(StateTransferTest, NextRoundDoesNotCallASourceThatTheRequestOmits) {
+  ASSERT_TRUE(transfer_state());
+  extend_log(3);
+  checkpoint_peers();
+  run_for(10ms);
+  const auto silent_call_count = std::make_shared<int>(0);
+  for (const auto method : {PinCheckpointRequest::kMethod, ReleaseCheckpointRequest::kMethod}) {
+    local.servers.get_server(1).register_method(method, [=](ByteView) -> Result<Bytes> {
+      ++*silent_call_count;
+      return make_system_error(ETIMEDOUT, "the peer is paused");
+    });
+  }
+  ASSERT_TRUE(transfer_state(20s, {2}));
+  EXPECT_EQ(*silent_call_count, 0);
+}
+
 TEST_F(StateTransferTest, KeepsItsSourceOverALossyLink) {
   lost_call_period = 7;
   ASSERT_TRUE(transfer_state());
