@@ -455,14 +455,30 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
     if (&replica != leader) replica.crash();
     holders &= ~replica.get_host_mask();
   }
+  // Whether `replica` is two segments beyond `log_bytes`, so that it trims the log before that.
+  const auto is_far_beyond = [this](const ReplicaHost& replica, uint64_t log_bytes) {
+    if (replica.get_node() == nullptr) return false;
+    StorageEngine& storage = replica.get_node()->get_application();
+    storage.request_checkpoint();
+    return storage.get_committed_summary().log_bytes >=
+           log_bytes + 2 * cluster_.get_options().replica.wal.segment_bytes;
+  };
+  const auto get_leader_log_bytes = [leader]() -> uint64_t {
+    const ReplicaNode* node = leader->get_node();
+    return node != nullptr ? node->get_application().get_committed_summary().log_bytes : 0;
+  };
   const auto resume_holders = [=, this](RuleId rule) {
-    if (may_lose_data(*leader) && random_.draw_chance(0.7)) leader->wipe_disk();
-    leader->start();
+    if (may_lose_data(*leader) && random_.draw_chance(0.5)) leader->wipe_disk();
+    // A restart drops the log in memory.
+    for (ReplicaHost& replica : cluster_.get_replicas()) {
+      if ((replica.get_host_mask() & holders) == 0) replica.crash();
+      replica.start();
+    }
     cluster_.get_network().remove_rule(rule);
     are_faults_suspended_ = false;
   };
   const auto damage_newest_segment = [=, this] {
-    const LogIndex commit_point = leader->get_status().commit_point;
+    const uint64_t log_bytes = get_leader_log_bytes();
     std::vector<std::string> paths = leader->get_disk().list_files();
     std::erase_if(paths, [](const std::string& path) {
       return !path.starts_with("/data/history/") || !path.ends_with(".segment");
@@ -476,8 +492,7 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
         {.destinations = holders, .types = kAllMessageTypes & ~kMessageTypes<Probe>});
     for (ReplicaHost& replica : cluster_.get_replicas()) replica.start();
     const auto has_caught_up = [=](ReplicaHost& replica) {
-      return (replica.get_host_mask() & holders) != 0 ||
-             replica.get_status().commit_point >= commit_point;
+      return (replica.get_host_mask() & holders) != 0 || is_far_beyond(replica, log_bytes);
     };
     schedule_when([=, this] { return std::ranges::all_of(cluster_.get_replicas(), has_caught_up); },
                   world_.get_time() + 1s, [=] { resume_holders(rule); });
@@ -495,10 +510,14 @@ void FaultInjector::damage_only_executed_copy(ReplicaHost&) {
         },
         world_.get_time() + 200ms, damage_newest_segment);
   };
-  // The minority must miss more than a segment of the write-ahead log.
-  const LogIndex last_missed_index = leader->get_status().commit_point + 150;
-  schedule_when([=] { return leader->get_status().commit_point >= last_missed_index; },
-                world_.get_time() + 500ms, crash_holders);
+  const auto has_only_executed_copy = [=, this, log_bytes = get_leader_log_bytes()] {
+    return is_far_beyond(*leader, log_bytes) &&
+           std::ranges::all_of(cluster_.get_replicas(), [&](const ReplicaHost& replica) {
+             return &replica == leader ||
+                    replica.get_status().commit_point < leader->get_status().commit_point;
+           });
+  };
+  schedule_when(has_only_executed_copy, world_.get_time() + 1s, crash_holders);
 }
 
 // This counts as no loss, because each replica's history yields its checkpoint again.
