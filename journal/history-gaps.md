@@ -34,10 +34,18 @@ scenarios still lost the entry after the first fix: one with a full disk, and on
 - **The suffix is `.uncommitted.orphan`.** With plain `.orphan`, the file could replace a committed orphan of the same
   range, and `restore` and `accept-loss` would count its writes.
 
+## Wrong guesses
+
+- **That the existing random faults reach a gap.** None of 200 seeds did, and seed 40297 no longer does. The first version
+  of the fault `damage_only_executed_copy` led to no adoption either: the followers learned the commit point from a
+  heartbeat. With the peers two log segments ahead, 6 of 400 seeds adopted saved entries.
+- **That only a lost range is a gap.** With that fault, one of those 400 seeds lost an entry. The peers had given up
+  archiving it, and then reported it as trimmed. A trimmed range now starts the save too, and does not delete its orphan.
+
 ## Limits
 
-- If the gap also has positions that no replica holds, and their records have expired, the earlier entries cannot be
-  proven. Their orphan stays on the disk.
+- If the gap's later positions are on no replica's disk, and their records have expired, the earlier entries are not
+  proven. Their orphan stays on the disk. A hash from the archive could prove them, but is not used.
 - The request hash does not cover an entry's time. If a follower's unsynced log has another attempt of the same request at
   the same position and in the same view, the adopted entry has that attempt's time.
 - A replica whose own checkpoint is damaged beyond a rebuild cannot execute its log, and so cannot save it.

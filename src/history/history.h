@@ -96,6 +96,8 @@ class History {
   virtual void set_live_peers(const std::vector<ReplicaIndex>& peers) = 0;
   // Whether the attempt has skipped entries that are damaged or missing on every peer.
   virtual bool has_staging_gap() const = 0;
+  // The same, or entries that the peers have trimmed, perhaps after a loss kept them unarchived.
+  virtual bool has_skipped_entries() const = 0;
   virtual void cancel_staging() = 0;
   // The uncompressed bytes that all calls of stage_through() have fetched.
   virtual uint64_t get_fetched_staging_bytes() const = 0;

@@ -29,6 +29,7 @@ class HistoryStaging {
   Status clear();
   uint64_t get_file_bytes() const { return staged_.get_summary().file_bytes; }
   bool contains(Position position) const;
+  Position get_oldest_peer_position() const;
 
   // Returns the parts of `range`, of a log of `epoch`, that are not staged.
   Result<std::vector<PositionRange>> list_missing_ranges(PositionRange range, uint64_t epoch,
@@ -40,7 +41,7 @@ class HistoryStaging {
   // Deletes the oldest segments that exceed the retention limit, if the peers have trimmed them.
   Status drop_trimmed_segments();
   // Deletes the orphans whose positions are staged. Both may not fit on the disk.
-  // With a retention limit, that includes the orphans that the peers have trimmed.
+  // With a retention limit, that includes the committed ones that the peers have trimmed.
   Status remove_staged_orphans(OrphanStore& orphans) const {
     return orphans.remove_orphans_stored_in(
         staged_, options_.retention_bytes > 0 ? get_oldest_peer_position() : Position{1});
@@ -52,7 +53,6 @@ class HistoryStaging {
  private:
   Status select_epoch(uint64_t epoch, Position durable_position);
   void record_trimmed_page(const HistoryPage& page);
-  Position get_oldest_peer_position() const;
   Result<FetchedBlocks> append_blocks(PositionRange range, std::optional<SegmentWriter>& writer);
   Status publish_segment(std::optional<SegmentWriter>& writer);
   Status promote_segment(const CatalogEntry& staged);

@@ -200,11 +200,11 @@ Result<std::optional<HashPoint>> OrphanStore::find_last_match(const Orphan& orph
   return match;
 }
 
-Status OrphanStore::remove_orphans_if(const std::function<bool(PositionRange)>& is_redundant) {
+Status OrphanStore::remove_orphans_if(const std::function<bool(const Orphan&)>& is_redundant) {
   Status status;
   bool has_changed = false;
   for (const Orphan& orphan : orphans_) {
-    if (!status || !is_redundant(orphan.range)) continue;
+    if (!status || !is_redundant(orphan)) continue;
     has_changed = true;
     status = remove_file_gradually(catalog_.get_file_system(), orphan.path);
   }
@@ -213,15 +213,18 @@ Status OrphanStore::remove_orphans_if(const std::function<bool(PositionRange)>& 
 }
 
 Status OrphanStore::remove_redundant_orphans(Position durable_position) {
-  return remove_orphans_if([&](PositionRange range) {
+  return remove_orphans_if([&](const Orphan& orphan) {
+    const PositionRange range = orphan.range;
     return range.last <= durable_position &&
            !catalog_.find_missing(std::max(range.first, catalog_.get_first_position()), range.last);
   });
 }
 
 Status OrphanStore::remove_orphans_stored_in(const SegmentCatalog& other, Position first_position) {
-  return remove_orphans_if([&](PositionRange range) {
-    return !other.find_missing(std::max(range.first, first_position), range.last);
+  return remove_orphans_if([&](const Orphan& orphan) {
+    const auto [first, last] = orphan.range;
+    return !other.find_missing(orphan.is_uncommitted ? first : std::max(first, first_position),
+                               last);
   });
 }
 

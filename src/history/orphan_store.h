@@ -39,7 +39,8 @@ class OrphanStore {
   Result<bool> adopt_entries(Position last_position);
   // Deletes the orphans that end by `durable_position`, if the catalog has all of their positions.
   Status remove_redundant_orphans(Position durable_position);
-  // Deletes the orphans of which `other` has all positions from `first_position` on.
+  // Deletes the orphans of which `other` has all positions from `first_position` on. For an
+  // uncommitted one, which the archive may lack, `other` needs the earlier positions too.
   Status remove_orphans_stored_in(const SegmentCatalog& other, Position first_position);
 
  private:
@@ -48,7 +49,7 @@ class OrphanStore {
     bool is_uncommitted = false;
   };
 
-  Status remove_orphans_if(const std::function<bool(PositionRange)>& is_redundant);
+  Status remove_orphans_if(const std::function<bool(const Orphan&)>& is_redundant);
   Result<SegmentReader> open_segment(const SegmentInfo& segment, const std::string& path) const;
   HistorySource create_source(const SegmentReader& reader) const;
   Status orphan_readable_blocks(const SegmentInfo& segment, const std::string& path);

@@ -283,7 +283,7 @@ void StateTransfer::finish_round(MonotonicTime now) {
       [this, &worker,
        fetched = FetchedCheckpoint{.manifest = plan_->manifest,
                                    .new_files = plan_->new_files,
-                                   .has_history_gap = history_.has_staging_gap()},
+                                   .has_history_gap = history_.has_skipped_entries()},
        round_number = round_number_](const Status& status) {
         worker.is_busy = false;
         const bool is_current = round_number == round_number_;

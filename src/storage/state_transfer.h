@@ -29,7 +29,7 @@ struct FetchedCheckpoint {
   CheckpointPin manifest;
   std::vector<CheckpointFile> new_files;
   bool replaces_damage = false;  // Then it is of use even if it is not ahead of the local state.
-  bool has_history_gap = false;  // See History::has_staging_gap().
+  bool has_history_gap = false;  // See History::has_skipped_entries().
 };
 
 // Fetches a peer's checkpoint in the background. Not thread-safe.

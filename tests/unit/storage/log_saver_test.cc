@@ -108,6 +108,21 @@ TEST_F(LogSaverTest, UncommittedWritesFillTheGap) {
   EXPECT_FALSE(has_orphan());
 }
 
+TEST_F(LogSaverTest, LogIsSavedIfThePeersReportTheGapAsTrimmed) {
+  for (const ReplicaIndex index : {1, 2}) {
+    local.servers.get_server(index).register_method(
+        kHistoryReadMethod,
+        create_history_read_handler(
+            [=, this](const HistoryReadRequest& request) -> Result<HistoryPage> {
+              if (request.from > kGap.last)
+                return get_peer(index).storage->get_history().read(request);
+              return HistoryPage{.last_position = {6}, .is_trimmed = true, .oldest_position = {6}};
+            }));
+  }
+  transfer_with_log("bcde");
+  EXPECT_THAT(list_readable_positions(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
 TEST_F(LogSaverTest, CheckpointIsPublishedOnlyAfterTheSaveWhichCommitsNothing) {
   fetch_checkpoint();
   execute_writes("bcde");
