@@ -1,5 +1,9 @@
-/* How a recovering replica chooses its incarnation, with any number of aborted recoveries. See
- * README.md. */
+/* How a replica chooses its incarnation, with any number of aborted attempts. The faults are lost
+ * disks, or with ROLLBACKS reboots that may roll a disk back. See README.md. */
+
+#ifndef ROLLBACKS
+#define ROLLBACKS 0
+#endif
 
 #define MAJORITY (REPLICAS / 2 + 1)
 #define BIT(i) (1 << (i))
@@ -22,6 +26,7 @@ byte reply_senders[SUBJECTS];     /* The replies to the current nonce. */
 byte reply_incarnation[SUBJECTS]; /* Of the other subject, when it replied. */
 
 byte highest_taken[SUBJECTS], highest_completed[SUBJECTS], fault_count[SUBJECTS];
+byte rolled_back; /* The subjects that have not registered since a rollback. */
 hidden byte i;
 
 inline start_phase(r, next) {
@@ -46,6 +51,12 @@ inline learn(r, owner, incarnation) {
 #define VALID_SENDERS(r) \
   (reply_senders[r] & ~((vector[AT(r, OTHER(r))] > reply_incarnation[r]) << OTHER(r)))
 
+#ifdef BUG_CONFIRMED_INCARNATION_NOT_RECORDED
+#define CONFIRMED_QUORUM 0
+#else
+#define CONFIRMED_QUORUM (MAJORITY - 1)
+#endif
+
 proctype Replica(byte r) {
   byte subject, choice;
 end:
@@ -58,11 +69,11 @@ end:
   }
   /* Record a request and answer it. The requester may use the reply arbitrarily late. */
   :: atomic {
-    phase[r] == NORMAL ->
+    phase[r] == NORMAL || ROLLBACKS ->
     select (subject : 0 .. SUBJECTS - 1);
     d_step {
       if
-      :: phase[subject] != NORMAL ->
+      :: phase[subject] != NORMAL && subject != r ->
 #ifdef BUG_PREVIOUS_NOT_RECORDED
         choice = (phase[subject] == RECORDING_NEW -> OWN(subject) : 0);
 #else
@@ -92,7 +103,31 @@ end:
     /* No message can make the complete replica recover again. */
     assert(OWN(r) == highest_taken[r]);
     highest_completed[r] = OWN(r);
+    rolled_back = rolled_back & ~BIT(r);
     start_phase(r, NORMAL)
+  }
+  /* After cidrel confirm-disk, the replica takes part with whichever incarnation it has. */
+  :: d_step {
+    ROLLBACKS && phase[r] != NORMAL && !HAS(rolled_back, r) && COUNT(VALID_SENDERS(r)) >= CONFIRMED_QUORUM ->
+    highest_completed[r] = OWN(r);
+    start_phase(r, NORMAL)
+  }
+  /* Reboot, with the disk intact or with any earlier incarnations. */
+  :: d_step {
+    ROLLBACKS && r < SUBJECTS && fault_count[r] < FAULT_LIMIT(r) ->
+    fault_count[r]++;
+    start_phase(r, RECORDING_PREVIOUS)
+  }
+  :: atomic {
+    ROLLBACKS && r < SUBJECTS && fault_count[r] < FAULT_LIMIT(r) && (rolled_back & ~BIT(r)) == 0 ->
+    select (choice : 0 .. OWN(r));
+    OWN(r) = choice;
+    select (choice : 0 .. vector[AT(r, OTHER(r))]);
+    vector[AT(r, OTHER(r))] = choice;
+    choice = 0;
+    fault_count[r]++;
+    rolled_back = BIT(r);
+    start_phase(r, RECORDING_PREVIOUS)
   }
   /* Restart during a recovery. */
   :: d_step {
@@ -102,7 +137,7 @@ end:
   }
   /* Lose the disk, in any phase. */
   :: d_step {
-    r < SUBJECTS && fault_count[r] < FAULT_LIMIT(r) ->
+    !ROLLBACKS && r < SUBJECTS && fault_count[r] < FAULT_LIMIT(r) ->
     fault_count[r]++;
     for (i : 0 .. SUBJECTS - 1) { vector[AT(r, i)] = 0 }
     start_phase(r, RECORDING_PREVIOUS)

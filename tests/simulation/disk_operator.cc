@@ -66,15 +66,26 @@ void DiskOperator::poll() {
 bool DiskOperator::is_wait_documented() const {
   uint32_t complete_count = 0;
   uint32_t confirmed_count = 0;
+  bool has_ambiguous_logs = false;
   for (ReplicaHost& replica : cluster_.get_replicas()) {
     if (!is_healthy(replica)) continue;
     if (!replica.get_node()) return false;
-    const DiskState state = replica.get_status().disk_state;
+    const ReplicaStatus status = replica.get_status();
+    const DiskState state = status.disk_state;
+    has_ambiguous_logs |= status.reason.find("two orders") != std::string::npos;
     confirmed_count += state == DiskState::kConfirmed;
     complete_count +=
         state == DiskState::kConfirmed || is_unconfirmed(state) || !replica.may_be_incomplete();
   }
-  return confirmed_count < quorums_.get_majority() && complete_count == quorums_.get_majority();
+  const uint32_t majority = quorums_.get_majority();
+  if (confirmed_count >= majority) return false;
+  // The sizes at which spec/unconfirmed_logs.pml finds two sequences that may have committed.
+  const bool may_be_ambiguous =
+      quorums_.get_replica_count() == 5 ||
+      (quorums_.get_replica_count() == 7 &&
+       cluster_.get_options().replica.protocol.fast_quorum == FastQuorum::kDesignated);
+  return complete_count == majority ||
+         (complete_count == majority + 1 && has_ambiguous_logs && may_be_ambiguous);
 }
 
 }  // namespace cidrel::simulation

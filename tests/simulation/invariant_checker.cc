@@ -23,7 +23,7 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
       status.disk_state != record.status.disk_state) {
     world_.trace("{} is {}", host.get_name(), describe_status(status));
   }
-  check_disk_state(host, record, status);
+  disk_states_.check_replica(host, status);
   record.status = std::move(status);
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
@@ -35,37 +35,13 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
        record.status.state == ReplicaState::kViewChange)) {
     votes_.check_replica(host, record.status, views_.rbegin()->first);
   }
-  record.highest_incarnation = std::max(record.highest_incarnation, record.status.incarnation);
   // Until it is normal, a replica may still hold the log of an earlier epoch.
   if (record.status.state != ReplicaState::kNormal) {
     record.checked_index = {};
     return;
   }
-  const uint64_t min_incarnation =
-      record.has_skipped_registration ? record.normal_incarnation : record.highest_incarnation;
-  record.normal_incarnation = record.status.incarnation;
-  if (record.status.incarnation < min_incarnation) {
-    world_.report_violation("{} is normal with incarnation {} after it had taken {}",
-                            host.get_name(), record.status.incarnation, min_incarnation);
-  }
   check_committed_prefix(host, record);
   check_digest(host, record);
-}
-
-void InvariantChecker::check_disk_state(const ReplicaHost& host, ReplicaRecord& record,
-                                        const ReplicaStatus& status) {
-  if (is_unconfirmed(status.disk_state) && !is_unconfirmed(record.status.disk_state) &&
-      !host.is_rebooted() && !record.has_skipped_registration) {
-    world_.report_violation("{} is unconfirmed without a reboot", host.get_name());
-  }
-  if (status.disk_state != DiskState::kConfirmed) {
-    record.has_skipped_registration = status.disk_state == DiskState::kUnregistered;
-  }
-  if (status.awaited_shutdown_peers != 0 &&
-      count_replicas(status.awaited_shutdown_peers) != majority_ - 1) {
-    world_.report_violation("the clean shutdown of {} names the peers {:b}, which are not f",
-                            host.get_name(), status.awaited_shutdown_peers);
-  }
 }
 
 void InvariantChecker::check_committed_prefix(const ReplicaHost& host, ReplicaRecord& record) {
@@ -105,6 +81,7 @@ void InvariantChecker::check_digest(const ReplicaHost& host, ReplicaRecord& reco
 }
 
 void InvariantChecker::check_message(const ReplicaHost& source, const Message& message) {
+  disk_states_.record_message(source.get_index(), message);
   if (const auto* log = std::get_if<ViewChangeLog>(&message)) {
     check_promise(source, log->view, true);
   } else if (const auto* ack = std::get_if<SyncAck>(&message)) {

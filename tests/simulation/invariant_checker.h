@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "simulation/disk_state_checker.h"
 #include "simulation/vote_checker.h"
 
 namespace cidrel::simulation {
@@ -14,11 +15,10 @@ class InvariantChecker {
   InvariantChecker(World& world, uint32_t replica_count)
       : world_(world),
         majority_(replica_count / 2 + 1),
-        fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1) {}
+        fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1),
+        disk_states_(world, replica_count) {}
 
-  // Committed prefixes and state digests agree on all replicas and never change. A replica that
-  // has recovered or registered has the highest incarnation that it ever took. Only a reboot, or an
-  // incarnation from an abandoned registration, makes a disk unconfirmed.
+  // Committed prefixes and state digests agree on all replicas and never change.
   void check_replica(const ReplicaHost& host);
   // One process leads each view, with one log. A replica keeps the views that it has promised.
   void check_message(const ReplicaHost& source, const Message& message);
@@ -34,10 +34,6 @@ class InvariantChecker {
     LogIndex checked_index;
     StateDigest checked_digest;
     View promised_view;
-    uint64_t highest_incarnation = 0;
-    uint64_t normal_incarnation = 0;  // The highest with which it has been normal.
-    // It was unregistered, and has neither registered nor recovered since.
-    bool has_skipped_registration = false;
   };
   struct ViewRecord {
     uint64_t start_count = 0;
@@ -45,8 +41,6 @@ class InvariantChecker {
   };
 
   ReplicaRecord& get_record(const ReplicaHost& host);
-  void check_disk_state(const ReplicaHost& host, ReplicaRecord& record,
-                        const ReplicaStatus& status);
   void check_committed_prefix(const ReplicaHost& host, ReplicaRecord& record);
   void record_commit(const ReplicaHost& host, View view, const LogPoint& point);
   void check_digest(const ReplicaHost& host, ReplicaRecord& record);
@@ -56,6 +50,7 @@ class InvariantChecker {
   World& world_;
   uint32_t majority_;
   uint32_t fast_quorum_;
+  DiskStateChecker disk_states_;
   VoteChecker votes_{world_};
   PerReplica<ReplicaRecord> replicas_;
   std::map<View, ViewRecord> views_;

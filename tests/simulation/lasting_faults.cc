@@ -50,4 +50,37 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
   cluster.heal();
 }
 
+void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
+                                 DiskOperator& disk_operator) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  disk_operator.set_healthy_replicas(0);
+  std::vector<ReplicaHost*> running;
+  for (ReplicaHost& replica : cluster.get_replicas()) running.push_back(&replica);
+  while (running.size() > Quorums(cluster.get_options().replica_count).get_majority()) {
+    ReplicaHost* replica = random.draw_element(running);
+    replica->crash();
+    std::erase(running, replica);
+  }
+  for (uint64_t count = random.draw_between(1, 2); count > 0; --count) {
+    world.run_for(kPeerTimeout + 20ms);
+    ReplicaHost& target = *random.draw_element(running);
+    target.stop_cleanly();
+    target.lose_power();
+    target.start();
+    // Tokens and the clean-shutdown record survive the crash of any process.
+    while (random.draw_chance(0.4)) {
+      world.run_for(random.draw_chance(0.5) ? random.draw_log_uniform(100us, 300ms)
+                                            : random.draw_log_uniform(270ms, 330ms));
+      ReplicaHost& replica = *random.draw_element(running);
+      replica.crash();
+      replica.start();
+    }
+    cluster.require("a planned reboot to end without an operator",
+                    [&] { return target.is_normal() && !target.is_rebooted(); });
+    workload.require_progress(20);
+  }
+  cluster.heal();
+}
+
 }  // namespace cidrel::simulation

@@ -214,12 +214,14 @@ bool ReplicaHost::transfer_leadership(std::optional<ReplicaIndex> successor) {
 
 bool ReplicaHost::accept_loss(const LossPlan& plan) {
   world_.trace("{} is asked to accept a loss in view {}", get_name(), plan.view);
+  is_confirmed_by_operator_ = true;
   request_poll();
   return get_node() && node_->get_replica().accept_loss(read_clock(), plan).is_ok();
 }
 
 bool ReplicaHost::confirm_disk() {
   world_.trace("{} is asked to confirm its disk", get_name());
+  is_confirmed_by_operator_ = true;
   request_poll();
   return get_node() && node_->confirm_disk(read_clock()).is_ok();
 }
@@ -238,6 +240,7 @@ void ReplicaHost::lose_power() {
   crash();
   reset_monotonic_clock();
   is_rebooted_ = true;
+  is_confirmed_by_operator_ = false;
   if (options_.durability == Durability::kMemory) record_loss();
 }
 
@@ -251,6 +254,7 @@ void ReplicaHost::wipe_disk() {
 void ReplicaHost::format_disk() {
   wipe_disk();
   world_.trace("{} is formatted", get_name());
+  is_rebooted_ = true;  // A disk that was rolled back to this state looks the same.
   repair_hardware();
   disk_.restart();
   const Status status = format_replica_directory(
@@ -266,6 +270,7 @@ void ReplicaHost::restore_disk(DiskImage image, RestoreEvidence evidence) {
   if (evidence != RestoreEvidence::kHighWaterMark) disk_.erase_shared_memory("cidrel-mark-");
   is_rebooted_ |= evidence != RestoreEvidence::kHighWaterMark;
   rollback_evidence_ = evidence;
+  is_confirmed_by_operator_ = false;
   disk_.restore_image(image);
   record_loss();
 }

@@ -80,6 +80,8 @@ class ReplicaHost final : public Host {
   bool may_be_incomplete();
   // The number of faults that may have destroyed stored data.
   uint64_t get_loss_count() const { return loss_count_; }
+  // Whether confirm_disk() or accept_loss() was called since the last reboot.
+  bool is_confirmed_by_operator() const { return is_confirmed_by_operator_; }
   bool has_flipped_bits() const { return !damaged_files_.empty(); }
   // Each is true from the fault until the replica takes part with a durably confirmed disk.
   bool is_rebooted() const { return is_rebooted_; }
@@ -125,6 +127,7 @@ class ReplicaHost final : public Host {
   bool is_power_loss_armed_ = false;
   bool has_unrepaired_loss_ = false;
   bool is_rebooted_ = false;
+  bool is_confirmed_by_operator_ = false;
   std::optional<RestoreEvidence> rollback_evidence_;
   WalSequence recovery_end_sequence_;
   uint64_t loss_count_ = 0;

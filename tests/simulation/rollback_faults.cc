@@ -41,6 +41,10 @@ void FaultInjector::confirm_disks(ReplicaHost&) {
 void FaultInjector::restore_any_snapshot(ReplicaHost& target) {
   if (cluster_.get_options().replica.protocol.trust_rebooted_disks) return;
   old_disks_.take_snapshot(target);
+  // The target may then forget that it has joined or led a view.
+  if (random_.draw_chance(0.4))
+    transfer_leadership(random_.draw_chance(0.5) ? target
+                                                 : random_.draw_element(cluster_.get_replicas()));
   // Disk marks would expose most rollbacks of more than a heartbeat interval.
   schedule_after(random_.draw_log_uniform(200us, 30ms), [this, &target] {
     if (!may_roll_back(target)) return;

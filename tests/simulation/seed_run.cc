@@ -52,7 +52,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   ReplicaNodeOptions& replica = options.replica;
   replica.durability = random.draw_chance(0.7) ? Durability::kDisk : Durability::kMemory;
   replica.protocol = draw_protocol_options(random);
-  replica.protocol.trust_rebooted_disks = random.draw_chance(1.0);
+  replica.protocol.trust_rebooted_disks = random.draw_chance(0.15);
   replica.wal.flushes_in_flight = random.draw_between(1, 4);
   replica.wal.catch_up_bytes = random.draw_choice<uint64_t>({0, 1 << 20, 1 << 30});
   replica.wal.segment_bytes = random.draw_choice({32, 64, 256}) << 10;
@@ -353,6 +353,9 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
     const bool has_small_logs = options.replica.wal.max_bytes < WalOptions().max_bytes;
     (has_small_logs ? fill_logs_with_uncommitted_entries : change_view_on_slow_links)(cluster,
                                                                                       workload);
+  }
+  if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.1)) {
+    reboot_beside_down_replicas(cluster, workload, disk_operator);
   }
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
