@@ -228,9 +228,8 @@ bool is_superseded_by_archive(const JoinedHistory& extended, const RestoreSource
 
 }  // namespace
 
-bool is_range_readable(const HistorySource& source, PositionRange range) {
-  return visit_history(source, range, [](Position, const HistoryEntry&) { return Status(); })
-      .is_ok();
+Status check_range_is_readable(const HistorySource& source, PositionRange range) {
+  return visit_history(source, range, [](Position, const HistoryEntry&) { return Status(); });
 }
 
 Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
@@ -256,7 +255,7 @@ Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource&
   const bool has_log = source.stored && !source.stored->backup;
   const bool needs_log =
       has_log && (position > stored_last || joined.stored_range.first > prefix.last_position + 1 ||
-                  !is_range_readable(joined.source, {prefix.last_position + 1, position}));
+                  !check_range_is_readable(joined.source, {prefix.last_position + 1, position}));
   // Only the write-ahead log shows whether the history's end is the directory's end.
   if (needs_log || (has_log && position == stored_last)) {
     const Result<JoinedHistory> extended =

@@ -22,6 +22,6 @@ struct JoinedHistory {
 Result<JoinedHistory> join_sources(FileSystem& file_system, const RestoreSource& source,
                                    const RestoreTarget& target, SourceCheckpoint& checkpoint);
 
-bool is_range_readable(const HistorySource& source, PositionRange range);
+Status check_range_is_readable(const HistorySource& source, PositionRange range);
 
 }  // namespace cidrel

@@ -112,9 +112,12 @@ Result<std::optional<ReplayBase>> choose_base(const RestoreSource& source,
   const std::optional<Manifest> manifest = checkpoint.find_manifest();
   if (manifest && manifest->summary.position > position) return std::nullopt;
   CIDREL_ASSIGN_OR_RETURN(std::optional<ReplayBase> base, checkpoint.find_intact_base());
+  if (base || !manifest) return base;
   // A replay from position 1 yields every request ID.
-  if (base || !manifest || is_range_readable(history, {{1}, manifest->summary.position}))
-    return base;
+  const Status history_status = check_range_is_readable(history, {{1}, manifest->summary.position});
+  if (history_status) return std::nullopt;
+  log_event(LogLevel::kWarning, "checkpoint_damaged",
+            "the history cannot replace the checkpoint: {}", history_status.get_error().message);
   CIDREL_ASSIGN_OR_RETURN(base, checkpoint.recover_base(history));
   if (!base || base->lost_keys.is_empty()) return base;
   const std::string loss = base->lost_keys.describe_loss();

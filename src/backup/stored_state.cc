@@ -142,6 +142,9 @@ Result<StoredWal> StoredState::replay_wal(FileSystem& file_system, const Manifes
         "{} is damaged or incomplete, does not continue the checkpoint, or belongs to a replica "
         "that has not caught up",
         path);
+  } else if (DirectoryOrigin::is_rolled_back(file_system, directory, inspection.last_sequence)) {
+    wal.incomplete_reason = fmt::format("{} was rolled back, or has lost the records after {}",
+                                        path, inspection.last_sequence);
   }
   return wal;
 }

@@ -221,6 +221,23 @@ std::optional<std::string> DirectoryOrigin::find_previous_wal_path(FileSystem& f
   return join_path(record.path.empty() ? *path : record.path, kWalDirectoryName);
 }
 
+bool DirectoryOrigin::is_rolled_back(FileSystem& file_system, const std::string& directory,
+                                     WalSequence last_sequence) {
+  const Result<Bytes> encoded =
+      read_metadata_file(file_system, join_path(directory, kOriginFileName), kOriginFormat);
+  const Result<std::string> path = file_system.get_canonical_path(directory);
+  if (!encoded || !path) return false;
+  OriginRecord record;
+  ByteReader(*encoded).read(record);
+  if (record.trust == DiskTrust::kRolledBack && last_sequence <= record.judged_sequence)
+    return true;
+  const std::string& previous_path =
+      find_previous_wal_path(file_system, directory) ? record.path : *path;
+  return std::max(read_mark(file_system, get_mark_name(*path, record)),
+                  read_mark(file_system, get_mark_name(previous_path, record))) >
+         HighWaterMark(record.generation, last_sequence);
+}
+
 Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std::string& directory,
                                               std::string_view instance_name,
                                               WalSequence last_sequence,

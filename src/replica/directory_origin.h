@@ -28,6 +28,10 @@ class DirectoryOrigin {
   // the directory may be a copy. Call it after check_wal_files().
   static std::optional<std::string> find_previous_wal_path(FileSystem& file_system,
                                                            const std::string& directory);
+  // Blocks, and changes nothing. Returns whether the write-ahead log is known to have reached
+  // beyond `last_sequence`, its present end.
+  static bool is_rolled_back(FileSystem& file_system, const std::string& directory,
+                             WalSequence last_sequence);
   // Blocks. `last_sequence` is that of the write-ahead log, which has just been opened. The trust
   // is recorded, and holds for later starts until the log has another record: a replica appends
   // none before it has acted on it. `boot_nonce` is random. `restored` is what the log held.

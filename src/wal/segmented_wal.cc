@@ -409,7 +409,7 @@ Result<WalInspection> inspect_wal(FileSystem& file_system, const std::string& di
   CIDREL_RETURN_IF_ERROR(scan_wal(store, OpenMode::kRead, decoder));
   const uint64_t token = store.get_manifest().tail_token;
   if (token == kLostManifestToken) decoder.report_gap();
-  if (token == kLostManifestToken || token == 0) return WalInspection();
+  if (token == kLostManifestToken || token == 0) return WalInspection{decoder.get_last_sequence()};
   CIDREL_ASSIGN_OR_RETURN(const std::string path, file_system.get_canonical_path(directory));
   for (const std::string& name : list_tail_names(instance_name, get_tail_name(instance_name, path),
                                                  previous_directory, token)) {
@@ -419,10 +419,10 @@ Result<WalInspection> inspect_wal(FileSystem& file_system, const std::string& di
         MemoryTail::restore(file_system, name, token, decoder.get_last_sequence(), records));
     if (!is_complete) continue;
     for (const Bytes& record : records) decoder.deliver_record(record);
-    return WalInspection();
+    return WalInspection{decoder.get_last_sequence()};
   }
   decoder.report_gap();
-  return WalInspection{.is_memory_tail_lost = true};
+  return WalInspection{.last_sequence = decoder.get_last_sequence(), .is_memory_tail_lost = true};
 }
 
 }  // namespace cidrel

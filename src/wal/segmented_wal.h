@@ -62,6 +62,7 @@ class SegmentedWal : public WriteAheadLog {
 };
 
 struct WalInspection {
+  WalSequence last_sequence;
   bool is_memory_tail_lost = false;  // The handler has then got a gap after the last record.
 };
 

@@ -122,6 +122,23 @@ def test_end_of_a_directory_without_its_memory_tail_needs_the_option(start_clust
     restore_replicas(target, *arguments, ACCEPT_UNCONFIRMED)
 
 
+def test_end_of_a_rolled_back_directory_needs_the_option(start_cluster):
+    source = start_cluster(*SINGLE_NODE)
+    send_credits(source, 1, 10)
+    source.stop()
+    directory = source.get_data_directory("replica-0")
+    snapshot = {path: path.read_bytes() for path in directory.glob("wal/segment-*001")}
+    source.start()
+    send_credits(source, 11, 20)
+    source.stop()
+    for path, content in snapshot.items():
+        path.write_bytes(content)
+    target = create_target(start_cluster, source)
+    arguments = ("--from", directory, "--position", 10)
+    assert "was rolled back" in get_refusal(target, *arguments).stderr
+    restore_replicas(target, *arguments, ACCEPT_UNCONFIRMED)
+
+
 def test_restore_reaches_a_reported_end_inside_an_archive_gap(start_cluster, tmp_path):
     source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS, "--set=log.segment_bytes=65536",
                            f"--set=log.archive_dir={tmp_path / 'archive'}")
