@@ -27,7 +27,7 @@ class HistoryGenerator {
   };
 
   Exchange generate_exchange(Bytes& log) {
-    const Request request = workload_.draw_request().request;
+    const Request request = workload_.draw_request(MonotonicTime{}).request;
     Exchange exchange{request};
     Bytes encoding;
     encoder_.append_request(encoding, request);

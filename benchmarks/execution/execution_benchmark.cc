@@ -45,7 +45,7 @@ class PayloadGenerator {
   SharedBytes generate_payload(uint64_t command_count) {
     builder_.clear();
     while (builder_.get_command_count() < command_count) {
-      const bench::Request request = workload_.draw_request().request;
+      const bench::Request request = workload_.draw_request(MonotonicTime{}).request;
       workload_.record_reply(request, "\nok\r");
       frame_.clear();
       encoder_.append_request(frame_, request);

@@ -1,6 +1,5 @@
 """Data directories, a backup and an archive that release 0.3.0 wrote; see release_fixture.py."""
 
-import re
 
 import pytest
 
