@@ -1,0 +1,94 @@
+"""Open bugs of the recovery procedures. Each is a refusal that changes no data."""
+
+import shutil
+
+import pytest
+
+from harness import wait_until
+from test_backup import ACCEPT_UNCONFIRMED, copy_key, restore_replicas
+from test_packaging import build_example
+from test_restore_sources import FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, send_credits
+
+pytestmark = pytest.mark.release_only
+
+
+class KnownIssue(Exception):
+    """Raised only by a test's last check, so that a failure of its setup is not expected."""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="restore needs both subdirectories")
+@pytest.mark.parametrize("subdirectory_name", ["wal", "history"])
+def test_restore_treats_a_missing_subdirectory_as_an_empty_one(start_cluster, subdirectory_name):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
+    send_credits(source, 1, 1000)
+    directory = source.get_data_directory("replica-0")
+    wait_until((directory / "checkpoint/manifest").exists)
+    source.stop()
+    target = create_target(start_cluster, source)
+    arguments = ("--from", directory, ACCEPT_UNCONFIRMED)
+    shutil.rmtree(directory / subdirectory_name)
+    error = restore_replicas(target, *arguments, check=False).stderr
+    (directory / subdirectory_name).mkdir()
+    assert "the source ends at" in restore_replicas(target, *arguments, check=False).stderr
+    if "error: cannot list directory" in error:
+        raise KnownIssue(error)
+    assert "the source ends at" in error
+
+
+@pytest.fixture(scope="module")
+def programs(tmp_path_factory):
+    """Two builds of the key-value example with different fingerprints."""
+    original = build_example("key_value", tmp_path_factory.mktemp("programs"))
+    changed = shutil.copy(original, original.with_name("changed"))
+    changed.write_bytes(changed.read_bytes().replace(b"Sets a key", b"Puts a key"))
+    return original, changed
+
+
+@pytest.fixture
+def mixed_cluster(create_cluster, programs):
+    """Has one write of each program. Execution hashes stand in for compatible_programs."""
+    cluster = create_cluster()
+    for position, program in enumerate(programs, start=1):
+        if position > 1:
+            cluster.stop()
+        cluster.command = (program,)
+        cluster.start("--replicas", 3, "--proxies", 1)
+        reply = cluster.connect_client().execute_command("KV.SET", position, "key", "value")
+        assert reply == [position, b"ok"]
+        wait_until(lambda: all(cluster.get_node_status(name)["commit_position"] == position
+                               for name in cluster.list_node_names("replicas")))
+    return cluster
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="a backup has no execution hashes")
+def test_backup_after_an_undeclared_program_change_is_restorable(
+        mixed_cluster, create_cluster, tmp_path):
+    mixed_cluster.run_with_config("backup", "--to", tmp_path / "backup")
+    mixed_cluster.run_cidrel("verify", tmp_path / "backup")
+    target = create_cluster()
+    target.command = mixed_cluster.command
+    target.start(*SINGLE_NODE)
+    target.stop()
+    shutil.rmtree(target.directory / "data")
+    copy_key(tmp_path / "backup/request-id.key", target)
+    result = restore_replicas(target, "--from", tmp_path / "backup", check=False)
+    if "was logged by program" in result.stderr:
+        raise KnownIssue(result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="an empty disk has no execution hashes")
+def test_disk_is_replaceable_after_an_undeclared_program_change(mixed_cluster):
+    name = "replica-2"
+    mixed_cluster.stop_node(name)
+    shutil.rmtree(mixed_cluster.get_data_directory(name))
+    mixed_cluster.run_with_directory("start-node", name, check=False)
+
+    def has_refused_the_log():
+        return "was logged by program" in mixed_cluster.read_log(name)
+
+    wait_until(lambda: has_refused_the_log()
+               or mixed_cluster.get_status()[name].get("commit_position") == 2)
+    if has_refused_the_log():
+        raise KnownIssue(mixed_cluster.read_log(name).splitlines()[-1])
+    mixed_cluster.wait_until_ready(name)
