@@ -229,8 +229,9 @@ TEST_P(PartialFailureScenario, DesignatedQuorumExcludesAFollowerThatLacksTheTrim
   cluster_->start_all();
   delay_links(get_replica_mask(2, 3, 4), kAllHosts, 200us, true);
   world_.run_for(1s);
-  ASSERT_TRUE(cluster_->accept_loss());
+  // accept_loss() takes several milliseconds, in which a transfer could finish.
   get_replica(1).delay_storage_queue(ReplicaHost::kRequests, 5s);
+  ASSERT_TRUE(cluster_->accept_loss());
   world_.run_for(2s);
   const size_t view_count = cluster_->get_view_count();
   world_.run_for(2s);
