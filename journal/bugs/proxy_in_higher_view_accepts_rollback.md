@@ -27,10 +27,11 @@
   each view. That record type is new, so an earlier build refuses the write-ahead log once it has one.
 - **Rejected:** The history's request hash at a position. It is trimmed too, and needs a disk read at each failover.
   A separate record for the view history at each release of the write-ahead log: `LogCompactor` allows for one record there.
-- **Still open:** The leader no longer has the proxy's index in memory, and either 32 later views have entries, or unsynced
+- **Left to [the wait after a reboot](../rebooted-disks.md):**
+  The leader no longer has the proxy's index in memory, and either 32 later views have entries, or unsynced
   entries of the proxy's own view had filled the log to its index. Refusing on "unknown" would close both, but would refuse
-  intact logs. `KnownIssueLateProxyAcceptsARollbackBeforeTheViewHistory` and `KnownIssueTrimmedUnsyncedEntriesHideARollback`
-  are the expected failures. A view change still compares a proxy's commit only by index, so in the second case the
+  intact logs. Both remain only with `protocol.trust_rebooted_disks`, or several rolled-back disks;
+  `TrustedOldDiskScenario` shows them. A view change still compares a proxy's commit only by index, so in the second case the
   replicas resume even if the proxy reaches them, and only the proxy refuses; that follows from the code, and has no test.
 - **Tests:** `OldDiskScenario.LateProxy*`, `ViewHistoryTest` and `test_paused_proxy_checks_a_log_that_has_grown_in_later_views`.
   Every seed, and every scenario that verifies its history, now fails if a proxy logs `commits_lost`.

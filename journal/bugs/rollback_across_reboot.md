@@ -2,9 +2,9 @@
 
 - **Found by:** A tester model, on a204583.
 - **Symptom:** With f replicas unreachable and the other f lagging, an acknowledged write is lost.
-- **Cause:** The three remaining replicas cannot tell this from a plain reboot, after which they must commit. [The
-  protocol](../../docs/protocol.md#restart-and-recovery) has the argument.
-- **Fix:** None is possible for that case. Three cases outside the argument are fixed: a reachable peer that answers
+- **Cause:** The three remaining replicas cannot tell this from a plain reboot, after which they committed. [The
+  protocol](../../docs/recovery.md#a-reboot) has the argument.
+- **Fix:** They now [wait](../rebooted-disks.md). Before that, three cases outside the argument were fixed: a reachable peer that answers
   after the first f, a copy without `identity.origin`, and a directory of 0.1.0 that was copied with its file times. One
   that was copied without them has [its own entry](copy_of_0_1_0_without_file_times.md).
 - **Review:** The argument left out the proxies, which usually outlive the reboot and have seen the later state. Replies
@@ -15,5 +15,5 @@
 - **Cost:** A reply has 12 more bytes. A restart waits 100 ms longer while a peer is down. An upgrade from copied directories of 0.1.0 needs all
   replicas.
 - **Test:** `OldDiskScenario.SlowerPeerExposesARollbackAcrossAReboot` and `CopyWithoutItsOriginFileIsDetected`.
-  `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` is the expected failure of the open case.
+  `test_old_disks.py::test_rollback_in_place_across_a_reboot_loses_no_write` was the expected failure of that case.
 - **Tried without success:** Nothing.

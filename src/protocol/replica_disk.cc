@@ -158,7 +158,9 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
   if (status.disk_state == DiskState::kConfirmed)
     status.disk_state = context_.metadata.get_durable_disk_state();
   status.unconfirmed_replicas = unconfirmed & (members | get_mask(context_.self));
-  if (!is_disk_classified() || context_.state == ReplicaState::kDiverged) return;
+  if ((!is_disk_classified() && !disk_marks_.is_unverified_copy()) ||
+      context_.state == ReplicaState::kDiverged)
+    return;
 
   const ReplicaMask named_peers = context_.metadata.get_shutdown_record().named_peers;
   const ReplicaMask live_peers = find_connected_peers(context_);
@@ -175,10 +177,10 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
   const ReplicaMask unregistered_peers = context_.peers.select(
       [](const Peer& peer) { return peer.heartbeat.disk_state == DiskState::kUnregistered; });
   const bool has_leader =
-      recovery_ ? (live_peers & context_.peers.select([](const Peer& peer) {
-                    return peer.heartbeat.is_leading && !peer.heartbeat.suspects_leader;
-                  })) != 0
-                : context_.state == ReplicaState::kNormal && !leadership_.suspects_leader();
+      !is_complete ? (live_peers & context_.peers.select([](const Peer& peer) {
+                       return peer.heartbeat.is_leading && !peer.heartbeat.suspects_leader;
+                     })) != 0
+                   : context_.state == ReplicaState::kNormal && !leadership_.suspects_leader();
   if (count_replicas(members) < quorums.get_majority() ||
       count_replicas(members & ~unconfirmed) >= quorums.get_majority() ||
       (has_leader && count_replicas(members & ~unregistered_peers) >= quorums.get_majority())) {
@@ -188,7 +190,8 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
   if (has_quorum && (members & ~context_.ambiguous_logs) != 0) return;
   status.awaits_disk_confirmation = true;
   status.reason = fmt::format(
-      "{} rebooted, and a disk that was rolled back meanwhile would lack acknowledged writes; {} "
+      "{} rebooted or joined the cluster late, and a disk that was rolled back meanwhile would "
+      "lack acknowledged writes; {} "
       "replicas with complete disks are connected{}, and one more is needed ({}). If no disk was "
       "rolled back, `cidrel confirm-disk` resumes without it",
       format_replicas(members & unconfirmed), count_replicas(members),

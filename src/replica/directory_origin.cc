@@ -33,8 +33,10 @@ struct OriginRecord {
   // Of the last complete log that `trust` applied to, which may return after a start without it.
   uint64_t judged_log_checksum = 0;
   uint64_t anchor_inode_checksum = 0;  // 0 if unknown, as up to release 0.3.0.
+  uint64_t boot_id =
+      0;  // Random. It is drawn at each start without a valid mark, which repeats it.
   CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path,
-                judged_log_checksum, anchor_inode_checksum)
+                judged_log_checksum, anchor_inode_checksum, boot_id)
 };
 
 // The generation and the sequence.
@@ -42,6 +44,7 @@ using HighWaterMark = std::pair<uint64_t, WalSequence>;
 // The offsets of a mark's words in shared memory.
 constexpr size_t kSequenceWord = 0;
 constexpr size_t kGenerationWord = 1;
+constexpr size_t kBootIdWord = 2;
 constexpr size_t kFirstTokenWord = 8;  // In the mark that names the owner of a path.
 
 uint64_t compute_anchor_checksum(const FileOrigin& anchor) {
@@ -173,6 +176,13 @@ HighWaterMark read_mark(FileSystem& file_system, const std::string& name) {
                                                                  : HighWaterMark();
 }
 
+bool has_boot_id(FileSystem& file_system, const std::string& path, const OriginRecord& record) {
+  const auto memory = file_system.map_shared_memory(get_mark_name(path, record), std::nullopt);
+  return memory && (*memory)->get_bytes().size() == kIoAlignment &&
+         load_mark(**memory) != HighWaterMark() &&
+         get_mark_word(**memory, kBootIdWord).load() == record.boot_id;
+}
+
 // Returns null if the machine has no usable shared memory. A new mark is 0.
 std::unique_ptr<SharedMemory> map_mark(FileSystem& file_system, const std::string& name) {
   auto memory = file_system.map_shared_memory(name, std::nullopt);
@@ -264,6 +274,9 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   const std::string& previous_path = record.path.empty() || is_copied ? directory : record.path;
   const HighWaterMark mark = std::max(read_mark(file_system, get_mark_name(path, record)),
                                       read_mark(file_system, get_mark_name(previous_path, record)));
+  // If the device has since run on another machine, this one's mark cannot expose a rollback.
+  const bool has_valid_mark =
+      has_boot_id(file_system, path, record) || has_boot_id(file_system, previous_path, record);
   DirectoryOrigin origin;
   origin.mark_ = map_mark(file_system, get_mark_name(path, record));
   if (origin.mark_) raise_mark(*origin.mark_, mark);
@@ -276,14 +289,14 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
           .second.value;
   const Bytes previous_record = encode_values(record);
   // A mark that is ahead of the log is handled below.
-  const bool is_log_newest = (mark != HighWaterMark() && owner_id == record.mark_id) ||
+  const bool is_log_newest = (has_valid_mark && owner_id == record.mark_id) ||
                              has_valid_stop_marker(file_system, directory, last_sequence);
   const bool is_relabeled = refresh_anchor_checksums(file_system, directory, is_log_newest, record);
   if (is_relabeled) is_copied = false;
   is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete() &&
                !restored.metadata.is_newly_formatted();
   // A start that ended before the peers had judged the disk has left a mark, but no owner.
-  origin.was_mark_missing_ = mark == HighWaterMark() || owner_id == 0;
+  origin.was_mark_missing_ = !has_valid_mark || owner_id == 0;
   origin.mark_id_ = record.mark_id;
   origin.path_owner_ = map_mark(file_system, get_owner_name(path, instance_name));
   // A renamed directory takes its ownership along.
@@ -319,6 +332,8 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   origin.trust_ = std::max(found_trust, is_judged ? record.trust : DiskTrust::kOriginal);
   origin.generation_ = record.generation;
   record.path = path;
+  const uint64_t previous_boot_id = record.boot_id;
+  if (!has_valid_mark) record.boot_id = boot_nonce;
   if (origin.trust_ != DiskTrust::kOriginal) {
     record.trust = origin.trust_;
     // A longer log that was judged earlier may yet return.
@@ -331,8 +346,10 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     // A replica with a full disk must still serve. Its next start tries again.
     if (const Status status = write_record(file_system, directory, record); !status) {
       log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
+      record.boot_id = previous_boot_id;
     }
   }
+  if (origin.mark_) get_mark_word(*origin.mark_, kBootIdWord).store(record.boot_id);
   if (record.anchor_inode_checksum != 0) {
     CIDREL_RETURN_IF_ERROR(remove_stop_marker(file_system, directory));
     origin.file_system_ = &file_system;

@@ -33,6 +33,42 @@ TEST(DirectoryOriginTest, FilesOfACopyAreDurableBeforeTheReplicaUsesThem) {
   }
 }
 
+class RebootDetectionTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(machine_.create_directories("/data/wal"));
+    ASSERT_TRUE(start_replica(machine_, 10));
+    ASSERT_FALSE(start_replica(machine_, 20));
+  }
+
+  // Returns whether the start counts as a reboot.
+  bool start_replica(FileSystem& machine, uint64_t last_sequence, bool takes_part = true) {
+    const RestoredReplica restored{.lineage = LogLineage{}};
+    DirectoryOrigin origin =
+        *DirectoryOrigin::open(machine, "/data", "test", {last_sequence}, restored, ++boot_nonce_);
+    EXPECT_EQ(origin.get_trust(), DiskTrust::kOriginal);
+    origin.set_high_water_mark({last_sequence}, takes_part);
+    return origin.was_mark_missing();
+  }
+
+  simulation::Scheduler scheduler_;
+  simulation::SimulatedFileSystem machine_{scheduler_};
+  uint64_t boot_nonce_ = 0;
+};
+
+// The mark of the first machine cannot expose a rollback of what the second has written.
+TEST_F(RebootDetectionTest, DeviceThatReturnsFromAnotherMachineCountsAsRebooted) {
+  simulation::SimulatedFileSystem other_machine(scheduler_);
+  other_machine.restore_image(machine_.copy_image());
+  other_machine.restart();
+  ASSERT_TRUE(start_replica(other_machine, 20));
+  machine_.restore_image(other_machine.copy_image());
+  machine_.restart();
+  EXPECT_TRUE(start_replica(machine_, 30, /*takes_part=*/false));
+  EXPECT_TRUE(start_replica(machine_, 30));
+  EXPECT_FALSE(start_replica(machine_, 40));
+}
+
 class StoredTrustTest : public testing::Test {
  protected:
   // A directory that has a log and no `identity.origin` is a copy.
