@@ -64,7 +64,7 @@ class RebootedDiskScenario : public Scenario {
   }
 
   void expect_resumption(const Attempt& write, int64_t alice_balance = 0) {
-    EXPECT_EQ(parse_reply(wait_for_reply(write)).status, "ok");
+    ASSERT_EQ(parse_reply(wait_for_reply(write)).status, "ok");
     EXPECT_EQ(call_command(2, {"LEDGER.BALANCE", "alice"}).balance, alice_balance);
     const ReplicaStatus status = cluster_->find_leader()->get_status();
     EXPECT_EQ(status.lineage.id, log_id_);

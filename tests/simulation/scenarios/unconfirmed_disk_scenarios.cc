@@ -168,9 +168,17 @@ TEST_P(UnconfirmedDiskScenario, RebootedCandidateLeadsOnlyAHigherView) {
   ASSERT_TRUE(get_replica(0).transfer_leadership(1));
   world_.run_for(10ms);
   ASSERT_EQ(get_replica(4).get_status().view, View{1});
+  // Its resignation would end the view before the logs arrive.
+  const RuleId rule = get_network().add_rule(
+      {.types = kMessageTypes<Heartbeat>, .predicate = [](const Message& message) {
+         return std::get<Heartbeat>(message).suspects_leader;
+       }});
   start_replicas({1});
   wait_for_disk_state(1, DiskState::kRegistered);
   EXPECT_EQ(get_replica(1).get_status().view, View{1});
+  world_.run_for(1s);
+  EXPECT_EQ(cluster_->find_leader(), nullptr);
+  get_network().remove_rule(rule);
   EXPECT_GT(wait_for_leader_after(View{}).get_status().view, View{1});
 }
 
@@ -362,6 +370,20 @@ TEST_P(UnconfirmedDiskScenario, ReplicaThatReturnsRebootedDoesNotReplaceAThirdFa
 TEST_P(UnconfirmedDiskScenario, RebootBesideTwoLostDisksNeedsTheOperator) {
   start_cluster_with_credits();
   for (const ReplicaIndex index : {3, 4}) get_replica(index).wipe_disk();
+  reboot_replicas({2, 3, 4});
+  const Attempt& write = expect_wait({0, 1, 2, 3, 4});
+  EXPECT_FALSE(get_replica(3).confirm_disk());
+  ASSERT_TRUE(get_replica(2).confirm_disk());
+  expect_resumption(write);
+}
+
+TEST_P(UnconfirmedDiskScenario, RebootBesideTwoCopiesNeedsTheOperator) {
+  start_cluster_with_credits();
+  crash_replicas({3, 4});
+  for (const ReplicaIndex index : {3, 4}) {
+    ReplicaHost& replica = get_replica(index);
+    replica.restore_disk(replica.get_disk().copy_image(), RestoreEvidence::kInodeNumbers);
+  }
   reboot_replicas({2, 3, 4});
   const Attempt& write = expect_wait({0, 1, 2, 3, 4});
   EXPECT_FALSE(get_replica(3).confirm_disk());
