@@ -36,7 +36,9 @@ def create_batches(markers_by_preset, durations):
             seconds = durations.get(node_id, DEFAULT_TEST_SECONDS)
             key = (preset, node_id.partition("::")[0], "exclusive" in markers)
             batch = open_batches.get(key)
-            if not batch or batch.expected_seconds + seconds > MAX_BATCH_SECONDS:
+            # The exclusive tests are few, so they balance their workers only as single batches.
+            if (not batch or batch.is_exclusive
+                    or batch.expected_seconds + seconds > MAX_BATCH_SECONDS):
                 batch = open_batches[key] = Batch(*key)
                 batches.append(batch)
             batch.node_ids.append(node_id)
