@@ -41,7 +41,7 @@ class FaultSchedule:
         self.incomplete: set[str] = set()
         # Replicas that may find damage, or have an incarnation that is not known yet.
         self.damaged: set[str] = set()
-        self.incarnations = dict.fromkeys(cluster.replicas, 0)
+        self.incarnations: dict[str, int] = {}
         self.copy_directory = cluster.directory / "disk-copy"
         self.copy_owner: str | None = None
         self.is_copy_old = False
@@ -57,6 +57,15 @@ class FaultSchedule:
         self.impaired = set()
         self.observe_statuses(self.cluster.get_statuses())
 
+    def check_founding_incarnation(self, name: str, status: Status) -> int:
+        """Returns 0, or 1 for a founder that joined after the first entry, and so registered."""
+        if status["incarnation"] != 1:
+            return 0
+        log_path = self.cluster.get_log_path(name)
+        self.cluster.wait_until(lambda: b'"disk_registered"' in log_path.read_bytes(), 30,
+                                f"the event disk_registered of {name}, which has incarnation 1")
+        return 1
+
     def observe_statuses(self, statuses: dict[str, Status]) -> None:
         """Call only while no fault is in force."""
         view = -1
@@ -68,6 +77,8 @@ class FaultSchedule:
                 self.incomplete.discard(name)
             if status.get("protocol_state") != "normal":
                 continue
+            if name not in self.incarnations:
+                self.incarnations[name] = self.check_founding_incarnation(name, status)
             if status["incarnation"] != self.incarnations[name] and name not in self.damaged:
                 raise RunFailure(f"{name} judged its disk incomplete, though it was not changed")
             self.incarnations[name] = status["incarnation"]
