@@ -24,6 +24,8 @@ logged request with such a prefix. So an answered retry stays a retry, where 0.3
 
 ## Data of earlier releases
 
+- The first version compared entries of 0.1.0 and 0.2.0 with salvaged runs in the source's directory, so it always failed for such
+  data. A tester model found that; `test_restore_discards_lost_ids_of_release_0_1_0` covers it.
 - Heartbeats still compare `id_loss_count`.
 - 0.2.0 counted no loss. The first start raises a count of 0 if a position above the window's threshold has no record. Without a
   window, the runs' record counts suffice; with one, it reads the runs once. Manifest version 5 records that this was done.

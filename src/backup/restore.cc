@@ -56,9 +56,10 @@ Status copy_old_entries(FileSystem& file_system, const HistorySource& source, Po
 // Compares the entries from `first_position` on with `manifest`. If all entries through its
 // position are left out, it compares the last of them if that is readable, which ties the later
 // entries to it.
-Status check_old_entries(FileSystem& file_system, const StoredState& stored,
-                         const Manifest& manifest, const HistorySource& history,
-                         Position first_position, const RestoreTarget& target) {
+Status check_old_entries(FileSystem& file_system, const ReplayBase& base,
+                         const HistorySource& history, Position first_position,
+                         const RestoreTarget& target) {
+  const Manifest& manifest = base.manifest;
   if (const Position last = manifest.summary.position;
       first_position > last && last != Position() && read_next_entries(history, {last, last})) {
     first_position = last;
@@ -68,9 +69,8 @@ Status check_old_entries(FileSystem& file_system, const StoredState& stored,
     if (!page) return make_old_entries_error(page.get_error());
     return page;
   };
-  return check_untagged_history(file_system, stored.get_checkpoint_directory(), manifest, source,
-                                first_position, target.state_machine,
-                                KeyHasher(target.request_id_key));
+  return check_untagged_history(file_system, base.directory, manifest, source, first_position,
+                                target.state_machine, KeyHasher(target.request_id_key));
 }
 
 // Returns the checkpoint at `position`, without storing the entries that lead to it.
@@ -173,8 +173,7 @@ Result<StateSummary> run_restore(FileSystem& file_system, const RestoreSource& s
   const Position first =
       std::min(oldest, base ? base_position + 1 : std::max(position, Position{1}));
   if (needs_base && base) {
-    CIDREL_RETURN_IF_ERROR(
-        check_old_entries(file_system, *source.stored, base->manifest, history, first, target));
+    CIDREL_RETURN_IF_ERROR(check_old_entries(file_system, *base, history, first, target));
   }
   const ArchiveOptions& archive = target.options.history.archive;
   CIDREL_ASSIGN_OR_RETURN(

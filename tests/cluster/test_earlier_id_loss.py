@@ -1,4 +1,4 @@
-"""Data directories in which `accept-loss` of an earlier release has discarded request IDs."""
+"""Data of earlier releases whose request IDs are lost, or were discarded by `accept-loss`."""
 
 import ctypes
 import os
@@ -11,7 +11,9 @@ from harness import wait_until
 from test_backup import find_source_end, restore_replicas
 from test_given_up_ids import (NO_CHECKPOINTS, SINGLE_REPLICA, delete_files,
                                find_recommended_replica, get_balance)
-from test_salvage import (CREDIT_COUNT, SHAPE, SMALL_CHECKPOINTS, commit_and_stop,
+from test_release_data import create_empty_cluster, extract_release
+from test_restore_sources import read_log
+from test_salvage import (CREDIT_COUNT, DISCARD_IDS, SHAPE, SMALL_CHECKPOINTS, commit_and_stop,
                           create_successor, find_replies, flip_bit, list_credits, run_commands,
                           start_nodes)
 
@@ -178,3 +180,22 @@ def test_source_keeps_running_after_a_second_accept_loss(start_cluster, patterns
     target = restore_directory(start_cluster, source)
     assert get_balance(target) == CREDIT_COUNT
     assert None not in get_stored_replies(target, list_credits(CREDIT_COUNT))
+
+
+def test_restore_discards_lost_ids_of_release_0_1_0(start_cluster, tmp_path):
+    extract_release(tmp_path)
+    directory = tmp_path / "data/replica-0"
+    for path in directory.glob("checkpoint/dedup-*"):
+        flip_bit(path, 20)
+    target = create_empty_cluster(start_cluster, tmp_path)
+    arguments = ("--from", directory, "--position", 1550)
+    result = restore_replicas(target, *arguments, check=False)
+    assert result.returncode == 1 and DISCARD_IDS in result.stderr
+    restore_replicas(target, *arguments, DISCARD_IDS)
+    target.start()
+    assert run_commands(target, [("LEDGER.BALANCE", "a")]) == [[1550, b"ok", 1550, 0]]
+    replies = run_commands(target,
+                           [("REQUEST.GET", f"credit-{number}") for number in range(1, 1551)])
+    assert None in replies and replies[-1] is not None
+    for position, reply in enumerate(replies, 1):
+        assert reply in (None, [position, b"ok", position, 0])
