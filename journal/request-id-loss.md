@@ -22,6 +22,10 @@ The trial replay is now the restore's own replay, under the rule for [unconfirme
 blocks usually survive damage to its records, and have 52 bits of each lost key. The replay gets a placeholder record for each
 logged request with such a prefix. So an answered retry stays a retry, where 0.3.0 could only refuse or repeat it.
 
+A tester model showed that a placeholder also suppressed the reuse of an expired ID. That write got no position, so nothing
+was unconfirmed, and the restore exited with 0. Now any write command after the last matching hash makes the source incomplete.
+If a hash contradicts the placeholders under a window, a second replay takes the lost records to be as old as possible.
+
 ## Data of earlier releases
 
 - The first version compared entries of 0.1.0 and 0.2.0 with salvaged runs in the source's directory, so it always failed for such

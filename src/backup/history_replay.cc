@@ -85,6 +85,7 @@ Result<LoggedWrites> execute_log_entries(FileSystem& file_system, const RestoreT
     StateSummary summary = storage.get_storage().get_committed_summary();
     Position committed_position = summary.position;
     Position verified_position = summary.position;
+    bool has_unverified_write = false;  // Whether or not the replay has given it a position.
     QueuedTaskRunnerFactory runner_factory;
     std::optional<StateHashLog> source_hashes;  // From the first entry that needs one.
     const auto execute_entry = [&](const WalEntry& entry) -> Status {
@@ -102,12 +103,23 @@ Result<LoggedWrites> execute_log_entries(FileSystem& file_system, const RestoreT
       CIDREL_RETURN_IF_ERROR(storage.commit_entry(entry.point, entry.payload, entry.view));
       summary = storage.get_storage().get_committed_summary();
       if (entry.point.index <= suffix.commit_point) committed_position = summary.position;
-      if (!source_hashes || source_hashes->has_recorded_state(summary))
+      if (!source_hashes || source_hashes->has_recorded_state(summary)) {
         verified_position = summary.position;
+        has_unverified_write = false;
+      } else {
+        has_unverified_write |= std::ranges::any_of(
+            batch.commands,
+            [](const PreparedCommand& command) { return command.parsed.spec->is_write(); });
+      }
       return {};
     };
     CIDREL_RETURN_IF_ERROR(suffix.visit_entries(execute_entry));
     CIDREL_RETURN_IF_ERROR(storage.publish_checkpoint());
+    if (has_unverified_write && writes.incomplete_reason.empty()) {
+      writes.incomplete_reason =
+          suffix.checkpoint_difference +
+          ", and no execution hash shows that the replay has skipped no write";
+    }
     writes.confirmed_position = std::min(committed_position, verified_position);
     writes.unconfirmed_reason =
         verified_position < committed_position
@@ -150,7 +162,7 @@ Result<LoggedWrites> replay_write_ahead_log(FileSystem& file_system, const Store
     suffix.needs_execution_hash = [&](const PreparedBatch& batch) {
       return depends_on_lost_key(batch, lost_keys, target.options.dedup);
     };
-    suffix.checkpoint_difference = "a command among or before them may retry a lost request ID";
+    suffix.checkpoint_difference = "a logged command may use a lost request ID";
   }
   Result<LoggedWrites> writes = execute_log_entries(file_system, target, suffix);
   if (!writes) {

@@ -123,8 +123,21 @@ Result<LoggedWrites> recover_logged_writes(FileSystem& file_system, const Restor
   CIDREL_ASSIGN_OR_RETURN(
       const RestoreTarget temporary,
       create_temporary_storage(file_system, target, kWalReplayDirectoryName, base));
-  return replay_write_ahead_log(file_system, *source.stored, base ? base->manifest : Manifest(),
-                                base ? base->lost_keys : LostKeys(), temporary);
+  LostKeys lost_keys = base ? base->lost_keys : LostKeys();
+  Result<LoggedWrites> writes = replay_write_ahead_log(
+      file_system, *source.stored, base ? base->manifest : Manifest(), lost_keys, temporary);
+  if (writes || lost_keys.is_empty() || base->manifest.dedup_window.empty()) return writes;
+
+  // That replay has taken the lost records to be as new as possible. If they had expired instead,
+  // the log reuses their IDs.
+  lost_keys.positions.last = lost_keys.positions.first;
+  CIDREL_ASSIGN_OR_RETURN(
+      const RestoreTarget second,
+      create_temporary_storage(file_system, target, join_path(kWalReplayDirectoryName, "expired"),
+                               base));
+  Result<LoggedWrites> second_writes =
+      replay_write_ahead_log(file_system, *source.stored, base->manifest, lost_keys, second);
+  return second_writes ? second_writes : writes;
 }
 
 void add_log_evidence(const LoggedWrites& logged, JoinedHistory& joined) {

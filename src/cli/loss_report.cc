@@ -71,14 +71,19 @@ std::optional<ReplicaIndex> choose_damaged_checkpoint(const ReplicaStatuses& sta
   };
   std::optional<ReplicaIndex> choice;
   uint32_t complete_count = 0;
+  LogIndex intact_index;  // The newest entry that a replica with an intact checkpoint has.
   for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
     if (!statuses[index] || statuses[index]->state == ReplicaState::kRecovering) continue;
-    if (!damages[index]) return std::nullopt;
     ++complete_count;
+    if (!damages[index]) {
+      intact_index = std::max(intact_index, statuses[index]->sync_point);
+      continue;
+    }
     if (!choice || std::pair(damages[index]->stage, get_log_rank(*choice)) <
                        std::pair(damages[*choice]->stage, get_log_rank(index)))
       choice = index;
   }
+  if (!choice || intact_index >= statuses[*choice]->executed_index) return std::nullopt;
   return 2 * complete_count > statuses.size() ? choice : std::nullopt;
 }
 
@@ -93,7 +98,8 @@ Status check_checkpoint_is_usable(const Config& config, const CheckpointDamages&
   }
   if (damage->stage == Stage::kLacksRequestIds) {
     return make_error(
-        "nothing was changed: on {}, {}. Bring back a replica or the archive that has them. "
+        "nothing was changed: on {}, {}. Bring back a replica or the archive that has them, and "
+        "wait while a lagging replica makes progress. "
         "Otherwise stop all nodes, and found a new cluster with `cidrel restore --from {} "
         "--discard-lost-request-ids`",
         replica.name, damage->description, replica.data_directory);

@@ -221,6 +221,19 @@ TEST_F(SegmentedLogTest, EntriesForPeerYieldToLowDiskSpace) {
   EXPECT_EQ(read_entries(801, 1200), 0);
 }
 
+TEST_F(SegmentedLogTest, CatchUpBytesLimitsOnlyTheEntriesForPeers) {
+  options.catch_up_bytes = 0;
+  restart_replica();
+  stored_->retain_from({450});
+  wal->retain_for_peers({1});
+  for (int round = 0; round < 3; ++round) {
+    commit_entries(400);
+    publish_checkpoint();
+  }
+  EXPECT_EQ(read_entries(1, 1), ENOENT);
+  EXPECT_EQ(read_entries(450, 1200), 0);
+}
+
 TEST_F(SegmentedLogTest, DamagedBlockAffectsOnlyNearbyEntries) {
   commit_entries(400);
   for (uint64_t block = 0; block < 24; ++block) {
