@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(cidrel VERSION 0.3.0 LANGUAGES CXX)
+project(cidrel VERSION 0.4.0 LANGUAGES CXX)
 
 option(CIDREL_BUILD_TESTS "Build the tests and the benchmarks" ON)
 # It cuts the build time, but changes inlining, so only the sanitizer presets turn it on
