@@ -44,5 +44,9 @@ timed.
 - *A mark in `/dev/shm` means that no reboot hides a rollback.* A device can run on another machine and return, rolled back
   to a point after the first machine's mark. The mark and `identity.origin` now share a random ID, which each start
   without a valid mark replaces. If a full disk prevents that write, the ID stays, and this case remains.
+- *Any other token means that the recorded one is gone.* A tester model answered from an empty spare on another machine,
+  brought the original back, and rolled the stopped replica back to its record: a write was lost. `accept-loss` without
+  the named peer lost one too. A token now counts up from a random value, which identifies its memory. A peer with
+  neither that memory nor a disk needs the operator's word, and `accept-loss` needs a named peer.
 - *Five connected replicas always resume.* Two copied directories count as lost disks, so a reboot of a third machine
   needs `confirm-disk`. A renewal could read all five logs, but would change the `log_id`.

@@ -101,7 +101,8 @@ Status confirm_disk(const ConfirmDiskArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(DiskStatus status,
                           wait_for_peers(*client, replica, config.replicas.size() / 2));
   const bool was_unconfirmed = is_unconfirmed(status.state);
-  if (was_unconfirmed) {
+  // A confirmed replica may wait because a peer of its last clean stop has been replaced.
+  if (was_unconfirmed || status.state == DiskState::kConfirmed) {
     CIDREL_RETURN_IF_ERROR(
         client->call(replica, "confirm_disk", nlohmann::json::object(), kActionStatusTimeout));
     CIDREL_ASSIGN_OR_RETURN(status, wait_for_confirmation(*client, replica));

@@ -88,6 +88,13 @@ bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
   return !LogLineage{.renewal_point = *point}.is_past_renewal(view, commit_point);
 }
 
+Error describe_missing_shutdown_peer(ReplicaIndex replica) {
+  return make_error(
+      "replica {} first needs a replica that it reached at its last clean stop; start one of its "
+      "awaited_shutdown_peers, with an empty data directory if necessary",
+      replica);
+}
+
 Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits,
                                       const LogHashSource& read_log_hash) {
   const Quorums quorums(static_cast<uint32_t>(statuses.size()));
@@ -117,6 +124,10 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
         "{} of {} replicas have complete disks, so the cluster can serve without a loss; if it "
         "does not, `cidrel status` shows what it waits for",
         complete_count, statuses.size());
+  }
+  for (const ReplicaIndex replica : reachable) {
+    if (statuses[replica]->awaited_shutdown_peers != 0)
+      return describe_missing_shutdown_peer(replica);
   }
 
   // A damaged disk can have a recent view and yet lack entries that are known to be committed, and

@@ -26,6 +26,9 @@ using LogHashSource = std::function<Result<Hash128>(ReplicaIndex replica, LogInd
 Result<LossPlan> plan_loss_acceptance(const std::vector<std::optional<ReplicaStatus>>& statuses,
                                       uint64_t random_bits, const LogHashSource& read_log_hash);
 
+// The refusal for a replica with ReplicaStatus::awaited_shutdown_peers.
+Error describe_missing_shutdown_peer(ReplicaIndex replica);
+
 // Whether `lineage` descends from `ancestor` through renewals, and a disk of `ancestor` that was
 // last normal in `view` has not run past the first of them.
 bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,

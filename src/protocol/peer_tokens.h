@@ -14,21 +14,25 @@ class PeerTokens {
  public:
   // `shared_tokens` outlives the process. If it is empty, the tokens end with this object.
   PeerTokens(std::span<uint64_t> shared_tokens, uint64_t boot_nonce)
-      : tokens_(shared_tokens.empty() ? std::span<uint64_t>(private_tokens_) : shared_tokens),
-        boot_nonce_(boot_nonce) {
+      : tokens_(shared_tokens.empty() ? std::span<uint64_t>(private_tokens_) : shared_tokens) {
     CIDREL_ASSERT(tokens_.size() == kMaxReplicas, "{} tokens", tokens_.size());
     for (ReplicaIndex peer = 0; peer < kMaxReplicas; ++peer) {
-      if (tokens_[peer] == 0) replace_token(peer);
+      if (tokens_[peer] == 0)
+        tokens_[peer] = compute_checksum(encode_values(boot_nonce, peer)) / 2 + 1;
     }
   }
   PeerTokens(const PeerTokens&) = delete;
   PeerTokens& operator=(const PeerTokens&) = delete;
 
+  // Whether the memory that held `previous_token` has replaced it with `token`. Each token counts
+  // up from a random value.
+  static bool is_successor(uint64_t token, uint64_t previous_token) {
+    return token > previous_token && token - previous_token <= UINT32_MAX;
+  }
+
   // Never 0.
   uint64_t get_token(ReplicaIndex peer) const { return tokens_[peer]; }
-  void replace_token(ReplicaIndex peer) {
-    tokens_[peer] = compute_checksum(encode_values(boot_nonce_, peer, ++draw_count_)) | 1;
-  }
+  void replace_token(ReplicaIndex peer) { ++tokens_[peer]; }
   void replace_all_tokens() {
     for (ReplicaIndex peer = 0; peer < kMaxReplicas; ++peer) replace_token(peer);
   }
@@ -36,8 +40,6 @@ class PeerTokens {
  private:
   PerReplica<uint64_t> private_tokens_{};
   std::span<uint64_t> tokens_;
-  uint64_t boot_nonce_;
-  uint64_t draw_count_ = 0;
 };
 
 }  // namespace cidrel

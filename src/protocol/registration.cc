@@ -5,6 +5,23 @@
 
 namespace cidrel {
 
+ReplicaMask find_replaced_shutdown_peers(const ReplicaContext& context) {
+  const ShutdownRecord& record = context.metadata.get_shutdown_record();
+  ReplicaMask replaced_peers = 0;
+  for_each_replica(record.named_peers & context.peers.get_all(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context.peers[replica].heartbeat;
+    const DiskState state = heartbeat.disk_state;
+    const bool has_disk =
+        state == DiskState::kConfirmed || state == DiskState::kResumedCopy || is_unconfirmed(state);
+    if (context.peers[replica].has_answered && !has_disk &&
+        heartbeat.token != record.tokens[replica] &&
+        !PeerTokens::is_successor(heartbeat.token, record.tokens[replica])) {
+      replaced_peers |= get_mask(replica);
+    }
+  });
+  return replaced_peers;
+}
+
 bool Registration::poll(bool is_confirmed_by_operator) {
   MetadataStore& metadata = context_.metadata;
   CIDREL_ASSERT(metadata.get().is_complete() && !metadata.is_incarnation_superseded(),
@@ -23,7 +40,8 @@ void Registration::compare_tokens() {
   const ShutdownRecord& record = metadata.get_shutdown_record();
   ReplicaMask matching_peers = 0;
   bool is_revoked = false;
-  for_each_replica(record.named_peers & context_.peers.get_all(), [&](ReplicaIndex replica) {
+  const ReplicaMask holders = record.named_peers & ~find_replaced_shutdown_peers(context_);
+  for_each_replica(holders & context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
     if (!peer.has_answered) return;
     if (peer.heartbeat.token == record.tokens[replica]) {

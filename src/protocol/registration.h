@@ -4,6 +4,10 @@
 
 namespace cidrel {
 
+// The peers in the ShutdownRecord that answer with neither their disk nor the memory of their
+// token. The original may return with both, so only the operator can void the record.
+ReplicaMask find_replaced_shutdown_peers(const ReplicaContext& context);
+
 // What a restarted replica with a complete disk does before it sends a vote or a log; see
 // docs/recovery.md.
 //

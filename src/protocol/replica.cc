@@ -36,6 +36,8 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       next_tick_time_(now.monotonic),
       scheduled_tick_time_(now.monotonic) {
   if (!context_.metadata.get().is_complete()) start_recovery("the disk is empty or incomplete");
+  // The disk may have answered for this replica from another machine.
+  if (identity.lacks_high_water_mark) context_.peer_tokens.replace_all_tokens();
   if (options.fast_quorum == FastQuorum::kDesignated && !uses_designated_quorum(context_)) {
     log_event(LogLevel::kWarning, "designated_quorum_ignored",
               "new views use the super-quorum: with protocol.fast_quorum = \"designated\", three "

@@ -128,6 +128,8 @@ class Replica {
   void resume_after_restart();
   // Whether unconfirmed disks keep the connected replicas from completing a view change.
   bool would_view_change_stall() const;
+  // The peers of the ShutdownRecord, unless one of them is connected.
+  ReplicaMask find_awaited_shutdown_peers() const;
   // Sets the fields about the disk, and replaces `reason` during a wait.
   void report_disk_state(ReplicaStatus& status) const;
   void start_leading();
@@ -173,6 +175,7 @@ class Replica {
   std::optional<Recovery> recovery_;
   std::optional<Registration> registration_;  // The state is still kRestarting.
   bool is_confirmed_by_operator_ = false;
+  ReplicaMask founding_peers_ = 0;  // They have answered this process before their first entry.
   uint64_t recovery_count_ = 0;
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
   WalSequence role_start_sequence_;    // Of a leader or a follower.

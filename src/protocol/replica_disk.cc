@@ -55,13 +55,11 @@ void Replica::finish_restart() {
   if (verdict == DiskMarks::Verdict::kNeededCopy) {
     disk_state = DiskState::kResumedCopy;
   } else if (is_founding) {
-    // Unless no peer has an entry, the disk may have been rolled back to its formatted state.
-    const ReplicaMask empty_peers = context_.peers.select([&](const Peer& peer) {
-      return peer.has_answered && peer.heartbeat.last_index <= context_.log.get_last_index();
-    });
-    disk_state = empty_peers == context_.peers.get_all() || context_.options.trust_rebooted_disks
-                     ? DiskState::kConfirmed
-                     : DiskState::kUnregistered;
+    // If a peer may have an entry, the disk may have been rolled back to its formatted state.
+    disk_state =
+        founding_peers_ == context_.peers.get_all() || context_.options.trust_rebooted_disks
+            ? DiskState::kConfirmed
+            : DiskState::kUnregistered;
   }
   metadata.set_disk_state(disk_state);
   metadata.persist();
@@ -101,6 +99,13 @@ Status Replica::confirm_disk(ClockReading now) {
     return make_error("replica {} has diverged: {}", context_.self, contradiction_);
   if (context_.execution.is_discarding())
     return make_error("replica {} is discarding its state; try again", context_.self);
+  if (registration_ &&
+      (find_replaced_shutdown_peers(context_) & find_connected_peers(context_)) != 0) {
+    log_event(LogLevel::kWarning, "shutdown_peer_replaced",
+              "the operator confirms that the original of {} will not return",
+              format_replicas(find_replaced_shutdown_peers(context_)));
+    context_.metadata.clear_shutdown_record();
+  }
   if (disk_state == DiskState::kConfirmed) return {};
   if (!is_unconfirmed(disk_state)) {
     return make_error(
@@ -148,6 +153,14 @@ bool Replica::would_view_change_stall() const {
   return unconfirmed != 0 && !context_.quorums.is_view_change_quorum(members, unconfirmed);
 }
 
+ReplicaMask Replica::find_awaited_shutdown_peers() const {
+  const ReplicaMask named_peers = context_.metadata.get_shutdown_record().named_peers;
+  return context_.state != ReplicaState::kRestarting || disk_marks_.is_unverified_copy() ||
+                 (named_peers & find_connected_peers(context_)) != 0
+             ? 0
+             : named_peers;
+}
+
 void Replica::report_disk_state(ReplicaStatus& status) const {
   const Quorums& quorums = context_.quorums;
   const bool is_complete = is_participating() || registration_;
@@ -158,19 +171,30 @@ void Replica::report_disk_state(ReplicaStatus& status) const {
   if (status.disk_state == DiskState::kConfirmed)
     status.disk_state = context_.metadata.get_durable_disk_state();
   status.unconfirmed_replicas = unconfirmed & (members | get_mask(context_.self));
+  status.awaited_shutdown_peers = find_awaited_shutdown_peers();
   if ((!is_disk_classified() && !disk_marks_.is_unverified_copy()) ||
       context_.state == ReplicaState::kDiverged)
     return;
 
-  const ReplicaMask named_peers = context_.metadata.get_shutdown_record().named_peers;
   const ReplicaMask live_peers = find_connected_peers(context_);
-  if (named_peers != 0 && (named_peers & live_peers) == 0) {
+  if (status.awaited_shutdown_peers != 0) {
     status.awaits_disk_confirmation = true;
-    status.awaited_shutdown_peers = named_peers;
     status.reason = fmt::format(
         "this replica stopped cleanly while it reached only {}, and takes no part until one of "
         "those answers; start one, with an empty data directory if its disk is lost. `cidrel "
         "confirm-disk` does not end this wait",
+        format_replicas(status.awaited_shutdown_peers));
+    return;
+  }
+  const ReplicaMask named_peers = context_.metadata.get_shutdown_record().named_peers & live_peers;
+  if (registration_ && named_peers != 0 &&
+      (named_peers & ~find_replaced_shutdown_peers(context_)) == 0) {
+    status.awaits_disk_confirmation = true;
+    status.reason = fmt::format(
+        "this replica stopped cleanly beside {}, for which a replacement answers without the "
+        "original disk; start the original. If it will never run again, and this disk was not "
+        "rolled "
+        "back, run `cidrel confirm-disk` for this replica",
         format_replicas(named_peers));
     return;
   }

@@ -98,6 +98,8 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
         "replica {} is connected to a majority of log_id {:?}, which recovers without a loss",
         context_.self, format_log_id(log_id));
   }
+  // Their tokens would confirm a rollback to the ShutdownRecord, and so revive the replaced log.
+  if (find_awaited_shutdown_peers() != 0) return describe_missing_shutdown_peer(context_.self);
   log_event(LogLevel::kWarning, "loss_accepted",
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);

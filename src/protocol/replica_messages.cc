@@ -160,6 +160,10 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     heartbeat_requesters_ |= get_mask(source);
     return;
   }
+  if (is_newly_formatted() && heartbeat.echoed_boot_nonce == context_.boot_nonce &&
+      heartbeat.view == View{} && heartbeat.last_index <= context_.log.get_last_index()) {
+    founding_peers_ |= get_mask(source);
+  }
   if (membership_.note_heartbeat(source, heartbeat)) {
     next_tick_time_ = context_.now.monotonic;
     heartbeat_requesters_ |= get_mask(source);

@@ -28,7 +28,7 @@ std::string DiskWaitReporter::format_reason(const ReplicaStatus& status) const {
     return fmt::format("{}; awaited: {}", status.reason,
                        fmt::join(list_names(status.awaited_shutdown_peers), " or "));
   }
-  if (!status.awaits_disk_confirmation) return status.reason;
+  if (!status.awaits_disk_confirmation || status.unconfirmed_replicas == 0) return status.reason;
   return fmt::format("{}; unconfirmed: {}", status.reason,
                      fmt::join(list_names(status.unconfirmed_replicas), ", "));
 }

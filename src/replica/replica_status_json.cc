@@ -114,6 +114,9 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
                          .reason = input.at("reason")};
     visit_integer_fields(status,
                          [&](const char* name, uint64_t& value) { value = input.at(name); });
+    // The field lists names, which only a configuration could resolve.
+    if (!input.value("awaited_shutdown_peers", nlohmann::json::array()).empty())
+      status.awaited_shutdown_peers = ~ReplicaMask{0};
     return status;
   } catch (const nlohmann::json::exception& exception) {
     return make_error("malformed replica status: {}", exception.what());

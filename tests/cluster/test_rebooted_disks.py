@@ -264,5 +264,8 @@ def test_empty_peer_ends_the_wait_after_a_clean_stop(start_cluster):
     assert cluster.get_metric(REBOOTED, "replica_awaits_disk_confirmation") == 0
     assert_write_waits(cluster, 2)
     cluster.start_node("replica-1")
+    wait_until(lambda: "start the original" in cluster.get_node_status(REBOOTED)["reason"])
+    assert_write_waits(cluster, 2)
+    cluster.run_with_config("confirm-disk", REBOOTED)
     commit_credit(cluster, 2)
     cluster.wait_until_ready()

@@ -49,6 +49,10 @@ void DiskOperator::poll() {
   for (ReplicaHost& replica : cluster_.get_replicas()) {
     if (!is_healthy(replica)) continue;
     const ReplicaStatus status = replica.get_status();
+    // No original disk returns to a machine that has lost its tokens.
+    if (status.reason.find("a replacement answers") != std::string::npos &&
+        !replica.is_rolled_back() && !replica.is_paused())
+      replica.confirm_disk();
     is_wait_reported |= status.awaits_disk_confirmation;
     if (is_unconfirmed(status.disk_state) && !replica.is_rolled_back() && !replica.is_paused()) {
       candidates.push_back(&replica);

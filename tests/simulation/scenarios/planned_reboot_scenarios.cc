@@ -141,9 +141,36 @@ TEST_P(PlannedRebootScenario, ReplicaWaitsForANamedPeerDespiteAConfirmation) {
   ASSERT_TRUE(get_replica(2).confirm_disk());
   const Attempt& write = expect_wait({2});
   EXPECT_EQ(get_replica(2).get_status().awaited_shutdown_peers, get_replica_mask(0, 1));
-  get_replica(1).wipe_disk();
+  get_replica(1).restore_disk({}, RestoreEvidence::kHighWaterMark);
   start_replicas({1});
   expect_resumption(write);
+}
+
+// The original of replica 1 may still have the token, and would confirm a rollback to the record.
+TEST_P(PlannedRebootScenario, EmptyPeerOnAnotherMachineVoidsNoRecordWithoutTheOperator) {
+  stop_third_replica();
+  crash_replicas({0, 1});
+  get_replica(1).wipe_disk();
+  reboot_replicas({1});
+  start_replicas({2, 3, 4});
+  const Attempt& write = expect_wait({2});
+  EXPECT_THAT(get_replica(2).get_status().reason, testing::HasSubstr("start the original"));
+  ASSERT_TRUE(get_replica(2).confirm_disk());
+  expect_resumption(write);
+}
+
+TEST_P(PlannedRebootScenario, AcceptedLossNeedsANamedPeer) {
+  stop_third_replica();
+  crash_replicas({0, 1});
+  reboot_replicas({2, 3, 4});
+  world_.run_for(1s);
+  EXPECT_FALSE(cluster_->accept_loss());
+  for (const ReplicaIndex index : {0, 1}) get_replica(index).wipe_disk();
+  start_replicas({1});
+  world_.run_for(1s);
+  ASSERT_TRUE(cluster_->accept_loss());
+  world_.run_for(1s);
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "bob"}).balance, 40);
 }
 
 TEST_P(PlannedRebootScenario, ReplicaWithARecordRecordsNoNewIncarnation) {
