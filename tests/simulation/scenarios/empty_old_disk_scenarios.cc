@@ -6,8 +6,6 @@ namespace cidrel::simulation {
 namespace {
 
 class EmptyOldDiskScenario : public Scenario {};
-INSTANTIATE_TEST_SUITE_P(, EmptyOldDiskScenario, testing::Values(1, 2, 3),
-                         testing::PrintToStringParamName());
 
 TEST_WITH_BOTH_DISK_POLICIES(EmptyOldDiskScenario, RecoversBeforeItVotesInAnUnrelatedLog,
                              testing::Values(1, 2, 3)) {
