@@ -102,7 +102,15 @@ class StorageServer::Implementation {
   }
 
   void handle_request(const StorageRequest::ConfirmLogExecution& request) {
-    application_.confirm_log_execution(request.save_index, request.executed_index);
+    confirmation_ = request;
+  }
+
+  // The client sends each confirmation once, and a blocked Application::execute() may revoke it.
+  void repeat_confirmation() {
+    if (!confirmation_) return;
+    const auto [save_index, executed_index] = *confirmation_;
+    if (save_index != application_.get_log_save_index()) return confirmation_.reset();
+    application_.confirm_log_execution(save_index, executed_index);
   }
 
   // Commits may have overtaken the checkpoint since the client saw it. The client then submits
@@ -144,6 +152,7 @@ class StorageServer::Implementation {
   uint64_t execute_slice() {
     const LogIndex first_index = executed_index_;
     is_blocked_ = false;
+    repeat_confirmation();
     for (uint64_t bytes = 0, flushed_bytes = 0; !entries_.empty() && bytes < kMaxSliceBytes;) {
       prefetch_entries(kMaxPrefetchBytes);
       const StorageRequest::Execute& entry = entries_.front();
@@ -246,6 +255,7 @@ class StorageServer::Implementation {
   uint64_t executed_bytes_ = 0;
   LogIndex final_index_;
   StorageRequest::Commit commit_;
+  std::optional<StorageRequest::ConfirmLogExecution> confirmation_;
   Bytes results_;
   bool is_blocked_ = false;
   bool is_urgent_ = false;  // The last entry needed results.

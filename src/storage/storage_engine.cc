@@ -280,13 +280,26 @@ bool StorageEngine::can_execute() const {
 void StorageEngine::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
 
 bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
+  // The protocol confirms an execution that stays blocked. Without damage, the block ends, so the
+  // saved log must include this entry.
+  const auto extend_log_save = [&] {
+    const LogIndex save_index = log_saver_.get_save_index();
+    if (point.index <= save_index && has_table() && !keeps_given_up_ids() &&
+        exchange_.get_scrubber().list_damaged_names().empty()) {
+      log_saver_.confirm_execution(save_index, point.index);
+    }
+  };
   is_execution_blocked_ = !can_execute();
   if (is_execution_blocked_) {
     CIDREL_PROBE("storage.execution_blocked");
+    extend_log_save();
     return false;
   }
   const Position previous_position = executor_.get_executed().position;
-  if (!executor_.execute(point, payload, results, deduplication_)) return false;
+  if (!executor_.execute(point, payload, results, deduplication_)) {
+    extend_log_save();
+    return false;
+  }
   if (executor_.has_skipped_unknown_command()) {
     // The program that accepted the batch could decode it, and may have acknowledged its writes.
     fatal_status_ = make_error(

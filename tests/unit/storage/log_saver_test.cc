@@ -184,6 +184,23 @@ TEST_F(LogSaverTest, ExecutionThatResumesDuringTheSaveIsSavedToo) {
   EXPECT_THAT(list_readable_positions(), ElementsAre(1, 2, 3, 4, 5, 6));
 }
 
+// The protocol confirms a blocked execution after `protocol.disk_stall_timeout`.
+TEST_F(LogSaverTest, SlowCheckpointDoesNotTruncateTheSavedLog) {
+  local.options.storage.max_pending_checkpoints = 1;
+  local.options.storage.checkpoint_interval_bytes = 1;
+  reset_local_replica();
+  fetch_checkpoint();
+  execute_writes("b");
+  local.storage->commit(local.executed_index, {});
+  local.storage->confirm_log_execution(kCheckpointIndex, local.executed_index);
+  ASSERT_FALSE(local.storage->execute({local.executed_index + 1, local.order_key, local.log_hash},
+                                      build_write('c'), nullptr));
+  run_for(1s);
+  ASSERT_FALSE(local.storage->get_transferred_checkpoint());
+  transfer_with_log("cde", local.executed_index);
+  EXPECT_THAT(list_readable_positions(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
 TEST_F(LogSaverTest, FullDiskKeepsTheOldCheckpointUntilTheLogIsSaved) {
   fetch_checkpoint();
   execute_writes("bcde");
