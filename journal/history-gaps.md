@@ -34,8 +34,25 @@ scenarios still lost the entry after the first fix: one with a full disk, and on
 - **The suffix is `.uncommitted.orphan`.** With plain `.orphan`, the file could replace a committed orphan of the same
   range, and `restore` and `accept-loss` would count its writes.
 
+## An unreachable replica
+
+A transfer across a gap needed every peer's answer, so two of three replicas committed nothing while the third was
+unreachable (`MajorityCommitsAcrossAGapWhileTheLastCopyIs*`). Skipping a gap and reporting a loss are now separate decisions:
+
+- **A majority's answers suffice to skip.** That deletes nothing on the unreachable replica, which saves its own log when it
+  returns. The search for the gap's end calls only the peers that answered, since each call to another could take 4 s.
+- **Only every peer's answer makes a range lost.** Until then, the archiver does not pass it.
+- **The cost:** the unreachable replica may have the entry only in its write-ahead log, before its checkpoint, because its
+  history is damaged too. The lagging replica could have executed that log. This needs damage on every replica that had the
+  entry, which is a majority.
+
 ## Wrong guesses
 
+- **That an unproven orphan stays on the disk.** A trim deletes it. With expired deduplication records and trimmed peers, only
+  the archive has a hash that proves it (`ArchiveProvesTheLastCopyOfAnEntry`). The adoption now uses that hash, and precedes
+  the report of a loss, which lets the trim pass the gap.
+- **That only damage blocks execution for `protocol.disk_stall_timeout`.** A slow checkpoint does too, and truncated the
+  saved log (`SlowCheckpointDoesNotTruncateTheSavedLog`). Without known damage, the save now waits for the blocked entry.
 - **That the existing random faults reach a gap.** None of 200 seeds did, and seed 40297 no longer does. The first version
   of the fault `damage_only_executed_copy` led to no adoption either: the followers learned the commit point from a
   heartbeat. With the peers two log segments ahead, 6 of 400 seeds adopted saved entries.
@@ -44,8 +61,8 @@ scenarios still lost the entry after the first fix: one with a full disk, and on
 
 ## Limits
 
-- If the gap's later positions are on no replica's disk, and their records have expired, the earlier entries are not
-  proven. Their orphan stays on the disk. A hash from the archive could prove them, but is not used.
+- If the position after an orphan is on no replica and not in the archive, and its record has expired, the orphan is not
+  proven. A majority has then lost that position.
 - The request hash does not cover an entry's time. If a follower's unsynced log has another attempt of the same request at
   the same position and in the same view, the adopted entry has that attempt's time.
 - A replica whose own checkpoint is damaged beyond a rebuild cannot execute its log, and so cannot save it.

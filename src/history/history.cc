@@ -84,7 +84,8 @@ class OpenHistory final : public History {
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
         checker_(create_checker(environment)),
-        orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes),
+        orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes,
+                 archive_ ? std::bind_front(&OpenHistory::read_for_repair, this) : HistorySource()),
         repair_(catalog_, get_source(), environment.peers,
                 list_peers(environment.replica_index, environment.replica_count), options_,
                 std::bind_front(&OpenHistory::read_for_repair, this), checker_.get()),
@@ -545,12 +546,11 @@ class OpenHistory final : public History {
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
-    Result<bool> has_repaired = is_complete ? false : repair_.run_step(durable_position, runner);
+    Result<bool> has_repaired =
+        is_complete ? false
+                    : repair_.run_step(durable_position, runner,
+                                       std::bind_front(&OrphanStore::adopt_entries, &orphans_));
     if (has_repaired && *has_repaired) return true;
-    if (!is_complete) {
-      CIDREL_ASSIGN_OR_RETURN(const bool has_adopted, orphans_.adopt_entries(durable_position));
-      if (has_adopted) return true;
-    }
     // An orphan may be the last copy of its entries until each of its positions is stored again.
     CIDREL_RETURN_IF_ERROR(orphans_.remove_redundant_orphans(durable_position));
     return has_repaired;

@@ -25,6 +25,10 @@ bool is_lost(const Result<HistoryPage>& page) {
   return !page && page.get_error().error_number == ENODATA;
 }
 
+bool reports_damage(const Result<HistoryPage>& page) {
+  return is_lost(page) || (!page && indicates_absent_entry(page.get_error()));
+}
+
 Error make_lost_error(Position position) {
   return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
 }
@@ -54,7 +58,8 @@ HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
       archive_source_(std::move(archive_source)),
       checker_(checker) {}
 
-Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner) {
+Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner,
+                                     const std::function<Result<bool>(Position)>& adopt_orphans) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
   Position from = catalog_.get_summary().first_position;
@@ -63,7 +68,13 @@ Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runn
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     PositionRange unavailable;
-    const Status repaired = repair_range(*missing, unavailable, runner);
+    Status repaired = repair_range(*missing, unavailable, runner);
+    // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
+    if (!repaired) {
+      const Result<bool> has_adopted = adopt_orphans(missing->range.last);
+      if (!has_adopted) repaired = has_adopted.get_error();
+      if (has_adopted && *has_adopted) repaired = {};
+    }
     if (repaired) {
       const std::scoped_lock lock(gaps_mutex_);
       std::erase_if(gaps_,
@@ -103,6 +114,20 @@ Position HistoryRepair::skip_lost_positions(PositionRange range) {
   return find_range_end(range, [this](Position position) {
     return is_lost(
         read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false}));
+  });
+}
+
+Position HistoryRepair::find_gap_end(PositionRange range,
+                                     const std::vector<ReplicaIndex>& gap_peers) {
+  return find_range_end(range, [&](Position position) {
+    bool is_damaged = false;
+    for (const ReplicaIndex peer : gap_peers) {
+      const Result<HistoryPage> page = read_history_from_replica(
+          client_, peer, {.from = position, .max_count = 1, .is_archive_allowed = false});
+      if (page ? page->entry_count > 0 : !reports_damage(page)) return false;
+      is_damaged |= !page;
+    }
+    return is_damaged;
   });
 }
 
@@ -283,13 +308,15 @@ std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange rang
 }
 
 Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
-                                                   uint64_t unresponsive_mask) {
+                                                   uint64_t unresponsive_mask,
+                                                   std::vector<ReplicaIndex>* gap_peers) {
   Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
   std::vector<Position> oldest_positions;
   Position dropped_position;
   uint64_t retention_bytes = UINT64_MAX;
   size_t damaged_count = 0;
   size_t lagging_count = 0;
+  std::vector<ReplicaIndex> lacking_peers;
   const uint64_t silent_mask = silent_mask_ | unresponsive_mask;
   const std::vector<ReplicaIndex> peers = order_peers(silent_mask);
   for (const ReplicaIndex peer : peers) {
@@ -306,8 +333,9 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       if (peer != peers.front()) prefer_peer(peer);
       return page;
     }
+    if (page || reports_damage(page)) lacking_peers.push_back(peer);
     if (!page) {
-      damaged_count += indicates_absent_entry(page.get_error()) || is_lost(page);
+      damaged_count += reports_damage(page);
       // The peer has yet to join this log.
       lagging_count += page.get_error().error_number == ESTALE;
       failure = std::move(page);
@@ -319,7 +347,11 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       ++lagging_count;
     }
   }
-  if (peers_.empty() || (damaged_count > 0 && damaged_count + lagging_count == peers_.size()))
+  const bool has_all_answers = damaged_count + lagging_count == peers_.size();
+  const bool has_majority = 2 * (lacking_peers.size() + 1) > peers_.size() + 1;
+  if (gap_peers != nullptr && damaged_count > 0 && (has_all_answers || has_majority))
+    *gap_peers = std::move(lacking_peers);
+  if (peers_.empty() || (damaged_count > 0 && has_all_answers))
     return make_lost_error(request.from);
   if (oldest_positions.empty() ||
       (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers_.size())) {

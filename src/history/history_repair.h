@@ -24,8 +24,10 @@ class HistoryRepair {
                 HistorySource archive_source, ArchiveChecker* checker);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
-  // made progress.
-  Result<bool> run_step(Position durable_position, TaskRunner& runner);
+  // made progress. A range that no source supplies counts as lost only if `adopt_orphans`, called
+  // with its last position, returns false.
+  Result<bool> run_step(Position durable_position, TaskRunner& runner,
+                        const std::function<Result<bool>(Position)>& adopt_orphans);
 
   // The rest is thread-safe. Reads start with `peer`, until another one answers in its place.
   void prefer_peer(ReplicaIndex peer);
@@ -34,10 +36,13 @@ class HistoryRepair {
   // The page is trimmed only if enough peers say so for this replica to give the position up.
   // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
   // The peers in `unresponsive_mask` are treated like those that are not live.
+  // After an Error, `gap_peers` has the peers that lack the position, if one of them should have it
+  // and they form a majority with this replica.
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
-                                      uint64_t unresponsive_mask = 0);
-  // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
-  Position skip_lost_positions(PositionRange range);
+                                      uint64_t unresponsive_mask = 0,
+                                      std::vector<ReplicaIndex>* gap_peers = nullptr);
+  // Each of `gap_peers` lacks the start of `range`. Returns the end of that gap, within `range`.
+  Position find_gap_end(PositionRange range, const std::vector<ReplicaIndex>& gap_peers);
   // How many of the missing positions no peer can supply, as of the last step without progress.
   uint64_t get_lost_count() const { return lost_count_; }
   // Returns the gap or damaged segment around `position` if no peer's disk can fill it, or else an
@@ -60,6 +65,8 @@ class HistoryRepair {
   // From the preferred one on, with those in `silent_mask` last.
   std::vector<ReplicaIndex> order_peers(uint64_t silent_mask) const;
   Gap find_gap(Position position) const;
+  // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
+  Position skip_lost_positions(PositionRange range);
   // Sets `unavailable` to the start of `missing` that the peers' disks are known to lack. Fails
   // with ENODATA if no archive has its first position either.
   Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);

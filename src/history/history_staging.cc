@@ -135,21 +135,28 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
   std::vector<CopiedBlock> blocks = repair_.read_blocks_from_peer(range);
   if (blocks.empty()) {
     // Reading entries tries every peer, and finds those that are trimmed or in no segment yet.
+    std::vector<ReplicaIndex> gap_peers;
     const auto page = read_next_entries(
-        [this](HistoryReadRequest request) {
+        [&](HistoryReadRequest request) {
           request.is_archive_allowed = false;
           request.needs_hashes = true;
-          auto reply = repair_.read_from_peers(request);
+          auto reply = repair_.read_from_peers(request, /*unresponsive_mask=*/0, &gap_peers);
           if (reply && reply->is_trimmed) record_trimmed_page(*reply);
           return reply;
         },
         range);
     if (!page) {
       if (get_oldest_peer_position() > range.first) return FetchedBlocks{range.first};
-      if (page.get_error().error_number != ENODATA) return page.get_error();
-      // Waiting would keep this replica out of the cluster forever. The repair goes on looking.
-      log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
-      return FetchedBlocks{.next_position = repair_.skip_lost_positions(range), .is_lost = true};
+      if (gap_peers.empty()) return page.get_error();
+      // The majority may need this replica to commit. The repair keeps asking every peer.
+      const Position end = repair_.find_gap_end(range, gap_peers);
+      if (page.get_error().error_number == ENODATA) {
+        log_event(LogLevel::kError, "history_lost", "{}", page.get_error().message);
+      } else {
+        log_event(LogLevel::kWarning, "history_repair_failed",
+                  "no reachable replica has the positions {} to {}", range.first, end - 1);
+      }
+      return FetchedBlocks{.next_position = end, .is_lost = true};
     }
     blocks = split_into_blocks(*page, options_.block_bytes);
   }

@@ -13,7 +13,7 @@ namespace cidrel {
 struct FetchedBlocks {
   Position next_position;  // The earlier positions of the range need no further call.
   uint64_t raw_bytes = 0;
-  bool is_lost = false;  // No peer can supply those positions.
+  bool is_lost = false;  // No reachable peer can supply those positions.
 };
 
 // The entries between a replica's own history and a checkpoint that it is transferring. They wait

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "history/history_repair.h"
 #include "protocol/stored_log.h"
 
 namespace cidrel {
@@ -116,6 +117,8 @@ Result<bool> OrphanStore::adopt_entries(Position last_position) {
       if (missing->is_damaged) continue;
       // An unreadable orphan must not hold up the others.
       const Result<SegmentInfo> copy = copy_proven_entries(orphan, missing->range);
+      if (!copy && copy.get_error().error_number == EAGAIN) return copy.get_error();
+      if (!copy && is_resource_exhaustion(copy.get_error())) return copy.get_error();
       if (!copy) continue;
       if (orphan.is_uncommitted) CIDREL_PROBE("history.uncommitted_entries_adopted");
       log_event(LogLevel::kInfo, "history_repaired", "copied the positions {} to {} from {}",
@@ -137,7 +140,10 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
   // nothing, because a follower's unsynced entries may be in another order than the leader's.
   if (const auto conflict = branches.find_conflict(reader.get_branches(), range))
     range.last = *conflict - 1;
-  CIDREL_ASSIGN_OR_RETURN(const auto match, find_last_match(orphan, source, range));
+  CIDREL_ASSIGN_OR_RETURN(auto match, find_last_match(orphan, source, range));
+  if (!match) {
+    CIDREL_ASSIGN_OR_RETURN(match, find_archive_match(source, range));
+  }
   if (!match) return make_system_error(ENODATA, "{} may belong to another log", orphan.path);
   CIDREL_ASSIGN_OR_RETURN(
       const SegmentInfo copy,
@@ -153,6 +159,36 @@ Result<SegmentInfo> OrphanStore::copy_proven_entries(const Orphan& orphan, Posit
                 "the copy from {} ends at position {} without the proven hash of position {}",
                 orphan.path, copy.range.last, match->position);
   return copy;
+}
+
+Result<std::optional<HashPoint>> OrphanStore::find_archive_match(const HistorySource& source,
+                                                                 PositionRange range) const {
+  std::optional<HashPoint> match;
+  if (!archive_source_ || range.get_count() == 0) return match;
+  Status archive_status;
+  std::optional<HashPoint> anchor;
+  const auto is_absent = [&](Position position) {
+    const auto page = archive_source_({.from = position, .max_count = 1, .needs_hashes = true});
+    if (page) {
+      if (page->entry_count > 0 && !page->request_hashes.empty())
+        anchor = HashPoint{position - 1, page->request_hashes.front()};
+      return page->entry_count == 0;
+    }
+    const Error& error = page.get_error();
+    if (error.error_number == kUnavailableObjectError || indicates_absent_entry(error)) return true;
+    archive_status = Error{error.message, EAGAIN};
+    return false;
+  };
+  if (is_absent(range.first)) {
+    const Position end = find_range_end({range.first, range.last + 1}, is_absent);
+    if (anchor && anchor->position + 1 == end) {
+      CIDREL_ASSIGN_OR_RETURN(const auto hash,
+                              read_request_hash(source, anchor->position, catalog_.get_hasher()));
+      if (hash == anchor->hash) return anchor;
+    }
+  }
+  CIDREL_RETURN_IF_ERROR(archive_status);
+  return match;
 }
 
 std::optional<HashPoint> OrphanStore::find_anchor(Position position) const {

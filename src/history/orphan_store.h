@@ -18,9 +18,13 @@ namespace cidrel {
 // Only get_orphaned_position() is thread-safe. The other calls block.
 class OrphanStore {
  public:
-  // `derive_hashes` may be empty.
-  OrphanStore(SegmentCatalog& catalog, uint64_t block_bytes, RequestHashDeriver derive_hashes)
-      : catalog_(catalog), block_bytes_(block_bytes), derive_hashes_(std::move(derive_hashes)) {}
+  // `derive_hashes` and `archive_source` may be empty.
+  OrphanStore(SegmentCatalog& catalog, uint64_t block_bytes, RequestHashDeriver derive_hashes,
+              HistorySource archive_source)
+      : catalog_(catalog),
+        block_bytes_(block_bytes),
+        derive_hashes_(std::move(derive_hashes)),
+        archive_source_(std::move(archive_source)) {}
 
   // Lists the directory. It follows SegmentCatalog::truncate() and SegmentCatalog::clear().
   Status load();
@@ -35,7 +39,7 @@ class OrphanStore {
   Status orphan_referenced_entries();
 
   // Copies the proven start of one missing range through `last_position` into the catalog. Returns
-  // whether it did.
+  // whether it did. Fails with EAGAIN if a proof needs the archive during its outage.
   Result<bool> adopt_entries(Position last_position);
   // Deletes the orphans that end by `durable_position`, if the catalog has all of their positions.
   Status remove_redundant_orphans(Position durable_position);
@@ -59,12 +63,17 @@ class OrphanStore {
   Result<std::optional<HashPoint>> find_last_match(const Orphan& orphan,
                                                    const HistorySource& source,
                                                    PositionRange range);
+  // Returns the end of the archive's gap at the start of `range`, if it is within `range` and
+  // `source` has the archive's request hash there.
+  Result<std::optional<HashPoint>> find_archive_match(const HistorySource& source,
+                                                      PositionRange range) const;
   // Returns a known hash at or after the missing `position`: at the gap's end, or a checkpoint's.
   std::optional<HashPoint> find_anchor(Position position) const;
 
   SegmentCatalog& catalog_;
   const uint64_t block_bytes_;
   const RequestHashDeriver derive_hashes_;
+  const HistorySource archive_source_;
   std::vector<Orphan> orphans_;  // By descending last position.
   std::atomic<Position> orphaned_position_;
   // The path, the last compared position and the anchor's position of each comparison without a

@@ -82,6 +82,8 @@ void LogStream::collect_read(size_t slot_index) {
       if (is_refused_by_responsive_holders(slot)) slot.failed_round_count += kMaxTransientRounds;
     } else if (error_number != ENOENT && error_number != EBADMSG) {
       slot.has_transient_failure = true;
+      if (!is_local && !context_.peers[slot.source].is_alive(context_.now.monotonic))
+        *unresponsive_sources_ |= get_mask(slot.source);
     } else {
       slot.refusing_sources |= get_mask(slot.source);
     }
@@ -157,7 +159,7 @@ void LogStream::start_read(Slot& slot) {
       (sources & ~one_way_peers & *unresponsive_sources_) == 0) {
     sources &= ~one_way_peers | (successful_sources_ & ~*unresponsive_sources_);
   }
-  // is_absent_from_all_peers() needs the refusal of each peer whose heartbeats do not arrive.
+  // is_absent_from_all_peers() needs a call to each peer whose heartbeats do not arrive.
   if (sources == 0 && slot.failed_round_count >= kMaxTransientRounds) {
     const ReplicaMask silent_peers = context_.peers.select(
         [&](const Peer& peer) { return !peer.is_alive(context_.now.monotonic); });
@@ -219,7 +221,11 @@ bool LogStream::is_absent_from_all_peers() const {
   const ReplicaMask silent_peers = context_.peers.select(
       [&](const Peer& peer) { return !peer.is_alive(context_.now.monotonic); });
   const ReplicaMask possible_holders = find_holders(slot.first_index) | silent_peers;
-  return (possible_holders & context_.peers.get_all() & ~slot.refusing_sources) == 0;
+  const ReplicaMask undecided_peers =
+      possible_holders & context_.peers.get_all() & ~slot.refusing_sources;
+  // An unreachable minority must not block a transfer that the majority needs to commit.
+  return (undecided_peers & ~*unresponsive_sources_) == 0 &&
+         count_replicas(undecided_peers) < context_.quorums.get_majority();
 }
 
 bool LogStream::is_unavailable() const {

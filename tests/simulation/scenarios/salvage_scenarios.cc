@@ -65,7 +65,7 @@ class SalvageScenario : public Scenario {
     wait_for_convergence();
   }
 
-  // Replicas 1 and 2 are down afterwards. Replica 1 has the entry in its write-ahead log only.
+  // All replicas are down afterwards. Replica 1 has the entry in its write-ahead log only.
   void damage_only_executed_copy() {
     options_.replica_count = 3;
     options_.replica.wal.catch_up_bytes = 0;
@@ -75,7 +75,8 @@ class SalvageScenario : public Scenario {
     get_replica(2).crash();
     commit_credits(0, "account", 400);
 
-    // The entry fills a history segment and causes a checkpoint.
+    // The entry fills a history segment and causes a checkpoint. It is not archived.
+    if (options_.has_archive) cluster_->set_archive_mounted(get_replica_mask(0), false);
     const Bytes data(2 * options_.replica.storage.checkpoint_interval_bytes, 'x');
     wait_for_reply(send_command(0, {"LOG.APPEND", "last-copy", data}));
     const LogIndex entry_index = leader.get_status().last_index;
@@ -89,14 +90,15 @@ class SalvageScenario : public Scenario {
     });
     ASSERT_EQ(paths.size(), 1u);
     leader.truncate_file(paths.front(), 0);
+    if (options_.has_archive) cluster_->set_archive_mounted(get_replica_mask(0), true);
   }
 
-  // Replica 1 runs without receiving a commit, because the transfer of replica 2 needs its answers.
-  void commit_credits_without_replica_1() {
+  // Replica 1 receives no commit, but answers calls, so its peers report the gap as lost.
+  void commit_credits_without_replica_1(int credit_count = 1000) {
     const RuleId rule = get_network().add_rule(
         {.destinations = get_replica_mask(1), .types = kAllMessageTypes & ~kMessageTypes<Probe>});
     cluster_->start_all();
-    commit_credits(0, "account", 1000);
+    commit_credits(0, "account", credit_count);
     get_replica(1).crash();
     get_network().remove_rule(rule);
   }
@@ -110,6 +112,34 @@ class SalvageScenario : public Scenario {
       return replica.get_node()->get_history().get_missing_count() == 0;
     });
     EXPECT_TRUE(has_entry);
+  }
+
+  // Replica 1 is unreachable, and may have position 401.
+  void expect_commits_without_a_reported_loss() {
+    get_replica(0).start();
+    get_replica(2).start();
+    wait_until("a transfer", [&] { return count_probe_hits("storage.transfer_adopted") > 0; }, 60s);
+    commit_credits(0, "account", 1000);
+    world_.run_for(2 * kPeerCallTimeout);
+    const auto gap = get_replica(0).get_node()->get_history().find_first_gap();
+    ASSERT_TRUE(gap && gap->last == Position{401});
+    for (const ReplicaIndex index : {0, 2}) {
+      History& history = get_replica(index).get_node()->get_history();
+      EXPECT_EQ(history.find_first_gap(), gap);
+      EXPECT_EQ(history.get_missing_count(), gap->get_count());
+      EXPECT_EQ(history.get_lost_count(), 0u);
+      EXPECT_FALSE(history.is_lost({401}));
+      EXPECT_EQ(history.get_oldest_position(), Position{1});
+    }
+  }
+
+  void wait_for_complete_histories() {
+    wait_for_convergence();
+    wait_until("complete histories", [&] {
+      return std::ranges::all_of(cluster_->get_replicas(), [](ReplicaHost& replica) {
+        return replica.get_node()->get_history().get_missing_count() == 0;
+      });
+    });
   }
 
   // Every retry gets its original reply.
@@ -214,6 +244,25 @@ TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   expect_complete_history_after_catch_up();
 }
 
+TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsDown) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  expect_commits_without_a_reported_loss();
+  get_replica(1).start();
+  wait_for_complete_histories();
+}
+
+// Calls to replica 1 time out, instead of being refused.
+TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsPartitioned) {
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  const std::array rules{
+      get_network().add_rule({.sources = get_replica_mask(1), .drops_calls = true}),
+      get_network().add_rule({.destinations = get_replica_mask(1), .drops_calls = true})};
+  get_replica(1).start();
+  expect_commits_without_a_reported_loss();
+  for (const RuleId rule : rules) get_network().remove_rule(rule);
+  wait_for_complete_histories();
+}
+
 // Replica 1 has the only intact copy, above its commit point.
 TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterADiskReplacement) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
@@ -235,17 +284,47 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk) {
   expect_complete_history_after_catch_up();
 }
 
+// Only the archive has the positions after 401, and their deduplication records have expired.
+TEST_P(SalvageScenario, ArchiveProvesTheLastCopyOfAnEntry) {
+  options_.has_archive = true;
+  options_.replica.history.retention_bytes = 2 * options_.replica.history.segment_bytes;
+  options_.replica.storage.dedup_retention = {.window_commands = 1000,
+                                              .max_batch_age_commands = 1000};
+  ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
+  commit_credits_without_replica_1(/*credit_count=*/5000);
+  const auto has_entry = [&](ReplicaIndex index, uint64_t position, bool is_archive_allowed) {
+    const Result<HistoryPage> page =
+        get_replica(index).get_node()->get_history().read({.from = {position},
+                                                           .max_count = 1,
+                                                           .is_archive_allowed = is_archive_allowed,
+                                                           .can_wait = false});
+    return page && page->entry_count == 1;
+  };
+  ASSERT_FALSE(has_entry(0, 402, false) || has_entry(2, 402, false));
+  get_replica(1).start();
+  commit_credits(0, "account", 5000);
+  EXPECT_GT(count_probe_hits("history.uncommitted_entries_saved"), 0u);
+  EXPECT_GT(count_probe_hits("history.uncommitted_entries_adopted"), 0u);
+  wait_until("the upload of position 401", [&] { return has_entry(0, 401, true); });
+}
+
 // Each power loss comes one disk operation later than the previous one, counted from the start.
 TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAcrossPowerLosses) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   ReplicaHost& follower = get_replica(1);
+  bool has_interrupted_save = false;
   for (uint64_t operation_count = 0; count_probe_hits("history.uncommitted_entries_adopted") == 0;
        ++operation_count) {
     ASSERT_LT(operation_count, 1000u);
     follower.start();
     follower.arm_crash(operation_count, /*is_power_loss=*/true);
     wait_until("a power loss or the adoption", [&, start_count = follower.get_start_count()] {
+      // A transfer resumes after a restart, so the counts alone can miss this state.
+      if (count_probe_hits("history.uncommitted_entries_saved") > 0 &&
+          !std::exchange(has_interrupted_save, true)) {
+        follower.arm_crash(0, /*is_power_loss=*/true);
+      }
       return follower.get_start_count() > start_count ||
              count_probe_hits("history.uncommitted_entries_adopted") > 0;
     });

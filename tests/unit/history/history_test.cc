@@ -277,17 +277,23 @@ TEST_F(HistoryTest, BackfillWaitsOnlyOnceForAnUnresponsivePeer) {
   EXPECT_TRUE(check_entries(get_source(2), {{first}, {4000}}));
 }
 
-TEST_F(HistoryTest, StagingGivesUpOnlyWhenEveryPeerLacksTheEntries) {
+TEST_F(HistoryTest, StagingSkipsAMajoritysGapWhichIsLostOnlyWhenEveryPeerLacksIt) {
   start_cluster(500);
   for (ReplicaIndex index = 0; index < 3; ++index) {
     stop_replica(index);
     replicas[index].checkpoint_position = {100};
   }
-  ASSERT_TRUE(open_replica(0) && open_replica(2));
-  transfer_state(0, 500);
+  ASSERT_TRUE(open_replica(2));
   EXPECT_FALSE(stage_through(*this, 2, 500));
-  ASSERT_TRUE(open_replica(1));
+  ASSERT_TRUE(open_replica(0));
+  EXPECT_FALSE(stage_through(*this, 2, 500));  // Replica 0 only lags.
+  transfer_state(0, 500);
   EXPECT_TRUE(stage_through(*this, 2, 500));
+  transfer_state(2, 500);
+  EXPECT_FALSE(wait_until([&] { return get_history(2).get_lost_count() > 0; }));
+  EXPECT_GT(get_history(2).get_missing_count(), 0);
+  ASSERT_TRUE(open_replica(1));
+  EXPECT_TRUE(wait_until([&] { return get_history(2).is_lost({500}); }));
 }
 
 TEST_F(HistoryTest, BackfillStopsAtRetentionOfPeers) {
