@@ -171,6 +171,14 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
   auto present = cluster.get_replicas() | std::views::filter(is_present);
   for (ReplicaHost& replica : present) replica.start();
   world.run_for(600ms);
+  // accept-loss refuses a disk whose clean shutdown has named only absent replicas.
+  for (ReplicaHost& replica : present) {
+    const ReplicaMask peers = replica.get_status().awaited_shutdown_peers;
+    if (peers == 0 || (peers & ~absent) != 0) continue;
+    replica.wipe_disk();
+    replica.start();
+    world.run_for(600ms);
+  }
   if (!cluster.accept_loss(absent)) world.report_violation("accept-loss was refused");
   cluster.require("the new epoch to begin", [&] {
     return std::ranges::all_of(present, [](ReplicaHost& replica) {
