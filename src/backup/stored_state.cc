@@ -6,6 +6,7 @@
 #include "replica/directory_origin.h"
 #include "replica/founding_record.h"
 #include "replica/log_origin.h"
+#include "replica/stop_marker.h"
 #include "storage/entry_hasher.h"
 #include "storage/history_origin.h"
 #include "storage/storage_engine.h"
@@ -28,10 +29,11 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
   for (const std::string& name : names) {
     const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
                              name.starts_with(kFoundingRecordFileName);
-    // The anchor is empty, and the stop marker is no block file.
-    if (name == "identity.anchor" || name == "identity.stopped") continue;
-    if (!is_metadata || name.ends_with(kTemporarySuffix)) continue;
-    CIDREL_RETURN_IF_ERROR(verify_block_file(file_system, join_path(directory, name)));
+    // The anchor is empty.
+    if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
+    CIDREL_RETURN_IF_ERROR(name == kStopMarkerFileName
+                               ? verify_stop_marker(file_system, directory)
+                               : verify_block_file(file_system, join_path(directory, name)));
   }
   CIDREL_RETURN_IF_ERROR(StateHashLog::verify_files(file_system, directory));
   return verify_wal_manifest(file_system,

@@ -8,13 +8,19 @@ namespace cidrel {
 namespace {
 
 std::string get_marker_path(const std::string& directory) {
-  return join_path(directory, "identity.stopped");
+  return join_path(directory, kStopMarkerFileName);
+}
+
+constexpr size_t kPayloadBytes = 2 * sizeof(uint64_t);
+
+Bytes append_checksum(const Bytes& payload) {
+  return payload + encode_values(compute_checksum(payload));
 }
 
 Result<Bytes> compute_marker_content(FileSystem& file_system, const std::string& path,
                                      WalSequence last_sequence) {
   CIDREL_ASSIGN_OR_RETURN(const FileOrigin origin, file_system.get_file_origin(path));
-  return encode_values(compute_inode_checksum(origin), last_sequence);
+  return append_checksum(encode_values(compute_inode_checksum(origin), last_sequence));
 }
 
 }  // namespace
@@ -44,6 +50,13 @@ bool has_valid_stop_marker(FileSystem& file_system, const std::string& directory
   if (!expected_content) return false;
   const Result<Bytes> content = read_whole_file(file_system, path);
   return content && *content == *expected_content;
+}
+
+Status verify_stop_marker(FileSystem& file_system, const std::string& directory) {
+  const std::string path = get_marker_path(directory);
+  CIDREL_ASSIGN_OR_RETURN(const Bytes content, read_whole_file(file_system, path));
+  if (content.empty() || content == append_checksum(content.substr(0, kPayloadBytes))) return {};
+  return make_error("{} is damaged: its checksum differs", path);
 }
 
 Status remove_stop_marker(FileSystem& file_system, const std::string& directory) {

@@ -11,6 +11,8 @@
 
 namespace cidrel {
 
+inline constexpr std::string_view kStopMarkerFileName = "identity.stopped";
+
 // Covers the fields of `file` that `chown`, `chmod` and a new extended attribute preserve. Returns
 // 0 if the file system has no birth times, since inode numbers are reused.
 uint64_t compute_inode_checksum(const FileOrigin& file);
@@ -20,6 +22,8 @@ Status write_stop_marker(FileSystem& file_system, const std::string& directory,
                          WalSequence last_sequence);
 bool has_valid_stop_marker(FileSystem& file_system, const std::string& directory,
                            WalSequence last_sequence);
+// Fails unless the marker has its checksum, or is empty, as after an interrupted stop.
+Status verify_stop_marker(FileSystem& file_system, const std::string& directory);
 // Call it before the write-ahead log gets another record.
 Status remove_stop_marker(FileSystem& file_system, const std::string& directory);
 
