@@ -31,9 +31,11 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
                              name.starts_with(kFoundingRecordFileName);
     // The anchor is empty.
     if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
-    CIDREL_RETURN_IF_ERROR(name == kStopMarkerFileName
-                               ? verify_stop_marker(file_system, directory)
-                               : verify_block_file(file_system, join_path(directory, name)));
+    if (name == kStopMarkerFileName) {
+      CIDREL_RETURN_IF_ERROR(verify_stop_marker(file_system, directory));
+    } else {
+      CIDREL_RETURN_IF_ERROR(verify_block_file(file_system, join_path(directory, name)));
+    }
   }
   CIDREL_RETURN_IF_ERROR(StateHashLog::verify_files(file_system, directory));
   return verify_wal_manifest(file_system,
@@ -67,6 +69,11 @@ Result<bool> replaces_lost_checkpoint(FileSystem& file_system, const StoredState
   return restored.metadata.is_complete();
 }
 
+bool is_directory_missing(FileSystem& file_system, const std::string& path) {
+  const auto names = file_system.list_directory(path);
+  return !names && names.get_error().error_number == ENOENT;
+}
+
 }  // namespace
 
 std::string StoredState::get_checkpoint_directory() const {
@@ -91,6 +98,9 @@ Result<LogPrefix> StoredState::read_log_prefix(FileSystem& file_system) const {
 
 Result<HistorySource> StoredState::open_history(FileSystem& file_system,
                                                 DirectoryReadMode mode) const {
+  if (!backup && mode != DirectoryReadMode::kStrict &&
+      is_directory_missing(file_system, join_path(directory, kHistoryDirectoryName)))
+    return HistorySource([](const HistoryReadRequest&) { return HistoryPage(); });
   if (const Result<Manifest> manifest = read_manifest(file_system, get_checkpoint_directory())) {
     CIDREL_RETURN_IF_ERROR(check_history_origin(file_system, directory, *manifest));
   }
@@ -109,6 +119,10 @@ Result<HistorySource> StoredState::open_history(FileSystem& file_system,
 
 Result<WalInspection> StoredState::visit_wal_records(FileSystem& file_system,
                                                      WalReplayHandler& handler) const {
+  if (is_directory_missing(file_system, join_path(directory, kWalDirectoryName))) {
+    handler.handle_gap();
+    return WalInspection();
+  }
   CIDREL_ASSIGN_OR_RETURN(const DirectoryIdentity identity,
                           read_directory_identity(file_system, directory));
   return inspect_wal(file_system, join_path(directory, kWalDirectoryName), handler,

@@ -12,7 +12,6 @@ from test_backup import find_source_end, restore_replicas
 from test_given_up_ids import (NO_CHECKPOINTS, SINGLE_REPLICA, delete_files,
                                find_recommended_replica, get_balance)
 from test_release_data import create_empty_cluster, extract_release
-from test_restore_sources import read_log
 from test_salvage import (CREDIT_COUNT, DISCARD_IDS, SHAPE, SMALL_CHECKPOINTS, commit_and_stop,
                           create_successor, find_replies, flip_bit, list_credits, run_commands,
                           start_nodes)
@@ -68,6 +67,24 @@ def test_loss_from_before_an_upgrade_leaves_all_replicas_with_the_same_ids(
     assert None in replies and replies == find_replies(cluster, "replica-2")
 
 
+@pytest.mark.parametrize("manifest_version", [3, 4])
+def test_returning_directory_keeps_no_discarded_id(start_cluster, manifest_version):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
+    commit_and_stop(cluster)
+    discard_first_run(cluster, "replica-0", manifest_version)
+    running_nodes = ("replica-0", "replica-1", "proxy-0")
+    for name in running_nodes:
+        cluster.start_node(name)
+    cluster.wait_until_ready(*running_nodes)
+    credits = list_credits(CREDIT_COUNT)
+    replies = get_stored_replies(cluster, credits)
+    offset = replies.index(None)
+    replies[offset], = run_commands(cluster, [credits[offset]])
+    assert replies[offset][0] == CREDIT_COUNT + 1
+    cluster.start_node("replica-2")
+    assert find_replies(cluster, "replica-2") == replies
+
+
 @pytest.mark.parametrize("is_source_disk_lost", [False, True])
 def test_source_of_an_interrupted_accept_loss_changes_no_reply(start_cluster, is_source_disk_lost):
     cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
@@ -110,9 +127,10 @@ def test_peer_with_a_withdrawn_id_loss_plan_does_not_stop_commits(start_cluster)
     wait_until(lambda: not plan_path.exists())
 
 
-def start_with_discarded_ids(start_cluster):
-    """Returns a cluster with a complete history, and the credits whose IDs it has discarded."""
-    cluster = start_cluster(*SINGLE_REPLICA, SMALL_CHECKPOINTS)
+def start_with_discarded_ids(start_cluster, tmp_path):
+    """Returns a cluster with a complete archive, and the credits whose IDs it has discarded."""
+    cluster = start_cluster(*SINGLE_REPLICA, SMALL_CHECKPOINTS, "--set=log.retention_bytes=1",
+                            f"--set=log.archive_dir={tmp_path / 'archive'}")
     commit_and_stop(cluster)
     discard_first_run(cluster, "replica-0", 4)
     cluster.start()
@@ -135,15 +153,16 @@ def damage_trailers(cluster, *patterns):
 
 def restore_directory(start_cluster, source):
     target = create_successor(start_cluster, source)
-    arguments = ("--from", source.get_data_directory("replica-0"))
+    arguments = ("--from", source.get_data_directory("replica-0"),
+                 "--archive-of", source.config_path)
     restore_replicas(target, *arguments, "--position", find_source_end(target, *arguments))
     target.start()
     return target
 
 
 @pytest.mark.parametrize("has_hashes", [False, True])
-def test_restore_keeps_acknowledged_retries_of_given_up_ids(start_cluster, has_hashes):
-    source, discarded_credits = start_with_discarded_ids(start_cluster)
+def test_restore_keeps_acknowledged_retries_of_given_up_ids(start_cluster, tmp_path, has_hashes):
+    source, discarded_credits = start_with_discarded_ids(start_cluster, tmp_path)
     source.stop()
     source.start(*NO_CHECKPOINTS)
     # The debit succeeds only because the retries take effect again.
@@ -158,8 +177,8 @@ def test_restore_keeps_acknowledged_retries_of_given_up_ids(start_cluster, has_h
     assert get_stored_replies(target, commands) == acknowledged_replies
 
 
-def test_rebuild_of_the_state_files_regains_no_id(start_cluster):
-    cluster, discarded_credits = start_with_discarded_ids(start_cluster)
+def test_rebuild_of_the_state_files_regains_no_id(start_cluster, tmp_path):
+    cluster, discarded_credits = start_with_discarded_ids(start_cluster, tmp_path)
     expected_replies = get_stored_replies(cluster, list_credits(CREDIT_COUNT))
     assert expected_replies.count(None) == len(discarded_credits)
     damage_trailers(cluster, "state-*")
@@ -168,8 +187,8 @@ def test_rebuild_of_the_state_files_regains_no_id(start_cluster):
 
 
 @pytest.mark.parametrize("patterns", [("dedup-*",), ("dedup-*", "state-*")], ids=["runs", "all"])
-def test_source_keeps_running_after_a_second_accept_loss(start_cluster, patterns):
-    source, _ = start_with_discarded_ids(start_cluster)
+def test_source_keeps_running_after_a_second_accept_loss(start_cluster, tmp_path, patterns):
+    source, _ = start_with_discarded_ids(start_cluster, tmp_path)
     damage_trailers(source, *patterns)
     start_nodes(source)
     # The history would also yield the discarded IDs, so only a new cluster may rebuild the runs.

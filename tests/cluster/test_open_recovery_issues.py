@@ -5,34 +5,15 @@ import shutil
 import pytest
 
 from harness import wait_until
-from test_backup import ACCEPT_UNCONFIRMED, copy_key, restore_replicas
+from test_backup import copy_key, restore_replicas
 from test_packaging import build_example
-from test_restore_sources import FREQUENT_CHECKPOINTS, SINGLE_NODE, create_target, send_credits
+from test_restore_sources import SINGLE_NODE
 
 pytestmark = pytest.mark.release_only
 
 
 class KnownIssue(Exception):
     """Raised only by a test's last check, so that a failure of its setup is not expected."""
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="restore needs both subdirectories")
-@pytest.mark.parametrize("subdirectory_name", ["wal", "history"])
-def test_restore_treats_a_missing_subdirectory_as_an_empty_one(start_cluster, subdirectory_name):
-    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
-    send_credits(source, 1, 1000)
-    directory = source.get_data_directory("replica-0")
-    wait_until((directory / "checkpoint/manifest").exists)
-    source.stop()
-    target = create_target(start_cluster, source)
-    arguments = ("--from", directory, ACCEPT_UNCONFIRMED)
-    shutil.rmtree(directory / subdirectory_name)
-    error = restore_replicas(target, *arguments, check=False).stderr
-    (directory / subdirectory_name).mkdir()
-    assert "the source ends at" in restore_replicas(target, *arguments, check=False).stderr
-    if "error: cannot list directory" in error:
-        raise KnownIssue(error)
-    assert "the source ends at" in error
 
 
 @pytest.fixture(scope="module")

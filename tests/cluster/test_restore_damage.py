@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 
 import pytest
 from harness import run_cidrel, wait_until
@@ -72,6 +73,27 @@ def test_restore_without_manifests_reads_a_log_that_starts_at_index_1(start_clus
     assert read_log(target) == entries
 
 
+@pytest.mark.parametrize("subdirectory_name", ["wal", "history"])
+def test_restore_treats_a_missing_subdirectory_as_an_empty_one(start_cluster, subdirectory_name):
+    source = start_cluster(*SINGLE_NODE, *FREQUENT_CHECKPOINTS)
+    send_credits(source, 1, 1000)
+    directory = source.get_data_directory("replica-0")
+    wait_until((directory / "checkpoint/manifest").exists)
+    source.stop()
+    shutil.rmtree(directory / subdirectory_name)
+    target = create_target(start_cluster, source)
+    position = find_source_end(target, "--from", directory)
+    if subdirectory_name == "wal":
+        assert position > 0
+        restore_unconfirmed(target, "--from", directory, "--position", position)
+    else:
+        assert position == 1000
+        restore_replicas(target, "--from", directory, "--position", position, "--log-from", 1001)
+    target.start()
+    balance = target.connect_client().execute_command("LEDGER.BALANCE", "a")
+    assert balance == [position, b"ok", position, 0]
+
+
 def send_pipelined_credits(cluster, count):
     pipeline = cluster.connect_client().pipeline(transaction=False)
     for _ in range(count):
@@ -118,6 +140,13 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
     source, entries = create_source_without_manifests(
         start_cluster, "--set", f"dedup.retention_commands={window}")
     check_restored_entries(start_cluster, source, entries)
+
+    # The stream table is an estimate, so only execution hashes confirm the pipelined writes.
+    directory = source.get_data_directory("replica-0")
+    for path in directory.glob("execution-hashes-*"):
+        path.unlink()
+    restore_unconfirmed(create_target(start_cluster, source), "--from", directory,
+                        "--position", len(entries))
 
 
 def test_restore_without_manifests_offers_the_writes_after_a_changed_window(start_cluster):
