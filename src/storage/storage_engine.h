@@ -199,6 +199,7 @@ class StorageEngine final : public Application, private CommitObserver {
   bool is_writing_table_ = false;
   MonotonicTime next_maintenance_time_;
   MonotonicTime next_rewrite_time_;
+  MonotonicTime log_unverified_since_ = kNever;
   Status fatal_status_;
 
   // The runners are destroyed first, because their tasks use the members above.

@@ -35,6 +35,11 @@ void StorageEngine::report_damaged_dedup_files() {
 
 void StorageEngine::advance_repair(MonotonicTime now) {
   if (lifecycle_ == StorageLifecycle::kRewriting) return rewrite_state_files();
+  // No transfer starts while the log is unverified, which lasts for good on a cluster's last disk.
+  log_unverified_since_ = is_log_verified_() ? kNever : std::min(log_unverified_since_, now);
+  const bool has_exhausted_peers = exchange_.has_exhausted_peers() ||
+                                   (log_unverified_since_ <= now - rebuilder_.get_retry_delay() &&
+                                    exchange_.get_scrubber().has_unrepairable_file());
   std::set<std::string> damaged_names = exchange_.get_scrubber().list_damaged_names();
   const auto is_damaged = [&](const CheckpointFile& file) {
     return damaged_names.contains(file.name);
@@ -50,7 +55,7 @@ void StorageEngine::advance_repair(MonotonicTime now) {
     // A published replacement has no damaged file either, but is loaded only by its adoption.
     if (lifecycle_ == StorageLifecycle::kRepairing && !transferred_)
       start_table_load(store_->pin_published());
-  } else if (!transferred_ && exchange_.has_exhausted_peers() && now >= next_rewrite_time_) {
+  } else if (!transferred_ && has_exhausted_peers && now >= next_rewrite_time_) {
     rebuilder_.start_due_attempt(now, std::move(damaged_names),
                                  lifecycle_ != StorageLifecycle::kRepairing,
                                  std::bind_front(&StorageEngine::handle_rebuild, this));

@@ -1,16 +1,18 @@
 """Only a restore discards request IDs. It changes no reply, and gives all replicas the same IDs."""
 
+import os
 import re
 
 import pytest
 
 from harness import wait_until
-from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas
+from test_backup import ACCEPT_UNCONFIRMED, find_source_end, restore_replicas, restore_unconfirmed
 from test_lost_hold_ids import trim_history
 from test_restore_sources import read_log
 from test_salvage import (CREDIT_COUNT, DISCARD_IDS, SHAPE, SHORT_HISTORY, SMALL_CHECKPOINTS,
-                          commit_and_stop, create_successor, damage_runs, find_replies, flip_bit,
-                          list_credits, restore_without_ids, run_commands, start_nodes)
+                          SURVIVOR, commit_and_stop, create_successor, damage_runs, find_replies,
+                          flip_bit, list_credits, restore_without_ids, run_commands, start_nodes,
+                          start_with_last_disk)
 
 pytestmark = pytest.mark.release_only
 
@@ -114,6 +116,37 @@ def test_new_ids_after_the_checkpoint_need_hashes_only_if_a_run_is_missing(
         assert get_balance(target) == CREDIT_COUNT + 1
 
 
+@pytest.mark.parametrize("has_hashes", [False, True])
+def test_final_reuse_of_an_expired_lost_id_is_not_dropped_silently(start_cluster, has_hashes):
+    source = start_cluster(*SINGLE_REPLICA, SHORT_HISTORY, "--set=dedup.retention_commands=30",
+                           "--set=storage.checkpoint_interval_bytes=1048576")
+    credits = list_credits(20)
+    run_commands(source, credits)
+    for number in range(20):
+        run_commands(source, [("LOG.APPEND", number, bytes(60_000))])
+    wait_until(lambda: source.get_metric("replica-0", "history_first_position") > 1)
+    source.stop()
+    source.start(*NO_CHECKPOINTS)
+    # An ID expires by the position that the proxy knows.
+    assert run_commands(source, [("LOG.TAIL",)]) == [40]
+    reply, = run_commands(source, [("LEDGER.DEBIT", credits[8][1], "account", 5)])
+    assert reply == [41, b"ok", 15, 0]
+    source.stop()
+    # The run has a small prefix block, and then one record block.
+    path, = source.get_data_directory("replica-0").glob("checkpoint/dedup-*")
+    flip_bit(path, path.stat().st_size // 2)
+    if not has_hashes:
+        delete_files(source, "execution-hashes-*")
+    target = create_successor(start_cluster, source)
+    arguments = get_restore_arguments(source, target)
+    if has_hashes:
+        restore_replicas(target, *arguments)
+        target.start()
+        assert get_balance(target) == 15
+    else:
+        assert "skipped no write" in restore_unconfirmed(target, *arguments).stderr
+
+
 def start_without_ids(cluster, *names):
     for name in names:
         damage_runs(cluster, name)
@@ -148,6 +181,33 @@ def test_accept_loss_recommends_a_replica_that_can_check_its_replay(start_cluste
     assert read_log(target, position) == entries
     assert get_balance(target) == CREDIT_COUNT - 1
     assert find_replies(target, "replica-0") == find_replies(target, "replica-2")
+
+
+def test_lagging_replica_does_not_hide_the_loss_from_accept_loss(start_cluster):
+    cluster = start_cluster(*SHAPE, SHORT_HISTORY, "--set=wal.catch_up_bytes=0",
+                            "--set=storage.checkpoint_interval_bytes=1048576")
+    run_commands(cluster, list_credits(1))
+    cluster.stop_node("replica-2")
+    for number in range(800):
+        run_commands(cluster, [("LOG.APPEND", number, os.urandom(60_000))])
+    wait_until(lambda: not any(cluster.directory.glob("data/replica-[01]/wal/segment-*001")))
+    for name in ("replica-0", "replica-1"):
+        wait_until(lambda: cluster.get_metric(name, "history_first_position") > 700)
+    cluster.stop()
+    cluster.start_node("replica-2")
+    start_without_ids(cluster, "replica-0", "replica-1")
+    wait_until(lambda: cluster.get_node_status("replica-2")["protocol_state"] != "restarting")
+    assert find_recommended_replica(cluster) != "replica-2"
+
+
+def test_last_disk_without_its_wal_reports_lost_ids(start_cluster):
+    cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS, SHORT_HISTORY)
+    commit_and_stop(cluster)
+    damage_runs(cluster, SURVIVOR)
+    for path in cluster.get_data_directory(SURVIVOR).glob("wal/*"):
+        path.unlink()
+    start_with_last_disk(cluster)
+    assert find_recommended_replica(cluster) == SURVIVOR
 
 
 def test_accept_loss_discards_no_id_that_an_absent_replica_has(start_cluster):
