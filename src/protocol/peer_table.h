@@ -18,6 +18,8 @@ struct Peer {
   std::optional<MonotonicTime> last_receive_time;
   // The heartbeat echoes this replica's boot nonce, so it is not a stray from the past.
   bool has_answered = false;
+  // A heartbeat of the peer's current process arrived while this replica was newly formatted.
+  bool was_known_before_founding = false;
   // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
   bool lacks_log = false;
   DelayEstimator round_trip;

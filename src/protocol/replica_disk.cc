@@ -55,7 +55,8 @@ void Replica::finish_restart() {
   if (verdict == DiskMarks::Verdict::kNeededCopy) {
     disk_state = DiskState::kResumedCopy;
   } else if (is_founding) {
-    // If a peer may have an entry, the disk may have been rolled back to its formatted state.
+    // If a peer may have an entry, or took part before this process started, the disk may have been
+    // rolled back to its formatted state.
     disk_state =
         founding_peers_ == context_.peers.get_all() || context_.options.trust_rebooted_disks
             ? DiskState::kConfirmed

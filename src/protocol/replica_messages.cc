@@ -161,7 +161,8 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     return;
   }
   if (is_newly_formatted() && heartbeat.echoed_boot_nonce == context_.boot_nonce &&
-      heartbeat.view == View{} && heartbeat.last_index <= context_.log.get_last_index()) {
+      heartbeat.knew_receiver_before_founding && heartbeat.view == View{} &&
+      heartbeat.last_index <= context_.log.get_last_index()) {
     founding_peers_ |= get_mask(source);
   }
   if (membership_.note_heartbeat(source, heartbeat)) {
@@ -183,6 +184,8 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (is_news) next_tick_time_ = now;
   if (heartbeat.needs_heartbeat || !is_same_process) heartbeat_requesters_ |= get_mask(source);
   if (is_same_process) peer.update_loss_share(heartbeat.sequence);
+  peer.was_known_before_founding = context_.metadata.get().is_newly_formatted() ||
+                                   (is_same_process && peer.was_known_before_founding);
   peer.heartbeat = heartbeat;
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
@@ -270,6 +273,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = membership_.find_comparison_point(replica);
+    heartbeat.knew_receiver_before_founding = peer.was_known_before_founding;
     heartbeat.token = context_.peer_tokens.get_token(replica);
     if (registration_ && registration_->is_revoking())
       heartbeat.revoked_token = context_.metadata.get_shutdown_record().tokens[replica];
