@@ -121,7 +121,7 @@ void ProxyTable::drop_delivered_results(uint64_t incarnation,
 
 void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
   Session* session = find_and_queue(incarnation);
-  if (session == nullptr) return;
+  if (session == nullptr || are_results_withheld_) return;
   const size_t size = result.results.size() + sizeof(BatchResult);
   if (size > kMaxSharedResultBytes) {
     send_result_alone(*session, result);

@@ -48,6 +48,8 @@ class ProxyTable {
   // These go into every Reply. The sync point is 0 unless the replica is normal.
   void set_durable_sync_point(LogIndex index) { durable_sync_point_ = index; }
   void set_far_behind(bool is_far_behind) { is_far_behind_ = is_far_behind; }
+  // While set, results are dropped. To a proxy that is message loss, so it requests them again.
+  void set_results_withheld(bool are_withheld) { are_results_withheld_ = are_withheld; }
   bool is_far_behind() const { return is_far_behind_; }
   // A follower may know of commits beyond its own log.
   void set_known_commit_point(LogIndex index) { known_commit_point_ = index; }
@@ -90,6 +92,7 @@ class ProxyTable {
   LogIndex durable_sync_point_;
   LogIndex known_commit_point_;
   bool is_far_behind_ = false;
+  bool are_results_withheld_ = false;
   std::optional<SubmitPolicy> policy_;
   std::optional<LeaderStart> leader_start_;
 };

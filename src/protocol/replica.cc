@@ -55,6 +55,8 @@ MonotonicTime Replica::poll(ClockReading now) {
   }
   inputs_.now = now;
   context_.wake_time = kNever;
+  divergence_detector_.record_own_progress();
+  proxies_.set_results_withheld(divergence_detector_.find_disputed_index().has_value());
   executor_.collect_results(leader_.has_value());
   if (now.monotonic >= next_tick_time_) tick();
   if (std::exchange(polled_log_id_, get_log_id()) != get_log_id()) [[unlikely]] {
@@ -128,9 +130,9 @@ void Replica::tick() {
   if (!is_disk_classified() && membership_.describe_founding_conflict().empty()) {
     finish_restart();
   }
-  if (is_participating() && divergence_detector_.has_diverged()) {
-    stop_on_contradiction(fmt::format("the state hash at index {} differs from a majority's",
-                                      divergence_detector_.get_differing_index()));
+  if (is_participating()) {
+    if (auto reason = divergence_detector_.find_divergence())
+      stop_on_contradiction(*std::move(reason));
   }
   if (is_participating() && disk_marks_.is_leader_missing_commits()) discard_abandoned_state();
   if (context_.state != ReplicaState::kRestarting) disk_marks_.update();

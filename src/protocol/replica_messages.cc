@@ -197,7 +197,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     disk_marks_.record_peer_mark(replica, heartbeat.recorded_marks[replica]);
   });
-  divergence_detector_.compare_digest(source, heartbeat);
+  divergence_detector_.compare_heartbeat(source, heartbeat);
   require_highest_id_loss_count(context_, id_loss_survey_);
   if (peer.is_participating() && !context_.metadata.is_incarnation_superseded()) {
     join_view_if_later(heartbeat.view);
@@ -227,6 +227,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   if (destinations == 0) return;
   const MonotonicTime now = context_.now.monotonic;
   const Metadata& metadata = context_.metadata.get();
+  const LogIndex final_index = executor_.get_final_index();
   Heartbeat heartbeat{.control_fingerprint = context_.control_fingerprint,
                       .boot_nonce = context_.boot_nonce,
                       .sent = now,
@@ -249,7 +250,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .commit_view = context_.get_commit_view(),
                       .checkpoint_index = compactor_.get_checkpoint_index(),
                       .stored_index = context_.log.get_stored_index(),
-                      .commit_position = context_.execution.get_commit_position(),
+                      .commit_position = context_.execution.get_position_at(final_index),
                       .execution = executor_.get_progress(),
                       .processed_bytes = catch_up_.get_processed_bytes(),
                       .sync_point = context_.log.get_sync_point(),

@@ -96,6 +96,11 @@ ReplicaStatus Replica::get_status() const {
     status.reason =
         fmt::format("{} commands behind; fetching {} from the other replicas", status.lag_commands,
                     catch_up_.needs_checkpoint() ? "a checkpoint" : "the log");
+  } else if (const auto index = divergence_detector_.find_disputed_index()) {
+    status.reason = fmt::format(
+        "another replica has reported a different position at index {}; no command is answered "
+        "until {} replicas agree, so start all of them",
+        *index, context_.quorums.get_majority());
   } else if (is_backlogged_leader()) {
     status.reason = fmt::format("{} commands behind; the leader has executed {} of {} log entries",
                                 status.lag_commands, status.executed_index, status.sync_point);

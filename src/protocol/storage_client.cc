@@ -45,6 +45,7 @@ void StorageClient::handle_event(const StorageEvent& event) {
                           Bytes(executed->results.data(), executed->results.size()));
   } else if (const auto* progress = std::get_if<StorageProgress>(&event.content)) {
     progress_ = *progress;
+    reported_final_index_ = progress->final_index;
   } else {
     const CheckpointPoint known = summary_.checkpoint;
     summary_ = *std::get<std::shared_ptr<const StorageSummary>>(event.content);

@@ -24,6 +24,7 @@ struct StorageProgress {
   uint64_t executed_bytes = 0;     // Counts the payloads.
   uint64_t transferred_bytes = 0;  // See Application::get_transferred_bytes().
   uint32_t id_loss_count = 0;
+  LogIndex position_conflict_index;  // See Application::get_position_conflict_index().
   bool operator==(const StorageProgress&) const = default;
 };
 
@@ -59,12 +60,17 @@ class StorageClient {
   // The newest entry that the application has made final.
   LogIndex get_final_index() const { return progress_.final_index; }
   Position get_commit_position() const { return progress_.commit_position; }
+  // The position at `index` if that is the final index and the server has reported it, or 0.
+  Position get_position_at(LogIndex index) const {
+    return index == reported_final_index_ ? progress_.commit_position : Position();
+  }
   bool has_space() const { return progress_.has_space; }
   bool is_blocked() const { return progress_.wait_progress.has_value(); }
   uint64_t get_wait_progress() const { return progress_.wait_progress.value_or(0); }
   uint64_t get_executed_bytes() const { return progress_.executed_bytes; }
   uint64_t get_transferred_bytes() const { return progress_.transferred_bytes; }
   uint32_t get_id_loss_count() const { return progress_.id_loss_count; }
+  LogIndex get_position_conflict_index() const { return progress_.position_conflict_index; }
   const StorageSummary& get_summary() const { return summary_; }
   // The newest last.
   const std::deque<StateDigest>& get_recent_digests() const { return digests_; }
@@ -124,6 +130,7 @@ class StorageClient {
   std::deque<std::pair<LogIndex, Bytes>> results_;  // Received, and not yet collected.
 
   StorageProgress progress_;
+  LogIndex reported_final_index_;  // restart_at() sets `progress_.final_index` in advance.
   StorageSummary summary_;
   std::deque<StateDigest> digests_;
   Status status_;

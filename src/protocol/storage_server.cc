@@ -164,6 +164,10 @@ class StorageServer::Implementation {
         prefetch_entries(UINT64_MAX);
         break;
       }
+      // The ordering thread must know of a conflict before it sends the results.
+      const LogIndex sent_index =
+          sent_progress_ ? sent_progress_->position_conflict_index : LogIndex();
+      if (application_.get_position_conflict_index() != sent_index) stage_changes();
       ++executed_index_;
       executed_bytes_ += entry.payload->size();
       bytes += entry.payload->size() + kEntryChargeBytes;
@@ -216,7 +220,8 @@ class StorageServer::Implementation {
         is_preparing_discard_ && application_.prepare_discard(),
         executed_bytes_,
         application_.get_transferred_bytes(),
-        application_.get_id_loss_count()};
+        application_.get_id_loss_count(),
+        application_.get_position_conflict_index()};
     const bool has_changed_condition =
         !sent_progress_ || sent_progress_->has_space != progress.has_space ||
         sent_progress_->is_discard_prepared != progress.is_discard_prepared ||

@@ -46,6 +46,7 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
   executed_ = committed_ = summary;
   speculative_entries_.clear();
   speculative_bytes_ = 0;
+  position_conflicts_.clear();
   read_replies_ = ReadReplyCache(
       summary.point.index == LogIndex{} ? Position{} : summary.position + 1, summary.point.index);
   load_window();
@@ -71,6 +72,11 @@ BatchOutcome Executor::classify_batch(const PreparedMember& batch, Deduplication
                 executed_.point.index + 1, kBatchFormatVersion, malformed_batch_count_);
     }
     return BatchOutcome::kMalformed;
+  }
+  if (const Position known_position = batch.header.known_position;
+      known_position > executed_.position &&
+      (position_conflicts_.empty() || known_position > position_conflicts_.back().known_position)) {
+    position_conflicts_.push_back({executed_.point.index + 1, known_position});
   }
   // An earlier copy may have answered a write from a record that has been expired since.
   const bool may_execute_retry =
@@ -436,6 +442,8 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
     streams_.commit(committed_.point.index);
     observer.handle_entry(committed_, effects.substr(entry.undo_size, entry.redo_size));
   }
+  while (position_conflicts_.size() > 1 && position_conflicts_[1].index <= index)
+    position_conflicts_.pop_front();
 }
 
 std::shared_ptr<void> Executor::roll_back(LogIndex index) {
@@ -476,6 +484,7 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   get_closed_pins().roll_back(executed_.position);
   streams_.roll_back(index);
   read_replies_.roll_back(index);
+  while (get_position_conflict_index() > index) position_conflicts_.pop_back();
   load_window();
   CIDREL_ASSERT(get_table_hash() == executed_.table_hash, "rollback to {} left another state",
                 index);

@@ -71,6 +71,9 @@ class Executor {
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
+  LogIndex get_position_conflict_index() const {
+    return position_conflicts_.empty() ? LogIndex() : position_conflicts_.back().index;
+  }
   // The memory that the uncommitted entries hold: their effects, and the results that execute()
   // returned for them.
   uint64_t get_speculative_bytes() const { return speculative_bytes_; }
@@ -88,6 +91,11 @@ class Executor {
     uint32_t command_size;
     uint32_t reply_offset;  // Of its length.
     Hash128 request_hash;
+  };
+  // A batch whose known position was after the tail.
+  struct PositionConflict {
+    LogIndex index;
+    Position known_position;
   };
   struct SpeculativeEntry {
     StateSummary summary;
@@ -146,6 +154,8 @@ class Executor {
   StateSummary committed_;
   std::deque<SpeculativeEntry> speculative_entries_;
   uint64_t speculative_bytes_ = 0;
+  // `known_position` ascends. Only the first one may be committed.
+  std::deque<PositionConflict> position_conflicts_;
 
   // Of the current entry.
   const PreparedMember* member_ = nullptr;

@@ -82,6 +82,9 @@ class StorageEngine final : public Application, private CommitObserver {
   }
   void allow_history_gap(bool is_allowed) override { exchange_.allow_history_gap(is_allowed); }
   std::optional<Bytes> propose_control_payload() override;
+  LogIndex get_position_conflict_index() const override {
+    return executor_.get_position_conflict_index();
+  }
   StateDigest get_newest_digest() const override { return newest_digest_; }
   void request_state_transfer(LogIndex minimum_index,
                               const std::vector<ReplicaIndex>& sources) override;

@@ -28,7 +28,10 @@ def compute_checksum(content):
 
 
 def discard_first_run(cluster, name, manifest_version):
-    """Writes a manifest without its first run. Version 4 counts that loss, and version 3 cannot."""
+    """Writes a manifest without its first run. Version 4 counts that loss, and version 3 cannot.
+
+    Version 5 describes a loss that the upgrade has not detected.
+    """
     directory = cluster.get_data_directory(name)
     # The manifest is a block file with only a metadata block.
     payload = (directory / "checkpoint/manifest").read_bytes()[12:-48]
@@ -38,7 +41,7 @@ def discard_first_run(cluster, name, manifest_version):
     run_count, name_size = payload[start - 2:start]
     payload = (struct.pack("<I", manifest_version) + payload[4:start - 2] + bytes([run_count - 1]) +
                payload[start + name_size + DIGEST_BYTES:-5] +
-               (struct.pack("<I", 1) if manifest_version == 4 else b""))
+               {3: b"", 4: struct.pack("<I", 1), 5: payload[-5:]}[manifest_version])
     checksum = compute_checksum(payload)
     trailer = struct.pack("<8sQ8sII", b"manifest", 0, compute_checksum(checksum), 1, 2)
     for file_name in ("checkpoint/manifest", "manifest-copy"):
