@@ -73,6 +73,12 @@ averages of about 40, which inflate them.
 That predicts 12 minutes for the stages that saturate the cores, 6 for the process tests on 16 workers, and 3 for the exclusive
 tests. The ungrouped stages were not measured again, so the gain of grouping alone is unknown.
 
+The first whole run shared the machine with other builds, and took 1,908 s: 1,124 s before the process tests, 649 s for
+their queue and 135 s for the exclusive tests. With 16 workers, event loops waited up to 395 ms for a core, and
+`test_execution_under_load_survives_view_changes_and_a_restart` failed under AddressSanitizer: its replicas were not all
+ready within 60 s. It passed 3 of 3 times at a load average of about 40. The test is unchanged, and the queue has 12
+workers, where the earlier schedule had 8.
+
 **Groups.** `scripts/source_groups.py` keeps two sources apart if one mentions a name that is local to the other, so nothing had
 to be renamed. It turns the binary's 353 sources into about 50 translation units. Its one miss in a build was a `-Wshadow` against
 another member's header, so only the release build has that warning now. If a group fails, the build and clang-tidy process

@@ -72,16 +72,24 @@ def read_balance(cluster):
     return cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[2]
 
 
-@pytest.mark.parametrize("restore_copy, is_rebooted", [
-    (replace_directory, True), (overwrite_files, True), (replace_changed_files, True),
-    (roll_back_in_place, False)])
+@pytest.mark.parametrize("restore_copy, is_rebooted, trusts_disks", [
+    *[(restore_copy, True, trusts_disks) for trusts_disks in (False, True)
+      for restore_copy in (replace_directory, overwrite_files, replace_changed_files)],
+    (roll_back_in_place, False, False)])
 def test_old_copy_waits_for_the_replica_with_the_write(start_cluster, tmp_path, restore_copy,
-                                                       is_rebooted):
-    cluster = start_cluster("--replicas", 3, "--proxies", 1)
+                                                       is_rebooted, trusts_disks):
+    cluster = start_cluster("--replicas", 3, "--proxies", 1,
+                            f"--set=protocol.trust_rebooted_disks={str(trusts_disks).lower()}")
     restart_from_old_copy(cluster, tmp_path / "copy", restore_copy, is_rebooted)
     wait_until(lambda: "0 have answered" not in cluster.get_node_status(COPIED).get("reason", ""))
     assert get_state(cluster, COPIED) == "recovering"
     cluster.start_node(HOLDER)
+    if is_rebooted and not trusts_disks:
+        # HOLDER stopped cleanly beside COPIED, whose original could still have the token.
+        wait_until(lambda: "without the original disk"
+                   in cluster.get_node_status(HOLDER).get("reason", ""))
+        assert not any(cluster.get_node_status(name)["ready"] for name in (HOLDER, COPIED, LAGGING))
+        cluster.run_with_config("confirm-disk", HOLDER)
     cluster.wait_until_ready()
     assert read_balance(cluster) == 10
 

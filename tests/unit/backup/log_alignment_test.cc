@@ -133,7 +133,7 @@ TEST(WalEntriesTest, UnsyncedEntryThatMayOvertakeAMissedWriteIsUnconfirmed) {
 
 TEST(WalEntriesTest, CommittedEntryOnAnEstimatedCheckpointIsUnconfirmedWithoutItsHash) {
   EXPECT_EQ(execute_debit({}, /*is_synced=*/true, LogIndex{1}, /*needs_execution_hash=*/true),
-            (ReplayEnd{.last_position = {1}}));
+            (ReplayEnd{.last_position = {1}, .is_complete = false}));
 }
 
 TEST(WalEntriesTest, SyncedEntryIsConfirmedOnlyByTheCommitPoint) {
