@@ -24,7 +24,7 @@ instantiates and optimizes the whole formatter in each file that builds an `Erro
 |---|---|---|
 | `disk/file_util.cc` | 5.0 s | 2.0 s |
 | `cli/key_command.cc` | 6.7 s | 4.9 s |
-| `protocol/follower.cc` | 3.9 s | 3.1 s |
+| `protocol/commit/follower.cc` | 3.9 s | 3.1 s |
 
 The change moved GCC's inlining, and three more of its flow-based warnings then fired inside
 `std::string`, `std::variant` and fmt. They are off.

@@ -14,6 +14,7 @@
 #include "base/histogram.h"
 #include "dedup/dedup_index.h"
 #include "dedup/run.h"
+#include "disk/data_layout.h"
 #include "disk/posix_file_system.h"
 #include "net/thread_task_runner.h"
 #include "node/heap_prefaulter.h"

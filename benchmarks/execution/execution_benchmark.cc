@@ -19,7 +19,7 @@
 #include "net/thread_task_runner.h"
 #include "node/heap_prefaulter.h"
 #include "os/threads.h"
-#include "protocol/storage_server.h"
+#include "protocol/execution/storage_server.h"
 #include "proxy/resp_parser.h"
 #include "storage/offline_peers.h"
 #include "storage/storage_engine.h"

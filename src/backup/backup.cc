@@ -2,10 +2,11 @@
 
 #include <algorithm>
 
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
-#include "storage/checkpoint_download.h"
-#include "storage/history_origin.h"
+#include "storage/checkpoint/history_origin.h"
 #include "storage/storage_engine.h"
+#include "storage/transfer/checkpoint_download.h"
 
 namespace cidrel {
 namespace {

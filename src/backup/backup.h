@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/peer_rpc.h"
-#include "history/history_read.h"
-#include "storage/manifest.h"
+#include "history/types/history_read.h"
+#include "storage/checkpoint/manifest.h"
 
 // A backup is a directory with a checkpoint, the history from at most the checkpoint's next
 // position, and a description, which is written last. The functions block.

@@ -1,6 +1,7 @@
 #include "backup/history_replay.h"
 
 #include "backup/lost_id_replay.h"
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
 #include "storage/branch_program.h"
 #include "storage/offline_storage.h"

@@ -2,7 +2,7 @@
 
 #include "backup/log_alignment.h"
 #include "backup/restore.h"
-#include "storage/run_salvage.h"
+#include "storage/repair/run_salvage.h"
 
 namespace cidrel {
 

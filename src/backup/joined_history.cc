@@ -6,9 +6,9 @@
 #include "backup/source_agreement.h"
 #include "base/logging.h"
 #include "history/history_tools.h"
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
+#include "storage/checkpoint/untagged_history.h"
 #include "storage/entry_hasher.h"
-#include "storage/untagged_history.h"
 
 namespace cidrel {
 namespace {

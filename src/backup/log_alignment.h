@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/log_point.h"
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 #include "state/prepared_batch.h"
 #include "state/stream_table.h"
 

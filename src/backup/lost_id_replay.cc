@@ -4,6 +4,7 @@
 #include <set>
 
 #include "dedup/run.h"
+#include "disk/data_layout.h"
 #include "state/request_record.h"
 
 namespace cidrel {

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "storage/state_file_format.h"
+#include "disk/data_layout.h"
+#include "storage/checkpoint/state_file_format.h"
 #include "wal/segmented_log.h"
 
 namespace cidrel {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/result.h"
-#include "protocol/replica_status.h"
+#include "protocol/types/replica_status.h"
 
 namespace cidrel {
 

@@ -5,11 +5,12 @@
 #include "backup/restore_plan.h"
 #include "backup/source_agreement.h"
 #include "base/logging.h"
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
+#include "storage/checkpoint/untagged_history.h"
+#include "storage/checkpoint/write_digest.h"
 #include "storage/entry_hasher.h"
-#include "storage/untagged_history.h"
-#include "storage/write_digest.h"
 
 namespace cidrel {
 namespace {

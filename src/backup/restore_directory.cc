@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "disk/block_file.h"
+#include "disk/data_layout.h"
 #include "disk/file_util.h"
 #include "replica/founding_record.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/request_hashes.h"
+#include "history/types/request_hashes.h"
 
 // Proofs that two sources of a restore hold the same log. The functions block.
 

@@ -3,9 +3,10 @@
 #include "backup/history_replay.h"
 #include "backup/restore_directory.h"
 #include "base/logging.h"
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
+#include "storage/checkpoint/write_digest.h"
 #include "storage/offline_peers.h"
-#include "storage/write_digest.h"
 
 namespace cidrel {
 namespace {

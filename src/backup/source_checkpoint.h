@@ -1,7 +1,7 @@
 #pragma once
 
 #include "backup/restore.h"
-#include "storage/run_salvage.h"
+#include "storage/repair/run_salvage.h"
 
 // The checkpoint of a restore's source. The functions block, and change no file of the source.
 

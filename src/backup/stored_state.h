@@ -5,8 +5,8 @@
 
 #include "backup/backup.h"
 #include "history/history_tools.h"
-#include "protocol/wal_replay.h"
-#include "storage/checkpoint_loader.h"
+#include "protocol/log/wal_replay.h"
+#include "storage/checkpoint/checkpoint_loader.h"
 #include "wal/segmented_wal.h"
 
 // Reads a backup, or the data directory of a stopped replica. The functions block, and change no

@@ -7,7 +7,7 @@
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
 #include "os/entropy.h"
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
 #include "proxy/reply_renderer.h"
 #include "proxy/resp_parser.h"
 #include "state/batch.h"

@@ -5,8 +5,8 @@
 #include "cli/loss_report.h"
 #include "clock/software_clock.h"
 #include "os/entropy.h"
-#include "protocol/loss_acceptance.h"
-#include "protocol/quorum.h"
+#include "protocol/recovery/loss_acceptance.h"
+#include "protocol/types/quorum.h"
 #include "replica/replica_status_json.h"
 
 namespace cidrel {

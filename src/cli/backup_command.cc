@@ -12,7 +12,7 @@
 #include "disk/posix_file_system.h"
 #include "os/entropy.h"
 #include "os/text_file.h"
-#include "protocol/log_rpc.h"
+#include "protocol/types/log_rpc.h"
 #include "replica/data_directory.h"
 #include "replica/replica_status_json.h"
 

@@ -3,7 +3,7 @@
 #include "config/port_conflicts.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
-#include "history/s3_store.h"
+#include "history/object_store/s3_store.h"
 #include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 

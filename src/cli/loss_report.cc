@@ -6,7 +6,7 @@
 #include "clock/software_clock.h"
 #include "disk/posix_file_system.h"
 #include "history/history_tools.h"
-#include "protocol/quorum.h"
+#include "protocol/types/quorum.h"
 
 namespace cidrel {
 namespace {

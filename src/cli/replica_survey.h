@@ -5,7 +5,7 @@
 
 #include "cli/cluster_status.h"
 #include "node/admin_client.h"
-#include "protocol/replica_status.h"
+#include "protocol/types/replica_status.h"
 
 namespace cidrel {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "config/config.h"
-#include "protocol/messages.h"
+#include "protocol/types/messages.h"
 #include "state/key_hasher.h"
 #include "state/program_identity.h"
 

@@ -11,10 +11,10 @@
 #include "base/result.h"
 #include "base/types.h"
 #include "config/proxy_options.h"
-#include "history/history_options.h"
+#include "history/types/history_options.h"
 #include "net/network_options.h"
-#include "protocol/options.h"
-#include "storage/storage_options.h"
+#include "protocol/types/options.h"
+#include "storage/checkpoint/storage_options.h"
 #include "wal/wal_options.h"
 
 namespace cidrel {

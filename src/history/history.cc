@@ -4,17 +4,17 @@
 
 #include "base/coverage.h"
 #include "base/peer_order.h"
-#include "history/archive_reader.h"
-#include "history/archiver.h"
-#include "history/background_job.h"
-#include "history/fork_audit.h"
-#include "history/guarded_store.h"
-#include "history/history_owner.h"
-#include "history/history_repair.h"
-#include "history/history_retention.h"
+#include "history/archive/archive_reader.h"
+#include "history/archive/fork_audit.h"
 #include "history/history_writer.h"
-#include "history/orphan_store.h"
-#include "history/staging_download.h"
+#include "history/jobs/archiver.h"
+#include "history/jobs/background_job.h"
+#include "history/jobs/history_repair.h"
+#include "history/jobs/history_retention.h"
+#include "history/jobs/orphan_store.h"
+#include "history/jobs/staging_download.h"
+#include "history/object_store/guarded_store.h"
+#include "history/segment/history_owner.h"
 
 namespace cidrel {
 namespace {

@@ -7,8 +7,8 @@
 #include "base/metrics.h"
 #include "base/task_runner.h"
 #include "disk/file_system.h"
-#include "history/history_options.h"
-#include "history/request_hashes.h"
+#include "history/types/history_options.h"
+#include "history/types/request_hashes.h"
 
 namespace cidrel {
 

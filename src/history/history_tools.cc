@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "base/logging.h"
-#include "history/archive_reader.h"
-#include "history/history_owner.h"
-#include "history/segment_catalog.h"
+#include "history/archive/archive_reader.h"
+#include "history/segment/history_owner.h"
+#include "history/segment/segment_catalog.h"
 
 namespace cidrel {
 namespace {

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "disk/file_system.h"
-#include "history/archive_forks.h"
-#include "history/history_options.h"
-#include "history/history_read.h"
+#include "history/archive/archive_forks.h"
+#include "history/types/history_options.h"
+#include "history/types/history_read.h"
 
 // Blocking access to a history outside a running replica, for backup, restore and verification.
 

@@ -1,7 +1,7 @@
 #include "history/history_writer.h"
 
 #include "base/coverage.h"
-#include "history/log_references.h"
+#include "history/segment/log_references.h"
 
 namespace cidrel {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "disk/io_scheduler.h"
-#include "history/background_job.h"
-#include "history/history_options.h"
+#include "history/jobs/background_job.h"
 #include "history/recent_entries.h"
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
+#include "history/types/history_options.h"
 
 namespace cidrel {
 

@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 
 namespace cidrel {
 

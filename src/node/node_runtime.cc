@@ -8,7 +8,7 @@
 #include "config/address.h"
 #include "config/config_changes.h"
 #include "config/secrets.h"
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 #include "net/rpc_server.h"
 #include "net/thread_task_runner.h"
 #include "node/admin_client.h"

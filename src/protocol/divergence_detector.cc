@@ -1,4 +1,4 @@
-#include "protocol/divergence_detector.h"
+#include "protocol/recovery/divergence_detector.h"
 
 #include <algorithm>
 

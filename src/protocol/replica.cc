@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
-#include "protocol/designated_quorum.h"
+#include "protocol/election/designated_quorum.h"
 
 namespace cidrel {
 namespace {

@@ -1,7 +1,7 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
-#include "protocol/leader_payload.h"
 #include "protocol/replica.h"
+#include "protocol/types/leader_payload.h"
 
 namespace cidrel {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/histogram.h"
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
 #include "proxy/command_tracer.h"
 #include "proxy/connection_table.h"
 #include "proxy/flow_controller.h"

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/metrics.h"
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
 #include "proxy/queue_delay_limiter.h"
 
 namespace cidrel {

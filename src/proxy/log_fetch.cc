@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 #include "proxy/reply_renderer.h"
 #include "state/command_words.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 #include "state/client_words.h"
 
 namespace cidrel {

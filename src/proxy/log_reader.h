@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/task_runner.h"
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
 #include "proxy/connection_table.h"
 #include "proxy/log_fetch.h"
 

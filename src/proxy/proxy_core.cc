@@ -2,8 +2,8 @@
 
 #include "base/logging.h"
 #include "base/prefetch.h"
-#include "protocol/log_rpc.h"
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
+#include "protocol/types/log_rpc.h"
 #include "proxy/command_dispatcher.h"
 
 namespace cidrel {

@@ -11,7 +11,7 @@
 #include "base/task_runner.h"
 #include "config/config.h"
 #include "config/proxy_options.h"
-#include "protocol/options.h"
+#include "protocol/types/options.h"
 #include "proxy/connection_id.h"
 
 namespace cidrel {

@@ -4,9 +4,10 @@
 
 #include "base/logging.h"
 #include "disk/block_file.h"
-#include "protocol/wal_replay.h"
+#include "disk/data_layout.h"
+#include "protocol/log/wal_replay.h"
 #include "replica/founding_record.h"
-#include "storage/queued_task_runner.h"
+#include "storage/repair/queued_task_runner.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_wal.h"
 

@@ -11,8 +11,6 @@
 
 namespace cidrel {
 
-inline constexpr std::string_view kWalDirectoryName = "wal";
-
 struct DirectoryIdentity {
   std::string cluster_id;
   ReplicaIndex replica_index = 0;

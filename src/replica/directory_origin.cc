@@ -7,10 +7,11 @@
 #include "base/hash.h"
 #include "base/logging.h"
 #include "disk/block_file.h"
+#include "disk/data_layout.h"
 #include "replica/data_directory.h"
 #include "replica/founding_record.h"
 #include "replica/stop_marker.h"
-#include "storage/state_file.h"
+#include "storage/checkpoint/state_file.h"
 #include "storage/storage_engine.h"
 #include "wal/segment_store.h"
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "disk/file_system.h"
-#include "protocol/replica_context.h"
+#include "protocol/tracker/replica_context.h"
 
 namespace cidrel {
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/logging.h"
-#include "protocol/quorum.h"
+#include "protocol/types/quorum.h"
 
 namespace cidrel {
 

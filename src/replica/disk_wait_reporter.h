@@ -7,7 +7,7 @@
 
 #include "base/metrics.h"
 #include "base/time.h"
-#include "protocol/replica_status.h"
+#include "protocol/types/replica_status.h"
 
 namespace cidrel {
 

@@ -7,7 +7,7 @@
 #include "base/prefetch.h"
 #include "net/event_loop.h"
 #include "net/thread_task_runner.h"
-#include "protocol/storage_server.h"
+#include "protocol/execution/storage_server.h"
 
 namespace cidrel {
 

@@ -2,9 +2,9 @@
 
 #include "base/logging.h"
 #include "disk/block_file.h"
-#include "protocol/quorum.h"
+#include "protocol/types/quorum.h"
 #include "state/argument_layout.h"
-#include "storage/state_file.h"
+#include "storage/checkpoint/state_file.h"
 
 namespace cidrel {
 namespace {

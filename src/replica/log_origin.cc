@@ -5,7 +5,7 @@
 #include "base/logging.h"
 #include "history/history.h"
 #include "protocol/replica.h"
-#include "storage/state_file.h"
+#include "storage/checkpoint/state_file.h"
 
 namespace cidrel {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/wal_replay.h"
-#include "storage/manifest.h"
+#include "protocol/log/wal_replay.h"
+#include "storage/checkpoint/manifest.h"
 
 namespace cidrel {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/background_task.h"
-#include "protocol/options.h"
-#include "protocol/write_ahead_log.h"
+#include "protocol/log/write_ahead_log.h"
+#include "protocol/types/options.h"
 
 namespace cidrel {
 namespace {

@@ -5,8 +5,8 @@
 
 #include "base/peer_rpc.h"
 #include "base/task_runner.h"
-#include "protocol/log_page_source.h"
-#include "protocol/stored_log.h"
+#include "protocol/log/log_page_source.h"
+#include "protocol/log/stored_log.h"
 
 namespace cidrel {
 

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "protocol/wal_replay.h"
-#include "storage/transfer_messages.h"
+#include "disk/data_layout.h"
+#include "protocol/log/wal_replay.h"
+#include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
 

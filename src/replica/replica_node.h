@@ -6,10 +6,10 @@
 #include <mutex>
 
 #include "base/message_sender.h"
-#include "protocol/log_rpc.h"
-#include "protocol/options.h"
+#include "protocol/execution/storage_server.h"
 #include "protocol/replica.h"
-#include "protocol/storage_server.h"
+#include "protocol/types/log_rpc.h"
+#include "protocol/types/options.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
 #include "replica/log_origin.h"

@@ -5,6 +5,7 @@
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
 #include "config/secrets.h"
+#include "disk/data_layout.h"
 #include "disk/file_util.h"
 #include "disk/posix_file_system.h"
 #include "net/interrupt_core_poller.h"

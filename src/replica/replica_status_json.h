@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/result.h"
-#include "protocol/replica_status.h"
+#include "protocol/types/replica_status.h"
 
 namespace cidrel {
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "disk/file_system.h"
-#include "protocol/write_ahead_log.h"
+#include "protocol/log/write_ahead_log.h"
 
 // A stop marker proves that no replica has opened a data directory since a clean stop. It is a file
 // that names its own inode, and each start removes it, so no copy of an earlier one is valid. The

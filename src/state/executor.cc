@@ -7,7 +7,7 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "base/prefetch.h"
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 #include "state/logged_write.h"
 
 namespace cidrel {

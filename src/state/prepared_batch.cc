@@ -1,9 +1,9 @@
 #include "state/prepared_batch.h"
 
 #include "base/prefetch.h"
-#include "protocol/batch_group.h"
-#include "protocol/leader_payload.h"
-#include "protocol/options.h"
+#include "protocol/types/batch_group.h"
+#include "protocol/types/leader_payload.h"
+#include "protocol/types/options.h"
 
 namespace cidrel {
 namespace {

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/hash.h"
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 #include "state/command_table.h"
 
 namespace cidrel {

@@ -1,7 +1,7 @@
 #include "storage/branch_cursor.h"
 
-#include "protocol/batch_group.h"
-#include "protocol/quorum.h"
+#include "protocol/types/batch_group.h"
+#include "protocol/types/quorum.h"
 #include "state/batch.h"
 
 namespace cidrel {

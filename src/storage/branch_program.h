@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/log_branches.h"
+#include "history/types/log_branches.h"
 #include "state/program_identity.h"
 
 // The history, backups and the archive record the program of their writes in LogBranch::view_tag.

@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "storage/checkpoint_source.h"
-#include "storage/scrubber.h"
-#include "storage/state_transfer.h"
+#include "storage/repair/scrubber.h"
+#include "storage/transfer/checkpoint_source.h"
+#include "storage/transfer/state_transfer.h"
 
 namespace cidrel {
 

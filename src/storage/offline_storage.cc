@@ -1,7 +1,8 @@
 #include "storage/offline_storage.h"
 
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
-#include "storage/legacy_state_search.h"
+#include "storage/repair/legacy_state_search.h"
 
 namespace cidrel {
 namespace {

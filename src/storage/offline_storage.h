@@ -1,7 +1,7 @@
 #pragma once
 
 #include "storage/offline_peers.h"
-#include "storage/queued_task_runner.h"
+#include "storage/repair/queued_task_runner.h"
 #include "storage/storage_engine.h"
 
 namespace cidrel {
@@ -47,10 +47,6 @@ class OfflineStorage {
   LogIndex index_;
   Bytes results_;
 };
-
-// The runs of a replay would also have the request IDs that the cluster has discarded, and the log
-// may hold acknowledged writes that use them again.
-inline bool must_keep_runs(const Manifest& manifest) { return manifest.id_loss_count > 0; }
 
 // Builds the state of `manifest` from position 1 of `history`, in the temporary directory
 // `parameters.directory`. Returns `manifest` with new files, which are durable in `store` and have

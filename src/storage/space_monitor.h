@@ -11,8 +11,8 @@
 #include "disk/file_system.h"
 #include "os/resource_usage.h"
 #include "state/arena.h"
+#include "storage/checkpoint/storage_options.h"
 #include "storage/space_forecast.h"
-#include "storage/storage_options.h"
 
 namespace cidrel {
 

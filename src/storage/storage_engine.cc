@@ -6,11 +6,12 @@
 #include "base/coverage.h"
 #include "base/logging.h"
 #include "base/peer_order.h"
-#include "protocol/quorum.h"
+#include "disk/data_layout.h"
+#include "protocol/types/quorum.h"
+#include "storage/checkpoint/history_origin.h"
+#include "storage/checkpoint/write_digest.h"
 #include "storage/entry_hasher.h"
-#include "storage/history_origin.h"
 #include "storage/offline_storage.h"
-#include "storage/write_digest.h"
 
 namespace cidrel {
 namespace {

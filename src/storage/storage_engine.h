@@ -4,44 +4,19 @@
 #include <memory>
 #include <string>
 
-#include "protocol/application.h"
+#include "protocol/execution/application.h"
 #include "state/executor.h"
 #include "state/program_identity.h"
+#include "storage/checkpoint/checkpoint_loader.h"
+#include "storage/checkpoint/checkpointer.h"
+#include "storage/checkpoint/state_hash_log.h"
+#include "storage/checkpoint/storage_environment.h"
 #include "storage/checkpoint_exchange.h"
-#include "storage/checkpoint_loader.h"
-#include "storage/checkpoint_rebuilder.h"
-#include "storage/checkpointer.h"
 #include "storage/log_saver.h"
+#include "storage/repair/checkpoint_rebuilder.h"
 #include "storage/space_monitor.h"
-#include "storage/state_hash_log.h"
 
 namespace cidrel {
-
-// The children of a data directory or of a backup.
-inline constexpr std::string_view kCheckpointDirectoryName = "checkpoint";
-inline constexpr std::string_view kHistoryDirectoryName = "history";
-inline constexpr std::string_view kStagingDirectoryName = "staging";
-
-struct StorageEnvironment {
-  FileSystem& file_system;
-  std::reference_wrapper<TaskRunnerFactory> runner_factory;
-  std::reference_wrapper<PeerRpcClient> peers;
-  const StateMachine& state_machine;
-  std::string directory;  // The data directory.
-  std::string cluster_id;
-  Bytes request_id_key;
-  ReplicaIndex replica_index = 0;
-  uint32_t replica_count = 1;
-  uint64_t boot_nonce = 0;   // Random for each start.
-  MemoryProbe probe_memory;  // In production, measure_process_memory_space. Empty: unlimited.
-  std::shared_ptr<ObjectStore> archive_store;  // See HistoryEnvironment.
-  StoredLog* stored_log = nullptr;             // Null without a write-ahead log.
-  bool keeps_manifest_copy = true;
-  LogIdentitySource get_log_identity = [] { return LogIdentity{}; };
-  // False while the stored entries may be ones that an accepted loss has abandoned. The peers'
-  // checkpoints then cannot replace a damaged one.
-  std::function<bool()> is_log_verified = [] { return true; };
-};
 
 enum class StorageLifecycle {
   kRepairing,  // Files of the checkpoint are damaged, so the state cannot be loaded.

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "protocol/wal_records.h"
+#include "protocol/log/wal_records.h"
 
 namespace cidrel {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <unordered_map>
 
-#include "protocol/stored_log.h"
+#include "protocol/log/stored_log.h"
 #include "wal/block_reader.h"
 #include "wal/sealed_segments.h"
 

@@ -8,7 +8,7 @@
 #include "base/metrics.h"
 #include "base/task_runner.h"
 #include "disk/file_system.h"
-#include "protocol/write_ahead_log.h"
+#include "protocol/log/write_ahead_log.h"
 #include "wal/segmented_log.h"
 #include "wal/wal_options.h"
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/write_ahead_log.h"
+#include "protocol/log/write_ahead_log.h"
 #include "wal/wal_block.h"
 
 namespace cidrel {

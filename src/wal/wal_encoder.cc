@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/wal_records.h"
+#include "protocol/log/wal_records.h"
 
 namespace cidrel {
 namespace {

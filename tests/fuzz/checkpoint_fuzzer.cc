@@ -1,8 +1,8 @@
 // Decodes an arbitrary manifest, and loads and merges a state file with valid checksums around an
 // arbitrary block.
 
-#include "storage/state_file.h"
-#include "storage/state_file_format.h"
+#include "storage/checkpoint/state_file.h"
+#include "storage/checkpoint/state_file_format.h"
 #include "support/simulated_file_system.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

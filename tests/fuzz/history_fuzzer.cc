@@ -2,8 +2,8 @@
 // segment, and as each message of the read RPC. A page that is returned must decode.
 
 #include "disk/memory_file.h"
-#include "history/s3_signature.h"
-#include "history/segment_file.h"
+#include "history/object_store/s3_signature.h"
+#include "history/segment/segment_file.h"
 #include "support/simulated_file_system.h"
 
 namespace {

@@ -7,9 +7,9 @@
 
 #include <deque>
 
+#include "protocol/client/submitter.h"
+#include "protocol/execution/storage_server.h"
 #include "protocol/replica.h"
-#include "protocol/storage_server.h"
-#include "protocol/submitter.h"
 #include "support/instant_wal.h"
 #include "support/silent_page_source.h"
 

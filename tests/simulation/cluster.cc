@@ -4,8 +4,8 @@
 
 #include "check/checker.h"
 #include "check/resp.h"
-#include "history/object_store.h"
-#include "protocol/loss_acceptance.h"
+#include "history/object_store/object_store.h"
+#include "protocol/recovery/loss_acceptance.h"
 #include "simulation/message_text.h"
 
 namespace cidrel::simulation {

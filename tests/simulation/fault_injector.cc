@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
 
 namespace cidrel::simulation {
 namespace {

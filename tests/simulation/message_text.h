@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "protocol/messages.h"
+#include "protocol/types/messages.h"
 
 namespace cidrel::simulation {
 

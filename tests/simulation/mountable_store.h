@@ -1,7 +1,7 @@
 #pragma once
 
 #include "disk/file_util.h"
-#include "history/object_store.h"
+#include "history/object_store/object_store.h"
 #include "support/simulated_file_system.h"
 
 namespace cidrel::simulation {

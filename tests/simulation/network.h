@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "protocol/messages.h"
+#include "protocol/types/messages.h"
 #include "simulation/world.h"
 
 namespace cidrel::simulation {

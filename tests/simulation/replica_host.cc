@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backup/stored_state.h"
+#include "disk/data_layout.h"
 #include "history/history_tools.h"
 #include "support/metric_table.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/write_ahead_log.h"
+#include "protocol/log/write_ahead_log.h"
 
 namespace cidrel {
 

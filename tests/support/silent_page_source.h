@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/log_page_source.h"
+#include "protocol/log/log_page_source.h"
 
 namespace cidrel {
 

@@ -1,6 +1,6 @@
 // The operator's acceptance of a loss.
 
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {

@@ -1,6 +1,6 @@
 // Messages that a proxy is not permitted to send.
 
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 #include "simulation/scenarios/scenario.h"
 #include "state/batch.h"
 #include "support/metric_table.h"

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "disk/posix_file_system.h"
-#include "history/guarded_store.h"
-#include "history/http_client.h"
+#include "history/object_store/guarded_store.h"
+#include "history/object_store/http_client.h"
 #include "support/metric_table.h"
 #include "support/temporary_directory.h"
 #include "support/tls_certificate.h"

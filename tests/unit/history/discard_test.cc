@@ -1,6 +1,6 @@
 // A discard beside the history's other work.
 
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
 #include "unit/history/history_harness.h"
 
 namespace cidrel {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/block_file.h"
-#include "history/history_archive.h"
+#include "history/archive/history_archive.h"
 #include "unit/history/history_harness.h"
 
 namespace cidrel {

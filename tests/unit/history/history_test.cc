@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/coverage.h"
-#include "history/history_repair.h"
-#include "history/segment_catalog.h"
+#include "history/jobs/history_repair.h"
+#include "history/segment/segment_catalog.h"
 #include "unit/history/history_harness.h"
 
 namespace cidrel {

@@ -1,4 +1,4 @@
-#include "history/http_client.h"
+#include "history/object_store/http_client.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "history/s3_store.h"
+#include "history/object_store/s3_store.h"
 
 #include <gmock/gmock.h>
 

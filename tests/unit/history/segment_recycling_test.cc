@@ -4,7 +4,7 @@
 
 #include "base/task_context.h"
 #include "disk/posix_file_system.h"
-#include "history/segment_catalog.h"
+#include "history/segment/segment_catalog.h"
 #include "support/temporary_directory.h"
 
 namespace cidrel {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "config/secrets.h"
-#include "history/history_read.h"
+#include "history/types/history_read.h"
 #include "ledger/ledger.h"
 #include "net/rpc_server.h"
 #include "node/admin_client.h"

@@ -1,4 +1,4 @@
-#include "protocol/adaptive_timeout.h"
+#include "protocol/election/adaptive_timeout.h"
 
 #include <gtest/gtest.h>
 

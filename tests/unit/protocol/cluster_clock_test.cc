@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/messages.h"
+#include "protocol/types/messages.h"
 
 namespace cidrel {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "protocol/commit_tracker.h"
-#include "protocol/loss_acceptance.h"
+#include "protocol/client/commit_tracker.h"
+#include "protocol/recovery/loss_acceptance.h"
 
 namespace cidrel {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "protocol/submitter.h"
+#include "protocol/client/submitter.h"
 
 namespace cidrel {
 namespace {

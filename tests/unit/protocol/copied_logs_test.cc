@@ -1,4 +1,4 @@
-#include "protocol/copied_logs.h"
+#include "protocol/election/copied_logs.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/late_buffer.h"
+#include "protocol/log/late_buffer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "protocol/loss_acceptance.h"
-#include "protocol/wal_replay.h"
+#include "protocol/log/wal_replay.h"
+#include "protocol/recovery/loss_acceptance.h"
 
 namespace cidrel {
 namespace {

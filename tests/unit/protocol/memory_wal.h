@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/wal_replay.h"
+#include "protocol/log/wal_replay.h"
 
 namespace cidrel {
 

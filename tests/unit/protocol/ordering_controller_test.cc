@@ -1,4 +1,4 @@
-#include "protocol/ordering_controller.h"
+#include "protocol/commit/ordering_controller.h"
 
 #include <gtest/gtest.h>
 

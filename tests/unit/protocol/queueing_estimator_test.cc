@@ -1,4 +1,4 @@
-#include "protocol/queueing_estimator.h"
+#include "protocol/client/queueing_estimator.h"
 
 #include <gtest/gtest.h>
 

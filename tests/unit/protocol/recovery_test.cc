@@ -1,8 +1,8 @@
-#include "protocol/recovery.h"
+#include "protocol/recovery/recovery.h"
 
 #include <gtest/gtest.h>
 
-#include "protocol/storage_queues.h"
+#include "protocol/execution/storage_queues.h"
 #include "support/instant_wal.h"
 #include "support/silent_page_source.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/replica_log.h"
+#include "protocol/log/replica_log.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

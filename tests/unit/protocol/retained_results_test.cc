@@ -1,4 +1,4 @@
-#include "protocol/retained_results.h"
+#include "protocol/tracker/retained_results.h"
 
 #include <gmock/gmock.h>
 

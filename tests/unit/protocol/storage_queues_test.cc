@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "protocol/storage_server.h"
+#include "protocol/execution/storage_server.h"
 
 namespace cidrel {
 namespace {

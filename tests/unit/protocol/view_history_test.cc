@@ -1,8 +1,8 @@
-#include "protocol/view_history.h"
+#include "protocol/types/view_history.h"
 
 #include <gtest/gtest.h>
 
-#include "protocol/messages.h"
+#include "protocol/types/messages.h"
 
 namespace cidrel {
 namespace {

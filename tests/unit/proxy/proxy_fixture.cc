@@ -1,8 +1,8 @@
 #include "unit/proxy/proxy_fixture.h"
 
-#include "history/history_read.h"
-#include "protocol/storage_server.h"
-#include "protocol/wal_replay.h"
+#include "history/types/history_read.h"
+#include "protocol/execution/storage_server.h"
+#include "protocol/log/wal_replay.h"
 #include "proxy/resp_writer.h"
 #include "support/instant_wal.h"
 #include "support/silent_page_source.h"

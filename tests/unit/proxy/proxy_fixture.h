@@ -6,7 +6,7 @@
 #include <map>
 
 #include "ledger/ledger.h"
-#include "protocol/application.h"
+#include "protocol/execution/application.h"
 #include "protocol/replica.h"
 #include "proxy/proxy_core.h"
 #include "state/batch.h"

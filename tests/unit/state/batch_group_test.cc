@@ -1,4 +1,4 @@
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 
 #include <gtest/gtest.h>
 

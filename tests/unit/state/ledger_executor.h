@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/ledger.h"
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 #include "state/executor.h"
 #include "support/simulated_file_system.h"
 #include "support/simulated_task_runner.h"

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/options.h"
+#include "protocol/types/options.h"
 #include "unit/state/ledger_executor.h"
 
 namespace cidrel::testing_support {

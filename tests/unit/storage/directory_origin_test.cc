@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "disk/file_util.h"
-#include "protocol/wal_replay.h"
+#include "protocol/log/wal_replay.h"
 #include "support/simulated_file_system.h"
 
 namespace cidrel {

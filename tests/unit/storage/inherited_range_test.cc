@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "history/segment_name.h"
-#include "protocol/quorum.h"
+#include "history/segment/segment_name.h"
+#include "protocol/types/quorum.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {

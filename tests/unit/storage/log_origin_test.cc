@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/quorum.h"
-#include "storage/state_file.h"
+#include "protocol/types/quorum.h"
+#include "storage/checkpoint/state_file.h"
 #include "support/simulated_file_system.h"
 
 namespace cidrel {

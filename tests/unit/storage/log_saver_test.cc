@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "history/segment_catalog.h"
-#include "storage/write_digest.h"
+#include "history/segment/segment_catalog.h"
+#include "storage/checkpoint/write_digest.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {

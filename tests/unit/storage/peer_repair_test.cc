@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "dedup/run.h"
-#include "storage/peer_run_records.h"
+#include "storage/transfer/peer_run_records.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include "history/segment_name.h"
-#include "protocol/quorum.h"
+#include "history/segment/segment_name.h"
+#include "protocol/types/quorum.h"
+#include "storage/checkpoint/write_digest.h"
 #include "storage/entry_hasher.h"
-#include "storage/write_digest.h"
 #include "unit/storage/exchange_cluster.h"
 
 namespace cidrel::testing_support {

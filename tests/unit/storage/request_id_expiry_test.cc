@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "storage/peer_run_records.h"
+#include "storage/transfer/peer_run_records.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {

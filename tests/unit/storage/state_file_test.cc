@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "storage/state_file_set.h"
+#include "storage/checkpoint/state_file_set.h"
 #include "support/simulated_file_system.h"
 
 namespace cidrel {

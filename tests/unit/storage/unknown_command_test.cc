@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "protocol/batch_group.h"
+#include "protocol/types/batch_group.h"
 #include "unit/storage/storage_harness.h"
 
 namespace cidrel::testing_support {

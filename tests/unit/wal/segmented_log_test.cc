@@ -2,7 +2,7 @@
 
 #include "disk/file_util.h"
 #include "disk/posix_file_system.h"
-#include "protocol/wal_replay.h"
+#include "protocol/log/wal_replay.h"
 #include "unit/wal/wal_harness.h"
 
 namespace cidrel {

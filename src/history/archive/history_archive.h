@@ -1,0 +1,107 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "history/archive/archive_forks.h"
+#include "history/object_store/object_store.h"
+#include "history/segment/segment_file.h"
+
+namespace cidrel {
+
+struct ArchiveObject {
+  std::string key;
+  PositionRange stored_range;
+  PositionRange range;       // The part that belongs to the log that was searched.
+  uint64_t log_id = 0;       // Of its directory.
+  bool is_unproven = false;  // See DirectoryRange.
+};
+
+// Returns the lowest first position of `objects`, or nothing if there is none.
+std::optional<Position> get_first_position(const std::vector<ArchiveObject>& objects);
+// Returns the command line that stores `declaration`, for an error message.
+std::string format_declaration_command(const ArchiveFork& declaration);
+
+// The layout of one cluster's segments in an object store; see docs/archive.md. There is no index:
+// one short listing finds the segment of a position. Ranges may overlap, since any replica may
+// upload. Calls block and are thread-safe. For `runner`, see ObjectStore.
+class HistoryArchive {
+ public:
+  HistoryArchive(std::shared_ptr<ObjectStore> store, std::string cluster_id,
+                 EntryHasher hasher = {})
+      : store_(std::move(store)), cluster_id_(std::move(cluster_id)), hasher_(std::move(hasher)) {}
+
+  ObjectStore& get_store() const { return *store_; }
+  std::string get_location() const { return join_path(store_->get_location(), cluster_id_); }
+  uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
+
+  // The other functions see only the objects that these forks lead to. `unwritten_fork` is one of
+  // `log_id` that the caller has proof of.
+  Result<ArchiveForks> find_forks(uint64_t log_id, TaskRunner* runner,
+                                  std::optional<ArchiveFork> unwritten_fork = {}) const;
+  // Returns 0, and the logs that have a directory or a fork.
+  Result<std::vector<uint64_t>> list_log_ids(TaskRunner* runner = nullptr) const;
+  // Returns the last position of each log that has an entry, by its ID.
+  Result<std::map<uint64_t, Position>> find_last_positions() const;
+  // For a reader that belongs to no log. Without `log_id`, it fails unless one log has every entry.
+  Result<LogIdentity> choose_log(std::optional<uint64_t> log_id) const;
+  // Unless `fork` is a declaration, the caller has proof that the inherited entries are the log's.
+  Status add_fork(const ArchiveFork& fork, TaskRunner* runner);
+
+  // Returns the first objects that end at or after `position`, by their last position. They come
+  // from one directory, and a log's own precedes its parents'.
+  Result<std::vector<ArchiveObject>> list_objects(const ArchiveForks& forks, Position position,
+                                                  TaskRunner* runner) const;
+  // Returns the first position of `range` that is in no listed object.
+  Result<std::optional<Position>> find_missing_position(const ArchiveForks& forks,
+                                                        PositionRange range,
+                                                        TaskRunner* runner) const;
+  // Returns the first maximal part of `range` that is in no listed object and not declared absent.
+  Result<std::optional<PositionRange>> find_undeclared_gap(const ArchiveForks& forks,
+                                                           PositionRange range,
+                                                           TaskRunner* runner) const;
+  // For a `gap` that is in no listed object. Fails with make_gap_error() unless each of its
+  // positions after `dropped_position` is declared absent.
+  Status check_gap(const ArchiveForks& forks, PositionRange gap, Position dropped_position) const;
+  // For an archive that lacks `position`, although it was archived. It has kUnavailableObjectError.
+  Error make_loss_error(Position position) const;
+  // For a `gap` that no record explains. It has kUnavailableObjectError.
+  Error make_gap_error(uint64_t log_id, PositionRange gap) const;
+  // For a read of an unproven object. It has EBADMSG, as for an object of another log.
+  static Error make_unproven_error(const ArchiveForks& forks);
+  // Returns the first position of the oldest object, or nothing without one.
+  Result<std::optional<Position>> find_first_position(const ArchiveForks& forks,
+                                                      TaskRunner* runner) const;
+  // Returns 0 if the archive is empty.
+  Result<Position> find_last_position(const LogIdentity& log) const;
+
+  // Compresses `range` of `source` into objects of at most about `max_raw_bytes` of entries,
+  // uploads each, and reads it back.
+  Status upload_range(const ArchiveForks& forks, const HistorySource& source, PositionRange range,
+                      uint64_t block_bytes, uint64_t max_raw_bytes, TaskRunner* runner);
+  // Fails with EBADMSG if `file` was uploaded to another directory than that of `object`.
+  Result<SegmentReader> open_object(std::shared_ptr<const File> file,
+                                    const ArchiveObject& object) const;
+  // Downloads `object`, and returns the position through which its `range` equals `source`. Fails
+  // with kUnavailableObjectError if it is damaged too. If both have request hashes, the entries
+  // before `range` must be equal too.
+  // It does not read `source` if the object has `uploaded_hash`.
+  Result<Position> compare_object(const ArchiveObject& object, const HistorySource& source,
+                                  TaskRunner* runner,
+                                  std::optional<Hash128> uploaded_hash = {}) const;
+
+ private:
+  std::string get_log_directory(uint64_t log_id) const;
+  Result<ArchiveForks> list_forks(TaskRunner* runner) const;
+
+  const std::shared_ptr<ObjectStore> store_;
+  const std::string cluster_id_;
+  const EntryHasher hasher_;
+  std::atomic<uint64_t> uploaded_bytes_ = 0;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,366 @@
+#include "history/jobs/history_repair.h"
+
+#include <algorithm>
+
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/types/command_compression.h"
+
+namespace cidrel {
+namespace {
+
+// A reply has about this many times HistoryOptions::block_bytes, from any number of segments.
+constexpr uint64_t kBlocksPerReply = 16;
+
+struct BlockRequest {
+  uint32_t version = 1;
+  Position first;
+  Position last;
+  CIDREL_FIELDS(version, first, last)
+};
+
+bool has_entries(const Result<HistoryPage>& page) { return page && page->entry_count > 0; }
+
+bool is_lost(const Result<HistoryPage>& page) {
+  return !page && page.get_error().error_number == ENODATA;
+}
+
+bool reports_damage(const Result<HistoryPage>& page) {
+  return is_lost(page) || (!page && indicates_absent_entry(page.get_error()));
+}
+
+Error make_lost_error(Position position) {
+  return {fmt::format("no replica has an intact copy of position {}", position), ENODATA};
+}
+
+}  // namespace
+
+Position find_range_end(PositionRange range, const std::function<bool(Position)>& predicate) {
+  // An exponential search, and then a binary one.
+  Position last = range.first;
+  uint64_t step = 1;
+  for (; last + step <= range.last && predicate(last + step); step *= 2) last = last + step;
+  for (step /= 2; step > 0; step /= 2) {
+    if (last + step <= range.last && predicate(last + step)) last = last + step;
+  }
+  return last + 1;
+}
+
+HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
+                             PeerRpcClient& client, std::vector<ReplicaIndex> peers,
+                             const HistoryOptions& options, HistorySource archive_source,
+                             ArchiveChecker* checker)
+    : catalog_(catalog),
+      own_source_(std::move(own_source)),
+      client_(client),
+      peers_(std::move(peers)),
+      options_(options),
+      archive_source_(std::move(archive_source)),
+      checker_(checker) {}
+
+Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner,
+                                     const std::function<Result<bool>(Position)>& adopt_orphans) {
+  Result<bool> result = catalog_.check_next_trailers();
+  if (!result || *result) return result;
+  Position from = catalog_.get_summary().first_position;
+  uint64_t lost_count = 0;
+  std::vector<Gap> gaps;
+  // A range that no source has must not hold up the ranges after it.
+  while (const auto missing = catalog_.find_missing(from, durable_position)) {
+    PositionRange unavailable;
+    Status repaired = repair_range(*missing, unavailable, runner);
+    // A trim may pass a lost range, or one before a range that is given up, and delete its orphan.
+    if (!repaired) {
+      const Result<bool> has_adopted = adopt_orphans(missing->range.last);
+      if (!has_adopted) repaired = has_adopted.get_error();
+      if (has_adopted && *has_adopted) repaired = {};
+    }
+    if (repaired) {
+      const std::scoped_lock lock(gaps_mutex_);
+      std::erase_if(gaps_,
+                    [&](const Gap& gap) { return gap.range.contains(missing->range.first); });
+      return true;
+    }
+    result = repaired.get_error();
+    if (!runner.pause_for({})) break;
+    from = (unavailable.get_count() > 0 ? unavailable : missing->range).last + 1;
+    lost_count += unavailable.get_count();
+    gaps.push_back({unavailable, /*is_lost=*/repaired.get_error().error_number == ENODATA});
+  }
+  lost_count_ = lost_count;
+  const std::scoped_lock lock(gaps_mutex_);
+  gaps_ = std::move(gaps);
+  return result;
+}
+
+HistoryRepair::Gap HistoryRepair::find_gap(Position position) const {
+  if (!catalog_.find_missing(position, position)) return {};
+  const std::scoped_lock lock(gaps_mutex_);
+  const auto found =
+      std::ranges::find_if(gaps_, [&](const Gap& gap) { return gap.range.contains(position); });
+  return found == gaps_.end() ? Gap() : *found;
+}
+
+PositionRange HistoryRepair::find_unavailable_range(Position position) const {
+  return find_gap(position).range;
+}
+
+std::optional<PositionRange> HistoryRepair::find_lost_range(Position position) const {
+  const Gap gap = find_gap(position);
+  return gap.is_lost ? std::optional(gap.range) : std::nullopt;
+}
+
+Position HistoryRepair::skip_lost_positions(PositionRange range) {
+  return find_range_end(range, [this](Position position) {
+    return is_lost(
+        read_from_peers({.from = position, .max_count = 1, .is_archive_allowed = false}));
+  });
+}
+
+Position HistoryRepair::find_gap_end(PositionRange range,
+                                     const std::vector<ReplicaIndex>& gap_peers) {
+  return find_range_end(range, [&](Position position) {
+    bool is_damaged = false;
+    for (const ReplicaIndex peer : gap_peers) {
+      const Result<HistoryPage> page = read_history_from_replica(
+          client_, peer, {.from = position, .max_count = 1, .is_archive_allowed = false});
+      if (page ? page->entry_count > 0 : !reports_damage(page)) return false;
+      is_damaged |= !page;
+    }
+    return is_damaged;
+  });
+}
+
+Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& unavailable,
+                                   TaskRunner& runner) {
+  const auto read_from_disks = [&](HistoryReadRequest request) {
+    request.is_archive_allowed = false;
+    if (missing.is_damaged) {
+      auto page = own_source_(request);
+      if (has_entries(page)) return page;
+    }
+    // Each step of a backfill could otherwise wait for the same peer's timeout.
+    return read_from_peers(request, missing.is_damaged ? 0 : timed_out_mask_.load());
+  };
+  if (missing.is_damaged) {
+    const auto source = [&](const HistoryReadRequest& request) {
+      Result<HistoryPage> page = read_from_disks(request);
+      if (has_entries(page)) return page;
+      const bool is_absent = page || is_lost(page);
+      if (checker_ != nullptr) page = read_from_archives(request);
+      if (has_entries(page)) return page;
+      if (is_absent) unavailable = missing.range;
+      return page ? make_lost_error(request.from) : page;
+    };
+    return copy_range(missing, source, runner);
+  }
+
+  Result<HistoryPage> report = read_from_disks({missing.range.first, 1});
+  if (has_entries(report)) return copy_range(missing, read_from_disks, runner);
+  if (!report && !is_lost(report)) return report.get_error();
+  const Position end = report ? report->oldest_position : skip_lost_positions(missing.range);
+  unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
+  // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
+  CIDREL_ASSIGN_OR_RETURN(bool is_given_up,
+                          give_up_range(unavailable, report ? *report : HistoryPage(), runner));
+  if (is_given_up) return {};
+  if (checker_ == nullptr) return make_lost_error(missing.range.first);
+  report = read_from_archives({missing.range.first, 1});
+  CIDREL_RETURN_IF_ERROR(report);
+  if (has_entries(report)) {
+    return copy_range({{unavailable}}, std::bind_front(&HistoryRepair::read_from_archives, this),
+                      runner);
+  }
+  // These entries have expired, or precede the archive.
+  report->dropped_position = report->oldest_position - 1;
+  CIDREL_ASSIGN_OR_RETURN(is_given_up, give_up_range(unavailable, *report, runner));
+  return is_given_up ? Status() : make_lost_error(missing.range.first);
+}
+
+Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySource& source,
+                                 TaskRunner& runner) {
+  const HistorySource paced_source = [&](const HistoryReadRequest& request) {
+    Result<HistoryPage> page = source(request);
+    if (page) page->branches.commit_epoch = catalog_.get_branches(missing.range).commit_epoch;
+    if (page && !runner.pause_for(Duration(page->entries.size() * 1'000'000'000 /
+                                           options_.backfill_bytes_per_second))) {
+      page = make_system_error(ECANCELED, "the repair was interrupted by shutdown");
+    }
+    return page;
+  };
+  const SegmentCopyOptions copy_options{
+      options_.block_bytes,
+      missing.is_damaged ? std::nullopt : std::optional(options_.segment_bytes), /*name_suffix=*/{},
+      catalog_.get_untagged_handler()};
+  CIDREL_ASSIGN_OR_RETURN(const SegmentInfo segment,
+                          copy_to_segment(paced_source, missing.range, catalog_.get_file_system(),
+                                          catalog_.get_directory(), copy_options));
+  if (missing.is_damaged) {
+    CIDREL_PROBE("history.segment_repaired");
+    log_event(LogLevel::kInfo, "history_repaired", "repaired {}", catalog_.get_path(missing.range));
+  } else {
+    CIDREL_PROBE("history.segment_backfilled");
+  }
+  return catalog_.add_segment(segment);
+}
+
+Result<HistoryPage> HistoryRepair::read_from_archives(HistoryReadRequest request) {
+  request.is_archive_allowed = true;
+  Result<HistoryPage> own_page = archive_source_(request);
+  if (has_entries(own_page)) return own_page;
+  Result<HistoryPage> page = read_from_peers(request);
+  // During an outage of this replica's archive, no entry is known to be absent.
+  const bool is_final =
+      own_page || is_lost(own_page) || indicates_absent_entry(own_page.get_error());
+  return has_entries(page) || is_final ? page : own_page;
+}
+
+Result<bool> HistoryRepair::give_up_range(PositionRange range, const HistoryPage& report,
+                                          TaskRunner& runner) {
+  // The segments before `range` are deleted with it, and may be the last copy. So this replica's
+  // own limit must be at most that of the peers, which have trimmed later entries than those.
+  const uint64_t limit = options_.retention_bytes;
+  const bool is_within_peer_limit =
+      report.is_trimmed && limit > 0 && limit <= report.retention_bytes;
+  if (range.first != catalog_.get_summary().first_position && !is_within_peer_limit) return false;
+  Position end = report.is_trimmed ? range.last + 1 : range.first;
+  std::optional<Position> dropped_position;
+  if (checker_ != nullptr) {
+    dropped_position = report.dropped_position;
+    CIDREL_ASSIGN_OR_RETURN(end, checker_->find_archived_end(range, *dropped_position, runner));
+  }
+  if (end == range.first) return false;
+  for (auto segment = catalog_.find_at_or_after(Position{1});
+       checker_ != nullptr && segment && segment->range.last < range.first;
+       segment = catalog_.find_at_or_after(segment->range.last + 1)) {
+    const Status prepared = checker_->prepare_trim(segment->range, runner);
+    // Unless its objects have expired, an unlinked segment needs a comparison, which cannot read it
+    // until `range` has been copied from the archive.
+    if (!prepared && segment->is_unlinked) return false;
+    CIDREL_RETURN_IF_ERROR(prepared);
+  }
+  CIDREL_PROBE("history.backfill_trimmed");
+  CIDREL_RETURN_IF_ERROR(catalog_.trim_before(end, /*max_spare_bytes=*/0, dropped_position));
+  return true;
+}
+
+Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
+  const auto decoded = decode_value<BlockRequest>(request);
+  if (!decoded || decoded->version != BlockRequest().version) {
+    return make_error("malformed {} request, or not of version {}", kHistoryBlocksMethod,
+                      BlockRequest().version);
+  }
+  PositionRange range{decoded->first, decoded->last};
+  std::vector<CopiedBlock> reply;
+  const size_t max_bytes = kBlocksPerReply * options_.block_bytes;
+  for (size_t byte_count = 0; byte_count < max_bytes && range.get_count() > 0;) {
+    auto blocks = catalog_.read_blocks(range, max_bytes - byte_count);
+    if (!blocks && reply.empty()) return blocks.get_error();
+    if (!blocks || blocks->empty()) break;
+    for (CopiedBlock& block : *blocks) {
+      range.first = range.first + block.entry_count;
+      byte_count += block.content.size();
+      reply.push_back(std::move(block));
+    }
+  }
+  // The receiver would compress them anyway, and this replica's link is the limit.
+  for (CopiedBlock& block : reply) {
+    if (block.raw_bytes) continue;
+    block.raw_bytes = static_cast<uint32_t>(block.content.size());
+    compress_commands(std::exchange(block.content, {}), block.content);
+  }
+  return encode_values(reply);
+}
+
+void HistoryRepair::prefer_peer(ReplicaIndex peer) {
+  const auto found = std::ranges::find(peers_, peer);
+  if (found != peers_.end()) preferred_index_ = found - peers_.begin();
+}
+
+void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
+  uint64_t live_mask = 0;
+  for (const ReplicaIndex peer : peers) live_mask |= uint64_t{1} << peer;
+  silent_mask_ = peers.empty() ? 0 : ~live_mask;
+  timed_out_mask_ = 0;
+}
+
+std::vector<ReplicaIndex> HistoryRepair::order_peers(uint64_t silent_mask) const {
+  std::vector<ReplicaIndex> peers = peers_;
+  std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(preferred_index_.load()));
+  std::ranges::stable_partition(peers,
+                                [=](ReplicaIndex peer) { return (silent_mask >> peer & 1) == 0; });
+  return peers;
+}
+
+std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
+  if (peers_.empty()) return {};
+  const Result<Bytes> reply =
+      client_.call(order_peers(silent_mask_).front(), kHistoryBlocksMethod,
+                   encode_values(BlockRequest{.first = range.first, .last = range.last}));
+  auto blocks = reply ? decode_value<std::vector<CopiedBlock>>(*reply) : std::nullopt;
+  if (!blocks || blocks->empty()) return {};
+  for (const CopiedBlock& block : *blocks) {
+    if (block.entry_count == 0 || block.entry_count > range.get_count()) return {};
+    range.first = range.first + block.entry_count;
+  }
+  CIDREL_PROBE("history.blocks_copied");
+  return *std::move(blocks);
+}
+
+Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& request,
+                                                   uint64_t unresponsive_mask,
+                                                   std::vector<ReplicaIndex>* gap_peers) {
+  Result<HistoryPage> failure = make_error("no peer has position {}", request.from);
+  std::vector<Position> oldest_positions;
+  Position dropped_position;
+  uint64_t retention_bytes = UINT64_MAX;
+  size_t damaged_count = 0;
+  size_t lagging_count = 0;
+  std::vector<ReplicaIndex> lacking_peers;
+  const uint64_t silent_mask = silent_mask_ | unresponsive_mask;
+  const std::vector<ReplicaIndex> peers = order_peers(silent_mask);
+  for (const ReplicaIndex peer : peers) {
+    const uint64_t limit = options_.retention_bytes;
+    const bool is_silent = (silent_mask >> peer & 1) != 0;
+    if (is_silent && !oldest_positions.empty() && limit > 0 && limit <= retention_bytes) break;
+    auto page = read_history_from_replica(client_, peer, request);
+    if (!page && page.get_error().error_number == ETIMEDOUT) {
+      timed_out_mask_ |= uint64_t{1} << peer;
+    } else {
+      timed_out_mask_ &= ~(uint64_t{1} << peer);
+    }
+    if (page && page->entry_count > 0) {
+      if (peer != peers.front()) prefer_peer(peer);
+      return page;
+    }
+    if (page || reports_damage(page)) lacking_peers.push_back(peer);
+    if (!page) {
+      damaged_count += reports_damage(page);
+      // The peer has yet to join this log.
+      lagging_count += page.get_error().error_number == ESTALE;
+      failure = std::move(page);
+    } else if (page->is_trimmed) {
+      oldest_positions.push_back(page->oldest_position);
+      dropped_position = std::max(dropped_position, page->dropped_position);
+      retention_bytes = std::min(retention_bytes, page->retention_bytes);
+    } else {
+      ++lagging_count;
+    }
+  }
+  const bool has_all_answers = damaged_count + lagging_count == peers_.size();
+  const bool has_majority = 2 * (lacking_peers.size() + 1) > peers_.size() + 1;
+  if (gap_peers != nullptr && damaged_count > 0 && (has_all_answers || has_majority))
+    *gap_peers = std::move(lacking_peers);
+  if (peers_.empty() || (damaged_count > 0 && has_all_answers))
+    return make_lost_error(request.from);
+  if (oldest_positions.empty() ||
+      (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers_.size())) {
+    return failure;
+  }
+  return HistoryPage{.is_trimmed = true,
+                     .oldest_position = std::ranges::min(oldest_positions),
+                     .dropped_position = dropped_position,
+                     .retention_bytes = retention_bytes};
+}
+
+}  // namespace cidrel

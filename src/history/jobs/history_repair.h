@@ -1,0 +1,96 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "history/archive/archive_checker.h"
+
+namespace cidrel {
+
+inline constexpr std::string_view kHistoryBlocksMethod = "history.blocks";
+
+// The first position of `range` satisfies `predicate`. Returns a later one that does not, though
+// its predecessor does, or the position after `range`.
+Position find_range_end(PositionRange range, const std::function<bool(Position)>& predicate);
+
+// Fetches missing ranges and replaces damaged segments, one segment in each blocking step. It has
+// no durable state: what is missing follows from the catalog.
+class HistoryRepair {
+ public:
+  // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null and
+  // `archive_source` is not used.
+  HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
+                std::vector<ReplicaIndex> peers, const HistoryOptions& options,
+                HistorySource archive_source, ArchiveChecker* checker);
+
+  // Every position through `durable_position` should be in the catalog. Returns true if the step
+  // made progress. A range that no source supplies counts as lost only if `adopt_orphans`, called
+  // with its last position, returns false.
+  Result<bool> run_step(Position durable_position, TaskRunner& runner,
+                        const std::function<Result<bool>(Position)>& adopt_orphans);
+
+  // The rest is thread-safe. Reads start with `peer`, until another one answers in its place.
+  void prefer_peer(ReplicaIndex peer);
+  // See History::set_live_peers(). No peer at all means that nothing is known.
+  void set_live_peers(const std::vector<ReplicaIndex>& peers);
+  // The page is trimmed only if enough peers say so for this replica to give the position up.
+  // Fails with ENODATA if every peer has answered, none has the position, and some should have it.
+  // The peers in `unresponsive_mask` are treated like those that are not live.
+  // After an Error, `gap_peers` has the peers that lack the position, if one of them should have it
+  // and they form a majority with this replica.
+  Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
+                                      uint64_t unresponsive_mask = 0,
+                                      std::vector<ReplicaIndex>* gap_peers = nullptr);
+  // Each of `gap_peers` lacks the start of `range`. Returns the end of that gap, within `range`.
+  Position find_gap_end(PositionRange range, const std::vector<ReplicaIndex>& gap_peers);
+  // How many of the missing positions no peer can supply, as of the last step without progress.
+  uint64_t get_lost_count() const { return lost_count_; }
+  // Returns the gap or damaged segment around `position` if no peer's disk can fill it, or else an
+  // empty range.
+  PositionRange find_unavailable_range(Position position) const;
+  // The same, if the archive cannot fill it either.
+  std::optional<PositionRange> find_lost_range(Position position) const;
+  // Returns blocks from the start of `range`, or none if the first live peer sends no valid ones.
+  // It is several times faster than reading entries, since nothing has to be compressed again.
+  std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
+  // Serves the peers' read_blocks_from_peer().
+  Result<Bytes> handle_block_request(ByteView request) const;
+
+ private:
+  struct Gap {
+    PositionRange range;
+    bool is_lost = false;
+  };
+
+  // From the preferred one on, with those in `silent_mask` last.
+  std::vector<ReplicaIndex> order_peers(uint64_t silent_mask) const;
+  Gap find_gap(Position position) const;
+  // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
+  Position skip_lost_positions(PositionRange range);
+  // Sets `unavailable` to the start of `missing` that the peers' disks are known to lack. Fails
+  // with ENODATA if no archive has its first position either.
+  Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);
+  Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);
+  // Reads from this replica's archive, and else from the peers, whose archive may be another one.
+  Result<HistoryPage> read_from_archives(HistoryReadRequest request);
+  // Makes the start of `range`, which the peers' disks lack, count as trimmed, unless this replica
+  // must fetch it. `report` is their answer. Returns whether it did.
+  Result<bool> give_up_range(PositionRange range, const HistoryPage& report, TaskRunner& runner);
+
+  SegmentCatalog& catalog_;
+  const HistorySource own_source_;
+  PeerRpcClient& client_;
+  const std::vector<ReplicaIndex> peers_;
+  std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
+  std::atomic<uint64_t> silent_mask_ = 0;    // By ReplicaIndex.
+  // The peers whose last read since set_live_peers() has timed out.
+  std::atomic<uint64_t> timed_out_mask_ = 0;
+  std::atomic<uint64_t> lost_count_ = 0;
+  const HistoryOptions options_;
+  const HistorySource archive_source_;
+  ArchiveChecker* const checker_;
+  mutable std::mutex gaps_mutex_;
+  std::vector<Gap> gaps_;  // As of the last step without progress.
+};
+
+}  // namespace cidrel

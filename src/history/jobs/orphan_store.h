@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <set>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "history/segment/segment_catalog.h"
+
+namespace cidrel {
+
+// The orphans of a catalog's directory: segment files that may belong to another log, or may be the
+// last copy of their entries. They are never served. An entry enters the catalog only if the
+// orphan's request hash at or after its position is known to be this log's.
+//
+// Only get_orphaned_position() is thread-safe. The other calls block.
+class OrphanStore {
+ public:
+  // `derive_hashes` and `archive_source` may be empty.
+  OrphanStore(SegmentCatalog& catalog, uint64_t block_bytes, RequestHashDeriver derive_hashes,
+              HistorySource archive_source)
+      : catalog_(catalog),
+        block_bytes_(block_bytes),
+        derive_hashes_(std::move(derive_hashes)),
+        archive_source_(std::move(archive_source)) {}
+
+  // Lists the directory. It follows SegmentCatalog::truncate() and SegmentCatalog::clear().
+  Status load();
+  // The last position of any orphan whose entries this replica had committed.
+  Position get_orphaned_position() const { return orphaned_position_; }
+
+  // Durably stores `entries`, which are not empty.
+  Status save_uncommitted_entries(const UncommittedEntries& entries);
+  // Precedes SegmentCatalog::clear(). A reference segment is of no use without its log.
+  Status orphan_full_segments();
+  // Copies the readable blocks of the reference segments, orphans included, into full orphans.
+  Status orphan_referenced_entries();
+
+  // Copies the proven start of one missing range through `last_position` into the catalog. Returns
+  // whether it did. Fails with EAGAIN if a proof needs the archive during its outage.
+  Result<bool> adopt_entries(Position last_position);
+  // Deletes the orphans that end by `durable_position`, if the catalog has all of their positions.
+  Status remove_redundant_orphans(Position durable_position);
+  // Deletes the orphans of which `other` has all positions from `first_position` on. For an
+  // uncommitted one, which the archive may lack, `other` needs the earlier positions too.
+  Status remove_orphans_stored_in(const SegmentCatalog& other, Position first_position);
+
+ private:
+  struct Orphan : SegmentInfo {
+    std::string path;
+    bool is_uncommitted = false;
+  };
+
+  Status remove_orphans_if(const std::function<bool(const Orphan&)>& is_redundant);
+  Result<SegmentReader> open_segment(const SegmentInfo& segment, const std::string& path) const;
+  HistorySource create_source(const SegmentReader& reader) const;
+  Status orphan_readable_blocks(const SegmentInfo& segment, const std::string& path);
+  // Fails with ENODATA if no position of `range` is proven.
+  Result<SegmentInfo> copy_proven_entries(const Orphan& orphan, PositionRange range);
+  // Returns the last position of `range` at which `source` has this log's request hash.
+  Result<std::optional<HashPoint>> find_last_match(const Orphan& orphan,
+                                                   const HistorySource& source,
+                                                   PositionRange range);
+  // Returns the end of the archive's gap at the start of `range`, if it is within `range` and
+  // `source` has the archive's request hash there.
+  Result<std::optional<HashPoint>> find_archive_match(const HistorySource& source,
+                                                      PositionRange range) const;
+  // Returns a known hash at or after the missing `position`: at the gap's end, or a checkpoint's.
+  std::optional<HashPoint> find_anchor(Position position) const;
+
+  SegmentCatalog& catalog_;
+  const uint64_t block_bytes_;
+  const RequestHashDeriver derive_hashes_;
+  const HistorySource archive_source_;
+  std::vector<Orphan> orphans_;  // By descending last position.
+  std::atomic<Position> orphaned_position_;
+  // The path, the last compared position and the anchor's position of each comparison without a
+  // match. A comparison may read every deduplication run, so it is not repeated.
+  std::set<std::tuple<std::string, Position, Position>> failed_comparisons_;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,489 @@
+#include "protocol/client/submitter.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+#include "base/coverage.h"
+#include "base/logging.h"
+
+namespace cidrel {
+namespace {
+
+constexpr Duration kBusyProbeInterval = 10ms;
+constexpr Duration kSearchProbeInterval = 50ms;
+constexpr Duration kBusyPeriod = 100ms;
+constexpr Duration kLeaderTimeout = 1s;
+constexpr Duration kSyncRequestInterval = 100us;
+constexpr size_t kMaxListedSequences = 16;  // In a Probe.
+// A stalled cluster must not be flooded when it resumes.
+constexpr int kMaxResendsPerRound = 4;
+constexpr Duration kResendRoundInterval = 250us;
+// 25 MB/s. Four large batches a round would overflow the socket buffer of a replica that is slow.
+constexpr Duration kResendPausePerByte = 40ns;
+// Followers fetch what they lack from the leader, so only lost votes call for another copy.
+constexpr Duration kVoteTimeout = 40ms;
+// 250 KB/s. If commits wait for a follower that catches up, more would take its bandwidth.
+constexpr Duration kVoteTimeoutPerByte = 4us;
+// After an overdue commit, batches go to the replicas outside a designated quorum for this long.
+constexpr Duration kOverduePeriod = 10ms;
+// A queue this long may be that of the leader's link, so a batch that nearly fills a datagram then
+// goes to all replicas. The spacing keeps such batches few (journal/commit-path.md).
+constexpr Duration kCongestedQueueingDelay = 1ms;
+constexpr size_t kMaxCongestedForwardedBytes = 1024;
+
+}  // namespace
+
+Submitter::Submitter(uint32_t replica_count, uint64_t incarnation, const ProtocolOptions& options,
+                     MessageSender& sender, CommitListener& listener, ClockReading now)
+    : quorums_(replica_count),
+      incarnation_(incarnation),
+      options_(options),
+      outbox_(sender),
+      listener_(listener),
+      monitor_(quorums_, options.leader_timeout),
+      now_(now),
+      last_submit_time_(now.monotonic - kBusyPeriod),
+      last_probe_time_(now.monotonic - kIdleProbeInterval) {}
+
+bool Submitter::has_leader() const {
+  return leader_receive_time_ > now_.monotonic - kLeaderTimeout;
+}
+
+SubmitLoad Submitter::get_load() const {
+  return {has_leader(), pending_bytes_, pending_.size(), monitor_.get_queueing_delay(get_leader()),
+          last_submit_time_};
+}
+
+uint64_t Submitter::submit(ClockReading now, ByteView payload) {
+  CIDREL_ASSERT(payload.size() <= kMaxPayloadBytes, "payload size {}", payload.size());
+  now_ = now;
+  last_submit_time_ = now.monotonic;
+  PendingBatch& batch = pending_.try_emplace(pending_.end(), ++last_sequence_)->second;
+  batch.payload = payload;
+  batch.submit_time = now.monotonic;
+  batch.follows_slow_commit = was_last_commit_slow_;
+  pending_bytes_ += payload.size();
+  stamp_and_send(last_sequence_, batch);
+  return last_sequence_;
+}
+
+void Submitter::abandon(uint64_t sequence) {
+  if (const auto found = pending_.find(sequence); found != pending_.end()) erase_batch(found);
+}
+
+Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
+  pending_bytes_ -= batch->second.payload.size();
+  return pending_.erase(batch);
+}
+
+void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
+  batch.stamp_time = now_.monotonic;
+  batch.deadline.reset();
+  batch.responder.reset();
+  batch.skipped_replicas = 0;
+  release_delay_ = 0ns;
+  if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
+    release_delay_ = options_.fixed_release_delay > 0ns
+                         ? options_.fixed_release_delay
+                         : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader(),
+                                                                   policy_.designated_quorum) +
+                                        policy_.margin_us * 1us,
+                                    options_.get_max_release_delay() / 2);
+    release_delay_histogram_.record(release_delay_);
+    batch.deadline = monitor_.get_clock().get_time(now_) + release_delay_;
+    if (sequence * options_.injected_late_percent % 100 < options_.injected_late_percent) {
+      *batch.deadline -= release_delay_ + 200us;
+    }
+    if (contains_replica(policy_.designated_quorum, get_leader()) &&
+        now_.monotonic > last_overdue_time_ + kOverduePeriod) {
+      batch.skipped_replicas =
+          quorums_.get_all_replicas() & ~ReplicaMask{policy_.designated_quorum};
+    }
+  } else if (policy_.uses_forwarding && !relay_ &&
+             batch.payload.size() <= get_max_forwarded_bytes()) {
+    batch.responder = responder_;
+  }
+  send_batch(sequence, batch,
+             batch.responder ? get_mask(get_leader())
+                             : quorums_.get_all_replicas() & ~ReplicaMask{batch.skipped_replicas});
+  const MonotonicTime result_time = now_.monotonic + get_resend_timeout();
+  batch.probe_time = result_time + (batch.responder ? commit_latency_.get_median() : 0ns);
+  // The leader's answers to other batches can show a loss before the commit is overdue.
+  batch.timer.reset(batch.responder == get_leader() ? result_time : batch.probe_time);
+  next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+}
+
+size_t Submitter::get_max_forwarded_bytes() const {
+  return monitor_.get_queueing_delay(get_leader()) < kCongestedQueueingDelay
+             ? kMaxForwardedBytes
+             : kMaxCongestedForwardedBytes;
+}
+
+void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
+  batch.send_time = now_.monotonic;
+  destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
+  if (relay_) destinations |= get_mask(*relay_);
+  const ProxyHeader header{incarnation_, batch.stamp_time, relay_, pending_.begin()->first};
+  outbox_.multicast(destinations,
+                    Submit{header, sequence, batch.deadline, batch.skipped_replicas,
+                           batch.responder, batch.follows_slow_commit, batch.payload});
+}
+
+// When the leader's result is overdue.
+Duration Submitter::get_resend_timeout() const {
+  return release_delay_ +
+         compute_first_timeout(monitor_.get_round_trip(get_leader()) * (relay_ ? 2 : 1));
+}
+
+// A second probe within one round trip would add only packets, at a time when they are scarce.
+Duration Submitter::get_probe_spacing(Duration minimum) const {
+  return std::max(minimum, monitor_.get_round_trip(get_leader()));
+}
+
+void Submitter::handle_message(ClockReading now, PeerId source, ByteView message) {
+  now_ = now;
+  LogId log_id;
+  std::optional<Message> decoded = decode_message(message, &log_id);
+  Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr;
+  if (reply == nullptr || source.value >= quorums_.get_replica_count() ||
+      reply->replica >= quorums_.get_replica_count() || reply->proxy_incarnation != incarnation_) {
+    return;
+  }
+  if (log_selector_.note_reply(quorums_, *reply, log_id)) enter_log();
+  if (log_id != get_log_id()) {
+    if (get_log_id() != LogId{}) reply->state = ReplicaState::kRecovering;
+    reply->policy.reset();
+    return monitor_.note_reply(now, *reply, source.value == reply->replica);
+  }
+  disk_marks_[reply->replica] = std::max(disk_marks_[reply->replica], reply->disk_mark);
+  if (!witness_.has_loss() && !witness_.verify_view(quorums_, *reply)) return refuse_log();
+  const bool is_normal = reply->state == ReplicaState::kNormal;
+  if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
+  monitor_.note_reply(now, *reply, source.value == reply->replica);
+  monitor_.note_commit_position(now.monotonic, *reply, known_position_);
+  if (!is_normal || reply->view < view_ || witness_.has_loss()) return;
+  const bool was_view_verified = witness_.is_verified(reply->view);
+  if (reply->leader_start &&
+      !witness_.verify_leader(reply->view, *reply->leader_start, reply->log_evidence)) {
+    return refuse_log();
+  }
+
+  const bool is_new_view = reply->view > view_;
+  const bool is_view_verified = witness_.is_verified(reply->view);
+  if (is_view_verified) known_position_ = std::max(known_position_, reply->commit_position);
+  if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
+    policy_ = *reply->policy;
+    if (is_view_verified) leader_receive_time_ = now.monotonic;
+    if (relay_ && source.value != reply->replica) note_relayed_reply(source.value, *reply);
+    note_answered(reply->newest_sent, reply->first_buffered_sequence);
+  }
+  if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
+  if (is_new_view) enter_view(reply->view);
+  if (reply->leader_start && !is_view_verified && !std::exchange(has_requested_evidence_, true)) {
+    CIDREL_PROBE("protocol.log_evidence_requested");
+    send_probe(get_mask(get_leader()), false);
+  }
+  reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
+  record_evidence(*reply, was_view_verified);
+}
+
+void Submitter::refuse_log() {
+  leader_receive_time_.reset();
+  log_event(LogLevel::kError, "commits_lost", "{}", describe_unavailability());
+}
+
+void Submitter::enter_log() {
+  // Their clients chose these commands by what they had read from the previous log.
+  pending_.clear();
+  pending_bytes_ = 0;
+  outbox_.set_log_id(get_log_id());
+  known_position_ = {};
+  disk_marks_ = {};
+  witness_ = {};
+  leader_receive_time_.reset();
+  enter_view({});
+  // The leader may have answered before the majority was complete.
+  send_probe(quorums_.get_all_replicas(), false);
+}
+
+void Submitter::enter_view(View view) {
+  view_ = view;
+  witness_.enter_view(view);
+  has_requested_evidence_ = false;
+  sync_points_ = {};
+  commit_point_ = {};
+  relay_.reset();
+  responder_ = get_leader();
+  for (auto& [sequence, batch] : pending_) {
+    CIDREL_PROBE("protocol.batch_resent_in_new_view");
+    batch.tracker = {};
+    stamp_and_send(sequence, batch);
+  }
+}
+
+void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
+  bool has_advanced = reply.durable_sync_point > sync_points_[reply.replica];
+  if (has_advanced) sync_points_[reply.replica] = reply.durable_sync_point;
+  if (reply.commit_point > commit_point_) {
+    commit_point_ = reply.commit_point;
+    has_advanced = true;
+  }
+  witness_.record_commit(view_, commit_point_);
+  if (reply.commit_hash) witness_.record_entry(view_, reply.commit_point, reply.commit_hash);
+
+  // Votes come first, so that a result and its vote in one reply are judged together.
+  for (const Vote& vote : reply.votes) {
+    const auto batch = pending_.find(vote.sequence);
+    if (batch == pending_.end()) continue;
+    batch->second.tracker.add_vote(reply.replica, vote.hash);
+    commit_if_decided(batch);
+  }
+  for (const BatchResult& result : reply.results) {
+    const auto found = pending_.find(result.sequence);
+    if (found == pending_.end()) continue;
+    PendingBatch& batch = found->second;
+    if (!batch.tracker.has_result()) {
+      result_histogram_.record(now_.monotonic - batch.submit_time);
+      batch.timer.reset(now_.monotonic + commit_latency_.get_high_quantile() + 200us);
+      next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+    }
+    batch.tracker.add_result(result);
+    commit_if_decided(found);
+  }
+  if (has_advanced || was_view_verified != witness_.is_verified(view_)) {
+    for (auto batch = pending_.begin(); batch != pending_.end();) batch = commit_if_decided(batch);
+  }
+}
+
+Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterator batch) {
+  // A follower may report a view before its leader does.
+  if (!witness_.is_verified(view_)) return std::next(batch);
+  const CommitTracker& tracker = batch->second.tracker;
+  std::optional<CommitPath> path = tracker.decide(quorums_, sync_points_);
+  if (!path && tracker.is_covered_by(commit_point_)) path = CommitPath::kSlow;
+  if (!path) {
+    needs_sync_ |= tracker.has_mismatch();
+    return std::next(batch);
+  }
+  witness_.record_commit(view_, tracker.get_index());
+  witness_.record_entry(view_, tracker.get_index(), tracker.get_log_hash());
+  const Duration latency = now_.monotonic - batch->second.submit_time;
+  if (overdue_probe_timer_.get_attempt_count() > 0 && batch == pending_.begin()) {
+    const MonotonicTime next_probe_time = now_.monotonic + get_probe_spacing(kResendRoundInterval);
+    overdue_probe_timer_.reset(next_probe_time);
+    next_resend_time_ = std::min(next_resend_time_, next_probe_time);
+  }
+  commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_release_delay()));
+  was_last_commit_slow_ = batch->second.deadline && path == CommitPath::kSlow;
+  listener_.handle_commit(batch->first, tracker.get_results(), *path);
+  return erase_batch(batch);
+}
+
+MonotonicTime Submitter::poll(ClockReading now) {
+  now_ = now;
+  if (pending_.empty()) {
+    next_resend_time_ = kNever;
+    needs_sync_ = false;
+  }
+  if (now.monotonic >= next_resend_time_) resend_overdue_batches();
+  const Duration sync_request_interval = get_probe_spacing(kSyncRequestInterval);
+  if (needs_sync_ && now.monotonic >= last_sync_request_time_ + sync_request_interval) {
+    send_probe(get_mask(get_leader()), true);
+  }
+
+  const bool is_busy =
+      is_position_watched_ || !pending_.empty() || now.monotonic < last_submit_time_ + kBusyPeriod;
+  const Duration interval = is_busy        ? kBusyProbeInterval
+                            : has_leader() ? kIdleProbeInterval
+                                           : kSearchProbeInterval;
+  if (now.monotonic >= last_probe_time_ + interval) send_probes();
+  return std::min({last_probe_time_ + interval, next_resend_time_,
+                   needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
+}
+
+void Submitter::note_answered(MonotonicTime send_time,
+                              std::optional<uint64_t> first_buffered_sequence) {
+  const std::pair evidence(send_time, first_buffered_sequence.value_or(UINT64_MAX));
+  if (evidence <= std::pair(answered_send_time_, first_buffered_sequence_)) return;
+  std::tie(answered_send_time_, first_buffered_sequence_) = evidence;
+  if (std::exchange(awaits_answer_, false)) next_resend_time_ = now_.monotonic;
+}
+
+// A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
+// would slow that replica further. It sends a probe, whose answer tells the two apart.
+void Submitter::resend_overdue_batches() {
+  const MonotonicTime now = now_.monotonic;
+  next_resend_time_ = kNever;
+  int resend_count = 0;
+  ReplicaMask probed_replicas = 0;
+  for (auto& [sequence, batch] : pending_) {
+    if (batch.timer.get_due_time() > now) {
+      next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+      continue;
+    }
+    if (resend_count == kMaxResendsPerRound || resend_pause_end_ > now + kResendRoundInterval) {
+      next_resend_time_ = std::max(now + kResendRoundInterval, resend_pause_end_);
+      break;
+    }
+    const bool has_result = batch.tracker.has_result();
+    // Commits that are merely slow must not make every batch travel again, which would keep them
+    // slow. Followers fetch a missing payload from the leader.
+    const bool lacks_votes =
+        sequence == pending_.begin()->first &&
+        now - batch.send_time >
+            release_delay_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
+    const bool is_lost =
+        batch.send_time < answered_send_time_ && sequence < first_buffered_sequence_;
+    if (is_lost && (!has_result || lacks_votes)) {
+      if (!has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
+      const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
+      if (batch.responder.value_or(get_leader()) != get_leader()) {
+        CIDREL_PROBE("protocol.responder_bypassed");
+        monitor_.note_missing_answer(now, *batch.responder, now - get_resend_timeout());
+        responder_ = monitor_.choose_responder(now, get_leader());
+        batch.responder = get_leader();
+      }
+      send_batch(
+          sequence, batch,
+          is_first_loss || batch.responder ? get_mask(get_leader()) : quorums_.get_all_replicas());
+      ++resend_count;
+      ++resend_count_;
+      resend_pause_end_ =
+          std::max(resend_pause_end_, now) + std::ssize(batch.payload) * kResendPausePerByte;
+      batch.timer.record_attempt(now, get_resend_timeout() - release_delay_);
+      next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
+    } else if (!has_result && now < batch.probe_time) {
+      awaits_answer_ = true;
+      next_resend_time_ = std::min(next_resend_time_, batch.probe_time);
+    } else {
+      // With a result, a vote, a sync or an acknowledgement is missing.
+      probed_replicas |= has_result ? quorums_.get_all_replicas() : get_mask(get_leader());
+      awaits_answer_ |= !has_result;
+    }
+  }
+  if (probed_replicas == 0) return;
+  if (now >= overdue_probe_timer_.get_due_time()) {
+    // A second probe also tells the followers that the leader is expected to speak.
+    if (overdue_probe_timer_.get_attempt_count() > 0) probed_replicas = quorums_.get_all_replicas();
+    last_overdue_time_ = now;
+    send_probe(probed_replicas, probed_replicas == quorums_.get_all_replicas());
+    overdue_probe_timer_.record_attempt(now, get_resend_timeout() - release_delay_);
+  }
+  next_resend_time_ = std::min(next_resend_time_, overdue_probe_timer_.get_due_time());
+}
+
+void Submitter::send_probes() {
+  const MonotonicTime now = now_.monotonic;
+  update_relay();
+  has_space_ = monitor_.has_space(now);
+  responder_ = monitor_.choose_responder(now, get_leader());
+  const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
+  last_probe_time_ = now;
+  monitor_.note_probe(now, destinations);
+  witness_.note_probe(now);
+  relay_probe_time_ = relay_probe_time_.value_or(now);
+  send_probe(destinations, false, /*includes_marks=*/true);
+}
+
+void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks) {
+  if (needs_sync) {
+    needs_sync_ = false;
+    last_sync_request_time_ = now_.monotonic;
+  }
+  if (relay_) destinations |= get_mask(*relay_);
+  Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
+  // The replicas have resumed without this evidence, so it would only make intact disks look old.
+  const bool is_log_refused = witness_.has_loss();
+  if (!is_log_refused) probe.known_commit = witness_.get_commit();
+  probe.log_query = witness_.get_query();
+  for (const auto& [sequence, batch] : pending_) {
+    if (probe.pending_sequences.size() == kMaxListedSequences) break;
+    probe.pending_sequences.push_back(sequence);
+  }
+  if (pending_.size() < kMaxListedSequences) probe.pending_sequences.push_back(last_sequence_ + 1);
+  if (includes_marks && !is_log_refused)
+    probe.recorded_marks.assign(disk_marks_.begin(),
+                                disk_marks_.begin() + quorums_.get_replica_count());
+  outbox_.multicast(destinations, probe);
+}
+
+// The search may have moved on since the message that this reply answers.
+void Submitter::note_relayed_reply(ReplicaIndex relay, const Reply& reply) {
+  relay_ = relay;
+  relay_probe_time_.reset();
+  relay_timeout_ = std::clamp(2 * (now_.monotonic - reply.newest_sent), 0ns, 2 * kLeaderTimeout);
+}
+
+void Submitter::update_relay() {
+  const MonotonicTime now = now_.monotonic;
+  const bool is_leader_reachable = monitor_.is_reachable(now, get_leader());
+  // On a slow link, each lost datagram costs several round trips.
+  if (is_leader_reachable && !monitor_.is_distant(now, get_leader())) {
+    relay_.reset();
+    return;
+  }
+  const auto is_useful = [&](ReplicaIndex relay) {
+    return !is_leader_reachable || !monitor_.is_distant(now, relay);
+  };
+  // The follower in use may be cut off from the leader too.
+  if (relay_ && is_useful(*relay_) &&
+      (leader_receive_time_ >= last_probe_time_ - monitor_.get_round_trip(*relay_) ||
+       now - relay_probe_time_.value_or(now) < relay_timeout_)) {
+    return;
+  }
+  relay_probe_time_.reset();
+  relay_timeout_ = 0ns;
+  const ReplicaIndex previous = relay_.value_or(get_leader());
+  relay_.reset();
+  for (uint32_t step = 1; step <= quorums_.get_replica_count() && !relay_; ++step) {
+    const ReplicaIndex replica = (previous + step) % quorums_.get_replica_count();
+    if (replica != get_leader() && contains_replica(monitor_.get_normal_replicas(now), replica) &&
+        monitor_.is_reachable(now, replica) && is_useful(replica)) {
+      relay_ = replica;
+    }
+  }
+}
+
+bool Submitter::has_quorum() const {
+  return has_leader() &&
+         (policy_.has_majority ||
+          count_replicas(monitor_.get_normal_replicas(now_.monotonic)) >= quorums_.get_majority());
+}
+
+std::string Submitter::describe_unavailability() const {
+  if (const std::string& loss = witness_.get_loss_description(); !loss.empty())
+    return loss + "; this proxy refuses their log until it is restarted";
+  return fmt::format("{}; {}", has_leader() ? "a leader answers" : "no leader answers",
+                     monitor_.describe_replicas(now_.monotonic));
+}
+
+std::vector<ReplicaIndex> Submitter::list_read_sources() const {
+  if (witness_.has_loss()) return {};
+  return monitor_.list_read_sources(now_.monotonic, get_leader());
+}
+
+void Submitter::report_metrics(MetricSink& sink) const {
+  sink.add_gauge({"proxy_has_quorum", "1 while a leader and a majority answer."},
+                 has_quorum() ? 1 : 0);
+  sink.add_gauge({"proxy_uses_deadlines", "1 while batches carry deadlines."},
+                 policy_.uses_deadlines ? 1 : 0);
+  sink.add_gauge({"proxy_uses_forwarding", "1 while small batches go to the leader alone."},
+                 policy_.uses_forwarding ? 1 : 0);
+  sink.add_gauge({"proxy_responder", "Index of the replica that answers forwarded batches."},
+                 responder_);
+  sink.add_gauge({"proxy_uses_relay", "1 while the leader is reached through a follower."},
+                 relay_ ? 1 : 0);
+  sink.add_gauge({"proxy_in_flight_batches", "Batches submitted and not yet committed."},
+                 static_cast<double>(pending_.size()));
+  sink.add_gauge({"clock_offset_seconds", "Cluster time minus the node's clock."},
+                 convert_to_seconds(monitor_.get_clock().get_offset(now_)));
+  sink.add_counter({"proxy_batches_total", "Batches submitted."}, last_sequence_);
+  sink.add_counter({"proxy_resent_batches_total", "Batches sent again after a timeout."},
+                   resend_count_);
+  sink.add_histogram({"proxy_hold_seconds", "From sending a batch to its deadline."},
+                     release_delay_histogram_);
+  sink.add_histogram({"proxy_result_seconds", "From sending a batch to the leader's result."},
+                     result_histogram_);
+}
+
+}  // namespace cidrel

@@ -1,0 +1,175 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/metrics.h"
+#include "protocol/client/commit_tracker.h"
+#include "protocol/client/commit_witness.h"
+#include "protocol/client/log_selector.h"
+#include "protocol/client/replica_monitor.h"
+#include "protocol/types/options.h"
+#include "protocol/types/retry_timer.h"
+
+namespace cidrel {
+
+class CommitListener {
+ public:
+  virtual ~CommitListener() = default;
+  // Called at most once for each batch. It must not call Submitter::submit or Submitter::abandon.
+  virtual void handle_commit(uint64_t sequence, ByteView results, CommitPath path) = 0;
+  // A batch that was sent at `send_time`, or its result, is lost. The submitter sends it again.
+  virtual void handle_loss(MonotonicTime /*send_time*/, uint64_t /*pending_bytes*/) {}
+};
+
+// What flow control needs to know.
+struct SubmitLoad {
+  // A leader has answered recently. Otherwise the known position is too old for a new batch.
+  bool has_leader = false;
+  // Of the batches that have neither committed nor been abandoned.
+  uint64_t pending_bytes = 0;
+  uint64_t pending_count = 0;
+  Duration queueing_delay{};  // On the path to the leader.
+  MonotonicTime last_submit_time;
+};
+
+// The proxy's half of the protocol: a deterministic state machine with no system call, thread or
+// clock. It sends batches by the path that the leader has chosen, resends them through losses
+// and view changes, and decides when each has committed.
+class Submitter {
+ public:
+  // `incarnation` is random at each start.
+  Submitter(uint32_t replica_count, uint64_t incarnation, const ProtocolOptions& options,
+            MessageSender& sender, CommitListener& listener, ClockReading now);
+
+  SubmitLoad get_load() const;
+  // `payload` has at most kMaxPayloadBytes. Returns the batch's sequence number.
+  uint64_t submit(ClockReading now, ByteView payload);
+  // Stops resending the batch and waiting for it. It may still commit.
+  void abandon(uint64_t sequence);
+
+  void handle_message(ClockReading now, PeerId source, ByteView message);
+  // Call after each group of messages or batches, and at the returned time.
+  MonotonicTime poll(ClockReading now);
+
+  // The log that batches go to. When it changes, positions may be used again.
+  LogId get_log_id() const { return log_selector_.get_log_id(); }
+  // How long the newest reply took from its replica, by the estimate of cluster time. It is 0 for a
+  // reply without a timestamp.
+  Duration get_reply_delay() const { return reply_delay_; }
+  // The highest that a replica has reported in the current view.
+  LogIndex get_commit_point() const { return commit_point_; }
+  // A recent committed position.
+  Position get_known_position() const { return known_position_; }
+  // While set, an idle proxy refreshes the known position as often as a busy one.
+  void set_position_watched(bool is_watched) { is_position_watched_ = is_watched; }
+  // False when replicas are full, and no majority has space.
+  bool has_space() const { return has_space_; }
+  // A leader has answered recently, and a majority has answered either this proxy or that leader.
+  bool has_quorum() const;
+  std::string describe_unavailability() const;
+  // The normal replicas, the nearest followers first. Empty while their log is refused.
+  std::vector<ReplicaIndex> list_read_sources() const;
+  // The last Reply::oldest_position of `replica`.
+  Position get_oldest_position(ReplicaIndex replica) const {
+    return monitor_.get_oldest_position(replica);
+  }
+  bool is_reachable(ReplicaIndex replica) const {
+    return monitor_.is_reachable(now_.monotonic, replica);
+  }
+  void report_metrics(MetricSink& sink) const;
+
+ private:
+  struct PendingBatch {
+    Bytes payload;
+    // Every copy within a view is the same message, so that its fragments add up at the receiver.
+    MonotonicTime stamp_time;
+    std::optional<ClusterTime> deadline;
+    uint8_t skipped_replicas = 0;
+    std::optional<uint8_t> responder;
+    bool follows_slow_commit = false;
+    MonotonicTime submit_time;
+    MonotonicTime send_time;  // Of the newest copy.
+    CommitTracker tracker;
+    MonotonicTime probe_time;  // Until then, a missing result causes no probe.
+    RetryTimer timer;
+  };
+  using PendingMap = std::map<uint64_t, PendingBatch>;
+
+  ReplicaIndex get_leader() const { return quorums_.get_leader(view_); }
+  bool has_leader() const;
+  // Chooses the batch's path for this view, and sends it.
+  void stamp_and_send(uint64_t sequence, PendingBatch& batch);
+  size_t get_max_forwarded_bytes() const;
+  void send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations);
+  Duration get_resend_timeout() const;
+  Duration get_probe_spacing(Duration minimum) const;
+  void refuse_log();
+  void enter_log();
+  void enter_view(View view);
+  void record_evidence(const Reply& reply, bool was_view_verified);
+  // Returns the next batch.
+  PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
+  PendingMap::iterator erase_batch(PendingMap::iterator batch);
+  void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
+  void resend_overdue_batches();
+  void send_probes();
+  void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
+  void note_relayed_reply(ReplicaIndex relay, const Reply& reply);
+  void update_relay();
+
+  const Quorums quorums_;
+  const uint64_t incarnation_;
+  const ProtocolOptions options_;
+  MessageOutbox outbox_;
+  CommitListener& listener_;
+  ReplicaMonitor monitor_;
+  ClockReading now_;
+
+  LogSelector log_selector_;
+  PerReplica<DiskMark> disk_marks_{};  // See Probe::recorded_marks.
+  CommitWitness witness_;
+  bool has_requested_evidence_ = false;  // In `view_`. See Reply::log_evidence.
+  View view_;
+  PerReplica<LogIndex> sync_points_{};
+  LogIndex commit_point_;
+  SubmitPolicy policy_;
+  std::optional<MonotonicTime> leader_receive_time_;
+  Position known_position_;
+  bool is_position_watched_ = false;
+  bool has_space_ = true;
+  std::optional<ReplicaIndex> relay_;
+  // The first periodic probe through `relay_` that no reply of the leader has followed.
+  std::optional<MonotonicTime> relay_probe_time_;
+  Duration relay_timeout_{};  // Derived from the round trip through `relay_`, if that is known.
+  ReplicaIndex responder_ = 0;
+  MonotonicTime last_overdue_time_;
+
+  uint64_t last_sequence_ = 0;
+  PendingMap pending_;
+  uint64_t pending_bytes_ = 0;
+  MonotonicTime last_submit_time_;
+  MonotonicTime last_probe_time_;
+  MonotonicTime next_resend_time_ = kNever;
+  MonotonicTime resend_pause_end_;
+  // The leader has answered a message sent at this time. An earlier batch without a result is lost,
+  // or its result is, if its sequence is below the first that the leader holds.
+  MonotonicTime answered_send_time_;
+  uint64_t first_buffered_sequence_ = 0;
+  bool awaits_answer_ = false;  // An overdue batch may still be in the leader's queue.
+  RetryTimer overdue_probe_timer_;
+  bool needs_sync_ = false;
+  MonotonicTime last_sync_request_time_;
+
+  DelayEstimator commit_latency_;
+  bool was_last_commit_slow_ = false;
+  Duration release_delay_{};
+  Duration reply_delay_{};
+  uint64_t resend_count_ = 0;
+  Histogram release_delay_histogram_;
+  Histogram result_histogram_;
+};
+
+}  // namespace cidrel

@@ -1,0 +1,476 @@
+#include "protocol/election/leadership_policy.h"
+
+#include <functional>
+
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/tracker/execution_throttle.h"
+#include "protocol/types/link_quality.h"
+
+namespace cidrel {
+namespace {
+
+// A candidate that has not advanced for this long resigns.
+constexpr Duration kCandidateTimeout = 1s;
+// A replica starts a view change this much later for each better candidate.
+constexpr Duration kCandidateStagger = 6ms;
+constexpr int kMaxTimeoutDoublings = 6;
+// With equal stalls in succession, a follower reports at least half of the leader's.
+constexpr int kMinStallRatio = 3;
+// A checkpoint or a new segment takes up to about this many flushes in sequence. A follower with
+// slow flushes will stall for that long too, even if it has not done so yet.
+constexpr int kMaxFlushesPerStall = 16;
+// A smaller gain is not worth the pause of a view change.
+constexpr Duration kMinRoundTripGain = 1ms;
+// A successor may trail the best follower by this much, which it can fetch in a view change.
+constexpr uint64_t kMaxMissingEntries = 4096;
+// A leader whose execution backlog ends within this time keeps its view.
+constexpr Duration kExecutionBacklogTimeout = 200ms;
+// A replica executes this much log in about 100 ms.
+constexpr uint64_t kMaxUnexecutedBytes = 8 << 20;
+// A pause of this replica is one observation, however long it was.
+constexpr Duration kMaxCreditStep = 20ms;
+
+// Replicas that share a disk stall together, and would otherwise resign in turn.
+bool avoids_outage(const MachineDelays& follower, Duration outage_duration) {
+  return follower.recent_stall < outage_duration / kMinStallRatio &&
+         follower.flush_time < outage_duration / kMaxFlushesPerStall;
+}
+
+// A leader has more work than a follower, so long round trips alone would move the leadership of
+// an overloaded cluster in circles. Flushes are the same work on every replica.
+bool is_much_faster(const MachineDelays& follower, const MachineDelays& leader) {
+  return follower.flush_time * 3 / 2 < leader.flush_time && follower.majority_round_trip > 0ns &&
+         follower.majority_round_trip * 4 / 3 + kMinRoundTripGain < leader.majority_round_trip;
+}
+
+// Whether a replica with `position` and `execution` would answer much later than the `other`.
+bool has_executed_much_less(Position position, const ExecutionProgress& execution,
+                            Position other_position, const ExecutionProgress& other) {
+  return other_position > position + kMaxUnexecutedWrites ||
+         (other.final_index > execution.final_index &&
+          execution.unexecuted_bytes > other.unexecuted_bytes + kMaxUnexecutedBytes);
+}
+
+// The participants whose link with `replica` has no heavy loss in either direction.
+ReplicaMask find_reliable_links(const ReplicaContext& context, ReplicaIndex replica) {
+  const auto get_reliable_senders = [&](ReplicaIndex receiver) {
+    return receiver == context.self ? context.peers.get_reliable_senders(context.now.monotonic)
+                                    : context.peers[receiver].heartbeat.reliable_senders;
+  };
+  const ReplicaMask participants =
+      context.peers.select(std::mem_fn(&Peer::is_participating)) | get_mask(context.self);
+  ReplicaMask links = 0;
+  for_each_replica(get_reliable_senders(replica) & participants, [&](ReplicaIndex other) {
+    if (contains_replica(get_reliable_senders(other), replica)) links |= get_mask(other);
+  });
+  return links;
+}
+
+// The round trip of `replica` to its nearest majority over reliable links, or 0 if it has none.
+Duration get_reliable_round_trip(const ReplicaContext& context, ReplicaIndex replica) {
+  PerReplica<Duration> round_trips;
+  round_trips.fill(Duration::max());
+  for_each_replica(find_reliable_links(context, replica), [&](ReplicaIndex other) {
+    round_trips[other] = replica == context.self
+                             ? context.peers[other].round_trip.get_low_quantile()
+                             : context.peers[replica].heartbeat.round_trips_us[other] * 1us;
+  });
+  std::ranges::sort(round_trips);
+  const uint32_t link_count = context.quorums.get_fault_limit();
+  const Duration round_trip = link_count == 0 ? 0ns : round_trips[link_count - 1];
+  return round_trip == Duration::max() ? 0ns : round_trip;
+}
+
+}  // namespace
+
+LeadershipPolicy::LeadershipPolicy(const ReplicaContext& context)
+    : context_(context), leader_timer_(context), stall_meter_(context) {}
+
+void LeadershipPolicy::note_role_end() {
+  leader_timer_.restart();
+  last_commit_time_ = context_.now.monotonic;
+  majority_since_.reset();
+  execution_backlog_since_.reset();
+  role_start_index_ = context_.log.get_sync_point();
+  suspects_leader_ = false;
+}
+
+std::optional<View> LeadershipPolicy::update(const Activity& activity) {
+  stall_meter_.update(activity.execution_blocked_duration);
+  execution_ = activity.execution;
+  update_handover_backoff(activity.is_leading);
+  const bool is_normal = activity.is_leading || activity.is_following;
+  if (!is_normal && !activity.view_change_idle_duration) return std::nullopt;
+
+  if (!is_normal) leader_timer_.note_waiting();
+  leader_timer_.update();
+  update_backoff(is_normal);
+  has_current_log_ = has_current_log();
+  update_link_timer();
+  const bool was_suspecting = suspects_leader_;
+  suspects_leader_ =
+      context_.get_leader() == context_.self ? should_resign(activity) : has_lost_leader();
+  if (suspects_leader_ && !was_suspecting) {
+    log_event(LogLevel::kWarning, "leader_suspected", "replica {} does not serve view {}",
+              context_.get_leader(), context_.get_view());
+  }
+  if (const std::optional<View> view = run_election(activity.is_lagging)) return view;
+  if (const std::optional<View> view = hand_over_if_backlogged(activity.is_leading)) return view;
+  if (activity.needs_new_quorum) {
+    CIDREL_PROBE("protocol.designated_quorum_replaced");
+    return get_next_view_of(context_.self);
+  }
+  if (activity.is_leading && activity.is_under_load && context_.options.slow_leader_timeout > 0ns) {
+    return hand_over_if_slow();
+  }
+  credits_ = {};
+  return std::nullopt;
+}
+
+// ---- Who succeeds
+
+View LeadershipPolicy::get_next_view_of(ReplicaIndex replica) const {
+  return context_.quorums.get_next_view_of(replica, context_.get_view());
+}
+
+// A leader with a long queue makes every follower lag, so only a better follower counts.
+bool LeadershipPolicy::is_behind(ReplicaState state, bool is_lagging, LogIndex sync_point) const {
+  const ReplicaMask better_peers = context_.peers.select([&](const Peer& peer) {
+    const Heartbeat& other = peer.heartbeat;
+    return other.state == ReplicaState::kNormal &&
+           (state != ReplicaState::kNormal ||
+            (is_lagging &&
+             (!other.is_lagging || other.sync_point > sync_point + kMaxMissingEntries)));
+  });
+  return (better_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0;
+}
+
+bool LeadershipPolicy::is_distant(Duration majority_round_trip) const {
+  const auto is_much_nearer = [&](Duration other) {
+    return other > 0ns && add_round_trip_tolerance(other) < majority_round_trip;
+  };
+  const ReplicaMask nearer_peers = context_.peers.select(
+      [&](const Peer& peer) { return is_much_nearer(peer.heartbeat.delays.majority_round_trip); });
+  return (nearer_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0 ||
+         is_much_nearer(get_own_delays().majority_round_trip);
+}
+
+// After a restart of all replicas, each executes the log since its own checkpoint.
+bool LeadershipPolicy::has_execution_backlog(Position commit_position,
+                                             const ExecutionProgress& execution) const {
+  const ReplicaMask better_peers = context_.peers.select([&](const Peer& peer) {
+    const Heartbeat& other = peer.heartbeat;
+    return !other.is_leading && has_executed_much_less(commit_position, execution,
+                                                       other.commit_position, other.execution);
+  });
+  return (better_peers & get_ready_peers()) != 0 ||
+         has_executed_much_less(commit_position, execution,
+                                context_.execution.get_commit_position(), execution_);
+}
+
+LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const {
+  const Peer& peer = context_.peers[peer_index];
+  return {
+      .is_stalled = !peer.heartbeat.can_lead,
+      .is_silent = peer.last_receive_time < context_.now.monotonic - kIdleHeartbeatInterval * 3 / 2,
+      .is_behind =
+          is_behind(peer.heartbeat.state, peer.heartbeat.is_lagging, peer.heartbeat.sync_point),
+      .has_execution_backlog =
+          has_execution_backlog(peer.heartbeat.commit_position, peer.heartbeat.execution),
+      .is_distant = is_distant(peer.heartbeat.delays.majority_round_trip),
+      .next_view = get_next_view_of(peer_index)};
+}
+
+ReplicaMask LeadershipPolicy::get_connected_peers() const {
+  return context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
+           peer.heartbeat.view == context_.get_view() &&
+           contains_replica(peer.heartbeat.reachable_replicas, context_.self);
+  });
+}
+
+ReplicaMask LeadershipPolicy::get_suspecting_peers() const {
+  return get_connected_peers() &
+         context_.peers.select([](const Peer& peer) { return peer.heartbeat.suspects_leader; });
+}
+
+ReplicaMask LeadershipPolicy::get_ready_peers() const {
+  return get_connected_peers() &
+         context_.peers.select([](const Peer& peer) { return peer.heartbeat.can_lead; });
+}
+
+std::optional<ReplicaIndex> LeadershipPolicy::choose_successor(ReplicaMask candidates) const {
+  std::optional<ReplicaIndex> successor;
+  for_each_replica(candidates & get_ready_peers(), [&](ReplicaIndex replica) {
+    if (!successor || get_rank(replica) < get_rank(*successor)) successor = replica;
+  });
+  return successor;
+}
+
+std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
+  const ReplicaMask suspecting_peers = get_suspecting_peers();
+  if (!has_current_log_ ||
+      count_replicas(suspecting_peers) + suspects_leader_ < context_.quorums.get_majority()) {
+    majority_since_.reset();
+    return std::nullopt;
+  }
+  majority_since_ = majority_since_.value_or(context_.now.monotonic);
+
+  const Rank own_rank{
+      .is_stalled = !can_lead(),
+      .is_behind = is_behind(context_.state, is_lagging, context_.log.get_sync_point()),
+      .has_execution_backlog =
+          has_execution_backlog(context_.execution.get_commit_position(), execution_),
+      .is_distant = is_distant(get_own_delays().majority_round_trip),
+      .next_view = get_next_view_of(context_.self)};
+  // A stalled replica is the last resort: a full log gets no capacity until some replica leads.
+  Duration delay = own_rank.is_stalled ? context_.options.disk_stall_timeout : 0ns;
+  // The suspicion of a better candidate may be only microseconds behind those of a majority.
+  const ReplicaMask rivals =
+      suspecting_peers | (get_connected_peers() & ~get_mask(context_.get_leader()));
+  const Duration max_round_trip = add_round_trip_tolerance(get_own_delays().majority_round_trip);
+  for_each_replica(rivals, [&](ReplicaIndex replica) {
+    const Rank rank = get_rank(replica);
+    if (rank < own_rank || (!suspects_leader_ && !rank.is_stalled)) {
+      delay += kCandidateStagger +
+               std::min(context_.peers[replica].round_trip.get_median(), max_round_trip);
+    }
+  });
+  if (context_.now.monotonic < *majority_since_ + delay) return std::nullopt;
+  if (own_rank.is_stalled) CIDREL_PROBE("leadership.stalled_candidate");
+  return own_rank.next_view;
+}
+
+// ---- When the leader changes
+
+MachineDelays LeadershipPolicy::get_own_delays() const {
+  return {context_.peers.get_nearest_round_trip(context_.now.monotonic,
+                                                context_.quorums.get_fault_limit()),
+          context_.wal.get_flush_time(), stall_meter_.get_recent_stall()};
+}
+
+// The round trip may not have been measured yet, and does not show a slow disk. So the timeouts
+// double whenever a view change that had time to expire is replaced by another.
+void LeadershipPolicy::update_backoff(bool is_normal) {
+  if (is_normal) {
+    view_change_doublings_ = 0;
+    overdue_view_.reset();
+  } else if (overdue_view_ && overdue_view_ != context_.get_view()) {
+    CIDREL_PROBE("leadership.view_change_timeout_doubled");
+    view_change_doublings_ = std::min(view_change_doublings_ + 1, kMaxTimeoutDoublings);
+    overdue_view_.reset();
+  } else if (leader_timer_.get_role_duration() > kPeerTimeout * (1 << view_change_doublings_)) {
+    overdue_view_ = context_.get_view();
+  }
+}
+
+Duration LeadershipPolicy::extend_view_change_timeout(Duration timeout) const {
+  return timeout * (1 << view_change_doublings_) + 2 * get_own_delays().majority_round_trip;
+}
+
+// Otherwise this replica would need a state transfer before it could lead.
+bool LeadershipPolicy::has_current_log() const {
+  const uint64_t epoch = get_epoch(context_.get_view());
+  const ReplicaMask trimmed_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) && peer.is_participating() &&
+           get_epoch(peer.heartbeat.last_normal_view) == epoch &&
+           contains_replica(peer.heartbeat.reachable_replicas, context_.self) &&
+           peer.heartbeat.base_index > context_.log.get_commit_point();
+  });
+  return trimmed_peers == 0 && get_epoch(context_.metadata.get().last_normal_view) == epoch;
+}
+
+LogIndex LeadershipPolicy::find_required_commit_point() const {
+  const uint64_t epoch = get_epoch(context_.get_view());
+  LogIndex index;
+  if (get_epoch(context_.metadata.get().last_normal_view) != epoch) return index;
+  for_each_replica(get_connected_peers(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
+    if (get_epoch(heartbeat.last_normal_view) == epoch && get_epoch(heartbeat.commit_view) == epoch)
+      index = std::max(index, heartbeat.base_index);
+  });
+  return index;
+}
+
+bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
+  return count_replicas(find_reliable_links(context_, replica)) >=
+         context_.quorums.get_fault_limit();
+}
+
+// A leader whose links lose most packets, or whose delay grows gradually, is never silent for a
+// timeout. But its batches rarely arrive, or commit only after their clients' timeouts.
+void LeadershipPolicy::update_link_timer() {
+  const bool is_lossy = !has_reliable_majority(context_.self);
+  const Duration round_trip = std::max(get_own_delays().majority_round_trip,
+                                       get_reliable_round_trip(context_, context_.self));
+  if (!is_lossy && round_trip <= kPoorRoundTrip) return poor_links_since_.reset();
+  bool has_better_peer = false;
+  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
+    const Duration other = std::max(context_.peers[replica].heartbeat.delays.majority_round_trip,
+                                    get_reliable_round_trip(context_, replica));
+    has_better_peer |= has_reliable_majority(replica) &&
+                       (is_lossy || (other > 0ns && add_round_trip_tolerance(other) < round_trip));
+  });
+  if (has_better_peer) {
+    poor_links_since_ = poor_links_since_.value_or(context_.now.monotonic);
+  } else {
+    poor_links_since_.reset();
+  }
+}
+
+bool LeadershipPolicy::has_poor_links() const {
+  return poor_links_since_ && context_.now.monotonic - *poor_links_since_ > kPoorLinkTimeout;
+}
+
+bool LeadershipPolicy::should_resign(const Activity& activity) {
+  // A majority is to the leader what the leader is to a follower, with the same timeouts.
+  if (count_replicas(get_connected_peers()) >= context_.quorums.get_fault_limit()) {
+    leader_timer_.note_message();
+  }
+  // A leader that has restarted follows its own view.
+  if (activity.is_following || !has_current_log_ || has_poor_links()) return true;
+  if (context_.adopted_view == context_.get_view()) return true;
+
+  const Duration timeout = leader_timer_.get_timeout();
+  if (leader_timer_.get_silence() > timeout &&
+      leader_timer_.get_role_duration() > timeout + extend_view_change_timeout(kPeerTimeout)) {
+    CIDREL_PROBE("leadership.majority_lost");
+    return true;
+  }
+  if (activity.view_change_idle_duration &&
+      activity.view_change_idle_duration > extend_view_change_timeout(kCandidateTimeout)) {
+    CIDREL_PROBE("leadership.candidate_timed_out");
+    return true;
+  }
+  const ReplicaMask unaffected_peers = context_.peers.select([&](const Peer& peer) {
+    return avoids_outage(peer.heartbeat.delays, stall_meter_.get_outage_duration());
+  });
+  // A follower that lags avoids a stall of shared hardware only because it does less work.
+  const std::optional<ReplicaIndex> successor = choose_successor(unaffected_peers);
+  if (!successor || get_rank(*successor).has_execution_backlog) return false;
+  CIDREL_PROBE("leadership.stalled_leader_resigned");
+  return true;
+}
+
+bool LeadershipPolicy::has_lost_leader() {
+  const Peer& leader = context_.peers[context_.get_leader()];
+  const bool has_resigned =
+      leader.is_alive(context_.now.monotonic) &&
+      (leader.heartbeat.state == ReplicaState::kRecovering ||
+       leader.heartbeat.state == ReplicaState::kDiverged ||
+       (leader.heartbeat.view == context_.get_view() && leader.heartbeat.suspects_leader));
+  return is_leader_unable_to_commit() || has_resigned || leader_timer_.has_expired();
+}
+
+// The leader's majority may include a replica that answers but cannot append, while others are
+// cut off from the leader. Those need the followers that still hear it for a view change.
+bool LeadershipPolicy::is_leader_unable_to_commit() {
+  const Peer& leader = context_.peers[context_.get_leader()];
+  // After a cut in one direction, the leader's messages still arrive, but nothing can be fetched.
+  const bool is_unreachable = leader.is_alive(context_.now.monotonic) &&
+                              leader.heartbeat.is_leading &&
+                              !contains_replica(leader.heartbeat.reachable_replicas, context_.self);
+  const LogIndex commit_point = context_.log.get_commit_point();
+  if (std::exchange(last_commit_point_, commit_point) != commit_point ||
+      commit_point ==
+          (is_unreachable ? leader.heartbeat.sync_point : context_.log.get_sync_point())) {
+    last_commit_time_ = context_.now.monotonic;
+  }
+  const ReplicaMask suspecting_peers = get_suspecting_peers();
+  const ReplicaMask current_followers =
+      get_ready_peers() & ~get_mask(context_.get_leader()) &
+      context_.peers.select([](const Peer& peer) {
+        return peer.heartbeat.state == ReplicaState::kNormal && !peer.heartbeat.is_lagging;
+      });
+  const bool can_elect =
+      suspecting_peers != 0 &&
+      count_replicas(suspecting_peers | current_followers) >= context_.quorums.get_fault_limit();
+  return (is_unreachable || can_elect) &&
+         context_.now.monotonic - last_commit_time_ >
+             leader_timer_.get_timeout() +
+                 2 * extend_view_change_timeout(context_.options.disk_stall_timeout);
+}
+
+// A leader answers nothing until it has executed its log. The ranking does not prevent such a
+// leader: its view may have been chosen while the better candidates were down.
+std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
+  if (!is_leading) return std::nullopt;
+  const Position own_position = context_.execution.get_commit_position();
+  // This leader's first reply waits for the entries of earlier views, and a successor's would wait
+  // for those of this view too.
+  const ReplicaLog& log = context_.log;
+  const auto is_sooner = [&](LogIndex successor_index) {
+    return execution_.final_index >= role_start_index_ ||
+           estimate_range_bytes(log, successor_index, log.get_sync_point()) <
+               estimate_range_bytes(log, execution_.final_index, role_start_index_);
+  };
+  const std::optional<ReplicaIndex> successor =
+      choose_successor(context_.peers.select([&](const Peer& peer) {
+        return peer.heartbeat.state == ReplicaState::kNormal &&
+               is_sooner(peer.heartbeat.execution.final_index) &&
+               has_executed_much_less(own_position, execution_, peer.heartbeat.commit_position,
+                                      peer.heartbeat.execution);
+      }));
+  if (!successor) {
+    execution_backlog_since_.reset();
+    return std::nullopt;
+  }
+  const MonotonicTime now = context_.now.monotonic;
+  execution_backlog_since_ = execution_backlog_since_.value_or(now);
+  if (now < *execution_backlog_since_ + kExecutionBacklogTimeout ||
+      get_rank(*successor).is_behind) {
+    return std::nullopt;
+  }
+  log_event(LogLevel::kWarning, "leader_slow",
+            "handing over to replica {}, which has executed the log through index {} instead of {}",
+            *successor, context_.peers[*successor].heartbeat.execution.final_index,
+            execution_.final_index);
+  return get_next_view_of(*successor);
+}
+
+// The backoff is for a leadership that returns to a replica that is still slow.
+void LeadershipPolicy::update_handover_backoff(bool is_leading) {
+  const MonotonicTime now = context_.now.monotonic;
+  const Duration timeout = context_.options.slow_leader_timeout;
+  if (!is_leading) healthy_since_ = now;
+  if (now - healthy_since_ > timeout ||
+      now - last_handover_time_ > timeout * (2 << kMaxTimeoutDoublings)) {
+    handover_doublings_ = 0;
+  }
+}
+
+// Every commit waits for the leader, while a majority can leave a slow follower out.
+std::optional<View> LeadershipPolicy::hand_over_if_slow() {
+  const MonotonicTime now = context_.now.monotonic;
+  const Duration step = std::min(now - std::exchange(last_credit_time_, now), kMaxCreditStep);
+  const MachineDelays own = get_own_delays();
+  ReplicaMask faster_peers = 0;
+  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
+    const bool is_faster = is_much_faster(context_.peers[replica].heartbeat.delays, own);
+    if (is_faster) healthy_since_ = now;
+    credits_[replica] = std::max(credits_[replica] + (is_faster ? step : -step), 0ns);
+    if (is_faster &&
+        credits_[replica] >= context_.options.slow_leader_timeout * (1 << handover_doublings_)) {
+      faster_peers |= get_mask(replica);
+    }
+  });
+  const std::optional<ReplicaIndex> successor = choose_successor(faster_peers);
+  if (!successor) return std::nullopt;
+  const Rank rank = get_rank(*successor);
+  if (rank.is_behind || rank.has_execution_backlog) return std::nullopt;
+
+  CIDREL_PROBE("leadership.slow_leader_replaced");
+  const MachineDelays other = context_.peers[*successor].heartbeat.delays;
+  log_event(LogLevel::kWarning, "leader_slow",
+            "handing over to replica {}, whose round trip to a majority is {} us instead of {} and "
+            "whose flush takes {} us instead of {}",
+            *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
+            other.flush_time / 1us, own.flush_time / 1us);
+  // In case the choice was wrong, and the leadership returns.
+  last_handover_time_ = now;
+  handover_doublings_ = std::min(handover_doublings_ + 1, kMaxTimeoutDoublings);
+  return get_next_view_of(*successor);
+}
+
+}  // namespace cidrel

@@ -1,0 +1,177 @@
+#include "protocol/sync/catch_up.h"
+
+#include "base/coverage.h"
+#include "base/logging.h"
+
+namespace cidrel {
+namespace {
+
+// A slow disk takes less to write a segment.
+constexpr Duration kMaxPageInterval = 500ms;
+// Pages do not help a replica whose link is congested, so LogFetcher must get most of the time.
+constexpr Duration kMinRequestInterval = 1s;
+// The proxies and the leader learn within this time that a replica accepts batches again.
+constexpr Duration kSubscriptionDelay = 4 * kIdleHeartbeatInterval;
+// After this time without progress, a transfer also calls the peers that receive no heartbeats.
+constexpr Duration kTransferStallTimeout = 2s;
+
+}  // namespace
+
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
+                            ReplicaMask unresponsive_sources, bool allows_history_gap,
+                            bool excludes_one_way_peers) {
+  if (!context.is_due(context.next_transfer_request_time)) return;
+  context.next_transfer_request_time = context.now.monotonic + 10ms;
+  ReplicaMask candidates = context.peers.select([&](const Peer& peer) {
+    return peer.is_alive(context.now.monotonic) && peer.is_participating() &&
+           get_epoch(peer.heartbeat.last_normal_view) == get_epoch(context.get_view()) &&
+           peer.heartbeat.stored_index >= minimum_index;
+  });
+  // A transfer calls each of its sources in turn, so a low rank would not avoid the timeouts.
+  const ReplicaMask two_way_peers =
+      candidates & ~context.peers.find_one_way_peers(candidates, context.self);
+  if (excludes_one_way_peers && (two_way_peers & ~unresponsive_sources) != 0)
+    candidates = two_way_peers;
+  // The leader is busiest, and the others would have to take a checkpoint first.
+  const ReplicaMask preferred =
+      ~get_mask(context.get_leader()) & context.peers.select([&](const Peer& peer) {
+        return peer.heartbeat.checkpoint_index >= minimum_index && !peer.heartbeat.is_lagging;
+      });
+  std::vector<ReplicaIndex> sources;
+  const ReplicaMask responsive = candidates & ~unresponsive_sources;
+  for (const ReplicaMask group :
+       {responsive & preferred, responsive & ~preferred, candidates & ~responsive}) {
+    for_each_replica(group, [&](ReplicaIndex replica) { sources.push_back(replica); });
+  }
+  if (sources.empty()) return;
+  CIDREL_PROBE("protocol.state_transfer_requested");
+  context.execution.request_state_transfer(minimum_index, sources, allows_history_gap);
+}
+
+LogIndex CatchUp::find_stored_end() const {
+  LogIndex end_index = context_.catch_up_index;
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    const Peer& peer = context_.peers[replica];
+    if (peer.is_alive(context_.now.monotonic) &&
+        get_epoch(peer.heartbeat.commit_view) == get_epoch(context_.get_view())) {
+      end_index = std::max(end_index, peer.heartbeat.stored_index);
+    }
+  });
+  return end_index;
+}
+
+// A stream trails the end of the log by its own latency, so under load it would never reach it.
+LogIndex CatchUp::choose_end_index(bool is_required) {
+  const LogIndex stored_end = find_stored_end();
+  if (is_required) {
+    subscription_time_ = kNever;
+  } else if (context_.log.get_commit_point() +
+                 stream_->estimate_entry_count(context_.options.log_memory_bytes / 2) >
+             stored_end) {
+    subscription_time_ = std::min(subscription_time_, context_.now.monotonic);
+  }
+  if (subscription_time_ > context_.now.monotonic - kSubscriptionDelay) end_index_ = stored_end;
+  return end_index_;
+}
+
+void CatchUp::count_processed_bytes() {
+  const std::array step_bytes{context_.execution.get_transferred_bytes(),
+                              context_.counters.streamed_bytes,
+                              context_.execution.get_executed_bytes()};
+  const size_t step = needs_checkpoint_ ? 0 : is_active() ? 1 : 2;
+  processed_bytes_ += step_bytes[step] - step_bytes_[step];
+  const MonotonicTime now = context_.now.monotonic;
+  if (!needs_checkpoint_ ||
+      (step_bytes[step] != step_bytes_[step] && now < one_way_exclusion_end_time_)) {
+    one_way_exclusion_end_time_ = now + kTransferStallTimeout;
+  }
+  step_bytes_ = step_bytes;
+}
+
+std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_committed_entries) {
+  count_processed_bytes();
+  const LogIndex commit_point = context_.log.get_commit_point();
+  const bool is_required = commit_point < context_.catch_up_index;
+  if (!stream_) {
+    if (!is_required && (!is_requested || context_.now.monotonic < next_request_time_))
+      return std::nullopt;
+    log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
+              commit_point, find_stored_end());
+    stream_.emplace(context_, commit_point + 1);
+    context_.wal.set_bulk_mode(true);
+    log_id_ = context_.get_log_id();
+    start_index_ = commit_point;
+    start_time_ = progress_time_ = context_.now.monotonic;
+    deferral_end_time_ = start_time_ + kMaxPageInterval;
+    start_bytes_ = context_.counters.streamed_bytes;
+  }
+  if (context_.wal.is_at_size_limit()) deferral_end_time_ = MonotonicTime::min();
+  context_.is_streaming = context_.now.monotonic < progress_time_ + kMaxPageInterval;
+  const LogIndex end_index = choose_end_index(is_required);
+  const bool is_stuck = stream_->is_unavailable();
+  if (!is_required && (is_stuck || commit_point + stream_->get_entries_per_page() > end_index)) {
+    log_event(LogLevel::kInfo, "catch_up_finished", "fetched {} entries, {} bytes, in {} ms",
+              commit_point - start_index_, context_.counters.streamed_bytes - start_bytes_,
+              (context_.now.monotonic - start_time_) / 1ms);
+    next_request_time_ = context_.now.monotonic + kMinRequestInterval;
+    cancel();
+    return std::nullopt;
+  }
+  // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
+  const bool is_empty = commit_point.value == 0 && context_.state == ReplicaState::kRecovering;
+  needs_checkpoint_ = is_empty || is_stuck;
+  // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
+  const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());
+  if (needs_checkpoint_) {
+    const bool allows_history_gap =
+        is_empty || (stream_->is_absent_from_all_peers() && !is_executing_committed_entries);
+    request_state_transfer(
+        context_, std::max(commit_point + 1, is_in_epoch ? LogIndex{} : context_.catch_up_index),
+        stream_->get_unresponsive_sources(), allows_history_gap,
+        context_.now.monotonic < one_way_exclusion_end_time_);
+  }
+  if (is_empty) return std::nullopt;
+  stream_->poll(end_index);
+  return context_.admission.can_store_ordered_entry() ? take_next_page() : std::nullopt;
+}
+
+std::optional<LogPage> CatchUp::take_next_page() {
+  const LogPoint committed = context_.log.get_point(context_.log.get_commit_point());
+  std::optional<LogPage> page = stream_->pop_page();
+  if (!page || page->range.last.index <= committed.index) return std::nullopt;
+  // A recovery may have entered another epoch since the page was read.
+  if (get_epoch(page->range.view) != get_epoch(context_.get_view())) {
+    cancel();
+    return std::nullopt;
+  }
+  page->drop_entries_through(committed.index);
+  has_contradiction_ = page->range.previous != committed;
+  if (has_contradiction_) return std::nullopt;
+  CIDREL_PROBE("protocol.log_page_streamed");
+  progress_time_ = context_.now.monotonic;
+  if (should_defer_execution()) deferral_end_time_ = context_.now.monotonic + kMaxPageInterval;
+  context_.counters.streamed_bytes += page->entries.size();
+  return page;
+}
+
+void CatchUp::handle_role_change(ReplicaState next_state) {
+  const bool will_follow =
+      (next_state == ReplicaState::kNormal || next_state == ReplicaState::kViewChange) &&
+      context_.get_leader() != context_.self;
+  if (!will_follow || log_id_ != context_.get_log_id() ||
+      get_epoch(context_.get_commit_view()) != get_epoch(context_.get_view())) {
+    cancel();
+  }
+}
+
+void CatchUp::cancel() {
+  stream_.reset();
+  deferral_end_time_ = MonotonicTime::min();
+  context_.wal.set_bulk_mode(false);
+  subscription_time_ = kNever;
+  context_.is_streaming = false;
+  context_.catch_up_index = {};
+  has_contradiction_ = needs_checkpoint_ = false;
+}
+
+}  // namespace cidrel

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/sync/log_stream.h"
+
+namespace cidrel {
+
+// Asks the application for the checkpoint of a peer, at or after `minimum_index`. The peers in
+// `unresponsive_sources` are asked last. See also Application::allow_history_gap(). With
+// `excludes_one_way_peers`, those of PeerTable::find_one_way_peers() are omitted.
+void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
+                            ReplicaMask unresponsive_sources, bool allows_history_gap = true,
+                            bool excludes_one_way_peers = false);
+
+// Fetches the committed entries that have left the memory of the replica whose log is being copied.
+// They come from the peers' disks, or as a checkpoint if no peer has them. It works beside every
+// role. Near the end of the log the replica buffers new batches again, and the stream ends where
+// they begin, so that the role's LogFetcher finds its payloads.
+class CatchUp {
+ public:
+  explicit CatchUp(ReplicaContext& context) : context_(context) {}
+
+  // Returns a page that starts after the commit point, for ReplicaLog::append_page(). With
+  // `is_requested`, it starts even though the entries are still in the source's memory.
+  std::optional<LogPage> poll(bool is_requested, bool is_executing_committed_entries);
+  // It continues through a view change, which may be waiting for it, unless this replica will lead.
+  void handle_role_change(ReplicaState next_state);
+  void cancel();
+
+  bool is_active() const { return stream_.has_value(); }
+  // New batches would only take bandwidth from the stream.
+  bool is_far_behind() const { return is_active() && subscription_time_ == kNever; }
+  // Execution would take half of the disk, and no vote needs it. It resumes for good once the
+  // log is at its size limit or the pages stop, since the log may be waiting for a checkpoint.
+  bool should_defer_execution() const { return context_.now.monotonic < deferral_end_time_; }
+  bool needs_checkpoint() const { return needs_checkpoint_; }
+  // The peers' committed entries do not continue this replica's.
+  bool has_contradiction() const { return has_contradiction_; }
+  // Counts the bytes of the step that the replica is at: a state transfer, the stream, or
+  // execution. It catches up only if the log grows more slowly than this count.
+  uint64_t get_processed_bytes() const { return processed_bytes_; }
+
+ private:
+  void count_processed_bytes();
+  LogIndex find_stored_end() const;
+  LogIndex choose_end_index(bool is_required);
+  std::optional<LogPage> take_next_page();
+
+  ReplicaContext& context_;
+  std::optional<LogStream> stream_;
+  LogId log_id_;
+  LogIndex start_index_;
+  LogIndex end_index_;
+  MonotonicTime start_time_;
+  MonotonicTime progress_time_;  // Of the start or the last page.
+  // Progress extends it until it has expired.
+  MonotonicTime one_way_exclusion_end_time_;
+  MonotonicTime next_request_time_ = MonotonicTime::min();
+  MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
+  MonotonicTime deferral_end_time_ = MonotonicTime::min();
+  uint64_t start_bytes_ = 0;
+  uint64_t processed_bytes_ = 0;
+  std::array<uint64_t, 3> step_bytes_{};  // The counter of each step at the last poll.
+  bool has_contradiction_ = false;
+  bool needs_checkpoint_ = false;
+};
+
+}  // namespace cidrel

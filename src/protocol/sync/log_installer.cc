@@ -1,0 +1,82 @@
+#include "protocol/sync/log_installer.h"
+
+namespace cidrel {
+namespace {
+
+constexpr int kMaxEntriesPerPoll = 1024;
+
+}  // namespace
+
+LogInstaller::LogInstaller(ReplicaContext& context, ReplicaIndex source, LogIndex target_index)
+    : context_(context),
+      target_index_(target_index),
+      first_hash_(context.log.get_point(context.log.get_commit_point()).hash),
+      fetcher_(context, source, context.log.get_commit_point() + 1) {
+  context_.log.discard_staged();
+  fetcher_.extend_target(target_index);
+}
+
+void LogInstaller::handle_sync(const Sync& sync) {
+  source_commit_point_ = std::max(source_commit_point_, sync.commit_point);
+  designated_quorum_ = sync.designated_quorum;
+  fetcher_.handle_sync(sync);
+}
+
+bool LogInstaller::is_unverifiable() const {
+  const LogIndex commit_point = context_.log.get_commit_point();
+  const Heartbeat& source = context_.peers[fetcher_.get_source()].heartbeat;
+  return commit_point.value > 0 &&
+         get_epoch(context_.get_commit_view()) < get_epoch(context_.get_view()) &&
+         (commit_point < source.base_index || commit_point > target_index_);
+}
+
+LogInstaller::Progress LogInstaller::poll() {
+  const std::optional<Hash128>& source_hash = fetcher_.get_previous_hash();
+  if (source_hash ? *source_hash != first_hash_ : is_unverifiable())
+    return Progress::kContradiction;
+
+  ReplicaLog& log = context_.log;
+  if (source_hash) {
+    context_.raise_commit_view(context_.get_view());
+    for (int count = 0; fetcher_.get_next_index() <= target_index_; ++count) {
+      if (count == kMaxEntriesPerPoll) {
+        context_.wake_at(context_.now.monotonic);
+        break;
+      }
+      const std::optional<KeyedBatch> entry = fetcher_.pop_entry();
+      if (!entry) break;
+      if (entry->key <= log.get_last_staged_point().key) return Progress::kContradiction;
+      log.stage(entry->key, entry->batch);
+    }
+    while (log.get_commit_point() < std::min(source_commit_point_, fetcher_.get_next_index() - 1)) {
+      log.commit_first_staged();
+    }
+    log.write_sync_marker();
+    if (fetcher_.get_next_index() > target_index_) return Progress::kStaged;
+  }
+  fetcher_.poll();
+  return Progress::kFetching;
+}
+
+void install_view(ReplicaContext& context, uint8_t designated_quorum) {
+  CIDREL_ASSERT(
+      context.state == ReplicaState::kViewChange || context.state == ReplicaState::kRecovering,
+      "view {}", context.get_view());
+  context.metadata.install_view(designated_quorum, context.get_leader() == context.self);
+  context.log.install_staged(context.metadata.get());
+  if (!context.metadata.is_disk_state_durable()) context.metadata.persist();
+  context.may_be_rolled_back = false;
+  context.proxy_commit = {};
+  context.ambiguous_logs = 0;
+  context.raise_commit_view(context.get_view());
+}
+
+void stage_own_entries(ReplicaContext& context, LogIndex last_index) {
+  context.log.discard_staged();
+  for (LogIndex index = context.log.get_commit_point() + 1; index <= last_index; ++index) {
+    const KeyedBatch& entry = context.log.get_keyed_batch(index);
+    context.log.stage(entry.key, entry.batch);
+  }
+}
+
+}  // namespace cidrel

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <optional>
+
+#include "clock/delay_estimator.h"
+#include "protocol/types/messages.h"
+#include "protocol/types/retry_timer.h"
+
+namespace cidrel {
+
+inline constexpr Duration kIdleHeartbeatInterval = 50ms;
+// A peer that has been silent for this long is considered down.
+inline constexpr Duration kPeerTimeout = 6 * kIdleHeartbeatInterval;
+
+// What a replica knows about another one, from its heartbeats.
+struct Peer {
+  Heartbeat heartbeat;  // The newest one.
+  std::optional<MonotonicTime> last_receive_time;
+  // The heartbeat echoes this replica's boot nonce, so it is not a stray from the past.
+  bool has_answered = false;
+  // A heartbeat of the peer's current process arrived while this replica was newly formatted.
+  bool was_known_before_founding = false;
+  // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
+  bool lacks_log = false;
+  DelayEstimator round_trip;
+  uint64_t sent_heartbeat_count = 0;  // To the peer.
+  double loss_share = 0;              // A moving average over the peer's heartbeats.
+
+  // Call it before `heartbeat` is replaced by one of the same process with `sequence`.
+  void update_loss_share(uint64_t sequence) {
+    constexpr double kWeight = 1.0 / 32;
+    constexpr uint64_t kMaxLostCount = 8;  // A longer gap is an outage, which has ended.
+    if (sequence <= heartbeat.sequence) return;
+    for (uint64_t count = std::min(sequence - heartbeat.sequence - 1, kMaxLostCount); count > 0;
+         --count) {
+      loss_share += (1 - loss_share) * kWeight;
+    }
+    loss_share -= loss_share * kWeight;
+  }
+
+  bool is_alive(MonotonicTime now) const {
+    return last_receive_time && now - *last_receive_time < kPeerTimeout;
+  }
+  // Whether the peer has received a heartbeat that this process sent after `time`.
+  bool has_answered_since(MonotonicTime time) const {
+    return has_answered && heartbeat.echo && heartbeat.echo->sent > time;
+  }
+  // Whether the peer has a complete disk and takes part in the protocol.
+  bool is_participating() const {
+    return heartbeat.state == ReplicaState::kNormal || heartbeat.state == ReplicaState::kViewChange;
+  }
+  bool is_voting(MonotonicTime now, View view) const {
+    return is_alive(now) && heartbeat.state == ReplicaState::kNormal && heartbeat.view == view &&
+           !heartbeat.suspects_leader;
+  }
+  // How long to wait for an answer from the peer before asking again.
+  Duration get_retry_timeout() const {
+    return compute_first_timeout(round_trip.get_high_quantile());
+  }
+};
+
+// The other replicas, indexed by ReplicaIndex.
+class PeerTable {
+ public:
+  explicit PeerTable(ReplicaMask peers) : mask_(peers) {}
+
+  ReplicaMask get_all() const { return mask_; }
+  Peer& operator[](ReplicaIndex replica) { return peers_[replica]; }
+  const Peer& operator[](ReplicaIndex replica) const { return peers_[replica]; }
+
+  // Returns the peers for which `predicate(const Peer&)` holds.
+  template <typename Predicate>
+  ReplicaMask select(Predicate predicate) const {
+    ReplicaMask selected = 0;
+    for_each_replica(mask_, [&](ReplicaIndex replica) {
+      if (predicate(peers_[replica])) selected |= get_mask(replica);
+    });
+    return selected;
+  }
+
+  // The peers among `candidates` that do not receive the heartbeats of `self`, so that a call to
+  // them would probably time out. Empty if that applies to all of them.
+  ReplicaMask find_one_way_peers(ReplicaMask candidates, ReplicaIndex self) const {
+    const ReplicaMask receivers =
+        candidates & select([&](const Peer& peer) {
+          return contains_replica(peer.heartbeat.reachable_replicas, self);
+        });
+    return receivers == 0 ? 0 : candidates & mask_ & ~receivers;
+  }
+
+  // The live peers of whose heartbeats few are lost.
+  ReplicaMask get_reliable_senders(MonotonicTime now) const {
+    constexpr double kMaxLossShare = 0.35;
+    return select(
+        [&](const Peer& peer) { return peer.is_alive(now) && peer.loss_share < kMaxLossShare; });
+  }
+
+  // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer have
+  // a measured one.
+  Duration get_nearest_round_trip(MonotonicTime now, uint32_t peer_count) const {
+    PerReplica<Duration> round_trips;
+    round_trips.fill(Duration::max());
+    for_each_replica(mask_, [&](ReplicaIndex replica) {
+      const Peer& peer = peers_[replica];
+      const Duration round_trip = peer.round_trip.get_median();
+      if (peer.is_alive(now) && round_trip > 0ns) round_trips[replica] = round_trip;
+    });
+    std::ranges::sort(round_trips);
+    const Duration round_trip = peer_count == 0 ? 0ns : round_trips[peer_count - 1];
+    return round_trip == Duration::max() ? 0ns : round_trip;
+  }
+
+ private:
+  ReplicaMask mask_;
+  PerReplica<Peer> peers_;
+};
+
+}  // namespace cidrel

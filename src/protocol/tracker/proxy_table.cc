@@ -1,0 +1,228 @@
+#include "protocol/tracker/proxy_table.h"
+
+#include "base/coverage.h"
+
+namespace cidrel {
+namespace {
+
+constexpr Duration kSessionTimeout = 10s;
+// A Reply is sent early beyond these sizes, so that one lost datagram costs little.
+constexpr size_t kMaxQueuedResultBytes = 4096;
+constexpr size_t kMaxQueuedVotes = 48;
+
+std::optional<uint64_t> find_log_hash(const ReplicaLog& log, LogIndex index) {
+  if (index < log.get_base_index() || index > log.get_sync_point()) return std::nullopt;
+  return log.get_point(index).hash.low;
+}
+
+}  // namespace
+
+void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> source) {
+  std::unique_ptr<Session>& session = sessions_[header.incarnation];
+  if (!session) {
+    session = std::make_unique<Session>();
+    session->reply.proxy_incarnation = header.incarnation;
+  }
+  session->last_receive_time = context_.now.monotonic;
+  drop_delivered_results(header.incarnation, {&header.first_pending_sequence, 1});
+  if (header.sent >= session->newest_sent) {
+    session->newest_sent = header.sent;
+    session->relay.reset();
+    if (header.relay && *header.relay < context_.quorums.get_replica_count() &&
+        *header.relay != context_.self) {
+      session->relay = *header.relay;
+    }
+  }
+  if (source) {
+    session->address = source;
+    // A resent batch repeats its first header.
+    if (!session->timestamp || header.sent > session->timestamp->sent) {
+      session->timestamp = {header.sent, context_.now.monotonic};
+    }
+  }
+}
+
+void ProxyTable::set_log_query(uint64_t incarnation, std::optional<LogQuery> query) {
+  const auto found = sessions_.find(incarnation);
+  if (found != sessions_.end()) found->second->log_query = query;
+}
+
+void ProxyTable::relay_reply(uint64_t incarnation, ByteView message) {
+  const auto found = sessions_.find(incarnation);
+  if (found == sessions_.end() || !found->second->address) return;
+  CIDREL_PROBE("protocol.reply_relayed");
+  context_.outbox.send_encoded(*found->second->address, message);
+}
+
+ProxyTable::Session* ProxyTable::find_and_queue(uint64_t incarnation) {
+  const auto found = sessions_.find(incarnation);
+  if (found == sessions_.end()) return nullptr;
+  Session* session = found->second.get();
+  queue_session(*session);
+  return session;
+}
+
+void ProxyTable::queue_session(Session& session) {
+  if (!std::exchange(session.is_queued, true)) queued_sessions_.push_back(&session);
+}
+
+void ProxyTable::note_buffered_batch(BatchId batch_id) {
+  const auto found = sessions_.find(batch_id.proxy_incarnation);
+  if (found != sessions_.end()) found->second->buffered_sequences.insert(batch_id.sequence);
+}
+
+void ProxyTable::forget_buffered_batch(BatchId batch_id) {
+  const auto found = sessions_.find(batch_id.proxy_incarnation);
+  if (found != sessions_.end()) found->second->buffered_sequences.erase(batch_id.sequence);
+}
+
+void ProxyTable::queue_reply(uint64_t incarnation) { find_and_queue(incarnation); }
+
+void ProxyTable::queue_reply_to_all() {
+  for (const auto& [incarnation, session] : sessions_) queue_session(*session);
+}
+
+void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
+  Session* session = find_and_queue(batch_id.proxy_incarnation);
+  if (session == nullptr) return;
+  if (session->reply.votes.size() >= kMaxQueuedVotes) send_reply(*session);
+  session->reply.votes.push_back(
+      {batch_id.sequence, context_.metadata.compute_vote_hash(log_hash)});
+}
+
+void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
+  add_result(entry.key.batch_id.proxy_incarnation,
+             {entry.key.batch_id.sequence, index, context_.metadata.compute_vote_hash(entry.hash),
+              entry.results, context_.metadata.get().designated_quorum, entry.hash.low});
+}
+
+void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results) {
+  add_result(batch_id.proxy_incarnation, {batch_id.sequence, index, std::nullopt, results});
+}
+
+bool ProxyTable::resend_retained_result(BatchId batch_id) {
+  const BatchResult* result = resent_results_.find_result(batch_id);
+  if (result == nullptr) result = retained_results_.find_result(batch_id);
+  if (result == nullptr || result->index > context_.log.get_commit_point()) return false;
+  CIDREL_PROBE("protocol.retained_result_resent");
+  if (const Session* session = find_and_queue(batch_id.proxy_incarnation)) {
+    send_result_alone(*session, *result);
+  }
+  resent_results_.insert_result(batch_id, *result, context_.now.monotonic,
+                                context_.options.max_uncommitted_bytes);
+  return true;
+}
+
+void ProxyTable::drop_delivered_results(uint64_t incarnation,
+                                        std::span<const uint64_t> pending_sequences) {
+  retained_results_.drop_delivered_results(incarnation, pending_sequences);
+  resent_results_.drop_delivered_results(incarnation, pending_sequences);
+}
+
+void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
+  Session* session = find_and_queue(incarnation);
+  if (session == nullptr || are_results_withheld_) return;
+  const size_t size = result.results.size() + sizeof(BatchResult);
+  if (size > kMaxSharedResultBytes) {
+    send_result_alone(*session, result);
+    const BatchId id{incarnation, result.sequence};
+    (retained_results_.find_result(id) == nullptr ? retained_results_ : resent_results_)
+        .insert_result(id, result, context_.now.monotonic, context_.options.max_uncommitted_bytes);
+  } else {
+    if (session->result_bytes + size > kMaxQueuedResultBytes) send_reply(*session);
+    session->result_bytes += size;
+    session->reply.results.push_back(result);
+  }
+  session->buffered_sequences.erase(result.sequence);
+}
+
+// Without timestamps, indexes and marks, the copies are nearly always the same message, so their
+// fragments add up at the proxy. Otherwise all of them would have to arrive in one attempt.
+void ProxyTable::send_result_alone(const Session& session, const BatchResult& result) {
+  CIDREL_PROBE("protocol.result_sent_alone");
+  Reply reply{.proxy_incarnation = session.reply.proxy_incarnation, .results = {result}};
+  transmit_reply(session, reply);
+}
+
+void ProxyTable::flush() {
+  for (Session* session : queued_sessions_) {
+    session->is_queued = false;
+    send_reply(*session);
+  }
+  queued_sessions_.clear();
+}
+
+void ProxyTable::send_reply(Session& session) {
+  Reply& reply = session.reply;
+  reply.durable_sync_point = durable_sync_point_;
+  reply.commit_point = std::max(context_.log.get_commit_point(), known_commit_point_);
+  reply.commit_position = context_.execution.get_commit_position();
+  reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
+  reply.is_far_behind = is_far_behind_;
+  reply.first_buffered_sequence.reset();
+  if (!session.buffered_sequences.empty())
+    reply.first_buffered_sequence = *session.buffered_sequences.begin();
+  reply.newest_sent = session.newest_sent;
+  reply.policy = policy_;
+  reply.commit_hash.reset();
+  reply.log_evidence.reset();
+  if (leader_start_) {
+    reply.commit_hash = find_log_hash(context_.log, reply.commit_point);
+    if (const auto& query = session.log_query; query && query->view < context_.get_view()) {
+      reply.log_evidence = {*query, context_.metadata.get_view_history().find_extent(query->view),
+                            find_log_hash(context_.log, query->index)};
+    }
+  }
+  if (session.timestamp) {
+    reply.echo = session.timestamp->make_echo(context_.now.monotonic, context_.get_cluster_time());
+  }
+  transmit_reply(session, reply);
+  reply.votes.clear();
+  reply.results.clear();
+  session.result_bytes = 0;
+}
+
+void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
+  reply.replica = static_cast<uint8_t>(context_.self);
+  // No proxy may choose a log_id that can still change.
+  reply.state = context_.metadata.get_lineage().is_renewal_pending() ? ReplicaState::kRestarting
+                                                                     : context_.state;
+  reply.view = context_.get_view();
+  reply.has_space = context_.execution.has_space();
+  reply.oldest_position = context_.execution.get_summary().oldest_position;
+  reply.leader_start = leader_start_;
+  if (reply.state != ReplicaState::kNormal && reply.state != ReplicaState::kViewChange)
+    reply.disk_mark = {};
+  if (session.address) context_.outbox.send(*session.address, reply);
+  if (session.relay && policy_) {
+    const Bytes encoded(context_.outbox.encode(reply));
+    context_.outbox.send(PeerId{*session.relay}, Relayed{encoded});
+  }
+}
+
+void ProxyTable::reset_view() {
+  for (const auto& [incarnation, session] : sessions_) {
+    session->reply.votes.clear();
+    session->reply.results.clear();
+    session->result_bytes = 0;
+    session->buffered_sequences.clear();
+  }
+  durable_sync_point_ = known_commit_point_ = {};
+  retained_results_.drop_results_before(kNever);
+  resent_results_.drop_results_before(kNever);
+  is_far_behind_ = false;
+  policy_.reset();
+  leader_start_.reset();
+}
+
+void ProxyTable::remove_inactive_proxies() {
+  retained_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
+  resent_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
+  absl::erase_if(sessions_, [&](const auto& item) {
+    const Session& session = *item.second;
+    return !session.is_queued &&
+           context_.now.monotonic - session.last_receive_time > kSessionTimeout;
+  });
+}
+
+}  // namespace cidrel

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/metrics.h"
+#include "storage/checkpoint/state_file.h"
+#include "storage/checkpoint/storage_options.h"
+
+namespace cidrel {
+
+// The range [begin, end) of state files to merge. Empty if none is due.
+struct MergePlan {
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+// Size-tiered: a file is merged with all newer ones once they hold `fan_in` - 1 times its bytes,
+// or, for the oldest file, as many bytes. A merge has at least `fan_in` / 2 inputs. So a mutation
+// is rewritten a logarithmic number of times, and that many files or more hold about twice the
+// state at most. `fan_in` is at least 4.
+MergePlan plan_merge(std::span<const CheckpointFile> files, size_t fan_in);
+
+// The state files of the live state, which it merges in the background. Not thread-safe.
+class StateFileSet {
+ public:
+  // `handle_error` receives the errors of merges other than a full disk.
+  StateFileSet(const StorageOptions& options, CheckpointStore& store,
+               TaskRunnerFactory& runner_factory, std::function<void(const Error&)> handle_error);
+
+  // Oldest first.
+  const std::vector<CheckpointFile>& get_files() const { return files_; }
+  void add_file(CheckpointFile file);
+  // Retires the current files.
+  void reset(std::vector<CheckpointFile> files);
+
+  // Starts a merge if one is due and its output would fit in `usable_disk_bytes`.
+  void start_due_merge(uint64_t usable_disk_bytes);
+  // Allows merges again after one has failed.
+  void resume_merges() { has_damaged_file_ = false; }
+  void report_metrics(MetricSink& sink) const;
+
+ private:
+  void finish_merge(MergePlan plan, const Result<CheckpointFile>& output);
+
+  const StorageOptions& options_;
+  CheckpointStore& store_;
+  std::function<void(const Error&)> handle_error_;
+  std::vector<CheckpointFile> files_;
+  uint64_t generation_ = 0;
+  bool is_merging_ = false;
+  bool has_damaged_file_ = false;
+  uint64_t merged_bytes_ = 0;
+  IoBacklog backlog_;
+  std::unique_ptr<TaskRunner> runner_;
+};
+
+}  // namespace cidrel

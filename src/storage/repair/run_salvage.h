@@ -1,0 +1,43 @@
+#pragma once
+
+#include "history/types/history_read.h"
+#include "state/prepared_batch.h"
+#include "storage/checkpoint/checkpoint_store.h"
+
+namespace cidrel {
+
+struct RunSalvageEnvironment {
+  CheckpointStore& store;
+  const CommandTable& commands;
+  const KeyHasher& hasher;
+  DedupOptions dedup_options;
+  PeerRpcClient& client;
+  std::vector<ReplicaIndex> peers;
+};
+
+// The keys of the records that salvaged runs may lack.
+struct LostKeys {
+  PositionRange positions{kMaxPosition, {}};  // Includes every such record.
+  std::vector<uint64_t> prefixes;             // Of kMaxPrefixBits bits, ascending.
+  bool may_include_any_key = false;  // The prefix blocks of a damaged run are unreadable too.
+
+  bool is_empty() const { return positions.get_count() == 0; }
+  // Whether a lost key may have the first `bit_count` bits of `key`.
+  bool may_match_key(const DedupKey& key, uint32_t bit_count) const;
+  std::string describe_loss() const;
+  void add_keys(const LostKeys& other);
+};
+
+struct SalvagedRun {
+  CheckpointFile file;
+  LostKeys lost_keys;  // Empty if it has every record of the damaged run that has not expired.
+};
+
+// Writes a new file in the store for the run `damaged` of `manifest`, whose files are in
+// `directory`: the records of the intact blocks, and in place of the others those that `history`
+// yields without execution, or that the peers' runs hold. Blocks.
+Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
+                                const HistorySource& history, const std::string& directory,
+                                const Manifest& manifest, const CheckpointFile& damaged);
+
+}  // namespace cidrel
