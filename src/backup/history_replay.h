@@ -2,7 +2,7 @@
 
 #include "backup/log_alignment.h"
 #include "backup/restore.h"
-#include "storage/repair/run_salvage.h"
+#include "storage/repair/run_repair.h"
 
 namespace cidrel {
 

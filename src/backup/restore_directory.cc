@@ -5,7 +5,7 @@
 #include "disk/block_file.h"
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
-#include "replica/founding_record.h"
+#include "replica/bootstrap_record.h"
 
 namespace cidrel {
 namespace {
@@ -33,9 +33,9 @@ Result<bool> prepare_target(FileSystem& file_system, const RestoreTarget& target
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   const Result<Bytes> finished =
       read_metadata_file(file_system, join_path(directory, kFinishedMarkerName), kMarkerFormat);
-  // A replica writes its founding record before it stores a command.
+  // A replica writes its bootstrap record before it stores a command.
   if (finished && *finished == description &&
-      std::ranges::count(names, kFoundingRecordFileName) == 0) {
+      std::ranges::count(names, kBootstrapRecordFileName) == 0) {
     CIDREL_RETURN_IF_ERROR(write_directory_identity(file_system, directory, target.identity));
     return true;
   }
@@ -50,8 +50,8 @@ Status finish_target(FileSystem& file_system, const RestoreTarget& target) {
        {kWalReplayDirectoryName, kBaseReplayDirectoryName, kWalDirectoryName}) {
     CIDREL_RETURN_IF_ERROR(remove_recursively(file_system, join_path(directory, name)));
   }
-  CIDREL_RETURN_IF_ERROR(write_founding_log(file_system, directory, target.identity,
-                                            target.options.wal, target.unique_seed));
+  CIDREL_RETURN_IF_ERROR(write_bootstrap_log(file_system, directory, target.identity,
+                                             target.options.wal, target.unique_seed));
   CIDREL_RETURN_IF_ERROR(file_system.sync_directory(directory));
   CIDREL_RETURN_IF_ERROR(file_system.rename_file(join_path(directory, kIncompleteMarkerName),
                                                  join_path(directory, kFinishedMarkerName)));

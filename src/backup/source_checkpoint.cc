@@ -95,8 +95,7 @@ Result<ReplayBase> SourceCheckpoint::repair_files(Manifest manifest, const Histo
   const CommandTable commands(target_.state_machine);
   const KeyHasher hasher(target_.request_id_key);
   OfflinePeers peers;
-  const RunSalvageEnvironment environment{store, commands, hasher, target_.options.dedup,
-                                          peers, {}};
+  const RunRepairEnvironment environment{store, commands, hasher, target_.options.dedup, peers, {}};
   for (CheckpointFile& file : base.manifest.dedup_files) {
     if (std::ranges::count(manifest.dedup_files, file) == 0) continue;
     const Status status = verify_checkpoint_file(file_system_, source_directory, file);
@@ -105,8 +104,8 @@ Result<ReplayBase> SourceCheckpoint::repair_files(Manifest manifest, const Histo
       continue;
     }
     if (!indicates_damage(status.get_error())) return status.get_error();
-    CIDREL_ASSIGN_OR_RETURN(const SalvagedRun run,
-                            salvage_run(environment, history, source_directory, manifest, file));
+    CIDREL_ASSIGN_OR_RETURN(const RepairedRun run,
+                            repair_run(environment, history, source_directory, manifest, file));
     file = run.file;
     base.lost_keys.add_keys(run.lost_keys);
   }

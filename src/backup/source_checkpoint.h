@@ -1,7 +1,7 @@
 #pragma once
 
 #include "backup/restore.h"
-#include "storage/repair/run_salvage.h"
+#include "storage/repair/run_repair.h"
 
 // The checkpoint of a restore's source. The functions block, and change no file of the source.
 
@@ -25,7 +25,7 @@ class SourceCheckpoint {
   // Returns the manifest, or else its copy, whatever the condition of the files that it names.
   std::optional<Manifest> find_manifest() const;
   // Returns the intact checkpoint, or else a temporary copy whose damaged files are rebuilt from
-  // `history` or salvaged. Returns nothing if its state cannot be rebuilt.
+  // `history` or repaired. Returns nothing if its state cannot be rebuilt.
   Result<std::optional<ReplayBase>> recover_base(const HistorySource& history);
 
  private:

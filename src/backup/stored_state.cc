@@ -3,9 +3,9 @@
 #include "disk/data_layout.h"
 #include "history/history_tools.h"
 #include "history/segment/segment_name.h"
+#include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
-#include "replica/founding_record.h"
 #include "replica/log_origin.h"
 #include "replica/stop_marker.h"
 #include "storage/checkpoint/history_origin.h"
@@ -29,7 +29,7 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   for (const std::string& name : names) {
     const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
-                             name.starts_with(kFoundingRecordFileName);
+                             name.starts_with(kBootstrapRecordFileName);
     // The anchor is empty.
     if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
     if (name == kStopMarkerFileName) {

@@ -7,8 +7,8 @@
 #include "disk/posix_file_system.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
+#include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
-#include "replica/founding_record.h"
 #include "replica/replica_config.h"
 
 namespace cidrel {
@@ -47,7 +47,7 @@ Status check_stored_settings(const Config& config, ReplicaIndex index,
   }
   ClusterDefinition definition{list_replica_names(config), &state_machine};
   CIDREL_ASSIGN_OR_RETURN(definition.request_id_key, load_request_id_key(config));
-  CIDREL_RETURN_IF_ERROR(FoundingRecord::open(
+  CIDREL_RETURN_IF_ERROR(BootstrapRecord::open(
       *file_system, directory, list_cluster_settings(definition), state_machine, replica_count));
   return {};
 }

@@ -24,7 +24,7 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
                              ~get_mask(identity.index))},
       context_(identity, options, inputs_, std::move(restored), sender, wal, page_source,
                execution),
-      membership_(context_, inputs_.peers),
+      lineage_tracker_(context_, inputs_.peers),
       proxies_(context_),
       executor_(context_, proxies_),
       compactor_(context_),
@@ -66,7 +66,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   }
   poll_role();
   poll_catch_up();
-  if (membership_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
+  if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
   executor_.defer_stored_entries(catch_up_.should_defer_execution());
   incarnation_recorder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
@@ -121,13 +121,13 @@ void Replica::poll_role() {
 void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now > scheduled_tick_time_) {
-    leader_timer_.note_own_stall(now - scheduled_tick_time_);
-    executor_.note_own_stall(now - scheduled_tick_time_);
+    leader_timer_.record_own_stall(now - scheduled_tick_time_);
+    executor_.record_own_stall(now - scheduled_tick_time_);
   }
   detect_own_pause();
 
   update_membership();
-  if (!is_disk_classified() && membership_.describe_founding_conflict().empty()) {
+  if (!is_disk_classified() && lineage_tracker_.describe_bootstrap_conflict().empty()) {
     finish_restart();
   }
   if (is_participating()) {
@@ -181,7 +181,7 @@ void Replica::update_buffers() {
 }
 
 void Replica::update_leadership() {
-  if (catch_up_.is_active()) leader_timer_.note_waiting();
+  if (catch_up_.is_active()) leader_timer_.record_waiting();
   const bool was_suspecting = leadership_.suspects_leader();
   const std::optional<View> view = leadership_.update(
       {.is_leading = leader_.has_value(),
@@ -234,7 +234,7 @@ void Replica::end_role(ReplicaState next_state) {
   recovery_.reset();
   registration_.reset();
   proxies_.reset_view();
-  leadership_.note_role_end();
+  leadership_.record_role_end();
   inputs_.state = next_state;
   needs_heartbeat_round_ = true;
   next_tick_time_ = context_.now.monotonic;

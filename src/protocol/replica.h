@@ -13,7 +13,7 @@
 #include "protocol/recovery/disk_marks.h"
 #include "protocol/recovery/divergence_detector.h"
 #include "protocol/recovery/id_loss_survey.h"
-#include "protocol/recovery/log_membership.h"
+#include "protocol/recovery/lineage_tracker.h"
 #include "protocol/recovery/loss_acceptance.h"
 #include "protocol/recovery/recovery.h"
 #include "protocol/recovery/registration.h"
@@ -84,8 +84,8 @@ class Replica {
   // Messages from proxies. `source` is empty if a follower has relayed them.
   void handle_from_proxy(std::optional<PeerId> source, const Submit& submit);
   void handle_from_proxy(std::optional<PeerId> source, const Probe& probe);
-  void note_proxy_message(std::optional<PeerId> source, const ProxyHeader& header);
-  void note_waiting_batch();
+  void record_proxy_message(std::optional<PeerId> source, const ProxyHeader& header);
+  void record_waiting_batch();
 
   void handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat);
   void apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
@@ -155,7 +155,7 @@ class Replica {
 
   ReplicaInputs inputs_;
   ReplicaContext context_;
-  LogMembership membership_;
+  LineageTracker lineage_tracker_;
   ProxyTable proxies_;
   LogExecutor executor_;
   LogCompactor compactor_;
@@ -175,7 +175,7 @@ class Replica {
   std::optional<Recovery> recovery_;
   std::optional<Registration> registration_;  // The state is still kRestarting.
   bool is_confirmed_by_operator_ = false;
-  ReplicaMask founding_peers_ = 0;  // They have answered this process before their first entry.
+  ReplicaMask bootstrap_peers_ = 0;  // They have answered this process before their first entry.
   uint64_t recovery_count_ = 0;
   WalSequence recovery_end_sequence_;  // A restart before it is durable recovers again.
   WalSequence role_start_sequence_;    // Of a leader or a follower.

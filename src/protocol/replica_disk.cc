@@ -35,30 +35,30 @@ ReplicaMask find_complete_peers(const ReplicaContext& context) {
 }  // namespace
 
 void Replica::finish_restart() {
-  if (disk_marks_.is_unverified_copy() && membership_.has_peer_awaiting_renewal()) return;
-  const DiskMarks::Verdict verdict = disk_marks_.classify_own_disk();
-  if (verdict == DiskMarks::Verdict::kPending) return;
-  if (verdict == DiskMarks::Verdict::kNeedsRenewal) {
+  if (disk_marks_.is_unverified_copy() && lineage_tracker_.has_peer_awaiting_renewal()) return;
+  const DiskMarks::DiskClassification classification = disk_marks_.classify_own_disk();
+  if (classification == DiskMarks::DiskClassification::kPending) return;
+  if (classification == DiskMarks::DiskClassification::kNeedsRenewal) {
     return renew_log_id(renew_lineage(context_.metadata.get_lineage(), context_.boot_nonce));
   }
-  if (verdict == DiskMarks::Verdict::kOld) {
+  if (classification == DiskMarks::DiskClassification::kOld) {
     CIDREL_PROBE("protocol.old_disk_detected");
     start_recovery("the disk is an old one");
     return;
   }
-  if (verdict == DiskMarks::Verdict::kUnneededCopy) {
+  if (classification == DiskMarks::DiskClassification::kUnneededCopy) {
     return start_recovery("the data directory is a copy");
   }
   MetadataStore& metadata = context_.metadata;
-  const bool is_founding = metadata.get().is_newly_formatted();
+  const bool is_bootstrap = metadata.get().is_newly_formatted();
   DiskState disk_state = metadata.get().disk_state;
-  if (verdict == DiskMarks::Verdict::kNeededCopy) {
+  if (classification == DiskMarks::DiskClassification::kNeededCopy) {
     disk_state = DiskState::kResumedCopy;
-  } else if (is_founding) {
+  } else if (is_bootstrap) {
     // If a peer may have an entry, or took part before this process started, the disk may have been
     // rolled back to its formatted state.
     disk_state =
-        founding_peers_ == context_.peers.get_all() || context_.options.trust_rebooted_disks
+        bootstrap_peers_ == context_.peers.get_all() || context_.options.trust_rebooted_disks
             ? DiskState::kConfirmed
             : DiskState::kUnregistered;
   }
@@ -68,7 +68,7 @@ void Replica::finish_restart() {
   if (disk_state == DiskState::kResumedCopy) metadata.clear_shutdown_record();
   if (disk_state == DiskState::kUnregistered || metadata.has_shutdown_record()) {
     registration_.emplace(context_, ++recovery_count_);
-  } else if (is_founding && context_.get_leader() == context_.self) {
+  } else if (is_bootstrap && context_.get_leader() == context_.self) {
     end_role(ReplicaState::kViewChange);
     view_change_.emplace(context_).start_with_own_log();
   } else {

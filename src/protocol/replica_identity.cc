@@ -15,17 +15,17 @@ LogId Replica::get_stored_log_id() const {
 
 void Replica::update_membership() {
   if (context_.state == ReplicaState::kDiverged) return;
-  membership_.update_establishment();
-  if (const auto renewed = membership_.find_renewed_log()) {
+  lineage_tracker_.update_establishment();
+  if (const auto renewed = lineage_tracker_.find_renewed_log()) {
     if (!renewed->conflict.empty()) return stop_on_contradiction(renewed->conflict);
     renew_log_id(renewed->lineage);
     if (renewed->needs_recovery && !recovery_) start_recovery("the disk is an old one");
     return;
   }
-  const std::optional<LogMembership::MajorityLog> majority = membership_.find_majority_log();
+  const std::optional<LineageTracker::MajorityLog> majority = lineage_tracker_.find_majority_log();
   const bool is_new = context_.metadata.get().is_newly_formatted();
   // The other founding members may have begun a moment earlier.
-  if (is_new && membership_.update_founding_id(majority)) {
+  if (is_new && lineage_tracker_.update_bootstrap_id(majority)) {
     needs_heartbeat_round_ = true;
     return;
   }
@@ -38,7 +38,7 @@ void Replica::update_membership() {
             format_log_id(majority->lineage.id));
   const bool is_replaced =
       majority->lineage.replaces_log(context_.metadata.get_lineage().get_stable_id());
-  membership_.join_log(majority->lineage);
+  lineage_tracker_.join_log(majority->lineage);
   needs_heartbeat_round_ = true;
   const bool is_later_epoch = get_epoch(majority->view) > get_epoch(context_.get_view());
   // It has voted for nothing in a later epoch. A restart goes on to check that its disk is not old.
@@ -61,7 +61,7 @@ void Replica::renew_log_id(const LogLineage& lineage) {
   log_event(LogLevel::kWarning, "log_renewed",
             "log_id {:?} continues as {:?}, after an upgrade or a copy of most data directories",
             format_log_id(context_.get_log_id()), format_log_id(lineage.id));
-  membership_.join_log(lineage);
+  lineage_tracker_.join_log(lineage);
   needs_heartbeat_round_ = true;
   // Nothing may commit under the new ID before a view change has set its renewal point.
   if (leader_ || (view_change_ && context_.get_leader() == context_.self)) {
@@ -93,7 +93,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   }
   // The plan may come from a survey in the middle of another accept-loss, or before a disk
   // returned.
-  if (!has_joined && membership_.can_log_serve()) {
+  if (!has_joined && lineage_tracker_.can_log_serve()) {
     return make_error(
         "replica {} is connected to a majority of log_id {:?}, which recovers without a loss",
         context_.self, format_log_id(log_id));
@@ -103,7 +103,7 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   log_event(LogLevel::kWarning, "loss_accepted",
             "the operator accepts a loss; new log_id {:?}, new view {}",
             format_log_id(plan.lineage.id), plan.view);
-  if (!has_joined) membership_.join_log(plan.lineage);
+  if (!has_joined) lineage_tracker_.join_log(plan.lineage);
   if (!is_participating() || metadata.is_resumed_copy()) {
     context_.metadata.take_new_incarnation(get_epoch(plan.view));
   }

@@ -63,7 +63,7 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
         handle_from_proxy(source, content);
       } else {
         // The reply tells the proxy of this log.
-        proxies_.note_message(content.header, source);
+        proxies_.record_message(content.header, source);
         proxies_.queue_reply(content.header.incarnation);
       }
     } else if constexpr (requires { this->handle_from_replica(source.value, content); }) {
@@ -83,8 +83,8 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
   }
 }
 
-void Replica::note_proxy_message(std::optional<PeerId> source, const ProxyHeader& header) {
-  proxies_.note_message(header, source);
+void Replica::record_proxy_message(std::optional<PeerId> source, const ProxyHeader& header) {
+  proxies_.record_message(header, source);
   if (!source || header.relay != context_.self || !follower_) return;
   const ReplicaIndex leader = context_.get_leader();
   if (context_.peers[leader].last_receive_time > context_.now.monotonic - kMaxRelaySilence) {
@@ -98,9 +98,9 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& subm
     ++context_.counters.invalid_messages;
     return;
   }
-  note_proxy_message(source, submit.header);
+  record_proxy_message(source, submit.header);
   ++context_.counters.received_batches;
-  note_waiting_batch();
+  record_waiting_batch();
   if (leader_) {
     leader_->handle_submit(submit);
   } else if (submit.responder) {
@@ -115,21 +115,21 @@ void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& subm
 }
 
 void Replica::handle_from_proxy(std::optional<PeerId> source, const Probe& probe) {
-  note_proxy_message(source, probe.header);
+  record_proxy_message(source, probe.header);
   if (context_.self < probe.recorded_marks.size())
-    disk_marks_.note_proxy_mark(probe.recorded_marks[context_.self]);
+    disk_marks_.record_proxy_mark(probe.recorded_marks[context_.self]);
   if (!leader_) context_.proxy_commit.merge(probe.known_commit);
   proxies_.set_log_query(probe.header.incarnation, probe.log_query);
   proxies_.drop_delivered_results(probe.header.incarnation, probe.pending_sequences);
   proxies_.queue_reply(probe.header.incarnation);
-  if (probe.needs_sync) note_waiting_batch();
+  if (probe.needs_sync) record_waiting_batch();
   if (leader_) leader_->handle_probe(probe);
 }
 
-void Replica::note_waiting_batch() {
+void Replica::record_waiting_batch() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= std::exchange(busy_until_, now + kBusyPeriod)) next_tick_time_ = now;
-  leader_timer_.note_waiting();
+  leader_timer_.record_waiting();
 }
 
 void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
@@ -161,16 +161,16 @@ void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbea
     return;
   }
   if (is_newly_formatted() && heartbeat.echoed_boot_nonce == context_.boot_nonce &&
-      heartbeat.knew_receiver_before_founding && heartbeat.view == View{} &&
+      heartbeat.knew_receiver_before_bootstrap && heartbeat.view == View{} &&
       heartbeat.last_index <= context_.log.get_last_index()) {
-    founding_peers_ |= get_mask(source);
+    bootstrap_peers_ |= get_mask(source);
   }
-  if (membership_.note_heartbeat(source, heartbeat)) {
+  if (lineage_tracker_.record_heartbeat(source, heartbeat)) {
     next_tick_time_ = context_.now.monotonic;
     heartbeat_requesters_ |= get_mask(source);
   }
   const bool is_same_log = heartbeat.lineage.id == context_.get_log_id();
-  apply_heartbeat(source, is_same_log ? heartbeat : membership_.redact_heartbeat(heartbeat));
+  apply_heartbeat(source, is_same_log ? heartbeat : lineage_tracker_.redact_heartbeat(heartbeat));
 }
 
 void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
@@ -178,14 +178,14 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   const bool is_same_process =
       peer.last_receive_time && heartbeat.boot_nonce == peer.heartbeat.boot_nonce;
   const MonotonicTime now = context_.now.monotonic;
-  const bool is_news = !is_same_process || !peer.is_alive(now) || !peer.has_answered ||
-                       heartbeat.suspects_leader || peer.heartbeat.suspects_leader ||
-                       heartbeat.state != peer.heartbeat.state;
-  if (is_news) next_tick_time_ = now;
+  const bool has_state_changed = !is_same_process || !peer.is_alive(now) || !peer.has_answered ||
+                                 heartbeat.suspects_leader || peer.heartbeat.suspects_leader ||
+                                 heartbeat.state != peer.heartbeat.state;
+  if (has_state_changed) next_tick_time_ = now;
   if (heartbeat.needs_heartbeat || !is_same_process) heartbeat_requesters_ |= get_mask(source);
   if (is_same_process) peer.update_loss_share(heartbeat.sequence);
-  peer.was_known_before_founding = context_.metadata.get().is_newly_formatted() ||
-                                   (is_same_process && peer.was_known_before_founding);
+  peer.was_known_before_bootstrap = context_.metadata.get().is_newly_formatted() ||
+                                    (is_same_process && peer.was_known_before_bootstrap);
   peer.heartbeat = heartbeat;
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
@@ -204,7 +204,7 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   }
   const bool is_from_leader =
       source == context_.get_leader() && heartbeat.view == context_.get_view();
-  if (is_from_leader && peer.is_participating()) leader_timer_.note_message();
+  if (is_from_leader && peer.is_participating()) leader_timer_.record_message();
   if (is_from_leader && heartbeat.is_leading) inputs_.last_policy = heartbeat.policy;
   // Proxies repeat their reports, unless they refuse this leader's log.
   if (is_from_leader && heartbeat.is_leading) context_.proxy_commit = {};
@@ -273,8 +273,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     const Peer& peer = context_.peers[replica];
     heartbeat.sequence = ++inputs_.peers[replica].sent_heartbeat_count;
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
-    heartbeat.comparison_point = membership_.find_comparison_point(replica);
-    heartbeat.knew_receiver_before_founding = peer.was_known_before_founding;
+    heartbeat.comparison_point = lineage_tracker_.find_comparison_point(replica);
+    heartbeat.knew_receiver_before_bootstrap = peer.was_known_before_bootstrap;
     heartbeat.token = context_.peer_tokens.get_token(replica);
     if (registration_ && registration_->is_revoking())
       heartbeat.revoked_token = context_.metadata.get_shutdown_record().tokens[replica];
@@ -292,7 +292,7 @@ void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {
   if (sync.view != context_.get_view() || context_.metadata.is_incarnation_superseded()) return;
   if (view_change_) view_change_->handle_sync(source, sync);
   if (source != context_.get_leader()) return;
-  leader_timer_.note_message();
+  leader_timer_.record_message();
   if (follower_) follower_->handle_sync(sync);
   if (recovery_ && recovery_->get_installer()) recovery_->get_installer()->handle_sync(sync);
 }
@@ -337,10 +337,10 @@ void Replica::handle_from_replica(ReplicaIndex, const PayloadReply& reply) {
   context_.fetched_buffer.add(context_.pool->intern(reply.batch_id, reply.payload),
                               context_.now.monotonic);
   if (!reply.is_last) return;
-  if (follower_) follower_->get_fetcher().note_last_payload_reply();
-  if (view_change_) view_change_->note_last_payload_reply();
+  if (follower_) follower_->get_fetcher().record_last_payload_reply();
+  if (view_change_) view_change_->record_last_payload_reply();
   if (recovery_ && recovery_->get_installer()) {
-    recovery_->get_installer()->get_fetcher().note_last_payload_reply();
+    recovery_->get_installer()->get_fetcher().record_last_payload_reply();
   }
 }
 
@@ -349,7 +349,7 @@ void Replica::handle_from_replica(ReplicaIndex, const ForwardedBatch& forwarded)
       forwarded.payload.size() > kMaxPayloadBytes)
     return;
   ++context_.counters.received_batches;
-  note_waiting_batch();
+  record_waiting_batch();
   BatchPointer batch = context_.pool->intern(forwarded.batch_id, forwarded.payload);
   batch->skipped_replicas = static_cast<uint8_t>(get_mask(context_.self));
   context_.late_buffer.add(std::move(batch), context_.now.monotonic);

@@ -67,7 +67,7 @@ ReplicaStatus Replica::get_status() const {
                   context_.quorums.get_majority())
             : "announcing the restart to the other replicas";
   } else if (context_.state == ReplicaState::kRestarting) {
-    status.reason = membership_.describe_founding_conflict();
+    status.reason = lineage_tracker_.describe_bootstrap_conflict();
     if (status.reason.empty()) status.reason = disk_marks_.describe_wait();
     // To the operator, and to `accept-loss`, it is not a complete disk.
     if (disk_marks_.is_unverified_copy()) status.state = ReplicaState::kRecovering;

@@ -70,25 +70,25 @@ void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   unanswered_requests_.push_back(request);
   Connection& connection = *request.connection;
   request.stream_sequence = connection.stream.next_sequence++;
-  connection.stream.note_arrival(connection.request_count > 1);
-  request.may_be_retry = connection.bursts.note_arrival(now, connection.request_count > 1,
-                                                        !connections_.accepts_command(connection));
+  connection.stream.record_arrival(connection.request_count > 1);
+  request.may_be_retry = connection.bursts.record_arrival(
+      now, connection.request_count > 1, !connections_.accepts_command(connection));
   connection.queued_requests.push_back(request);
   update_readiness(connection);
 }
 
-void Batcher::note_input_end(const Connection& connection) {
+void Batcher::record_input_end(const Connection& connection) {
   const auto submitted =
       std::ranges::find(connection.requests, Request::State::kSubmitted, &Request::state);
-  if (submitted != connection.requests.end()) note_timeout(*submitted);
+  if (submitted != connection.requests.end()) record_timeout(*submitted);
 }
 
-void Batcher::note_timeout(const Request& request) {
-  flow_.note_timeout(now_, request.arrival_time, find_batch(request.batch_sequence)->submit_time);
+void Batcher::record_timeout(const Request& request) {
+  flow_.record_timeout(now_, request.arrival_time, find_batch(request.batch_sequence)->submit_time);
 }
 
 void Batcher::detach_connection(Connection& connection) {
-  if (!connection.has_input_ended) note_input_end(connection);
+  if (!connection.has_input_ended) record_input_end(connection);
   backlogs_.erase(connection.client_id);
   connection.queued_requests.clear();
   connection.backoff_hook.unlink();
@@ -289,7 +289,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   if (batch == nullptr || batch->requests.empty()) return;
   commit_counts_[static_cast<size_t>(path)] += batch->command_count;
   commit_latency_.record(now_ - batch->submit_time, batch->command_count);
-  flow_.note_commit(batch->payload_bytes, now_ - batch->submit_time);
+  flow_.record_commit(batch->payload_bytes, now_ - batch->submit_time);
 
   const std::optional<BatchOutcome> outcome = decode_batch_results(results, encoded_replies_);
   const bool is_executed =
@@ -365,11 +365,11 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
   update_readiness(connection);
 }
 
-void Batcher::note_write(const Request& request, Position position, Batch& batch) {
+void Batcher::record_write(const Request& request, Position position, Batch& batch) {
   const bool is_duplicate =
       position > request.arrival_position && position <= batch.newest_position;
-  flow_.note_write(batch.submit_time, now_ - request.arrival_time,
-                   is_duplicate && request.may_be_retry);
+  flow_.record_write(batch.submit_time, now_ - request.arrival_time,
+                     is_duplicate && request.may_be_retry);
   batch.newest_position = std::max(batch.newest_position, position);
 }
 
@@ -380,8 +380,8 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& ba
         request, "TIMEOUT",
         fmt::format("this proxy cannot decode the leader's reply; {}", kUnknownOutcome));
   }
-  // In a batch group, the delayed copy is judged against a later window, where its request ID may
-  // no longer collide. NOSPACE would promise that the attempt has no effect.
+  // In a batch group, the delayed copy is classified against a later window, where its request ID
+  // may no longer collide. NOSPACE would promise that the attempt has no effect.
   if (request.may_execute_later && reply_.error.starts_with("NOSPACE")) {
     return connections_.fail_request(
         request, "TIMEOUT",
@@ -389,10 +389,10 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& ba
                     kUnknownOutcome));
   }
   if (request.spec->is_write() && reply_.shape != ReplyShape::kError) {
-    note_write(request, reply_.position, batch);
+    record_write(request, reply_.position, batch);
   }
   Connection* connection = request.connection;
-  if (connection != nullptr && !connection->has_input_ended) flow_.note_reply();
+  if (connection != nullptr && !connection->has_input_ended) flow_.record_reply();
   if (connection != nullptr && connection->log_read == &request &&
       reply_.shape == ReplyShape::kPosition) {
     request.state = Request::State::kReadingLog;
@@ -414,7 +414,7 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
     backlogs_[connection->client_id] = {connection, now_ + kBacklogRefusalPeriod,
                                         connection->log_read != nullptr};
   }
-  if (is_submitted) note_timeout(request);
+  if (is_submitted) record_timeout(request);
   unlink_request(request);
   if (is_submitted && find_batch(request.batch_sequence)->requests.empty()) {
     submitter.abandon(request.batch_sequence);

@@ -43,7 +43,7 @@ class Batcher : private CommitListener {
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
   void enqueue_request(MonotonicTime now, Request& request);
   // The client has closed or half-closed `connection`, so it may have timed out.
-  void note_input_end(const Connection& connection);
+  void record_input_end(const Connection& connection);
   void detach_connection(Connection& connection);
 
   // Sets the time of the commits that the submitter reports next.
@@ -81,11 +81,11 @@ class Batcher : private CommitListener {
 
   void handle_commit(uint64_t sequence, ByteView results, CommitPath path) override;
   void handle_loss(MonotonicTime send_time, uint64_t pending_bytes) override {
-    flow_.note_loss(now_, send_time, pending_bytes);
+    flow_.record_loss(now_, send_time, pending_bytes);
   }
   void answer_request(Request& request, ByteView encoded_reply, Batch& batch);
   // Tells flow control whether another attempt has taken `position` since `request` arrived.
-  void note_write(const Request& request, Position position, Batch& batch);
+  void record_write(const Request& request, Position position, Batch& batch);
   void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
@@ -99,7 +99,7 @@ class Batcher : private CommitListener {
   // Whether `request`, which was just taken, should be the last of its segment.
   bool should_separate(const Request& request) const;
   void expire_request(Request& request, Submitter& submitter);
-  void note_timeout(const Request& request);
+  void record_timeout(const Request& request);
   void refuse_request(Request& request);
   void refuse_backlogs(const Submitter& submitter);
 

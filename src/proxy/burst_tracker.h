@@ -13,7 +13,7 @@ class BurstTracker {
  public:
   // Returns whether the command may be a retry. `is_overlapping`: an earlier one has no reply yet.
   // `pauses_input`: the proxy will delay the arrival of the next one.
-  bool note_arrival(MonotonicTime now, bool is_overlapping, bool pauses_input) {
+  bool record_arrival(MonotonicTime now, bool is_overlapping, bool pauses_input) {
     if (!is_overlapping && !is_input_paused_) {
       retry_quota_ = 1;
     } else if (!is_input_paused_ && now - last_arrival_time_ >= kMinBurstInterval) {

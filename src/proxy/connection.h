@@ -81,7 +81,7 @@ struct Connection {
   PasswordCheck password_check = PasswordCheck::kNone;
   bool has_input_ended = false;
   bool has_peer_closed = false;    // It sends no more, but some of its input may still be unread.
-  bool has_scan_turn = false;      // See ConnectionTable::acquire_scan_turn().
+  bool has_scan_permit = false;    // See ConnectionTable::acquire_scan_permit().
   bool is_closing = false;         // No further command is accepted.
   bool is_in_transaction = false;  // Between MULTI and EXEC or DISCARD.
   RespParser parser;

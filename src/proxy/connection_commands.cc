@@ -207,12 +207,12 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
     writer.write_integer(static_cast<int64_t>(connection.client_id));
   } else if (is_subcommand("LIST", 0)) {
     if (authorize(connection, UserRole::kAdmin, "CLIENT LIST", writer) &&
-        connections_.acquire_scan_turn(connection)) {
+        connections_.acquire_scan_permit(connection)) {
       write_client_list(writer);
     }
   } else if (is_subcommand("KILL", 2) && matches_keyword(words[1], "ID")) {
     if (authorize(connection, UserRole::kAdmin, "CLIENT KILL", writer) &&
-        connections_.acquire_scan_turn(connection)) {
+        connections_.acquire_scan_permit(connection)) {
       return kill_client(connection, words[2], writer);
     }
   } else {

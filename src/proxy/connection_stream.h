@@ -18,7 +18,7 @@ struct ConnectionStream {
   bool needs_new_id() const { return id == 0 || generation > kMaxGeneration; }
 
   // `is_overlapping` says that an earlier command of the connection is unanswered.
-  void note_arrival(bool is_overlapping) {
+  void record_arrival(bool is_overlapping) {
     overlap_score = static_cast<uint8_t>(
         std::clamp(overlap_score + (is_overlapping ? kOverlapWeight : -1), 0, kMaxOverlapScore));
   }

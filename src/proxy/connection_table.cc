@@ -329,8 +329,8 @@ Connection* ConnectionTable::take_resumable_connection() {
   return take_first(resumable_connections_);
 }
 
-bool ConnectionTable::acquire_scan_turn(Connection& connection) {
-  if (std::exchange(connection.has_scan_turn, false)) return true;
+bool ConnectionTable::acquire_scan_permit(Connection& connection) {
+  if (std::exchange(connection.has_scan_permit, false)) return true;
   scanning_connections_.push_back(connection);
   return false;
 }

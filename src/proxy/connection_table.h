@@ -21,7 +21,7 @@ class ConnectionTable {
 
   ConnectionTable(const ProxyOptions& options, DetachHandler detach_handler);
 
-  // Sets the time by which stalls are judged.
+  // Sets the time by which stalls are classified.
   void set_time(MonotonicTime now) { now_ = now; }
 
   Connection& open_connection(std::string peer_address);
@@ -72,7 +72,7 @@ class ConnectionTable {
 
   // A command that visits every connection needs a turn, of which each poll grants one. Without it,
   // this returns false, and the connection waits for take_scanning_connection().
-  bool acquire_scan_turn(Connection& connection);
+  bool acquire_scan_permit(Connection& connection);
   Connection* take_scanning_connection();
   bool has_scanning_connection() const { return !scanning_connections_.empty(); }
 

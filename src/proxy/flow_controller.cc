@@ -49,7 +49,8 @@ Duration compute_spacing(const SubmitLoad& load) {
 
 }  // namespace
 
-void FlowController::note_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes) {
+void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
+                                 uint64_t pending_bytes) {
   // The losses of one round trip halve the window once.
   if (send_time < last_loss_reduction_time_) return;
   CIDREL_PROBE("proxy.window_halved");
@@ -60,8 +61,8 @@ void FlowController::note_loss(MonotonicTime now, MonotonicTime send_time, uint6
   if (!client_timeout_) last_limiting_time_ = now;
 }
 
-void FlowController::note_timeout(MonotonicTime now, MonotonicTime arrival_time,
-                                  MonotonicTime submit_time) {
+void FlowController::record_timeout(MonotonicTime now, MonotonicTime arrival_time,
+                                    MonotonicTime submit_time) {
   if (now - arrival_time < kMinClientTimeout) return;
   timeout_share_ += (1 - timeout_share_) * kOutcomeWeight;
   // The commands from before the last reduction say nothing about the current window.
@@ -72,13 +73,13 @@ void FlowController::note_timeout(MonotonicTime now, MonotonicTime arrival_time,
   last_timeout_reduction_time_ = last_limiting_time_ = now;
 }
 
-void FlowController::note_write(MonotonicTime submit_time, Duration latency, bool is_retry) {
+void FlowController::record_write(MonotonicTime submit_time, Duration latency, bool is_retry) {
   // Without any queue, a write may wait for its predecessor's commit and for its own.
   const Duration queue_delay = latency - 2 * base_commit_latency_.value_or(latency);
-  delay_limiter_.note_write(submit_time, queue_delay, is_retry);
+  delay_limiter_.record_write(submit_time, queue_delay, is_retry);
 }
 
-void FlowController::note_commit(uint64_t payload_bytes, Duration latency) {
+void FlowController::record_commit(uint64_t payload_bytes, Duration latency) {
   commit_sample_.byte_count += payload_bytes;
   commit_sample_.min_latency = std::min(commit_sample_.min_latency.value_or(latency), latency);
   const bool is_fast = client_timeout_ && latency < *client_timeout_ / kFastGrowthLatencyDivisor;

@@ -24,16 +24,16 @@ class FlowController {
       : max_window_bytes_(max_window_bytes), window_bytes_(max_window_bytes) {}
 
   // A batch that was sent at `send_time` is lost.
-  void note_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes);
+  void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes);
   // A command that was submitted at `submit_time` has lost its client or reached the request
   // timeout.
-  void note_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
+  void record_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
   // A command has been answered while its client was waiting.
-  void note_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
+  void record_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
   // A write has committed, `latency` after its arrival. `is_retry`: so has another attempt since
   // then.
-  void note_write(MonotonicTime submit_time, Duration latency, bool is_retry);
-  void note_commit(uint64_t payload_bytes, Duration latency);
+  void record_write(MonotonicTime submit_time, Duration latency, bool is_retry);
+  void record_commit(uint64_t payload_bytes, Duration latency);
   // Restores a window that has delayed no command for a second. Call it before each decision.
   void update_window(MonotonicTime now, bool has_queued_commands, const SubmitLoad& load);
 

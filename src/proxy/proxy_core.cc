@@ -115,9 +115,9 @@ class ProxyCore::Implementation {
       connections.mark_changed(*connection);
     }
     if (Connection* connection = connections.take_scanning_connection()) {
-      connection->has_scan_turn = true;
+      connection->has_scan_permit = true;
       process_input(now.monotonic, *connection, {});
-      connection->has_scan_turn = false;
+      connection->has_scan_permit = false;
       connections.mark_changed(*connection);
     }
     submitter.set_position_watched(log_reader.has_blocked_readers());
@@ -246,7 +246,7 @@ void ProxyCore::set_tls_input_bytes(ClockReading now, ConnectionId id, size_t si
 
 void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {
   implementation_->set_time(now.monotonic);
-  implementation_->batcher.note_input_end(get_connection(id));
+  implementation_->batcher.record_input_end(get_connection(id));
   get_connection(id).has_input_ended = true;
   handle_peer_close(now, id);
 }

@@ -19,7 +19,8 @@ constexpr Duration kRedundancyExpiry = 5s;
 
 }  // namespace
 
-void QueueDelayLimiter::note_write(MonotonicTime submit_time, Duration queue_delay, bool is_retry) {
+void QueueDelayLimiter::record_write(MonotonicTime submit_time, Duration queue_delay,
+                                     bool is_retry) {
   // The writes from before the last reduction say nothing about the current limit.
   if (limit_ && submit_time < last_redundant_time_) return;
   ++sample_.write_count;

@@ -18,7 +18,7 @@ namespace cidrel {
 class QueueDelayLimiter {
  public:
   // A write that was submitted at `submit_time` has committed.
-  void note_write(MonotonicTime submit_time, Duration queue_delay, bool is_retry);
+  void record_write(MonotonicTime submit_time, Duration queue_delay, bool is_retry);
   // Call before each use of the getters.
   void update_limit(MonotonicTime now);
 

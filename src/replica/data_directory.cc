@@ -6,7 +6,7 @@
 #include "disk/block_file.h"
 #include "disk/data_layout.h"
 #include "protocol/log/wal_replay.h"
-#include "replica/founding_record.h"
+#include "replica/bootstrap_record.h"
 #include "storage/repair/queued_task_runner.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_wal.h"
@@ -29,7 +29,7 @@ std::string describe_identity(const DirectoryIdentity& identity) {
 
 bool is_expected_name(std::string_view name) {
   return name.starts_with(kIdentityFileName) || name.starts_with(kStateMachineFileName) ||
-         name.starts_with(kManifestCopyName) || name.starts_with(kFoundingRecordFileName) ||
+         name.starts_with(kManifestCopyName) || name.starts_with(kBootstrapRecordFileName) ||
          name == kWalDirectoryName || name == kCheckpointDirectoryName ||
          name == kHistoryDirectoryName || name == kStagingDirectoryName ||
          name == kLostAndFoundName || name.starts_with(kStateHashFilePrefix);
@@ -92,9 +92,9 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
   return write_directory_identity(file_system, directory, identity);
 }
 
-Status write_founding_log(FileSystem& file_system, const std::string& directory,
-                          const DirectoryIdentity& identity, const WalOptions& wal_options,
-                          uint64_t boot_nonce) {
+Status write_bootstrap_log(FileSystem& file_system, const std::string& directory,
+                           const DirectoryIdentity& identity, const WalOptions& wal_options,
+                           uint64_t boot_nonce) {
   QueuedTaskRunnerFactory runner_factory;
   WalReplay replay({});
   CIDREL_ASSIGN_OR_RETURN(const std::unique_ptr<SegmentedWal> wal,
@@ -113,7 +113,7 @@ Status format_replica_directory(FileSystem& file_system, const std::string& dire
                                 uint64_t boot_nonce) {
   CIDREL_RETURN_IF_ERROR(create_empty_directory(file_system, directory));
   CIDREL_RETURN_IF_ERROR(claim_data_directory(file_system, directory, identity));
-  return write_founding_log(file_system, directory, identity, wal_options, boot_nonce);
+  return write_bootstrap_log(file_system, directory, identity, wal_options, boot_nonce);
 }
 
 }  // namespace cidrel

@@ -41,9 +41,9 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
 
 // Makes a claimed directory without a write-ahead log a founding member of its cluster. It waits
 // for no task. `boot_nonce` is random.
-Status write_founding_log(FileSystem& file_system, const std::string& directory,
-                          const DirectoryIdentity& identity, const WalOptions& wal_options,
-                          uint64_t boot_nonce);
+Status write_bootstrap_log(FileSystem& file_system, const std::string& directory,
+                           const DirectoryIdentity& identity, const WalOptions& wal_options,
+                           uint64_t boot_nonce);
 
 // All three steps, for a new cluster.
 Status format_replica_directory(FileSystem& file_system, const std::string& directory,

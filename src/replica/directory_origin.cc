@@ -8,8 +8,8 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "disk/data_layout.h"
+#include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
-#include "replica/founding_record.h"
 #include "replica/stop_marker.h"
 #include "storage/checkpoint/state_file.h"
 #include "storage/storage_engine.h"
@@ -27,17 +27,17 @@ struct OriginRecord {
   uint64_t mark_id = 0;  // Random. A directory that is formatted or restored gets another.
   uint64_t anchor_checksum = 0;
   DiskTrust trust = DiskTrust::kOriginal;
-  WalSequence judged_sequence;  // `trust` applies while the log does not go beyond it.
+  WalSequence classified_sequence;  // `trust` applies while the log does not go beyond it.
   // Release 0.2.0 stored only the fields above.
   uint64_t generation = 0;  // Raised by each rollback.
   std::string path;         // The directory's canonical path, which names the mark.
   // Of the last complete log that `trust` applied to, which may return after a start without it.
-  uint64_t judged_log_checksum = 0;
+  uint64_t classified_log_checksum = 0;
   uint64_t anchor_inode_checksum = 0;  // 0 if unknown, as up to release 0.3.0.
   uint64_t boot_id =
       0;  // Random. It is drawn at each start without a valid mark, which repeats it.
-  CIDREL_FIELDS(mark_id, anchor_checksum, trust, judged_sequence, generation, path,
-                judged_log_checksum, anchor_inode_checksum, boot_id)
+  CIDREL_FIELDS(mark_id, anchor_checksum, trust, classified_sequence, generation, path,
+                classified_log_checksum, anchor_inode_checksum, boot_id)
 };
 
 // The generation and the sequence.
@@ -85,15 +85,15 @@ bool refresh_anchor_checksums(FileSystem& file_system, const std::string& direct
 
 // For logs of earlier releases, which recorded no inodes. `cp -a`, `rsync -a` and `tar` date a file
 // back to before its birth. A write after a backward step of the wall clock does that too, but also
-// to the change time. Files born until `judged_time` have been judged before.
+// to the change time. Files born until `classified_time` have been classified before.
 Result<bool> has_backdated_wal_file(FileSystem& file_system, const std::string& directory,
-                                    Duration judged_time) {
+                                    Duration classified_time) {
   const std::string wal_directory = join_path(directory, kWalDirectoryName);
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(wal_directory));
   return std::ranges::any_of(names, [&](const std::string& name) {
     const auto file = file_system.get_file_origin(join_path(wal_directory, name));
     return file && file->change_time >= file->birth_time &&
-           file->birth_time > std::max(file->modification_time, judged_time);
+           file->birth_time > std::max(file->modification_time, classified_time);
   });
 }
 
@@ -240,7 +240,7 @@ bool DirectoryOrigin::is_rolled_back(FileSystem& file_system, const std::string&
   if (!encoded || !path) return false;
   OriginRecord record;
   ByteReader(*encoded).read(record);
-  if (record.trust == DiskTrust::kRolledBack && last_sequence <= record.judged_sequence)
+  if (record.trust == DiskTrust::kRolledBack && last_sequence <= record.classified_sequence)
     return true;
   const std::string& previous_path =
       find_previous_wal_path(file_system, directory) ? record.path : *path;
@@ -296,7 +296,7 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
   if (is_relabeled) is_copied = false;
   is_copied |= owner_id != 0 && owner_id != record.mark_id && restored.metadata.is_complete() &&
                !restored.metadata.is_newly_formatted();
-  // A start that ended before the peers had judged the disk has left a mark, but no owner.
+  // A start that ended before the peers had classified the disk has left a mark, but no owner.
   origin.was_mark_missing_ = !has_valid_mark || owner_id == 0;
   origin.mark_id_ = record.mark_id;
   origin.path_owner_ = map_mark(file_system, get_owner_name(path, instance_name));
@@ -328,18 +328,18 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     CIDREL_RETURN_IF_ERROR(sync_copied_directory(file_system, directory));
 
   const uint64_t log_checksum = compute_log_checksum(last_sequence, restored);
-  const bool is_judged =
-      last_sequence <= record.judged_sequence || log_checksum == record.judged_log_checksum;
-  origin.trust_ = std::max(found_trust, is_judged ? record.trust : DiskTrust::kOriginal);
+  const bool is_classified =
+      last_sequence <= record.classified_sequence || log_checksum == record.classified_log_checksum;
+  origin.trust_ = std::max(found_trust, is_classified ? record.trust : DiskTrust::kOriginal);
   origin.generation_ = record.generation;
   record.path = path;
   const uint64_t previous_boot_id = record.boot_id;
   if (!has_valid_mark) record.boot_id = boot_nonce;
   if (origin.trust_ != DiskTrust::kOriginal) {
     record.trust = origin.trust_;
-    // A longer log that was judged earlier may yet return.
-    record.judged_sequence = std::max(record.judged_sequence, last_sequence);
-    if (restored.metadata.is_complete()) record.judged_log_checksum = log_checksum;
+    // A longer log that was classified earlier may yet return.
+    record.classified_sequence = std::max(record.classified_sequence, last_sequence);
+    if (restored.metadata.is_complete()) record.classified_log_checksum = log_checksum;
   }
   if (has_no_record || found_trust != DiskTrust::kOriginal) {
     CIDREL_RETURN_IF_ERROR(write_origin(file_system, directory, record));
@@ -356,9 +356,9 @@ Result<DirectoryOrigin> DirectoryOrigin::open(FileSystem& file_system, const std
     origin.file_system_ = &file_system;
     origin.directory_ = directory;
   }
-  // The next records of a lost or truncated log reuse sequences below `judged_sequence`.
-  if (origin.trust_ != DiskTrust::kOriginal && last_sequence < record.judged_sequence) {
-    record.judged_sequence = last_sequence;
+  // The next records of a lost or truncated log reuse sequences below `classified_sequence`.
+  if (origin.trust_ != DiskTrust::kOriginal && last_sequence < record.classified_sequence) {
+    record.classified_sequence = last_sequence;
     origin.pending_record_ = {&file_system, join_path(directory, kOriginFileName),
                               encode_values(record), last_sequence};
   }
@@ -388,8 +388,8 @@ void DirectoryOrigin::set_high_water_mark(WalSequence durable_sequence, bool is_
   if (mark_ && (is_participating || load_mark(*mark_).first == generation_)) {
     raise_mark(*mark_, {generation_, durable_sequence});
   }
-  if (pending_record_ && is_participating && durable_sequence > pending_record_->judged_sequence)
-      [[unlikely]] {
+  if (pending_record_ && is_participating &&
+      durable_sequence > pending_record_->classified_sequence) [[unlikely]] {
     const Status status = write_metadata_file(*pending_record_->file_system, pending_record_->path,
                                               kOriginFormat, pending_record_->content);
     pending_record_.reset();

@@ -52,12 +52,13 @@ class DirectoryOrigin {
   void record_clean_stop(WalSequence last_sequence);
 
  private:
-  // Replaces `identity.origin` once the replica participates with a record after `judged_sequence`.
+  // Replaces `identity.origin` once the replica participates with a record after
+  // `classified_sequence`.
   struct PendingRecord {
     FileSystem* file_system;
     std::string path;
     Bytes content;
-    WalSequence judged_sequence;
+    WalSequence classified_sequence;
   };
 
   void claim_path();

@@ -89,9 +89,9 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       node->origin_.was_mark_missing(),
       node->origin_.get_shared_tokens()};
   node->held_index_ = restored.held_index;
-  if (!restored.metadata.is_newly_formatted()) node->founding_sequence_ = WalSequence{};
+  if (!restored.metadata.is_newly_formatted()) node->bootstrap_sequence_ = WalSequence{};
   if (!restored.fragments.keys.empty() || !restored.fragments.payloads.empty()) {
-    node->log_salvager_
+    node->log_repairer_
         .emplace(std::move(restored.fragments), replica_identity, storage.peers,
                  environment.wal_runner_factory)
         .register_methods(environment.rpc_registry);
@@ -129,7 +129,7 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
   origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->has_resumed_directory());
-  if (log_salvager_) log_salvager_->poll(now.monotonic, *replica_);
+  if (log_repairer_) log_repairer_->poll(now.monotonic, *replica_);
   const MonotonicTime protocol_time = replica_->poll(now);
   io_scheduler_->set_in_majority(replica_->is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.
@@ -154,9 +154,10 @@ void ReplicaNode::publish_log_id() {
   if (id != stored_log_id_.load()) stored_log_id_ = id;
   // No checkpoint or archive object may name an ID that can still change.
   const LogLineage& lineage = replica_->get_lineage();
-  if (!founding_sequence_ && !replica_->is_newly_formatted())
-    founding_sequence_ = wal_->get_last_sequence();
-  const bool is_founded = founding_sequence_ && wal_->get_durable_sequence() >= *founding_sequence_;
+  if (!bootstrap_sequence_ && !replica_->is_newly_formatted())
+    bootstrap_sequence_ = wal_->get_last_sequence();
+  const bool is_founded =
+      bootstrap_sequence_ && wal_->get_durable_sequence() >= *bootstrap_sequence_;
   const LogId final_id =
       !is_founded || lineage.is_derived || lineage.is_renewal_pending() ? LogId{} : id;
   if (std::exchange(final_log_id_, final_id) == final_id) return;

@@ -14,7 +14,7 @@
 #include "replica/directory_origin.h"
 #include "replica/log_origin.h"
 #include "replica/log_page_service.h"
-#include "replica/log_salvager.h"
+#include "replica/log_repairer.h"
 #include "storage/storage_engine.h"
 #include "wal/segmented_wal.h"
 
@@ -97,7 +97,7 @@ class ReplicaNode {
   std::atomic<LogId> stored_log_id_;
   LogId final_log_id_;  // Equal to `stored_log_id_`, or 0 while that can still change.
   // The write-ahead log has the founder's final ID through this record. Empty until it is chosen.
-  std::optional<WalSequence> founding_sequence_;
+  std::optional<WalSequence> bootstrap_sequence_;
   std::mutex log_identity_mutex_;
   std::optional<LogIdentity> log_identity_;  // Of `final_log_id_`.
   std::optional<LogRpcClient> peers_;
@@ -110,7 +110,7 @@ class ReplicaNode {
   LogOrigin log_origin_;
   std::unique_ptr<LogPageService> page_service_;
   std::unique_ptr<Replica> replica_;
-  std::optional<LogSalvager> log_salvager_;
+  std::optional<LogRepairer> log_repairer_;
   LogIndex held_index_;  // See RestoredReplica.
 };
 

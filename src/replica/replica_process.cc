@@ -12,9 +12,9 @@
 #include "node/heap_prefaulter.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
+#include "replica/bootstrap_record.h"
 #include "replica/disk_wait_reporter.h"
 #include "replica/execution_thread.h"
-#include "replica/founding_record.h"
 #include "replica/memory_budget.h"
 #include "replica/replica_config.h"
 #include "replica/replica_status_json.h"
@@ -32,12 +32,12 @@ constexpr std::string_view kIdLossPlanFileName = "id-loss-plan";
 class ReplicaService final : public NodeService {
  public:
   ReplicaService(NodeRuntime& runtime, ReplicaNode& node, ExecutionThread& execution_thread,
-                 FoundingRecord& founding_record, FileSystem& file_system)
+                 BootstrapRecord& bootstrap_record, FileSystem& file_system)
       : runtime_(runtime),
         loop_(runtime.get_event_loop()),
         node_(node),
         execution_thread_(execution_thread),
-        founding_record_(founding_record),
+        bootstrap_record_(bootstrap_record),
         file_system_(file_system),
         disk_wait_reporter_(list_replica_names(runtime.get_config())),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
@@ -65,7 +65,7 @@ class ReplicaService final : public NodeService {
   }
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
-    founding_record_.note_agreeing_node(source);
+    bootstrap_record_.record_agreeing_node(source);
     node_.handle_message(now, source, message);
   }
 
@@ -196,7 +196,7 @@ class ReplicaService final : public NodeService {
   EventLoop& loop_;
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
-  FoundingRecord& founding_record_;
+  BootstrapRecord& bootstrap_record_;
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
   DiskWaitReporter disk_wait_reporter_;
@@ -234,9 +234,9 @@ Status run_replica_process(const Config& config, std::string_view name,
       config.durability == Durability::kDisk ? std::optional(watcher) : std::nullopt);
 
   CIDREL_ASSIGN_OR_RETURN(
-      FoundingRecord founding_record,
-      FoundingRecord::open(*file_system, directory, runtime->get_cluster_settings(), state_machine,
-                           static_cast<uint32_t>(config.replicas.size())));
+      BootstrapRecord bootstrap_record,
+      BootstrapRecord::open(*file_system, directory, runtime->get_cluster_settings(), state_machine,
+                            static_cast<uint32_t>(config.replicas.size())));
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
                           ExecutionThread::create(config.network.poll_mode));
@@ -265,10 +265,10 @@ Status run_replica_process(const Config& config, std::string_view name,
   // Opening has compared the settings with those of any checkpoint.
   if (node->get_status().last_index != LogIndex{} &&
       !node->get_application().get_checkpoint_store().pin_published()) {
-    founding_record.omit_request_id_key();
+    bootstrap_record.omit_request_id_key();
   }
-  founding_record.note_agreeing_node(PeerId{index});
-  ReplicaService service(*runtime, *node, *execution_thread, founding_record, *file_system);
+  bootstrap_record.record_agreeing_node(PeerId{index});
+  ReplicaService service(*runtime, *node, *execution_thread, bootstrap_record, *file_system);
   CIDREL_RETURN_IF_ERROR(service.detect_id_loss_plan());
   const StorageStatusSource storage_status(*node);
   runtime->add_status_source(execution_thread->get_event_loop(), storage_status);

@@ -80,7 +80,8 @@ enum class BatchKind : uint8_t {
 struct BatchHeader {
   uint8_t version = kBatchFormatVersion;
   BatchKind kind = BatchKind::kNormal;
-  // A recent committed position. IDs are judged against the deduplication window that ends there.
+  // A recent committed position. IDs are classified against the deduplication window that ends
+  // there.
   Position known_position;
   // The proxy's wall clock in Unix microseconds, for LOG.READ WITHTIME. It affects no result.
   int64_t wall_time_us = 0;

@@ -23,7 +23,7 @@ void ReadReplyCache::insert_reply(const Key& key, LogIndex index, Position tail,
   entries_.push_back({key, index, tail, previous_number, Bytes(reply)});
   for (byte_count_ += sizeof(Entry) + reply.size(); byte_count_ > kMaxBytes; ++first_number_) {
     byte_count_ -= sizeof(Entry) + entries_.front().reply.size();
-    note_eviction(entries_.front());
+    record_eviction(entries_.front());
     entries_.pop_front();
     // The oldest entries have left the cache.
     if (constexpr size_t kDistance = 2; entries_.size() > 2 * kDistance) {
@@ -43,7 +43,7 @@ std::optional<ByteView> ReadReplyCache::find_reply(const Key& key, Position know
   return std::nullopt;
 }
 
-void ReadReplyCache::note_eviction(const Entry& entry) {
+void ReadReplyCache::record_eviction(const Entry& entry) {
   evictions_.resize(kBucketCount);
   Evictions& evictions = evictions_[get_bucket({entry.key.stream_id})];
   if (std::exchange(evictions.stream_id, entry.key.stream_id) != entry.key.stream_id) {

@@ -63,7 +63,7 @@ class ReadReplyCache {
     LogIndex earlier_last_index;    // The highest of those that `end_sequence` omits.
   };
 
-  void note_eviction(const Entry& entry);
+  void record_eviction(const Entry& entry);
   static size_t get_bucket(const Key& key);
 
   std::deque<Entry> entries_;

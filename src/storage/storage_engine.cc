@@ -272,7 +272,7 @@ bool StorageEngine::can_execute() const {
       log_saver_.get_save_index() > executor_.get_executed().point.index ||
       executor_.get_speculative_bytes() <= options_.speculative_memory_bytes;
   return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
-         !keeps_given_up_ids() && lifecycle_ != StorageLifecycle::kRewriting &&
+         !keeps_discarded_ids() && lifecycle_ != StorageLifecycle::kRewriting &&
          fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
          has_speculative_memory &&
          checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
@@ -285,7 +285,7 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
   // saved log must include this entry.
   const auto extend_log_save = [&] {
     const LogIndex save_index = log_saver_.get_save_index();
-    if (point.index <= save_index && has_table() && !keeps_given_up_ids() &&
+    if (point.index <= save_index && has_table() && !keeps_discarded_ids() &&
         exchange_.get_scrubber().list_damaged_names().empty()) {
       log_saver_.confirm_execution(save_index, point.index);
     }
@@ -405,7 +405,7 @@ CheckpointExchange::LocalState StorageEngine::get_local_state() const {
           lifecycle_ == StorageLifecycle::kRepairing,
           rebuilder_.get_failure().has_value(),
           is_log_verified_(),
-          keeps_given_up_ids() ? id_loss_sources_ : std::vector<ReplicaIndex>()};
+          keeps_discarded_ids() ? id_loss_sources_ : std::vector<ReplicaIndex>()};
 }
 
 void StorageEngine::request_state_transfer(LogIndex minimum_index,

@@ -107,7 +107,7 @@ class StorageEngine final : public Application, private CommitObserver {
                     uint32_t command_offset, ByteView reply) override;
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
   bool has_table() const { return lifecycle_ >= StorageLifecycle::kServing; }
-  bool keeps_given_up_ids() const { return id_loss_count_ < required_id_loss_count_; }
+  bool keeps_discarded_ids() const { return id_loss_count_ < required_id_loss_count_; }
   bool can_execute() const;
   void start_checkpoint();
   // Makes `manifest` the live state, with `table`.

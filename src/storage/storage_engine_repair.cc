@@ -103,7 +103,7 @@ void StorageEngine::require_id_loss_count(uint32_t count,
 }
 
 std::string StorageEngine::describe_damage() const {
-  if (keeps_given_up_ids())
+  if (keeps_discarded_ids())
     return "execution waits for the checkpoint of a replica that has given up request IDs";
   if (const auto& failure = rebuilder_.get_failure()) {
     return fmt::format("no reachable replica can repair the checkpoint: {}", failure->description);

@@ -7,7 +7,7 @@
 #include "base/logging.h"
 #include "disk/io_scheduler.h"
 #include "wal/memory_tail.h"
-#include "wal/segment_supply.h"
+#include "wal/segment_preallocator.h"
 #include "wal/wal_encoder.h"
 
 namespace cidrel {
@@ -111,14 +111,14 @@ class OpenWal final : public SegmentedWal {
  public:
   OpenWal(const WalEnvironment& environment, const WalOptions& options, std::string tail_name,
           uint64_t blocks_per_segment, WalEncoder encoder, std::optional<MemoryTail> tail,
-          std::unique_ptr<SegmentSupply> supply)
+          std::unique_ptr<SegmentPreallocator> supply)
       : environment_(environment),
         options_(options),
         tail_name_(std::move(tail_name)),
         blocks_per_segment_(blocks_per_segment),
         encoder_(std::move(encoder)),
         tail_(std::move(tail)),
-        supply_(std::move(supply)),
+        preallocator_(std::move(supply)),
         submitted_end_(encoder_.get_append_block()),
         flushed_end_(submitted_end_),
         flushed_sequence_(encoder_.get_last_sequence()),
@@ -145,11 +145,11 @@ class OpenWal final : public SegmentedWal {
 
   bool has_capacity() const override {
     return get_unflushed_bytes() < options_.buffer_bytes &&
-           supply_->has_capacity(encoder_.get_append_block());
+           preallocator_->has_capacity(encoder_.get_append_block());
   }
 
   bool is_at_size_limit() const override {
-    return supply_->is_at_size_limit(encoder_.get_append_block());
+    return preallocator_->is_at_size_limit(encoder_.get_append_block());
   }
 
   void release_before(WalSequence sequence) override {
@@ -158,7 +158,7 @@ class OpenWal final : public SegmentedWal {
   void retain_for_peers(LogIndex index) override { first_peer_index_ = index; }
 
   Status collect_completions(MonotonicTime now) override {
-    if (status_ && !supply_->get_status()) status_ = supply_->get_status();
+    if (status_ && !preallocator_->get_status()) status_ = preallocator_->get_status();
     if (status_ && get_unflushed_bytes() > options_.buffer_bytes + kMaxOverflowBytes) {
       status_ = make_error("{} bytes of the write-ahead log in {} wait for a stalled or full disk",
                            get_unflushed_bytes(), environment_.directory);
@@ -175,16 +175,17 @@ class OpenWal final : public SegmentedWal {
 
   MonotonicTime start_writes(MonotonicTime now) override {
     if (!status_) return kNever;
-    supply_->set_bulk_mode(is_bulk_ || has_backlog());
+    preallocator_->set_bulk_mode(is_bulk_ || has_backlog());
     // On a slow disk, no flush completes while a segment is being created.
     if (has_backlog()) report_log_activity(now);
-    supply_->poll(now, {flushed_end_, encoder_.get_append_block(),
-                        std::min(released_sequence_, flushed_sequence_ + 1),
-                        encoder_.get_bookmark().get_index(), first_peer_index_});
-    if (encoder_.has_write() && supply_->awaits_content(submitted_end_)) fill_new_segment(now);
+    preallocator_->poll(now, {flushed_end_, encoder_.get_append_block(),
+                              std::min(released_sequence_, flushed_sequence_ + 1),
+                              encoder_.get_bookmark().get_index(), first_peer_index_});
+    if (encoder_.has_write() && preallocator_->awaits_content(submitted_end_))
+      fill_new_segment(now);
     while (encoder_.has_write() &&
            flushes_.size() < get_max_flush_count(encoder_.has_full_write())) {
-      File* file = supply_->find_file(submitted_end_);
+      File* file = preallocator_->find_file(submitted_end_);
       if (file == nullptr) break;
       pending_since_ = std::min(pending_since_, now);
       if (const MonotonicTime due_time = get_flush_due_time(); due_time > now) return due_time;
@@ -195,7 +196,7 @@ class OpenWal final : public SegmentedWal {
 
   Status close() override {
     CIDREL_RETURN_IF_ERROR(status_);
-    SegmentStore& store = supply_->stop();
+    SegmentStore& store = preallocator_->stop();
     queue_.reset();
     status_ = make_error("the write-ahead log in {} is closed", environment_.directory);
     // The outcome of these writes is unknown. Repeating one leaves each sector old or identical.
@@ -209,7 +210,7 @@ class OpenWal final : public SegmentedWal {
   }
 
   uint64_t get_retained_bytes() const override {
-    return supply_->get_retained_bytes(encoder_.get_append_block());
+    return preallocator_->get_retained_bytes(encoder_.get_append_block());
   }
 
   void report_metrics(MetricSink& sink) const override {
@@ -218,13 +219,13 @@ class OpenWal final : public SegmentedWal {
     sink.add_counter({"wal_flushed_bytes_total", "Bytes flushed, including padding."},
                      environment_.stored_log->get_flushed_bytes());
     sink.add_counter({"wal_segment_creations_total", "Attempts to create a new segment."},
-                     supply_->get_created_count());
+                     preallocator_->get_created_count());
     sink.add_gauge({"wal_unflushed_bytes", "Bytes that wait for a flush."},
                    static_cast<double>(get_unflushed_bytes()));
     sink.add_gauge({"wal_retained_bytes", "Disk space of the records that are not released."},
                    static_cast<double>(get_retained_bytes()));
     sink.add_gauge({"wal_allocated_bytes", "Disk space of all segments."},
-                   static_cast<double>(supply_->get_allocated_bytes()));
+                   static_cast<double>(preallocator_->get_allocated_bytes()));
     sink.add_gauge({"wal_has_capacity", "1 if the write-ahead log accepts payloads."},
                    has_capacity() ? 1 : 0);
   }
@@ -272,14 +273,15 @@ class OpenWal final : public SegmentedWal {
       flush.creates_segment = true;
       content.push_back(flush.write.get_bytes());
     } while (encoder_.has_write() && submitted_end_ % blocks_per_segment_ != 0);
-    supply_->create_segment(std::move(content));
+    preallocator_->create_segment(std::move(content));
   }
 
   Flush& add_flush(MonotonicTime now) {
     const WalWrite& write = flushes_.emplace_back(Flush{encoder_.take_write(), now}).write;
     submitted_end_ = write.end_block;
     pending_since_ = kNever;
-    supply_->add_segment_start({write.first_block / blocks_per_segment_, write.first_sequence});
+    preallocator_->add_segment_start(
+        {write.first_block / blocks_per_segment_, write.first_sequence});
     if (tail_) tail_->mark_flush_start();
     return flushes_.back();
   }
@@ -288,7 +290,7 @@ class OpenWal final : public SegmentedWal {
     // A new segment costs the same with any content. If those records counted, background work
     // would yield to empty blocks, and no checkpoint would end the log's growth.
     const bool lacks_spare_segment =
-        supply_->find_file(encoder_.get_append_block() + blocks_per_segment_) == nullptr;
+        preallocator_->find_file(encoder_.get_append_block() + blocks_per_segment_) == nullptr;
     const uint64_t content_bytes =
         lacks_spare_segment ? std::min(options_.segment_bytes, options_.buffer_bytes / 2) : 0;
     environment_.file_system.get_io_scheduler().record_log_write(
@@ -307,8 +309,8 @@ class OpenWal final : public SegmentedWal {
 
   void retire_flushes() {
     const auto is_durable = [&](const Flush& flush) {
-      return flush.is_complete ||
-             (flush.creates_segment && supply_->find_file(flush.write.first_block) != nullptr);
+      return flush.is_complete || (flush.creates_segment &&
+                                   preallocator_->find_file(flush.write.first_block) != nullptr);
     };
     for (; !flushes_.empty() && is_durable(flushes_.front()); flushes_.pop_front()) {
       WalWrite& write = flushes_.front().write;
@@ -327,8 +329,9 @@ class OpenWal final : public SegmentedWal {
   const uint64_t blocks_per_segment_;
   WalEncoder encoder_;
   std::optional<MemoryTail> tail_;
-  std::deque<Flush> flushes_;              // Started, and not yet part of the durable prefix.
-  std::unique_ptr<SegmentSupply> supply_;  // Its task may use the buffers of `flushes_`.
+  std::deque<Flush> flushes_;  // Started, and not yet part of the durable prefix.
+  std::unique_ptr<SegmentPreallocator>
+      preallocator_;  // Its task may use the buffers of `flushes_`.
   BlockNumber submitted_end_;
   BlockNumber flushed_end_;
   WalSequence flushed_sequence_;
@@ -390,12 +393,12 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
     CIDREL_RETURN_IF_ERROR(store.set_tail_token(token));
   }
   CIDREL_ASSIGN_OR_RETURN(
-      auto supply,
-      SegmentSupply::open(std::move(store), scan, encoder.get_append_block(),
-                          {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes},
-                          *environment.stored_log,
-                          environment.runner_factory.create_runner(
-                              "wal-segments", TaskPriority::kLatencySensitive)));
+      auto supply, SegmentPreallocator::open(
+                       std::move(store), scan, encoder.get_append_block(),
+                       {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes},
+                       *environment.stored_log,
+                       environment.runner_factory.create_runner("wal-segments",
+                                                                TaskPriority::kLatencySensitive)));
   return std::make_unique<OpenWal>(environment, options, tail_name, blocks_per_segment,
                                    std::move(encoder), std::move(tail), std::move(supply));
 }

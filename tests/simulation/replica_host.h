@@ -52,7 +52,7 @@ class ReplicaHost final : public Host {
   void restore_disk(DiskImage image, RestoreEvidence evidence = RestoreEvidence::kNone);
   void truncate_file(const std::string& path, uint64_t size);
   void delete_file(const std::string& path);
-  // Later processes get `options`, while faults are still judged by the cluster's.
+  // Later processes get `options`, while faults are still classified by the cluster's.
   void override_options(const ReplicaNodeOptions& options);
   // Does nothing without an override.
   void repair_configuration();

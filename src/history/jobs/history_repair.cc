@@ -161,9 +161,9 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   const Position end = report ? report->oldest_position : skip_lost_positions(missing.range);
   unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};
   // A backfill stops at the peers' retention limit; otherwise it would copy the whole archive.
-  CIDREL_ASSIGN_OR_RETURN(bool is_given_up,
-                          give_up_range(unavailable, report ? *report : HistoryPage(), runner));
-  if (is_given_up) return {};
+  CIDREL_ASSIGN_OR_RETURN(bool is_discarded,
+                          discard_range(unavailable, report ? *report : HistoryPage(), runner));
+  if (is_discarded) return {};
   if (checker_ == nullptr) return make_lost_error(missing.range.first);
   report = read_from_archives({missing.range.first, 1});
   CIDREL_RETURN_IF_ERROR(report);
@@ -173,8 +173,8 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   }
   // These entries have expired, or precede the archive.
   report->dropped_position = report->oldest_position - 1;
-  CIDREL_ASSIGN_OR_RETURN(is_given_up, give_up_range(unavailable, *report, runner));
-  return is_given_up ? Status() : make_lost_error(missing.range.first);
+  CIDREL_ASSIGN_OR_RETURN(is_discarded, discard_range(unavailable, *report, runner));
+  return is_discarded ? Status() : make_lost_error(missing.range.first);
 }
 
 Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySource& source,
@@ -215,7 +215,7 @@ Result<HistoryPage> HistoryRepair::read_from_archives(HistoryReadRequest request
   return has_entries(page) || is_final ? page : own_page;
 }
 
-Result<bool> HistoryRepair::give_up_range(PositionRange range, const HistoryPage& report,
+Result<bool> HistoryRepair::discard_range(PositionRange range, const HistoryPage& report,
                                           TaskRunner& runner) {
   // The segments before `range` are deleted with it, and may be the last copy. So this replica's
   // own limit must be at most that of the peers, which have trimmed later entries than those.

@@ -75,7 +75,7 @@ class HistoryRepair {
   Result<HistoryPage> read_from_archives(HistoryReadRequest request);
   // Makes the start of `range`, which the peers' disks lack, count as trimmed, unless this replica
   // must fetch it. `report` is their answer. Returns whether it did.
-  Result<bool> give_up_range(PositionRange range, const HistoryPage& report, TaskRunner& runner);
+  Result<bool> discard_range(PositionRange range, const HistoryPage& report, TaskRunner& runner);
 
   SegmentCatalog& catalog_;
   const HistorySource own_source_;

@@ -11,7 +11,7 @@ class LogSelector {
   LogId get_log_id() const { return log_id_; }
 
   // Returns whether the choice has changed.
-  bool note_reply(const Quorums& quorums, const Reply& reply, LogId log_id) {
+  bool record_reply(const Quorums& quorums, const Reply& reply, LogId log_id) {
     if (reply.newest_sent < answered_times_[reply.replica]) return false;
     answered_times_[reply.replica] = reply.newest_sent;
     const bool is_participating =

@@ -23,7 +23,7 @@ Duration estimate_delay_bound(const DelayEstimator& delay) {
 
 }  // namespace
 
-void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_direct) {
+void ReplicaMonitor::record_reply(ClockReading now, const Reply& reply, bool is_direct) {
   ReplicaInfo& info = replicas_[reply.replica];
   info.state = reply.state;
   info.has_space = reply.has_space;
@@ -57,8 +57,8 @@ void ReplicaMonitor::note_reply(ClockReading now, const Reply& reply, bool is_di
 }
 
 // Every follower trails the leader's position, so the lag is the time that it takes to reach it.
-void ReplicaMonitor::note_commit_position(MonotonicTime now, const Reply& reply,
-                                          Position known_position) {
+void ReplicaMonitor::record_commit_position(MonotonicTime now, const Reply& reply,
+                                            Position known_position) {
   ReplicaInfo& info = replicas_[reply.replica];
   const bool is_overdue =
       reply.commit_position < known_position && now - info.target_time > kMaxExecutionLag;
@@ -73,7 +73,7 @@ void ReplicaMonitor::note_commit_position(MonotonicTime now, const Reply& reply,
   info.target_time = now;
 }
 
-void ReplicaMonitor::note_probe(MonotonicTime now, ReplicaMask replicas) {
+void ReplicaMonitor::record_probe(MonotonicTime now, ReplicaMask replicas) {
   for_each_replica(replicas, [&](ReplicaIndex replica) {
     std::optional<MonotonicTime>& since = replicas_[replica].unanswered_since;
     since = since.value_or(now);
@@ -100,7 +100,7 @@ bool ReplicaMonitor::is_reachable(MonotonicTime now, ReplicaIndex replica) const
 
 bool ReplicaMonitor::is_distant(MonotonicTime now, ReplicaIndex replica) const {
   const ReplicaInfo& info = replicas_[replica];
-  if (now - info.poor_round_trip_since.value_or(now) <= kPoorLinkTimeout) return false;
+  if (now - info.poor_round_trip_since.value_or(now) <= kDegradedLinkTimeout) return false;
   uint32_t nearer_count = 0;
   for_each_replica(get_normal_replicas(now), [&](ReplicaIndex other) {
     nearer_count += is_reachable(now, other) &&
@@ -156,8 +156,8 @@ ReplicaIndex ReplicaMonitor::choose_responder(MonotonicTime now, ReplicaIndex le
   return leader;
 }
 
-void ReplicaMonitor::note_missing_answer(MonotonicTime now, ReplicaIndex responder,
-                                         MonotonicTime time) {
+void ReplicaMonitor::record_missing_answer(MonotonicTime now, ReplicaIndex responder,
+                                           MonotonicTime time) {
   ReplicaInfo& info = replicas_[responder];
   if (info.last_result_time < time) info.exclusion_end_time = now + kResponderExclusion;
 }

@@ -19,10 +19,10 @@ class ReplicaMonitor {
       : quorums_(quorums), probe_timeout_(leader_timeout * 3 / 5) {}
 
   // `is_direct`: the reply did not come through a relay.
-  void note_reply(ClockReading now, const Reply& reply, bool is_direct);
+  void record_reply(ClockReading now, const Reply& reply, bool is_direct);
   // `known_position` is the newest position that any replica has reported.
-  void note_commit_position(MonotonicTime now, const Reply& reply, Position known_position);
-  void note_probe(MonotonicTime now, ReplicaMask replicas);
+  void record_commit_position(MonotonicTime now, const Reply& reply, Position known_position);
+  void record_probe(MonotonicTime now, ReplicaMask replicas);
   // The replicas that have echoed no new message for half of `interval`.
   ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration interval) const;
 
@@ -45,7 +45,7 @@ class ReplicaMonitor {
   // The replica that should answer forwarded batches: the leader, unless a follower is much nearer.
   ReplicaIndex choose_responder(MonotonicTime now, ReplicaIndex leader) const;
   // Excludes `responder` for a while, unless it has sent a result since `time`.
-  void note_missing_answer(MonotonicTime now, ReplicaIndex responder, MonotonicTime time);
+  void record_missing_answer(MonotonicTime now, ReplicaIndex responder, MonotonicTime time);
   Duration get_round_trip(ReplicaIndex replica) const {
     return replicas_[replica].round_trip.get_high_quantile();
   }

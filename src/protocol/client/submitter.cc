@@ -149,33 +149,34 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
       reply->replica >= quorums_.get_replica_count() || reply->proxy_incarnation != incarnation_) {
     return;
   }
-  if (log_selector_.note_reply(quorums_, *reply, log_id)) enter_log();
+  if (log_selector_.record_reply(quorums_, *reply, log_id)) enter_log();
   if (log_id != get_log_id()) {
     if (get_log_id() != LogId{}) reply->state = ReplicaState::kRecovering;
     reply->policy.reset();
-    return monitor_.note_reply(now, *reply, source.value == reply->replica);
+    return monitor_.record_reply(now, *reply, source.value == reply->replica);
   }
   disk_marks_[reply->replica] = std::max(disk_marks_[reply->replica], reply->disk_mark);
-  if (!witness_.has_loss() && !witness_.verify_view(quorums_, *reply)) return refuse_log();
+  if (!rollback_detector_.has_loss() && !rollback_detector_.verify_view(quorums_, *reply))
+    return refuse_log();
   const bool is_normal = reply->state == ReplicaState::kNormal;
   if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
-  monitor_.note_reply(now, *reply, source.value == reply->replica);
-  monitor_.note_commit_position(now.monotonic, *reply, known_position_);
-  if (!is_normal || reply->view < view_ || witness_.has_loss()) return;
-  const bool was_view_verified = witness_.is_verified(reply->view);
+  monitor_.record_reply(now, *reply, source.value == reply->replica);
+  monitor_.record_commit_position(now.monotonic, *reply, known_position_);
+  if (!is_normal || reply->view < view_ || rollback_detector_.has_loss()) return;
+  const bool was_view_verified = rollback_detector_.is_verified(reply->view);
   if (reply->leader_start &&
-      !witness_.verify_leader(reply->view, *reply->leader_start, reply->log_evidence)) {
+      !rollback_detector_.verify_leader(reply->view, *reply->leader_start, reply->log_evidence)) {
     return refuse_log();
   }
 
   const bool is_new_view = reply->view > view_;
-  const bool is_view_verified = witness_.is_verified(reply->view);
+  const bool is_view_verified = rollback_detector_.is_verified(reply->view);
   if (is_view_verified) known_position_ = std::max(known_position_, reply->commit_position);
   if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
     policy_ = *reply->policy;
     if (is_view_verified) leader_receive_time_ = now.monotonic;
-    if (relay_ && source.value != reply->replica) note_relayed_reply(source.value, *reply);
-    note_answered(reply->newest_sent, reply->first_buffered_sequence);
+    if (relay_ && source.value != reply->replica) record_relayed_reply(source.value, *reply);
+    record_answered(reply->newest_sent, reply->first_buffered_sequence);
   }
   if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
   if (is_new_view) enter_view(reply->view);
@@ -199,7 +200,7 @@ void Submitter::enter_log() {
   outbox_.set_log_id(get_log_id());
   known_position_ = {};
   disk_marks_ = {};
-  witness_ = {};
+  rollback_detector_ = {};
   leader_receive_time_.reset();
   enter_view({});
   // The leader may have answered before the majority was complete.
@@ -208,7 +209,7 @@ void Submitter::enter_log() {
 
 void Submitter::enter_view(View view) {
   view_ = view;
-  witness_.enter_view(view);
+  rollback_detector_.enter_view(view);
   has_requested_evidence_ = false;
   sync_points_ = {};
   commit_point_ = {};
@@ -228,10 +229,11 @@ void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
     commit_point_ = reply.commit_point;
     has_advanced = true;
   }
-  witness_.record_commit(view_, commit_point_);
-  if (reply.commit_hash) witness_.record_entry(view_, reply.commit_point, reply.commit_hash);
+  rollback_detector_.record_commit(view_, commit_point_);
+  if (reply.commit_hash)
+    rollback_detector_.record_entry(view_, reply.commit_point, reply.commit_hash);
 
-  // Votes come first, so that a result and its vote in one reply are judged together.
+  // Votes come first, so that a result and its vote in one reply are classified together.
   for (const Vote& vote : reply.votes) {
     const auto batch = pending_.find(vote.sequence);
     if (batch == pending_.end()) continue;
@@ -250,14 +252,14 @@ void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
     batch.tracker.add_result(result);
     commit_if_decided(found);
   }
-  if (has_advanced || was_view_verified != witness_.is_verified(view_)) {
+  if (has_advanced || was_view_verified != rollback_detector_.is_verified(view_)) {
     for (auto batch = pending_.begin(); batch != pending_.end();) batch = commit_if_decided(batch);
   }
 }
 
 Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterator batch) {
   // A follower may report a view before its leader does.
-  if (!witness_.is_verified(view_)) return std::next(batch);
+  if (!rollback_detector_.is_verified(view_)) return std::next(batch);
   const CommitTracker& tracker = batch->second.tracker;
   std::optional<CommitPath> path = tracker.decide(quorums_, sync_points_);
   if (!path && tracker.is_covered_by(commit_point_)) path = CommitPath::kSlow;
@@ -265,8 +267,8 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
     needs_sync_ |= tracker.has_mismatch();
     return std::next(batch);
   }
-  witness_.record_commit(view_, tracker.get_index());
-  witness_.record_entry(view_, tracker.get_index(), tracker.get_log_hash());
+  rollback_detector_.record_commit(view_, tracker.get_index());
+  rollback_detector_.record_entry(view_, tracker.get_index(), tracker.get_log_hash());
   const Duration latency = now_.monotonic - batch->second.submit_time;
   if (overdue_probe_timer_.get_attempt_count() > 0 && batch == pending_.begin()) {
     const MonotonicTime next_probe_time = now_.monotonic + get_probe_spacing(kResendRoundInterval);
@@ -301,8 +303,8 @@ MonotonicTime Submitter::poll(ClockReading now) {
                    needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
 }
 
-void Submitter::note_answered(MonotonicTime send_time,
-                              std::optional<uint64_t> first_buffered_sequence) {
+void Submitter::record_answered(MonotonicTime send_time,
+                                std::optional<uint64_t> first_buffered_sequence) {
   const std::pair evidence(send_time, first_buffered_sequence.value_or(UINT64_MAX));
   if (evidence <= std::pair(answered_send_time_, first_buffered_sequence_)) return;
   std::tie(answered_send_time_, first_buffered_sequence_) = evidence;
@@ -339,7 +341,7 @@ void Submitter::resend_overdue_batches() {
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       if (batch.responder.value_or(get_leader()) != get_leader()) {
         CIDREL_PROBE("protocol.responder_bypassed");
-        monitor_.note_missing_answer(now, *batch.responder, now - get_resend_timeout());
+        monitor_.record_missing_answer(now, *batch.responder, now - get_resend_timeout());
         responder_ = monitor_.choose_responder(now, get_leader());
         batch.responder = get_leader();
       }
@@ -379,8 +381,8 @@ void Submitter::send_probes() {
   responder_ = monitor_.choose_responder(now, get_leader());
   const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
   last_probe_time_ = now;
-  monitor_.note_probe(now, destinations);
-  witness_.note_probe(now);
+  monitor_.record_probe(now, destinations);
+  rollback_detector_.record_probe(now);
   relay_probe_time_ = relay_probe_time_.value_or(now);
   send_probe(destinations, false, /*includes_marks=*/true);
 }
@@ -393,9 +395,9 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
   if (relay_) destinations |= get_mask(*relay_);
   Probe probe{{incarnation_, now_.monotonic, relay_}, needs_sync};
   // The replicas have resumed without this evidence, so it would only make intact disks look old.
-  const bool is_log_refused = witness_.has_loss();
-  if (!is_log_refused) probe.known_commit = witness_.get_commit();
-  probe.log_query = witness_.get_query();
+  const bool is_log_refused = rollback_detector_.has_loss();
+  if (!is_log_refused) probe.known_commit = rollback_detector_.get_commit();
+  probe.log_query = rollback_detector_.get_query();
   for (const auto& [sequence, batch] : pending_) {
     if (probe.pending_sequences.size() == kMaxListedSequences) break;
     probe.pending_sequences.push_back(sequence);
@@ -408,7 +410,7 @@ void Submitter::send_probe(ReplicaMask destinations, bool needs_sync, bool inclu
 }
 
 // The search may have moved on since the message that this reply answers.
-void Submitter::note_relayed_reply(ReplicaIndex relay, const Reply& reply) {
+void Submitter::record_relayed_reply(ReplicaIndex relay, const Reply& reply) {
   relay_ = relay;
   relay_probe_time_.reset();
   relay_timeout_ = std::clamp(2 * (now_.monotonic - reply.newest_sent), 0ns, 2 * kLeaderTimeout);
@@ -451,14 +453,14 @@ bool Submitter::has_quorum() const {
 }
 
 std::string Submitter::describe_unavailability() const {
-  if (const std::string& loss = witness_.get_loss_description(); !loss.empty())
+  if (const std::string& loss = rollback_detector_.get_loss_description(); !loss.empty())
     return loss + "; this proxy refuses their log until it is restarted";
   return fmt::format("{}; {}", has_leader() ? "a leader answers" : "no leader answers",
                      monitor_.describe_replicas(now_.monotonic));
 }
 
 std::vector<ReplicaIndex> Submitter::list_read_sources() const {
-  if (witness_.has_loss()) return {};
+  if (rollback_detector_.has_loss()) return {};
   return monitor_.list_read_sources(now_.monotonic, get_leader());
 }
 

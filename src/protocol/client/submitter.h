@@ -7,9 +7,9 @@
 
 #include "base/metrics.h"
 #include "protocol/client/commit_tracker.h"
-#include "protocol/client/commit_witness.h"
 #include "protocol/client/log_selector.h"
 #include "protocol/client/replica_monitor.h"
+#include "protocol/client/rollback_detector.h"
 #include "protocol/types/options.h"
 #include "protocol/types/retry_timer.h"
 
@@ -113,11 +113,11 @@ class Submitter {
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
-  void note_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
+  void record_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
   void resend_overdue_batches();
   void send_probes();
   void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
-  void note_relayed_reply(ReplicaIndex relay, const Reply& reply);
+  void record_relayed_reply(ReplicaIndex relay, const Reply& reply);
   void update_relay();
 
   const Quorums quorums_;
@@ -130,7 +130,7 @@ class Submitter {
 
   LogSelector log_selector_;
   PerReplica<DiskMark> disk_marks_{};  // See Probe::recorded_marks.
-  CommitWitness witness_;
+  RollbackDetector rollback_detector_;
   bool has_requested_evidence_ = false;  // In `view_`. See Reply::log_evidence.
   View view_;
   PerReplica<LogIndex> sync_points_{};

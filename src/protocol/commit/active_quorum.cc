@@ -22,17 +22,17 @@ constexpr Duration kRoundTripTolerance = 100us;
 
 }  // namespace
 
-void ActiveQuorum::note_responder(ReplicaIndex replica) {
+void ActiveQuorum::record_responder(ReplicaIndex replica) {
   responder_times_[replica] = context_.now.monotonic;
   if (majorities_[replica] == 0) next_update_time_ = {};
 }
 
-void ActiveQuorum::note_sync(ReplicaIndex replica, LogIndex index) {
+void ActiveQuorum::record_sync(ReplicaIndex replica, LogIndex index) {
   auto& sync = latencies_[replica].unacknowledged_sync;
   if (!sync) sync = {index, context_.now.monotonic};
 }
 
-void ActiveQuorum::note_acknowledgement(ReplicaIndex replica, LogIndex index) {
+void ActiveQuorum::record_acknowledgement(ReplicaIndex replica, LogIndex index) {
   auto& [average, sample_count, sync] = latencies_[replica];
   if (!sync || index < sync->first) return;
   const Duration latency = context_.now.monotonic - std::exchange(sync, std::nullopt)->second;

@@ -14,10 +14,10 @@ class ActiveQuorum {
   explicit ActiveQuorum(const ReplicaContext& context) : context_(context) {}
 
   // A proxy expects its answers from `replica`.
-  void note_responder(ReplicaIndex replica);
+  void record_responder(ReplicaIndex replica);
   // `replica`, which may be the leader, has been given new entries through `index`.
-  void note_sync(ReplicaIndex replica, LogIndex index);
-  void note_acknowledgement(ReplicaIndex replica, LogIndex index);
+  void record_sync(ReplicaIndex replica, LogIndex index);
+  void record_acknowledgement(ReplicaIndex replica, LogIndex index);
   void update();
 
   ReplicaMask get_active_followers() const { return members_ & ~get_mask(context_.self); }

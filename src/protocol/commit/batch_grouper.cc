@@ -58,7 +58,7 @@ BatchPointer BatchGrouper::close_group() {
   return batch;
 }
 
-bool BatchGrouper::note_entry(BatchId id, LogIndex index) {
+bool BatchGrouper::record_entry(BatchId id, LogIndex index) {
   if (id.proxy_incarnation != incarnation_) return false;
   get_group(id.sequence).index = index;
   return true;

@@ -24,7 +24,7 @@ class BatchGrouper {
   // The caller accepts the returned entry into the log.
   BatchPointer close_group();
   // Call for each entry that the leader appends. Returns whether it is a group.
-  bool note_entry(BatchId id, LogIndex index);
+  bool record_entry(BatchId id, LogIndex index);
 
   void collect_results(LogIndex executed_index);
   // Sends the collected results whose responders are followers.

@@ -55,15 +55,15 @@ bool Leader::admit_batch(const Submit& submit) {
     ++context_.counters.refused_batches;
     return false;
   }
-  controller_.note_batch(submit);
-  proxies_.note_buffered_batch({submit.header.incarnation, submit.sequence});
+  controller_.record_batch(submit);
+  proxies_.record_buffered_batch({submit.header.incarnation, submit.sequence});
   return true;
 }
 
 void Leader::add_to_group(const Submit& submit) {
   const BatchId id{submit.header.incarnation, submit.sequence};
   if (grouper_.answer_if_known(id) || !admit_batch(submit)) return;
-  active_quorum_.note_responder(*submit.responder);
+  active_quorum_.record_responder(*submit.responder);
   grouper_.add_batch(id, *submit.responder, submit.payload);
   if (grouper_.is_open_group_full()) close_group();
 }
@@ -92,7 +92,7 @@ void Leader::order_batch(const Submit& submit) {
     // Appending it at once would invalidate every follower's hash. With a deadline that the
     // announcement can meet, they release it in the same order.
     ++context_.counters.late_batches;
-    if (submit.deadline > now - kMaxMargin) controller_.note_miss();
+    if (submit.deadline > now - kMaxMargin) controller_.record_miss();
     key = restamp(id, announcement_delay_);
     context_.outbox.multicast(context_.peers.get_all() & ~ReplicaMask{batch->skipped_replicas},
                               Restamp{key});
@@ -136,8 +136,8 @@ void Leader::handle_probe(const Probe& probe) {
 
 void Leader::handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
   acknowledgements_.record(source, ack.durable_sync_point);
-  active_quorum_.note_acknowledgement(source, ack.durable_sync_point);
-  if (ack.has_near_miss) controller_.note_miss();
+  active_quorum_.record_acknowledgement(source, ack.durable_sync_point);
+  if (ack.has_near_miss) controller_.record_miss();
   if (ack.needs_sync) request_prompt_syncs();
 }
 
@@ -179,10 +179,10 @@ void Leader::release_batches() {
   while (get_release_time() <= now && log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
-    throttle_.note_release(entry.batch->payload->size());
-    catch_up_throttle_.note_release(entry.batch->payload->size());
+    throttle_.record_release(entry.batch->payload->size());
+    catch_up_throttle_.record_release(entry.batch->payload->size());
     bool needs_all_followers = now < prompt_sync_end_time_;
-    if (grouper_.note_entry(entry.key.batch_id, log.get_last_index())) {
+    if (grouper_.record_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
       sync_sender_.await_sync(active_quorum_.get_active_followers());
       for_each_replica(active_quorum_.get_active_followers(), [&](ReplicaIndex follower) {
@@ -221,7 +221,7 @@ void Leader::acknowledge_sync_point() {
 
 void Leader::advance_commit_point() {
   if (acknowledgements_[context_.self] < context_.log.get_sync_point()) {
-    active_quorum_.note_sync(context_.self, context_.log.get_sync_point());
+    active_quorum_.record_sync(context_.self, context_.log.get_sync_point());
   }
   handle_sync_ack(context_.self, {.durable_sync_point = voter_.get_durable_sync_point()});
   context_.log.advance_commit_point(acknowledgements_.get_majority_index());

@@ -144,7 +144,7 @@ void LogExecutor::update_stall_timer() {
   }
 }
 
-void LogExecutor::note_own_stall(Duration lateness) {
+void LogExecutor::record_own_stall(Duration lateness) {
   if (stalled_since_) stalled_since_ = std::min(*stalled_since_ + lateness, context_.now.monotonic);
 }
 

@@ -38,7 +38,7 @@ class LogExecutor {
                     stalled_since_ ? context_.now.monotonic - *stalled_since_ : 0ns);
   }
   // The ordering thread has run `lateness` late, so the whole process may have been paused.
-  void note_own_stall(Duration lateness);
+  void record_own_stall(Duration lateness);
   ExecutionProgress get_progress() const;
 
  private:

@@ -35,7 +35,7 @@ OrderingController::OrderingController(const ProtocolOptions& options, Monotonic
       high_load_end_time_(previous_policy.uses_forwarding ? now + kLowLoadDelay : now),
       deadline_pause_end_time_(now) {}
 
-void OrderingController::note_batch(const Submit& submit) {
+void OrderingController::record_batch(const Submit& submit) {
   datagram_count_ += 1 + submit.payload.size() / kBytesPerDatagram;
   if (!submit.deadline) return;
   ++margin_batch_count_;

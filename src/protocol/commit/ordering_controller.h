@@ -19,9 +19,9 @@ class OrderingController {
 
   const SubmitPolicy& get_policy() const { return policy_; }
 
-  void note_batch(const Submit& submit);
+  void record_batch(const Submit& submit);
   // A batch was late at the leader or at a follower.
-  void note_miss() { ++miss_count_; }
+  void record_miss() { ++miss_count_; }
   // Call every few milliseconds. `awaited_flush_time` is 0 if votes wait for no flush.
   void update(MonotonicTime now, bool has_fast_quorum, Duration awaited_flush_time);
 

@@ -129,7 +129,7 @@ void SyncSender::send_entries(ReplicaMask followers, std::optional<ReplicaIndex>
   } while (index < log.get_sync_point());
   for_each_replica(followers, [&](ReplicaIndex follower) {
     if (std::exchange(sent_indexes_[follower], index) < index) {
-      active_quorum_.note_sync(follower, index);
+      active_quorum_.record_sync(follower, index);
     }
   });
 }

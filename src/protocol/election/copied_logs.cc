@@ -6,17 +6,17 @@ namespace cidrel {
 
 std::optional<CopiedSuffix> choose_copied_suffix(const Quorums& quorums,
                                                  ReplicaMask designated_quorum,
-                                                 ReplicaMask doubtful,
+                                                 ReplicaMask unverified,
                                                  const PerReplica<std::vector<OrderKey>>& suffixes,
                                                  ReplicaMask unconfirmed) {
   const auto may_have_committed = [&](ReplicaMask holders) {
     const ReplicaMask voters = designated_quorum != 0 ? holders & designated_quorum : holders;
     const uint32_t quorum_size =
         designated_quorum != 0 ? quorums.get_majority() : quorums.get_fast_quorum();
-    bool has_quorum = quorums.is_fast_quorum(holders | doubtful, designated_quorum);
+    bool has_quorum = quorums.is_fast_quorum(holders | unverified, designated_quorum);
     for_each_replica(unconfirmed, [&](ReplicaIndex replica) {
       has_quorum |=
-          quorums.is_fast_quorum(holders | doubtful | get_mask(replica), designated_quorum);
+          quorums.is_fast_quorum(holders | unverified | get_mask(replica), designated_quorum);
     });
     return has_quorum && count_replicas(voters) + quorums.get_fault_limit() >= quorum_size;
   };

@@ -8,19 +8,19 @@ void LeaderTimer::restart() {
   awaited_leader_.reset();
 }
 
-void LeaderTimer::note_message() {
+void LeaderTimer::record_message() {
   timeout_.record_silence(context_.now.monotonic, get_waiting_duration());
   awaited_leader_.reset();
   last_message_time_ = context_.now.monotonic;
 }
 
-void LeaderTimer::note_waiting() {
+void LeaderTimer::record_waiting() {
   const ReplicaIndex leader = context_.get_leader();
   if (awaited_leader_ || leader == context_.self) return;
   awaited_leader_ = {leader, context_.peers[leader].heartbeat.boot_nonce, context_.now.monotonic};
 }
 
-void LeaderTimer::note_own_stall(Duration lateness) {
+void LeaderTimer::record_own_stall(Duration lateness) {
   timeout_.record_delay(lateness);
   // The leader's messages may be waiting in the socket, so this time is not its silence.
   const MonotonicTime now = context_.now.monotonic;

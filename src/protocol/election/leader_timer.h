@@ -15,18 +15,18 @@ class LeaderTimer {
 
   // The replica's role has ended.
   void restart();
-  void note_message();
+  void record_message();
   // A batch has arrived, or a view change is under way, so the leader is expected to speak soon.
-  void note_waiting();
+  void record_waiting();
   // This replica ran `lateness` later than it asked to.
-  void note_own_stall(Duration lateness);
+  void record_own_stall(Duration lateness);
   // Call every few milliseconds.
   void update();
 
   Duration get_timeout() const;
   Duration get_role_duration() const { return context_.now.monotonic - role_start_time_; }
   Duration get_silence() const { return context_.now.monotonic - last_message_time_; }
-  // The part of the silence since note_waiting().
+  // The part of the silence since record_waiting().
   Duration get_waiting_duration() const {
     return awaited_leader_ ? context_.now.monotonic - awaited_leader_->since : 0ns;
   }

@@ -87,7 +87,7 @@ Duration get_reliable_round_trip(const ReplicaContext& context, ReplicaIndex rep
 LeadershipPolicy::LeadershipPolicy(const ReplicaContext& context)
     : context_(context), leader_timer_(context), stall_meter_(context) {}
 
-void LeadershipPolicy::note_role_end() {
+void LeadershipPolicy::record_role_end() {
   leader_timer_.restart();
   last_commit_time_ = context_.now.monotonic;
   majority_since_.reset();
@@ -103,7 +103,7 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   const bool is_normal = activity.is_leading || activity.is_following;
   if (!is_normal && !activity.view_change_idle_duration) return std::nullopt;
 
-  if (!is_normal) leader_timer_.note_waiting();
+  if (!is_normal) leader_timer_.record_waiting();
   leader_timer_.update();
   update_backoff(is_normal);
   has_current_log_ = has_current_log();
@@ -227,10 +227,10 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
   // A stalled replica is the last resort: a full log gets no capacity until some replica leads.
   Duration delay = own_rank.is_stalled ? context_.options.disk_stall_timeout : 0ns;
   // The suspicion of a better candidate may be only microseconds behind those of a majority.
-  const ReplicaMask rivals =
+  const ReplicaMask other_candidates =
       suspecting_peers | (get_connected_peers() & ~get_mask(context_.get_leader()));
   const Duration max_round_trip = add_round_trip_tolerance(get_own_delays().majority_round_trip);
-  for_each_replica(rivals, [&](ReplicaIndex replica) {
+  for_each_replica(other_candidates, [&](ReplicaIndex replica) {
     const Rank rank = get_rank(replica);
     if (rank < own_rank || (!suspects_leader_ && !rank.is_stalled)) {
       delay += kCandidateStagger +
@@ -304,7 +304,7 @@ void LeadershipPolicy::update_link_timer() {
   const bool is_lossy = !has_reliable_majority(context_.self);
   const Duration round_trip = std::max(get_own_delays().majority_round_trip,
                                        get_reliable_round_trip(context_, context_.self));
-  if (!is_lossy && round_trip <= kPoorRoundTrip) return poor_links_since_.reset();
+  if (!is_lossy && round_trip <= kPoorRoundTrip) return degraded_links_since_.reset();
   bool has_better_peer = false;
   for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
     const Duration other = std::max(context_.peers[replica].heartbeat.delays.majority_round_trip,
@@ -313,23 +313,24 @@ void LeadershipPolicy::update_link_timer() {
                        (is_lossy || (other > 0ns && add_round_trip_tolerance(other) < round_trip));
   });
   if (has_better_peer) {
-    poor_links_since_ = poor_links_since_.value_or(context_.now.monotonic);
+    degraded_links_since_ = degraded_links_since_.value_or(context_.now.monotonic);
   } else {
-    poor_links_since_.reset();
+    degraded_links_since_.reset();
   }
 }
 
-bool LeadershipPolicy::has_poor_links() const {
-  return poor_links_since_ && context_.now.monotonic - *poor_links_since_ > kPoorLinkTimeout;
+bool LeadershipPolicy::has_degraded_links() const {
+  return degraded_links_since_ &&
+         context_.now.monotonic - *degraded_links_since_ > kDegradedLinkTimeout;
 }
 
 bool LeadershipPolicy::should_resign(const Activity& activity) {
   // A majority is to the leader what the leader is to a follower, with the same timeouts.
   if (count_replicas(get_connected_peers()) >= context_.quorums.get_fault_limit()) {
-    leader_timer_.note_message();
+    leader_timer_.record_message();
   }
   // A leader that has restarted follows its own view.
-  if (activity.is_following || !has_current_log_ || has_poor_links()) return true;
+  if (activity.is_following || !has_current_log_ || has_degraded_links()) return true;
   if (context_.adopted_view == context_.get_view()) return true;
 
   const Duration timeout = leader_timer_.get_timeout();

@@ -34,7 +34,7 @@ class LeadershipPolicy {
 
   explicit LeadershipPolicy(const ReplicaContext& context);
 
-  void note_role_end();
+  void record_role_end();
   LeaderTimer& get_leader_timer() { return leader_timer_; }
 
   // Call every few milliseconds. Returns the view to change to now.
@@ -48,7 +48,7 @@ class LeadershipPolicy {
   // For heartbeats.
   bool suspects_leader() const { return suspects_leader_; }
   bool can_lead() const {
-    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_poor_links();
+    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_degraded_links();
   }
   MachineDelays get_own_delays() const;
 
@@ -77,7 +77,7 @@ class LeadershipPolicy {
 
   bool has_current_log() const;
   void update_link_timer();
-  bool has_poor_links() const;
+  bool has_degraded_links() const;
   // Whether `replica` has links without heavy loss to enough replicas for a majority.
   bool has_reliable_majority(ReplicaIndex replica) const;
   bool should_resign(const Activity& activity);
@@ -99,7 +99,7 @@ class LeadershipPolicy {
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
   // Since then another replica has had much better links to a majority.
-  std::optional<MonotonicTime> poor_links_since_;
+  std::optional<MonotonicTime> degraded_links_since_;
   std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;

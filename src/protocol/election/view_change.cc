@@ -71,7 +71,7 @@ bool ViewChange::is_in_epoch() const {
 
 void ViewChange::handle_log(ReplicaIndex source, const ViewChangeLog& log) {
   if (log.sync_point > log.last_index) return;
-  if (!logs_[source]) note_progress();
+  if (!logs_[source]) record_progress();
   logs_[source] = log;
   context_.proxy_commit.merge(log.proxy_commit);
 }
@@ -82,7 +82,7 @@ void ViewChange::handle_sync(ReplicaIndex source, const Sync& sync) {
   if (!rebuild_ || !rebuild_->logs[source] || rebuild_->logs[source]->last_hash != sync.last_hash) {
     return;
   }
-  note_progress();
+  record_progress();
   auto& prefix_installer = rebuild_->prefix_installer;
   if (prefix_installer && prefix_installer->get_fetcher().get_source() == source) {
     prefix_installer->handle_sync(sync);
@@ -90,13 +90,13 @@ void ViewChange::handle_sync(ReplicaIndex source, const Sync& sync) {
   if (rebuild_->suffix_fetchers[source]) rebuild_->suffix_fetchers[source]->handle_sync(sync);
 }
 
-void ViewChange::note_last_payload_reply() {
-  if (installer_) installer_->get_fetcher().note_last_payload_reply();
+void ViewChange::record_last_payload_reply() {
+  if (installer_) installer_->get_fetcher().record_last_payload_reply();
   if (!rebuild_) return;
-  note_progress();
-  rebuild_->payload_fetcher.note_last_reply();
+  record_progress();
+  rebuild_->payload_fetcher.record_last_reply();
   if (rebuild_->prefix_installer)
-    rebuild_->prefix_installer->get_fetcher().note_last_payload_reply();
+    rebuild_->prefix_installer->get_fetcher().record_last_payload_reply();
 }
 
 ViewChange::Progress ViewChange::poll() {
@@ -147,8 +147,8 @@ ViewChange::Progress ViewChange::poll_candidate() {
       const bool has_prefix = !rebuild_->prefix_installer ||
                               rebuild_->prefix_installer->poll() == LogInstaller::Progress::kStaged;
       if (!has_prefix || !has_suffix_keys) return Progress::kPending;
-      (rebuild_->doubtful | rebuild_->unconfirmed) != 0 ? choose_suffix_of_doubtful_logs()
-                                                        : choose_suffix();
+      (rebuild_->unverified | rebuild_->unconfirmed) != 0 ? choose_suffix_of_unverified_logs()
+                                                          : choose_suffix();
     }
     if (!rebuild_->has_chosen_suffix) rebuild_.reset();
     if (!rebuild_ || !stage_suffix()) return Progress::kPending;
@@ -184,7 +184,7 @@ void ViewChange::select_logs() {
     if (log && is_unconfirmed(log->disk_state)) unconfirmed |= get_mask(replica);
   });
   if (count_replicas(members) < context_.quorums.get_majority()) return;
-  const ReplicaMask copies = find_doubtful_copies(members);
+  const ReplicaMask copies = find_unverified_copies(members);
   const bool needs_copies = !context_.quorums.is_view_change_quorum(members & ~copies, unconfirmed);
   if (needs_copies && (copies == 0 || !has_all_logs(members))) return;
   if (!needs_copies) members &= ~copies;
@@ -203,7 +203,7 @@ void ViewChange::select_logs() {
   rebuild.designated_quorum = designated_quorum;
   rebuild.unconfirmed = unconfirmed;
   if (unconfirmed != 0) CIDREL_PROBE("protocol.rebuilt_from_unconfirmed_logs");
-  if (needs_copies) rebuild.doubtful = copies | (context_.quorums.get_all_replicas() & ~members);
+  if (needs_copies) rebuild.unverified = copies | (context_.quorums.get_all_replicas() & ~members);
   const ReplicaMask witnesses = designated_quorum != 0 ? members & designated_quorum : members;
   if (designated_quorum != 0) {
     CIDREL_PROBE("protocol.rebuilt_from_designated_quorum");
@@ -247,7 +247,7 @@ ReplicaIndex ViewChange::find_best_log(ReplicaMask members) const {
   return best;
 }
 
-ReplicaMask ViewChange::find_doubtful_copies(ReplicaMask members) const {
+ReplicaMask ViewChange::find_unverified_copies(ReplicaMask members) const {
   // A view of this renewal has every earlier commit, and no copy has voted since.
   const ViewChangeLog& best = *logs_[find_best_log(members)];
   const std::optional<RenewalPoint>& point = context_.metadata.get_lineage().renewal_point;
@@ -342,7 +342,7 @@ void ViewChange::choose_suffix() {
   rebuild_->has_chosen_suffix = true;
 }
 
-void ViewChange::choose_suffix_of_doubtful_logs() {
+void ViewChange::choose_suffix_of_unverified_logs() {
   PerReplica<std::vector<OrderKey>> suffixes;
   const OrderKey last_prefix_key = context_.log.get_last_staged_point().key;
   for (const auto& [key, holder] : rebuild_->suffix_keys) {
@@ -351,8 +351,8 @@ void ViewChange::choose_suffix_of_doubtful_logs() {
   const ReplicaMask absent = context_.quorums.get_all_replicas() & ~rebuild_->members;
   const std::optional<CopiedSuffix> suffix =
       choose_copied_suffix(context_.quorums, rebuild_->designated_quorum,
-                           rebuild_->doubtful | absent, suffixes, rebuild_->unconfirmed);
-  if (!suffix && rebuild_->doubtful == 0) {
+                           rebuild_->unverified | absent, suffixes, rebuild_->unconfirmed);
+  if (!suffix && rebuild_->unverified == 0) {
     ambiguous_selection_ = {rebuild_->members, rebuild_->unconfirmed};
     context_.ambiguous_logs = rebuild_->members;
     return log_event(LogLevel::kWarning, "logs_ambiguous",
@@ -383,11 +383,11 @@ void ViewChange::propose_renewal() {
     // that point may include entries that only the renewed log has committed.
     if (!point.is_from_copies) {
       const ReplicaLog& log = context_.log;
-      point.is_from_copies = rebuild_->doubtful != 0;
+      point.is_from_copies = rebuild_->unverified != 0;
       point.settled_key =
           point.is_from_copies ? log.get_point(log.get_commit_point()).key : last.key;
     }
-    if (rebuild_->doubtful != 0) {
+    if (rebuild_->unverified != 0) {
       point.source_hashes.clear();
       for (const std::optional<ViewChangeLog>& log : logs_) {
         if (log) point.source_hashes.push_back(log->last_hash.low);

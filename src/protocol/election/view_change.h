@@ -33,7 +33,7 @@ class ViewChange {
 
   void handle_log(ReplicaIndex source, const ViewChangeLog& log);
   void handle_sync(ReplicaIndex source, const Sync& sync);
-  void note_last_payload_reply();
+  void record_last_payload_reply();
   Progress poll();
 
   // For how long the candidate has not advanced.
@@ -54,7 +54,7 @@ class ViewChange {
     uint32_t threshold = 0;  // How many of `logs` must hold an unsynced entry.
     ReplicaMask members;
     // Unless both are 0, choose_copied_suffix() replaces `threshold`.
-    ReplicaMask doubtful = 0;
+    ReplicaMask unverified = 0;
     ReplicaMask unconfirmed = 0;
     ReplicaMask designated_quorum = 0;
     std::optional<LogInstaller> prefix_installer;  // Unless the candidate's prefix is longest.
@@ -77,20 +77,20 @@ class ViewChange {
   void select_logs();
   ReplicaIndex find_best_log(ReplicaMask members) const;
   // Returns the copies among `members` whose logs may lack entries that the new log needs.
-  ReplicaMask find_doubtful_copies(ReplicaMask members) const;
+  ReplicaMask find_unverified_copies(ReplicaMask members) const;
   bool has_all_logs(ReplicaMask members) const;
   bool should_await_further_logs(ReplicaMask members, const ViewChangeLog& best);
   ReplicaMask get_awaited_sources();
   bool fetch_suffix_keys();
   void choose_suffix();
   // Chooses nothing if two different suffixes may have committed.
-  void choose_suffix_of_doubtful_logs();
+  void choose_suffix_of_unverified_logs();
   bool stage_suffix();
   void propose_renewal();
   // Call it after the candidate has installed its view. The first view of a LogId needs no record:
   // no proxy knows an earlier one, and the next view records where its entries end.
   void record_view_start();
-  void note_progress() { last_progress_time_ = context_.now.monotonic; }
+  void record_progress() { last_progress_time_ = context_.now.monotonic; }
 
   ReplicaContext& context_;
   WalSequence barrier_;  // The log and the view number, or the installed log, end here.

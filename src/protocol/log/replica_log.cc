@@ -127,7 +127,7 @@ ReplicaLog::SyncOutcome ReplicaLog::append_synced(const OrderKey& key, const Bat
     push_synced(store_payload(key, batch));
   }
   has_unmarked_repair_ |= is_repair;
-  if (is_repair) note_change_after(get_sync_point() - 1);
+  if (is_repair) record_change_after(get_sync_point() - 1);
   return {is_repair, std::move(dropped_batches)};
 }
 
@@ -190,7 +190,7 @@ void ReplicaLog::truncate(LogIndex index) {
   needs_truncation_marker_ = true;
 }
 
-void ReplicaLog::note_change_after(LogIndex index) {
+void ReplicaLog::record_change_after(LogIndex index) {
   rollback_index_ = std::min(rollback_index_.value_or(index), index);
 }
 
@@ -209,7 +209,7 @@ void ReplicaLog::commit_first_staged() {
   if (commit_point_ < get_sync_point() && get_entry(commit_point_ + 1).key != entry.key) {
     CIDREL_PROBE("protocol.committed_entry_replaces_obsolete_log");
     truncate(commit_point_);
-    note_change_after(commit_point_);
+    record_change_after(commit_point_);
   }
   if (commit_point_ == get_sync_point()) append_synced(entry.key, entry.batch);
   ++commit_point_;
@@ -225,7 +225,7 @@ void ReplicaLog::install_staged(const Metadata& metadata) {
       break;
     ++common_index;
   }
-  note_change_after(common_index);
+  record_change_after(common_index);
   truncate(std::min(common_index, get_sync_point()));
   auto next = staged_.begin() + static_cast<ptrdiff_t>(get_sync_point() - commit_point_);
   for (; next != staged_.end(); ++next) push_synced(std::move(*next));
@@ -251,7 +251,7 @@ void ReplicaLog::adopt_checkpoint(const LogPoint& point) {
 void ReplicaLog::append_page(LogPage page) {
   index_committed_entries(page.range.view);
   if (!adopt_prefix(page.range.last)) return;
-  note_change_after(page.range.previous.index);
+  record_change_after(page.range.previous.index);
   const uint64_t page_bytes = page.entries.size();
   write_page(std::move(page));
   rewrite_unsynced_entries(page_bytes / 2);

@@ -177,7 +177,7 @@ class ReplicaLog {
   bool adopt_prefix(const LogPoint& point);
   // Drops everything after `index`. The next sync marker records it.
   void truncate(LogIndex index);
-  void note_change_after(LogIndex index);
+  void record_change_after(LogIndex index);
   bool has_stored_payload(const Batch& batch) const;
   void push_synced(KeyedBatch entry);
   void push_unsynced(KeyedBatch entry);

@@ -24,7 +24,7 @@ void DiskMarks::record_peer_mark(ReplicaIndex peer, DiskMark mark) {
   const DiskMark recorded = context_.metadata.get().peer_marks[peer];
   if (mark <= recorded) return;
   context_.metadata.raise_peer_mark(peer, mark);
-  // The first mark after the founding record exposes a disk that is formatted again by mistake.
+  // The first mark after the bootstrap record exposes a disk that is formatted again by mistake.
   if (recorded <= DiskMark{0, WalSequence{1}}) next_persist_time_ = {};
 }
 
@@ -43,7 +43,7 @@ void DiskMarks::update() {
   last_periodic_sequence_ = context_.wal.get_last_sequence();
 }
 
-DiskMarks::Verdict DiskMarks::classify_own_disk() {
+DiskMarks::DiskClassification DiskMarks::classify_own_disk() {
   // Otherwise a further restart would take an old disk for a newer one.
   CIDREL_ASSERT(context_.wal.get_last_sequence() == start_mark_.sequence, "record {} after {}",
                 context_.wal.get_last_sequence(), start_mark_.sequence);
@@ -63,21 +63,22 @@ DiskMarks::Verdict DiskMarks::classify_own_disk() {
   const bool is_proxy_ahead = proxy_mark_ > start_mark_ && !is_unverified_copy();
   if (ahead != 0 || is_proxy_ahead || context_.metadata.is_incarnation_superseded() ||
       context_.disk_trust == DiskTrust::kRolledBack) {
-    return Verdict::kOld;
+    return DiskClassification::kOld;
   }
   if (is_unverified_copy()) return classify_copy();
 
   if (answered != context_.peers.get_all()) {
     if (count_replicas(get_witnesses()) < context_.quorums.get_fault_limit())
-      return Verdict::kPending;
+      return DiskClassification::kPending;
     // The first f peers to answer may be the ones that have missed the newest writes.
     answer_deadline_ = std::min(answer_deadline_, context_.now.monotonic + kLateAnswerTimeout);
-    if (context_.now.monotonic < answer_deadline_) return Verdict::kPending;
+    if (context_.now.monotonic < answer_deadline_) return DiskClassification::kPending;
   }
   // The peers may have been rolled back too.
   if (context_.may_be_rolled_back && context_.now.monotonic < probe_deadline_)
-    return Verdict::kPending;
-  return context_.metadata.get_lineage().is_derived ? Verdict::kNeedsRenewal : Verdict::kCurrent;
+    return DiskClassification::kPending;
+  return context_.metadata.get_lineage().is_derived ? DiskClassification::kNeedsRenewal
+                                                    : DiskClassification::kCurrent;
 }
 
 // Disks that were formatted by mistake must not confirm each other, so a new disk needs either
@@ -98,7 +99,7 @@ ReplicaMask DiskMarks::get_live_peers() const {
 // recover from. Then all copies resume, and the next view change reads every log; see
 // copied_logs.h. The copies may be snapshots, whose positions were used before, so the best one
 // renews the LogId.
-DiskMarks::Verdict DiskMarks::classify_copy() const {
+DiskMarks::DiskClassification DiskMarks::classify_copy() const {
   const ReplicaMask answered = get_live_peers();
   const auto own_rank =
       std::tuple(context_.metadata.get().last_normal_view, context_.log.get_sync_point(),
@@ -119,16 +120,17 @@ DiskMarks::Verdict DiskMarks::classify_copy() const {
                                     heartbeat.last_index, replica) > own_rank;
   });
   const uint32_t majority = context_.quorums.get_majority();
-  if (participant_count >= majority) return Verdict::kUnneededCopy;
+  if (participant_count >= majority) return DiskClassification::kUnneededCopy;
   if (answered != context_.peers.get_all() || original_count >= majority ||
       disk_count < std::min(majority, count_replicas(answered))) {
-    return Verdict::kPending;
+    return DiskClassification::kPending;
   }
   if (!context_.metadata.get_lineage().is_renewal_pending()) {
-    return better_copy_count == 0 ? Verdict::kNeedsRenewal : Verdict::kPending;
+    return better_copy_count == 0 ? DiskClassification::kNeedsRenewal
+                                  : DiskClassification::kPending;
   }
   CIDREL_PROBE("protocol.copied_disk_resumed");
-  return Verdict::kNeededCopy;
+  return DiskClassification::kNeededCopy;
 }
 
 bool DiskMarks::is_leader_missing_commits() {

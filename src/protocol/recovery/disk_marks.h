@@ -11,7 +11,7 @@ namespace cidrel {
 // records. They may lag, so a disk that is known to be a copy does not rely on them.
 class DiskMarks {
  public:
-  enum class Verdict {
+  enum class DiskClassification {
     kPending,
     kCurrent,
     kOld,
@@ -25,13 +25,13 @@ class DiskMarks {
   // What heartbeats advertise.
   DiskMark get_own_mark() const { return own_mark_; }
   void record_peer_mark(ReplicaIndex peer, DiskMark mark);
-  // Takes a proxy's record of this replica's mark, which matters only until the disk is judged.
-  void note_proxy_mark(DiskMark mark) { proxy_mark_ = std::max(proxy_mark_, mark); }
-  // Call every few milliseconds once the disk has been judged.
+  // Takes a proxy's record of this replica's mark, which matters only until the disk is classified.
+  void record_proxy_mark(DiskMark mark) { proxy_mark_ = std::max(proxy_mark_, mark); }
+  // Call every few milliseconds once the disk has been classified.
   void update();
 
   // Judges the disk as it was at the start, from the peers that have answered.
-  Verdict classify_own_disk();
+  DiskClassification classify_own_disk();
   bool is_unverified_copy() const { return context_.get_disk_state() == DiskState::kCopied; }
   std::string describe_wait() const;
 
@@ -49,7 +49,7 @@ class DiskMarks {
   ReplicaMask get_live_peers() const;
   // The peers whose answers confirm this disk.
   ReplicaMask get_witnesses() const;
-  Verdict classify_copy() const;
+  DiskClassification classify_copy() const;
 
   ReplicaContext& context_;
   DiskMark start_mark_;

@@ -9,11 +9,11 @@ namespace cidrel {
 namespace {
 
 constexpr uint64_t kMaxKeysPerRequest = 4096;
-// For each burst of FetchPace: the gaps that one round of requests asks for, and how far it looks
+// For each burst of FetchWindow: the gaps that one round of requests asks for, and how far it looks
 // ahead. A gap that takes several rounds then does not stop the requests behind it.
 constexpr uint64_t kRequestsPerBurst = 16;
 constexpr uint64_t kQueuedKeysPerBurst = 4 * kMaxKeysPerRequest;
-constexpr uint64_t kMaxQueuedKeys = FetchPace::kMaxBurstCount * kQueuedKeysPerBurst;
+constexpr uint64_t kMaxQueuedKeys = FetchWindow::kMaxBurstCount * kQueuedKeysPerBurst;
 constexpr uint64_t kMaxRepeatedKeys = 8 * kMaxKeysPerDatagram;
 constexpr Duration kMinLag = 50ms;
 // The ordering thread compresses this much in about 1 ms.
@@ -133,7 +133,7 @@ void LogFetcher::poll() {
   const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
   // The stream's next page would replace whatever is fetched here.
   if (!needs_keys || context_.is_streaming) return;
-  const uint64_t burst_count = choose_fetch_pace(context_, source_).burst_count;
+  const uint64_t burst_count = choose_fetch_window(context_, source_).burst_count;
   if (keys_.size() + burst_count * kMaxKeysPerRequest <= burst_count * kQueuedKeysPerBurst &&
       context_.is_due(timer_.get_due_time())) {
     request_missing_keys(burst_count);

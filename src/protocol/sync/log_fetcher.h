@@ -23,7 +23,7 @@ class LogFetcher {
   // Asks for the keys through `index`.
   void extend_target(LogIndex index) { target_index_ = std::max(target_index_, index); }
   void handle_sync(const Sync& sync);
-  void note_last_payload_reply() { payload_fetcher_.note_last_reply(); }
+  void record_last_payload_reply() { payload_fetcher_.record_last_reply(); }
   // Asks for missing keys. When the source has trimmed them, starts a CatchUp.
   void poll();
 

@@ -43,7 +43,7 @@ void answer_payload_request(ReplicaContext& context, ReplicaIndex source,
 void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIndex source,
                                      ReplicaMask other_holders, Duration grace_period) {
   while (!slots_.empty() && slots_.front().key != keys.front()) {
-    if (!slots_.front().batch) note_arrival(slots_.front());
+    if (!slots_.front().batch) record_arrival(slots_.front());
     pop_slot();
   }
   const auto first_kept = std::ranges::lower_bound(missing_slot_numbers_, first_slot_number_);
@@ -56,8 +56,8 @@ void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIn
 
   const bool is_sweep_due = get_sweep_time() <= context_.now.monotonic;
   if (is_sweep_due) {
-    pace_ = choose_fetch_pace(context_, other_holders == 0 ? source : last_holder_);
-    earliest_sweep_time_ = context_.now.monotonic + pace_.get_interval();
+    fetch_window_ = choose_fetch_window(context_, other_holders == 0 ? source : last_holder_);
+    earliest_sweep_time_ = context_.now.monotonic + fetch_window_.get_interval();
     remove_arrived_payloads();
   }
   add_slots(keys, context_.now.monotonic + grace_period);
@@ -68,12 +68,13 @@ void PayloadFetcher::request_missing(const std::deque<OrderKey>& keys, ReplicaIn
 }
 
 size_t PayloadFetcher::get_keys_per_burst() const {
-  return std::clamp<size_t>(pace_.burst_bytes / mean_payload_bytes_, kMinKeysPerBurst,
+  return std::clamp<size_t>(fetch_window_.burst_bytes / mean_payload_bytes_, kMinKeysPerBurst,
                             kMaxKeysPerBurst);
 }
 
 size_t PayloadFetcher::get_window() const {
-  return std::min(pace_.burst_count * get_keys_per_burst(), kInitialWindow + fetched_count_);
+  return std::min(fetch_window_.burst_count * get_keys_per_burst(),
+                  kInitialWindow + fetched_count_);
 }
 
 void PayloadFetcher::pop_slot() {
@@ -82,7 +83,7 @@ void PayloadFetcher::pop_slot() {
   ++first_slot_number_;
 }
 
-void PayloadFetcher::note_arrival(const Slot& slot) {
+void PayloadFetcher::record_arrival(const Slot& slot) {
   if (slot.request_number == 0) return;
   HolderProgress& progress = progress_[slot.holder];
   progress.request_number = std::max(progress.request_number, slot.request_number);
@@ -94,7 +95,7 @@ void PayloadFetcher::note_arrival(const Slot& slot) {
 bool PayloadFetcher::try_hold_batch(Slot& slot) {
   slot.batch = context_.pool->find(slot.key.batch_id);
   if (!slot.batch) return false;
-  note_arrival(slot);
+  record_arrival(slot);
   held_bytes_ += slot.batch->get_memory_bytes();
   mean_payload_bytes_ = (7 * mean_payload_bytes_ + slot.batch->payload->size()) / 8 + 1;
   return true;

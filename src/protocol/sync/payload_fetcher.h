@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/sync/fetch_pace.h"
+#include "protocol/sync/fetch_window.h"
 #include "protocol/types/retry_timer.h"
 
 namespace cidrel {
@@ -32,7 +32,7 @@ class PayloadFetcher {
                ? key_count * mean_payload_bytes_
                : 0;
   }
-  void note_last_reply() { next_sweep_time_ = {}; }
+  void record_last_reply() { next_sweep_time_ = {}; }
 
  private:
   static constexpr uint64_t kMinSampleCount = 64;  // For `mean_payload_bytes_` to settle.
@@ -59,7 +59,7 @@ class PayloadFetcher {
   size_t get_keys_per_burst() const;
   size_t get_window() const;
   void pop_slot();
-  void note_arrival(const Slot& slot);
+  void record_arrival(const Slot& slot);
   // Whether the slot's holder has answered neither its request nor a later one.
   bool may_be_queued(const Slot& slot) const {
     return slot.request_number > progress_[slot.holder].request_number;
@@ -80,7 +80,7 @@ class PayloadFetcher {
   uint64_t held_bytes_ = 0;
   uint64_t mean_payload_bytes_ = 1024;
   uint64_t fetched_count_ = 0;
-  FetchPace pace_;
+  FetchWindow fetch_window_;
   MonotonicTime next_sweep_time_;
   MonotonicTime earliest_sweep_time_;
 };

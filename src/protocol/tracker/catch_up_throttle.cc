@@ -140,7 +140,7 @@ void CatchUpThrottle::limit_rate_for(ReplicaIndex replica, Duration elapsed_dura
   }
 }
 
-void CatchUpThrottle::note_release(uint64_t payload_bytes) {
+void CatchUpThrottle::record_release(uint64_t payload_bytes) {
   if (!bytes_per_second_) return;
   release_time_ = std::max(release_time_, context_.now.monotonic - kMaxCredit) +
                   static_cast<int64_t>(payload_bytes * 1'000'000'000 / *bytes_per_second_) * 1ns;

@@ -24,7 +24,7 @@ class CatchUpThrottle {
   MonotonicTime get_release_time() const {
     return bytes_per_second_ ? release_time_ : MonotonicTime{};
   }
-  void note_release(uint64_t payload_bytes);
+  void record_release(uint64_t payload_bytes);
 
  private:
   struct Sample {

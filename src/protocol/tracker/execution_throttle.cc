@@ -53,7 +53,7 @@ MonotonicTime ExecutionThrottle::get_release_time() const {
   return is_window_full ? throttled_release_time_ : MonotonicTime{};
 }
 
-void ExecutionThrottle::note_release(uint64_t payload_bytes) {
+void ExecutionThrottle::record_release(uint64_t payload_bytes) {
   throttled_release_time_ =
       context_.now.monotonic + static_cast<int64_t>(payload_bytes) * kThrottledTimePerByte;
 }

@@ -21,7 +21,7 @@ class ExecutionThrottle {
 
   // The earliest time at which the next batch may be appended to the log.
   MonotonicTime get_release_time() const;
-  void note_release(uint64_t payload_bytes);
+  void record_release(uint64_t payload_bytes);
 
  private:
   const ReplicaContext& context_;

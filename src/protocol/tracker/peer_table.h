@@ -19,7 +19,7 @@ struct Peer {
   // The heartbeat echoes this replica's boot nonce, so it is not a stray from the past.
   bool has_answered = false;
   // A heartbeat of the peer's current process arrived while this replica was newly formatted.
-  bool was_known_before_founding = false;
+  bool was_known_before_bootstrap = false;
   // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
   bool lacks_log = false;
   DelayEstimator round_trip;

@@ -17,7 +17,7 @@ std::optional<uint64_t> find_log_hash(const ReplicaLog& log, LogIndex index) {
 
 }  // namespace
 
-void ProxyTable::note_message(const ProxyHeader& header, std::optional<PeerId> source) {
+void ProxyTable::record_message(const ProxyHeader& header, std::optional<PeerId> source) {
   std::unique_ptr<Session>& session = sessions_[header.incarnation];
   if (!session) {
     session = std::make_unique<Session>();
@@ -66,7 +66,7 @@ void ProxyTable::queue_session(Session& session) {
   if (!std::exchange(session.is_queued, true)) queued_sessions_.push_back(&session);
 }
 
-void ProxyTable::note_buffered_batch(BatchId batch_id) {
+void ProxyTable::record_buffered_batch(BatchId batch_id) {
   const auto found = sessions_.find(batch_id.proxy_incarnation);
   if (found != sessions_.end()) found->second->buffered_sequences.insert(batch_id.sequence);
 }

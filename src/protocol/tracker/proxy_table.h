@@ -23,14 +23,14 @@ class ProxyTable {
   explicit ProxyTable(ReplicaContext& context) : context_(context) {}
 
   // `source` is empty for a message that came through a relay.
-  void note_message(const ProxyHeader& header, std::optional<PeerId> source);
+  void record_message(const ProxyHeader& header, std::optional<PeerId> source);
   // A follower keeps it too, so that its first reply as a leader has the evidence.
   void set_log_query(uint64_t incarnation, std::optional<LogQuery> query);
   // Passes the leader's encoded reply on to the proxy.
   void relay_reply(uint64_t incarnation, ByteView message);
 
   // The leader has accepted the batch, and will call queue_result() for it.
-  void note_buffered_batch(BatchId batch_id);
+  void record_buffered_batch(BatchId batch_id);
   // Another replica answers the batch.
   void forget_buffered_batch(BatchId batch_id);
   void queue_reply(uint64_t incarnation);

@@ -9,7 +9,7 @@ namespace cidrel {
 // Queues and scheduling explain a round trip that exceeds the others by less than this.
 inline constexpr Duration kRoundTripTolerance = 50ms;
 // A burst that overflows a socket buffer is shorter.
-inline constexpr Duration kPoorLinkTimeout = 1s;
+inline constexpr Duration kDegradedLinkTimeout = 1s;
 // The queues of an overloaded leader are shorter.
 inline constexpr Duration kPoorRoundTrip = 100ms;
 

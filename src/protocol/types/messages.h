@@ -218,10 +218,10 @@ struct Heartbeat {
   uint64_t sequence = 0;  // Counts the heartbeats to it, from 1.
   uint64_t echoed_boot_nonce = 0;
   std::optional<ClockEcho> echo;
-  std::optional<LogPoint> comparison_point;    // See LogMembership::find_comparison_point().
-  uint64_t token = 0;                          // See PeerTokens.
-  std::optional<uint64_t> revoked_token;       // The receiver must replace it, if it still has it.
-  bool knew_receiver_before_founding = false;  // See Peer::was_known_before_founding.
+  std::optional<LogPoint> comparison_point;     // See LineageTracker::find_comparison_point().
+  uint64_t token = 0;                           // See PeerTokens.
+  std::optional<uint64_t> revoked_token;        // The receiver must replace it, if it still has it.
+  bool knew_receiver_before_bootstrap = false;  // See Peer::was_known_before_bootstrap.
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 disk_state, is_leading, suspects_leader, can_lead, is_lagging, needs_heartbeat,
                 is_far_behind, round_trips_us, reachable_replicas, reliable_senders, base_index,
@@ -230,7 +230,7 @@ struct Heartbeat {
                 incarnations, digest, own_mark, is_role_durable, recorded_marks,
                 view_start_checksum, sequence, echoed_boot_nonce, echo, comparison_point,
                 id_loss_count, peer_id_loss_count, token, revoked_token,
-                knew_receiver_before_founding)
+                knew_receiver_before_bootstrap)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -32,7 +32,7 @@ Result<std::vector<CheckpointFile>> write_whole_table(const StateTable& table,
   return status.get_error();
 }
 
-CheckpointRebuilder::CheckpointRebuilder(RunSalvageEnvironment environment, History& history,
+CheckpointRebuilder::CheckpointRebuilder(RunRepairEnvironment environment, History& history,
                                          ReplayFunction replay, Duration retry_delay,
                                          TaskRunnerFactory& runner_factory)
     : environment_(std::move(environment)),
@@ -104,7 +104,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
       state_files, [&](const CheckpointFile& file) { return is_damaged(attempt, file); });
   Outcome outcome =
       state_file == state_files.end()
-          ? salvage_runs(attempt, history, unproven_history)
+          ? repair_runs(attempt, history, unproven_history)
           : Outcome{
                 .failure = {{false, fmt::format("{} is damaged or missing", state_file->name)}}};
   if (attempt.must_keep_manifest && outcome.replacement && !outcome.failure) {
@@ -126,7 +126,7 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::run_attempt(const Attempt& att
             must_keep_runs(*replayed) ? replayed->state_files : replayed->list_files(), true}}};
 }
 
-CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
+CheckpointRebuilder::Outcome CheckpointRebuilder::repair_runs(
     const Attempt& attempt, const HistorySource& history,
     const HistorySource& unproven_history) const {
   CheckpointStore& store = environment_.store;
@@ -136,12 +136,12 @@ CheckpointRebuilder::Outcome CheckpointRebuilder::salvage_runs(
   LostKeys lost_keys;
   const auto replace_run = [&](CheckpointFile& file) -> Status {
     CIDREL_ASSIGN_OR_RETURN(
-        SalvagedRun run, salvage_run(environment_, history, store.get_directory(), manifest, file));
+        RepairedRun run, repair_run(environment_, history, store.get_directory(), manifest, file));
     // Only the damaged file's digest can prove entries of releases 0.1.0 and 0.2.0.
     if (!run.lost_keys.is_empty() &&
         manifest.branches.find_branch(run.lost_keys.positions.first).log_tag == 0) {
-      Result<SalvagedRun> other =
-          salvage_run(environment_, unproven_history, store.get_directory(), manifest, file);
+      Result<RepairedRun> other =
+          repair_run(environment_, unproven_history, store.get_directory(), manifest, file);
       if (other && other->file.digest == file.digest) std::swap(run, *other);
       if (other) store.retire_files({other->file});
     }

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "storage/checkpoint/state_file.h"
-#include "storage/repair/run_salvage.h"
+#include "storage/repair/run_repair.h"
 #include "storage/transfer/state_transfer.h"
 
 namespace cidrel {
@@ -31,7 +31,7 @@ class CheckpointRebuilder {
   // Gets nothing if the damaged files have been repaired under their own names.
   using Completion = std::function<void(const std::optional<FetchedCheckpoint>&)>;
 
-  CheckpointRebuilder(RunSalvageEnvironment environment, History& history, ReplayFunction replay,
+  CheckpointRebuilder(RunRepairEnvironment environment, History& history, ReplayFunction replay,
                       Duration retry_delay, TaskRunnerFactory& runner_factory);
 
   // Call it periodically while the need lasts. `damaged_names` may include intact files. With
@@ -58,11 +58,11 @@ class CheckpointRebuilder {
 
   // These run in the background.
   Outcome run_attempt(const Attempt& attempt) const;
-  Outcome salvage_runs(const Attempt& attempt, const HistorySource& history,
-                       const HistorySource& unproven_history) const;
+  Outcome repair_runs(const Attempt& attempt, const HistorySource& history,
+                      const HistorySource& unproven_history) const;
   bool is_damaged(const Attempt& attempt, const CheckpointFile& file) const;
 
-  const RunSalvageEnvironment environment_;
+  const RunRepairEnvironment environment_;
   History& history_;
   const ReplayFunction replay_;
   const Duration retry_delay_;

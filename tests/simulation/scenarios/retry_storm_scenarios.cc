@@ -40,7 +40,9 @@ class RetryStormScenario : public Scenario {
     for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(6ms, 5us);
     for (size_t index = 0; index < kConnectionCount; ++index) {
       connections_.push_back(cluster_->open_connection(get_proxy_of(index)));
-      connections_.back()->handle_finish = [this](const Attempt& attempt) { note_reply(attempt); };
+      connections_.back()->handle_finish = [this](const Attempt& attempt) {
+        record_reply(attempt);
+      };
     }
   }
   void TearDown() override {
@@ -158,7 +160,7 @@ class RetryStormScenario : public Scenario {
       schedule_retry(command, std::min<Duration>(2 * delay, 2s));
     });
   }
-  void note_reply(const Attempt& attempt) {
+  void record_reply(const Attempt& attempt) {
     Command& command = *commands_by_attempt_.extract(&attempt).mapped();
     --command.pending_count;
     if (!check::get_error_code(attempt.reply).empty()) {

@@ -6,7 +6,7 @@
 namespace cidrel::simulation {
 namespace {
 
-class SalvageScenario : public Scenario {
+class RepairScenario : public Scenario {
  protected:
   void commit_and_stop(int credit_count) {
     start_cluster();
@@ -151,10 +151,10 @@ class SalvageScenario : public Scenario {
     }
   }
 };
-INSTANTIATE_TEST_SUITE_P(, SalvageScenario, testing::Values(1, 2, 3),
+INSTANTIATE_TEST_SUITE_P(, RepairScenario, testing::Values(1, 2, 3),
                          testing::PrintToStringParamName());
 
-TEST_P(SalvageScenario, S24DifferentCheckpointFileIsDamagedOnEveryReplica) {
+TEST_P(RepairScenario, S24DifferentCheckpointFileIsDamagedOnEveryReplica) {
   commit_and_stop(400);
   for (ReplicaIndex index = 0; index < 4; ++index) {
     const std::vector<std::string> paths = list_checkpoint_files(index);
@@ -166,7 +166,7 @@ TEST_P(SalvageScenario, S24DifferentCheckpointFileIsDamagedOnEveryReplica) {
 }
 
 // A repair from the peers starts before the rebuild, and its calls time out after it.
-TEST_P(SalvageScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
+TEST_P(RepairScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
   options_.replica_count = 3;
   commit_and_stop(400);
   ReplicaHost& subject = get_replica(2);
@@ -184,7 +184,7 @@ TEST_P(SalvageScenario, RebuiltRunStaysIntactAfterAnEarlierRepairFails) {
 }
 
 // See journal/bugs/seed_40297.md.
-TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntry) {
+TEST_P(RepairScenario, TransferKeepsTheLastCopyOfAnEntry) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   ReplicaHost& follower = get_replica(1);
   const LogIndex entry_index = get_replica(0).get_status().last_index;
@@ -200,7 +200,7 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntry) {
 }
 
 // Replica 0 loses its record of the follower's indexes, and trims its log.
-TEST_P(SalvageScenario, LastCopyOfAnEntrySurvivesARestartAndATrimmedLog) {
+TEST_P(RepairScenario, LastCopyOfAnEntrySurvivesARestartAndATrimmedLog) {
   options_.replica.wal.max_bytes = 1 << 20;
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
@@ -213,7 +213,7 @@ TEST_P(SalvageScenario, LastCopyOfAnEntrySurvivesARestartAndATrimmedLog) {
 }
 
 // Replica 0 answers the calls of the transfer, but without its heartbeats its log is not read.
-TEST_P(SalvageScenario, TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog) {
+TEST_P(RepairScenario, TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   for (int restart_count = 0; cluster_->find_leader() != &get_replica(2); ++restart_count) {
@@ -234,7 +234,7 @@ TEST_P(SalvageScenario, TransferSkipsNoEntryUntilEveryPeerHasRefusedTheLog) {
 }
 
 // Replica 1 answers calls, but none of its heartbeats arrive.
-TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
+TEST_P(RepairScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   const RuleId rule =
       get_network().add_rule({.sources = get_replica_mask(1), .types = kMessageTypes<Heartbeat>});
@@ -244,7 +244,7 @@ TEST_P(SalvageScenario, TransferAcrossAGapNeedsNoHeartbeatsOfAMinority) {
   expect_complete_history_after_catch_up();
 }
 
-TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsDown) {
+TEST_P(RepairScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsDown) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   expect_commits_without_a_reported_loss();
   get_replica(1).start();
@@ -252,7 +252,7 @@ TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsDown) {
 }
 
 // Calls to replica 1 time out, instead of being refused.
-TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsPartitioned) {
+TEST_P(RepairScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsPartitioned) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   const std::array rules{
       get_network().add_rule({.sources = get_replica_mask(1), .drops_calls = true}),
@@ -264,7 +264,7 @@ TEST_P(SalvageScenario, MajorityCommitsAcrossAGapWhileTheLastCopyIsPartitioned) 
 }
 
 // Replica 1 has the only intact copy, above its commit point.
-TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterADiskReplacement) {
+TEST_P(RepairScenario, TransferKeepsTheLastCopyOfAnEntryAfterADiskReplacement) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   get_replica(0).crash();
@@ -274,7 +274,7 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterADiskReplacement) 
   expect_complete_history_after_catch_up();
 }
 
-TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk) {
+TEST_P(RepairScenario, TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   get_replica(0).limit_free_space(0);
@@ -285,7 +285,7 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAfterAFullDisk) {
 }
 
 // Only the archive has the positions after 401, and their deduplication records have expired.
-TEST_P(SalvageScenario, ArchiveProvesTheLastCopyOfAnEntry) {
+TEST_P(RepairScenario, ArchiveProvesTheLastCopyOfAnEntry) {
   options_.has_archive = true;
   options_.replica.history.retention_bytes = 2 * options_.replica.history.segment_bytes;
   options_.replica.storage.dedup_retention = {.window_commands = 1000,
@@ -309,7 +309,7 @@ TEST_P(SalvageScenario, ArchiveProvesTheLastCopyOfAnEntry) {
 }
 
 // Each power loss comes one disk operation later than the previous one, counted from the start.
-TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAcrossPowerLosses) {
+TEST_P(RepairScenario, TransferKeepsTheLastCopyOfAnEntryAcrossPowerLosses) {
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
   commit_credits_without_replica_1();
   ReplicaHost& follower = get_replica(1);
@@ -334,7 +334,7 @@ TEST_P(SalvageScenario, TransferKeepsTheLastCopyOfAnEntryAcrossPowerLosses) {
   expect_complete_history_after_catch_up();
 }
 
-TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
+TEST_P(RepairScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
   commit_and_stop(400);
   for (ReplicaHost& replica : cluster_->get_replicas()) {
     for (const std::string& path : replica.get_disk().list_files()) {
@@ -345,7 +345,7 @@ TEST_P(SalvageScenario, EveryCheckpointFileIsMissingOnEveryReplica) {
   expect_credits(400);
 }
 
-TEST_P(SalvageScenario, CheckpointsWithADedupWindowAreRebuiltUnderLoad) {
+TEST_P(RepairScenario, CheckpointsWithADedupWindowAreRebuiltUnderLoad) {
   options_.replica.storage.dedup_retention = {.window_commands = 5000,
                                               .max_batch_age_commands = 5000};
   start_cluster();
@@ -360,7 +360,7 @@ TEST_P(SalvageScenario, CheckpointsWithADedupWindowAreRebuiltUnderLoad) {
   EXPECT_GT(count_probe_hits("storage.checkpoint_rebuilt"), 0u);
 }
 
-TEST_P(SalvageScenario, UnexecutedEntriesAreNotGivenUpForACheckpointWithADamagedHistory) {
+TEST_P(RepairScenario, UnexecutedEntriesAreNotDiscardedForACheckpointWithADamagedHistory) {
   options_.replica_count = 3;
   commit_and_stop(200);
   cluster_->start_all();
@@ -388,7 +388,7 @@ TEST_P(SalvageScenario, UnexecutedEntriesAreNotGivenUpForACheckpointWithADamaged
 
 // Replica 1 is elected between the transfer of a replacement checkpoint and its adoption. Replica 2
 // cannot take over, because it needs that checkpoint and the history before it from replica 1.
-TEST_P(SalvageScenario, LeaderAdoptsTheReplacementOfItsDamagedCheckpoint) {
+TEST_P(RepairScenario, LeaderAdoptsTheReplacementOfItsDamagedCheckpoint) {
   options_.replica_count = 3;
   options_.replica.wal.catch_up_bytes = 0;
   options_.replica.protocol.log_memory_bytes = 16 << 10;
@@ -414,14 +414,14 @@ TEST_P(SalvageScenario, LeaderAdoptsTheReplacementOfItsDamagedCheckpoint) {
   get_network().remove_rule(cut);
 }
 
-TEST_P(SalvageScenario, S25LastDiskHasADamagedDedupRun) {
+TEST_P(RepairScenario, S25LastDiskHasADamagedDedupRun) {
   commit_and_stop(400);
   flip_random_bit(1, list_checkpoint_files(1).back());
   resume_from_last_disk(1);
   expect_credits(400);
 }
 
-TEST_P(SalvageScenario, LastDiskHasADamagedStateFileAndManifest) {
+TEST_P(RepairScenario, LastDiskHasADamagedStateFileAndManifest) {
   commit_and_stop(400);
   flip_random_bit(1, list_checkpoint_files(1).front());
   flip_random_bit(1, "/data/checkpoint/manifest");
@@ -429,7 +429,7 @@ TEST_P(SalvageScenario, LastDiskHasADamagedStateFileAndManifest) {
   expect_credits(400);
 }
 
-TEST_P(SalvageScenario, LastDiskHasDamageThatOnlyTheScrubberFinds) {
+TEST_P(RepairScenario, LastDiskHasDamageThatOnlyTheScrubberFinds) {
   commit_and_stop(400);
   // The metadata block, which precedes the trailer, is not needed to load a state file.
   const std::string path = list_checkpoint_files(1).front();
@@ -438,7 +438,7 @@ TEST_P(SalvageScenario, LastDiskHasDamageThatOnlyTheScrubberFinds) {
   expect_credits(400);
 }
 
-TEST_P(SalvageScenario, S25LastDiskHasADamagedLogRecord) {
+TEST_P(RepairScenario, S25LastDiskHasADamagedLogRecord) {
   options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
   commit_and_stop(100);
   const auto survivor = static_cast<ReplicaIndex>(GetParam() - 1);
@@ -448,7 +448,7 @@ TEST_P(SalvageScenario, S25LastDiskHasADamagedLogRecord) {
   expect_credits(kept_count);
 }
 
-TEST_P(SalvageScenario, DifferentLogRecordIsDamagedOnEveryReplica) {
+TEST_P(RepairScenario, DifferentLogRecordIsDamagedOnEveryReplica) {
   options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
   commit_and_stop(100);
   for (int index = 0; index < 5; ++index) damage_logged_credit(index, 20 + 10 * index);

@@ -11,7 +11,7 @@ class OrderingControllerTest : public ::testing::Test {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
       Submit submit{.follows_slow_commit = !has_fast_commits_, .payload = payload_};
       if (get_policy().uses_deadlines) submit.deadline = ClusterTime{};
-      for (int count = 0; count < batch_rate_ / 500; ++count) controller_.note_batch(submit);
+      for (int count = 0; count < batch_rate_ / 500; ++count) controller_.record_batch(submit);
       controller_.update(now_ += 2ms, has_fast_quorum_, flush_time_);
     }
   }
@@ -75,7 +75,7 @@ TEST_F(OrderingControllerTest, MarginRisesWithMissesAndFallsWithoutThem) {
   options_.ordering = Ordering::kDeadline;
   batch_rate_ = 40'000;
   for (int count = 0; count < 100; ++count) {
-    for (int miss = 0; miss < 4; ++miss) controller_.note_miss();
+    for (int miss = 0; miss < 4; ++miss) controller_.record_miss();
     run_for(2ms);
   }
   EXPECT_EQ(get_policy().margin_us * 1us, kMaxMargin);

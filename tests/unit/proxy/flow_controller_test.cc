@@ -23,7 +23,8 @@ class FlowControllerTest : public testing::Test {
   void time_out_commands(int count, Duration timeout = 100ms) {
     const MonotonicTime submit_time = now_ + 1ms;
     now_ = submit_time + timeout;
-    for (int index = 0; index < count; ++index) flow_.note_timeout(now_, submit_time, submit_time);
+    for (int index = 0; index < count; ++index)
+      flow_.record_timeout(now_, submit_time, submit_time);
   }
 
   FlowController flow_{kMaxWindowBytes};
@@ -33,7 +34,7 @@ class FlowControllerTest : public testing::Test {
 TEST_F(FlowControllerTest, RareTimeoutsAndImmediateClosesLeaveTheWindow) {
   for (int round = 0; round < 100; ++round) {
     time_out_commands(1);
-    for (int count = 0; count < 9; ++count) flow_.note_reply();
+    for (int count = 0; count < 9; ++count) flow_.record_reply();
   }
   time_out_commands(100, 1ms);
   EXPECT_FALSE(flow_.prefers_newest_commands());
@@ -42,16 +43,16 @@ TEST_F(FlowControllerTest, RareTimeoutsAndImmediateClosesLeaveTheWindow) {
 TEST_F(FlowControllerTest, WindowGrowsQuicklyOnlyWhileCommitsAreFast) {
   time_out_commands(10);
   EXPECT_EQ(measure_window(), 4096u);
-  flow_.note_commit(1600, 10ms);
+  flow_.record_commit(1600, 10ms);
   EXPECT_EQ(measure_window(), 5696u);
-  flow_.note_commit(1600, 50ms);
+  flow_.record_commit(1600, 50ms);
   EXPECT_EQ(measure_window(), 5896u);
 }
 
 TEST_F(FlowControllerTest, OnlyCommandsSubmittedAfterAReductionRepeatIt) {
   time_out_commands(10);
-  flow_.note_commit(1000, 1ms);
-  flow_.note_timeout(now_ + 50ms, now_ - 50ms, now_ - 50ms);
+  flow_.record_commit(1000, 1ms);
+  flow_.record_timeout(now_ + 50ms, now_ - 50ms, now_ - 50ms);
   EXPECT_EQ(measure_window(), 5096u);
   time_out_commands(1);
   EXPECT_EQ(measure_window(), 4096u);
@@ -60,7 +61,7 @@ TEST_F(FlowControllerTest, OnlyCommandsSubmittedAfterAReductionRepeatIt) {
 TEST_F(FlowControllerTest, TimeoutsReduceTheBatchesOfAWindowThatCannotShrink) {
   FlowController flow(2048);
   EXPECT_EQ(flow.get_target_batch_bytes(), kMaxPayloadBytes);
-  for (int count = 0; count < 10; ++count) flow.note_timeout(now_ + 100ms, now_, now_);
+  for (int count = 0; count < 10; ++count) flow.record_timeout(now_ + 100ms, now_, now_);
   EXPECT_EQ(flow.get_target_batch_bytes(), 512u);
 }
 
@@ -75,15 +76,15 @@ TEST_F(FlowControllerTest, WindowIsRestoredOnceItDelaysNoCommand) {
 }
 
 TEST_F(FlowControllerTest, LossesHalveTheWindowOnceInARoundTripAndNeverRaiseIt) {
-  flow_.note_loss(now_ + 2ms, now_, 800 << 10);
-  flow_.note_loss(now_ + 3ms, now_ + 1ms, 800 << 10);
+  flow_.record_loss(now_ + 2ms, now_, 800 << 10);
+  flow_.record_loss(now_ + 3ms, now_ + 1ms, 800 << 10);
   EXPECT_EQ(measure_window(), 400 << 10);
   EXPECT_EQ(flow_.get_target_batch_bytes(), 100 << 10);
-  flow_.note_loss(now_ + 5ms, now_ + 3ms, 1000);
+  flow_.record_loss(now_ + 5ms, now_ + 3ms, 1000);
   EXPECT_EQ(measure_window(), 128 << 10);
   EXPECT_FALSE(flow_.prefers_newest_commands());
   time_out_commands(10);
-  flow_.note_loss(now_, now_, 1000);
+  flow_.record_loss(now_, now_, 1000);
   EXPECT_EQ(measure_window(), 4 << 10);
 }
 

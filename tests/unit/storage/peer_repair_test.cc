@@ -80,7 +80,7 @@ TEST_F(PeerRepairTest, DamagedBlockOfAPeerHidesOnlyItsOwnRecords) {
   EXPECT_EQ(encode_values(records), encode_values(all_records));
 }
 
-TEST_F(PeerRepairTest, CheckpointWithGivenUpIdsSuppliesNoRecordsToAnEarlierOne) {
+TEST_F(PeerRepairTest, CheckpointWithDiscardedIdsSuppliesNoRecordsToAnEarlierOne) {
   write_checkpoints_and_trim_history();
   Manifest manifest = *get_manifest(local);
   manifest.id_loss_count = 1;
@@ -148,7 +148,7 @@ TEST_P(EarlierIdLossTest, MissingRecordsRaiseOnlyACountOfZero) {
 
 INSTANTIATE_TEST_SUITE_P(Windows, EarlierIdLossTest, testing::Values(0, 500));
 
-TEST_F(PeerRepairTest, StateWithGivenUpIdsExecutesNothingUntilItIsReplaced) {
+TEST_F(PeerRepairTest, StateWithDiscardedIdsExecutesNothingUntilItIsReplaced) {
   write_checkpoints_and_trim_history();
   Manifest manifest = *get_manifest(get_peer(2));
   manifest.id_loss_count = 1;

@@ -100,7 +100,7 @@ TEST_F(RequestHashChainTest, DeduplicationRecordYieldsTheTermOfItsEntry) {
   EXPECT_EQ(*find_write_hash(store, {5}), std::nullopt);
 }
 
-TEST_F(RequestHashChainTest, ExpiredGapAfterAnUnlinkedSegmentIsGivenUp) {
+TEST_F(RequestHashChainTest, ExpiredGapAfterAnUnlinkedSegmentIsDiscarded) {
   ASSERT_TRUE(local.file_system.create_directories("/archive/test"));
   local.options.history.archive = {.directory = "/archive", .has_expiry = true};
   local.options.history.archive_delay = 1ms;

@@ -144,11 +144,11 @@ TEST_F(StorageEngineTest, MissingRunInsideTheRangeOfAnotherIsRebuilt) {
   manifest.dedup_files = {(*writer.finish(0))->get_file(), {"missing"}};
 
   const KeyHasher hasher(kRequestIdKey);
-  const SalvagedRun salvaged =
-      *salvage_run({store, commands, hasher, options.dedup, peers},
-                   std::bind_front(&History::read, &storage->get_history()), "/data/checkpoint",
-                   manifest, manifest.dedup_files.back());
-  const auto run = *cidrel::Run::open(file_system, store.get_directory(), salvaged.file);
+  const RepairedRun repaired =
+      *repair_run({store, commands, hasher, options.dedup, peers},
+                  std::bind_front(&History::read, &storage->get_history()), "/data/checkpoint",
+                  manifest, manifest.dedup_files.back());
+  const auto run = *cidrel::Run::open(file_system, store.get_directory(), repaired.file);
   EXPECT_EQ(run->get_summary().record_count, manifest.summary.position.value);
 }
 

@@ -13,7 +13,7 @@ namespace cidrel {
 // a random LogId. After that, a replica leaves its log only at the operator's command, or for a log
 // that a majority has joined, and then only if the operator has given up its own or that is empty.
 // A renewal changes only the LogId, so replicas keep their views, entries and promises across it.
-class LogMembership {
+class LineageTracker {
  public:
   struct MajorityLog {
     LogLineage lineage;
@@ -23,10 +23,10 @@ class LogMembership {
     bool needs_recovery = false;  // Another disk may have voted as this replica.
   };
 
-  LogMembership(ReplicaContext& context, PeerTable& peers);
+  LineageTracker(ReplicaContext& context, PeerTable& peers);
 
   // Records the sender's lineage and its renewal point. Returns whether its LogId has changed.
-  bool note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
+  bool record_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat);
   // Returns the part of another log's heartbeat that is of use here: that of an empty disk.
   Heartbeat redact_heartbeat(const Heartbeat& heartbeat) const;
 
@@ -36,7 +36,7 @@ class LogMembership {
 
   // For a newly formatted replica: among logs with its origin, takes the ID of the majority, or
   // else of a founded peer, or else the lowest one. Returns whether its ID has changed.
-  bool update_founding_id(const std::optional<MajorityLog>& majority);
+  bool update_bootstrap_id(const std::optional<MajorityLog>& majority);
   // Returns another log that a majority serves. Unless a majority serves this replica's log, one
   // peer's word that an established log has replaced it is enough.
   std::optional<MajorityLog> find_majority_log() const;
@@ -56,7 +56,7 @@ class LogMembership {
   void join_log(const LogLineage& lineage);
 
   // Names a peer whose log keeps this replica from founding a cluster, or returns nothing.
-  std::string describe_founding_conflict() const;
+  std::string describe_bootstrap_conflict() const;
 
  private:
   struct PeerLog {

@@ -9,7 +9,7 @@ namespace cidrel {
 
 // How much a replica that copies a log may ask of one holder. The unit is a burst, which is what
 // a holder sends at once. A long path needs several in flight.
-struct FetchPace {
+struct FetchWindow {
   static constexpr size_t kMaxBurstCount = 12;
   static constexpr Duration kBurstInterval = 4ms;
 
@@ -20,7 +20,7 @@ struct FetchPace {
   Duration get_interval() const { return burst_count > 1 ? kBurstInterval : 0ns; }
 };
 
-inline FetchPace choose_fetch_pace(const ReplicaContext& context, ReplicaIndex holder) {
+inline FetchWindow choose_fetch_window(const ReplicaContext& context, ReplicaIndex holder) {
   constexpr Duration kTolerableQueueingDelay = 2ms;
   // A leader with a long queue makes every follower report a lag, so their indexes count too.
   const LogIndex midpoint{std::midpoint(context.log.get_sync_point().value,
@@ -36,10 +36,10 @@ inline FetchPace choose_fetch_pace(const ReplicaContext& context, ReplicaIndex h
   const Duration queueing_delay = count_replicas(current_peers) >= context.quorums.get_majority()
                                       ? round_trip.get_queueing_delay()
                                       : 0ns;
-  FetchPace pace;
+  FetchWindow pace;
   pace.burst_count =
-      std::clamp<size_t>((round_trip.get_median() - queueing_delay) / FetchPace::kBurstInterval, 1,
-                         FetchPace::kMaxBurstCount);
+      std::clamp<size_t>((round_trip.get_median() - queueing_delay) / FetchWindow::kBurstInterval,
+                         1, FetchWindow::kMaxBurstCount);
   pace.burst_bytes =
       pace.burst_bytes * kTolerableQueueingDelay /
       std::clamp(queueing_delay, kTolerableQueueingDelay, 4 * kTolerableQueueingDelay);

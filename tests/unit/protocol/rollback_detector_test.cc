@@ -12,9 +12,9 @@ constexpr View kOldView{1};  // Led by replica 1.
 constexpr View kNewView{5};  // Led by replica 0.
 
 // A proxy of five replicas that has moved from kOldView to kNewView, and has probed in both.
-class CommitWitnessTest : public testing::Test, MessageSender, CommitListener {
+class RollbackDetectorTest : public testing::Test, MessageSender, CommitListener {
  protected:
-  CommitWitnessTest() {
+  RollbackDetectorTest() {
     old_probe_time_ = send_probes();
     deliver_replies({2, 3, 1}, kOldView, old_probe_time_);
     deliver_replies({2, 3, 0}, kNewView, old_probe_time_);
@@ -59,7 +59,7 @@ class CommitWitnessTest : public testing::Test, MessageSender, CommitListener {
   void handle_commit(uint64_t, ByteView, CommitPath) override {}
 };
 
-TEST_F(CommitWitnessTest, MajorityThatServesALowerViewIsRefusedForCommandsAndLogReads) {
+TEST_F(RollbackDetectorTest, MajorityThatServesALowerViewIsRefusedForCommandsAndLogReads) {
   deliver_replies({1, 2}, kOldView, new_probe_time_);
   ASSERT_TRUE(submitter_.has_quorum());
   deliver_replies({3}, kOldView, new_probe_time_);
@@ -69,12 +69,12 @@ TEST_F(CommitWitnessTest, MajorityThatServesALowerViewIsRefusedForCommandsAndLog
   EXPECT_THAT(submitter_.list_read_sources(), testing::IsEmpty());
 }
 
-TEST_F(CommitWitnessTest, DelayedRepliesOfALowerViewAreIgnored) {
+TEST_F(RollbackDetectorTest, DelayedRepliesOfALowerViewAreIgnored) {
   deliver_replies({0, 1, 2, 3, 4}, kOldView, old_probe_time_);
   EXPECT_FALSE(is_log_refused());
 }
 
-TEST_F(CommitWitnessTest, RepliesToAProbeOfThePreviousViewAreIgnored) {
+TEST_F(RollbackDetectorTest, RepliesToAProbeOfThePreviousViewAreIgnored) {
   deliver_replies({2}, View{7}, new_probe_time_);
   deliver_replies({0, 1, 3, 4}, kNewView, new_probe_time_);
   send_probes();
@@ -82,20 +82,20 @@ TEST_F(CommitWitnessTest, RepliesToAProbeOfThePreviousViewAreIgnored) {
   EXPECT_FALSE(is_log_refused());
 }
 
-TEST_F(CommitWitnessTest, DuplicateRepliesOfADeposedMinorityAreIgnored) {
+TEST_F(RollbackDetectorTest, DuplicateRepliesOfADeposedMinorityAreIgnored) {
   deliver_replies({1, 4, 1, 4, 1, 4}, kOldView, new_probe_time_);
   deliver_replies({0, 2, 3}, kOldView, new_probe_time_, ReplicaState::kRecovering);
   EXPECT_FALSE(is_log_refused());
 }
 
 // Their view change can still wait for the holder of the later commits.
-TEST_F(CommitWitnessTest, MajorityWithoutALeaderIsNotRefused) {
+TEST_F(RollbackDetectorTest, MajorityWithoutALeaderIsNotRefused) {
   deliver_replies({2, 3, 4}, kOldView, new_probe_time_);
   deliver_replies({1}, kOldView, new_probe_time_, ReplicaState::kNormal, /*is_leading=*/false);
   EXPECT_FALSE(is_log_refused());
 }
 
-TEST_F(CommitWitnessTest, ReplicaThatHasLeftTheLowerViewDoesNotCount) {
+TEST_F(RollbackDetectorTest, ReplicaThatHasLeftTheLowerViewDoesNotCount) {
   deliver_replies({1, 4}, kOldView, new_probe_time_);
   deliver_replies({4}, kNewView, new_probe_time_);
   deliver_replies({3}, kOldView, new_probe_time_);

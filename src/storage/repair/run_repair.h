@@ -6,7 +6,7 @@
 
 namespace cidrel {
 
-struct RunSalvageEnvironment {
+struct RunRepairEnvironment {
   CheckpointStore& store;
   const CommandTable& commands;
   const KeyHasher& hasher;
@@ -15,7 +15,7 @@ struct RunSalvageEnvironment {
   std::vector<ReplicaIndex> peers;
 };
 
-// The keys of the records that salvaged runs may lack.
+// The keys of the records that repaired runs may lack.
 struct LostKeys {
   PositionRange positions{kMaxPosition, {}};  // Includes every such record.
   std::vector<uint64_t> prefixes;             // Of kMaxPrefixBits bits, ascending.
@@ -28,7 +28,7 @@ struct LostKeys {
   void add_keys(const LostKeys& other);
 };
 
-struct SalvagedRun {
+struct RepairedRun {
   CheckpointFile file;
   LostKeys lost_keys;  // Empty if it has every record of the damaged run that has not expired.
 };
@@ -36,8 +36,8 @@ struct SalvagedRun {
 // Writes a new file in the store for the run `damaged` of `manifest`, whose files are in
 // `directory`: the records of the intact blocks, and in place of the others those that `history`
 // yields without execution, or that the peers' runs hold. Blocks.
-Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
-                                const HistorySource& history, const std::string& directory,
-                                const Manifest& manifest, const CheckpointFile& damaged);
+Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
+                               const HistorySource& history, const std::string& directory,
+                               const Manifest& manifest, const CheckpointFile& damaged);
 
 }  // namespace cidrel

@@ -1,4 +1,4 @@
-#include "protocol/recovery/log_membership.h"
+#include "protocol/recovery/lineage_tracker.h"
 
 #include "protocol/types/log_description.h"
 
@@ -17,7 +17,7 @@ auto get_renewal_rank(const LogLineage& lineage) {
 
 }  // namespace
 
-LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
+LineageTracker::LineageTracker(ReplicaContext& context, PeerTable& peers)
     : context_(context), peers_(peers) {
   context.outbox.set_log_id(context.get_log_id());
   const Metadata& metadata = context.metadata.get();
@@ -33,7 +33,7 @@ LogMembership::LogMembership(ReplicaContext& context, PeerTable& peers)
             .origin_hash = context.log.get_point(context.log.get_base_index()).hash.low});
 }
 
-bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
+bool LineageTracker::record_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   const bool has_changed = peer_logs_[source].lineage.id != heartbeat.lineage.id;
   peer_logs_[source] = {
       heartbeat.lineage,         heartbeat.disk_state == DiskState::kNewlyFormatted,
@@ -53,7 +53,7 @@ bool LogMembership::note_heartbeat(ReplicaIndex source, const Heartbeat& heartbe
   return has_changed;
 }
 
-Heartbeat LogMembership::redact_heartbeat(const Heartbeat& heartbeat) const {
+Heartbeat LineageTracker::redact_heartbeat(const Heartbeat& heartbeat) const {
   // A replica without a log takes no part, and reports how many complete disks it reaches.
   const bool has_log = context_.get_log_id() != LogId{};
   return {.control_fingerprint = heartbeat.control_fingerprint,
@@ -69,7 +69,7 @@ Heartbeat LogMembership::redact_heartbeat(const Heartbeat& heartbeat) const {
           .revoked_token = heartbeat.revoked_token};
 }
 
-std::optional<LogPoint> LogMembership::find_comparison_point(ReplicaIndex peer) const {
+std::optional<LogPoint> LineageTracker::find_comparison_point(ReplicaIndex peer) const {
   const PeerLog& peer_log = peer_logs_[peer];
   const LogLineage& own = context_.metadata.get_lineage();
   const ReplicaLog& log = context_.log;
@@ -80,14 +80,14 @@ std::optional<LogPoint> LogMembership::find_comparison_point(ReplicaIndex peer) 
   return log.get_point(peer_log.last_index);
 }
 
-ReplicaMask LogMembership::get_identified_peers() const {
+ReplicaMask LineageTracker::get_identified_peers() const {
   // Founding counts every answer, so it must also heed those of peers that have fallen silent.
-  const bool is_founding = context_.metadata.get().is_newly_formatted();
+  const bool is_bootstrap = context_.metadata.get().is_newly_formatted();
   ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
     // The process on a replaced machine goes on sending, but no longer receives.
     const MonotonicTime now = context_.now.monotonic;
-    return is_founding ? peer.has_answered
-                       : peer.is_alive(now) && peer.has_answered_since(now - kAcceptanceTimeout);
+    return is_bootstrap ? peer.has_answered
+                        : peer.is_alive(now) && peer.has_answered_since(now - kAcceptanceTimeout);
   });
   for_each_replica(peers, [&](ReplicaIndex replica) {
     if (peer_logs_[replica].lineage.id == LogId{}) peers &= ~get_mask(replica);
@@ -95,7 +95,7 @@ ReplicaMask LogMembership::get_identified_peers() const {
   return peers;
 }
 
-bool LogMembership::update_founding_id(const std::optional<MajorityLog>& majority) {
+bool LineageTracker::update_bootstrap_id(const std::optional<MajorityLog>& majority) {
   const LogLineage& own = context_.metadata.get_lineage();
   std::pair best(true, own.id);
   const LogLineage* best_lineage = &own;
@@ -114,7 +114,7 @@ bool LogMembership::update_founding_id(const std::optional<MajorityLog>& majorit
   return true;
 }
 
-uint32_t LogMembership::count_participants(LogId id) const {
+uint32_t LineageTracker::count_participants(LogId id) const {
   const auto is_participating = [](ReplicaState state) {
     return state == ReplicaState::kNormal || state == ReplicaState::kViewChange;
   };
@@ -125,7 +125,7 @@ uint32_t LogMembership::count_participants(LogId id) const {
   return count;
 }
 
-bool LogMembership::can_log_serve() const {
+bool LineageTracker::can_log_serve() const {
   if (context_.get_log_id() == LogId{}) return false;
   // The echo tells a current heartbeat from a delayed one.
   const ReplicaMask peers = context_.peers.select([&](const Peer& peer) {
@@ -143,7 +143,7 @@ bool LogMembership::can_log_serve() const {
          (is_normal || installed_peers != 0);
 }
 
-void LogMembership::update_establishment() {
+void LineageTracker::update_establishment() {
   const LogLineage& own = context_.metadata.get_lineage();
   if (own.is_established || own.id == LogId{} || get_epoch(context_.get_view()) == 0) return;
   LogLineage lineage = own;
@@ -154,19 +154,19 @@ void LogMembership::update_establishment() {
   if (lineage.is_established) store_lineage(std::move(lineage));
 }
 
-void LogMembership::store_lineage(LogLineage lineage) {
+void LineageTracker::store_lineage(LogLineage lineage) {
   context_.metadata.set_lineage(std::move(lineage));
   if (context_.state != ReplicaState::kRestarting) context_.metadata.persist();
 }
 
-std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() const {
+std::optional<LineageTracker::MajorityLog> LineageTracker::find_majority_log() const {
   const LogId own_id = context_.get_log_id();
   const auto is_served = [&](LogId id) {
     return count_participants(id) >= context_.quorums.get_majority();
   };
   const uint64_t own_epoch = get_epoch(context_.get_view());
   // Only an accepted loss gives up entries. A renewal in the same epoch does not.
-  const auto gives_up_own_log = [&](const LogLineage& lineage, View view) {
+  const auto discards_own_log = [&](const LogLineage& lineage, View view) {
     return lineage.replaces_log(context_.metadata.get_lineage().get_stable_id()) &&
            (!lineage.is_renewed || get_epoch(view) > own_epoch);
   };
@@ -176,7 +176,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
     // A pending renewal serves nothing, and its replicas may yet join this replica's log.
     if (peer.lineage.id == own_id || peer.lineage.is_renewal_pending()) return;
     const bool is_successor = peer.lineage.is_established &&
-                              gives_up_own_log(peer.lineage, peer.view) && !is_served(own_id);
+                              discards_own_log(peer.lineage, peer.view) && !is_served(own_id);
     const std::pair rank(is_served(peer.lineage.id), peer.view);
     if ((rank.first || is_successor) &&
         (!majority || rank > std::pair(is_served(majority->lineage.id), majority->view))) {
@@ -192,7 +192,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
 
   const bool is_empty = own_epoch == 0 && context_.log.get_last_index() == LogIndex{};
   const bool may_leave =
-      own_id == LogId{} || is_empty || gives_up_own_log(majority->lineage, majority->view);
+      own_id == LogId{} || is_empty || discards_own_log(majority->lineage, majority->view);
   const RenewalPoint* point = majority->lineage.find_renewal_point(own.get_stable_id());
   if (!may_leave && point != nullptr && own_epoch == get_epoch(majority->view)) {
     const Coverage coverage = check_coverage(majority->lineage, *point);
@@ -210,8 +210,8 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_majority_log() con
   return majority;
 }
 
-LogMembership::Coverage LogMembership::check_coverage(const LogLineage& renewal,
-                                                      const RenewalPoint& point) const {
+LineageTracker::Coverage LineageTracker::check_coverage(const LogLineage& renewal,
+                                                        const RenewalPoint& point) const {
   const LogPoint last = context_.log.get_point(context_.log.get_last_index());
   if (point.covers_log(last)) return Coverage::kProven;
   if (last.index >= point.index) return Coverage::kUnproven;
@@ -228,7 +228,7 @@ LogMembership::Coverage LogMembership::check_coverage(const LogLineage& renewal,
   return may_peer_answer ? Coverage::kPending : Coverage::kUnproven;
 }
 
-bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
+bool LineageTracker::may_hold_unrenewed_writes(const LogLineage& renewal) const {
   const std::optional<RenewalPoint>& point = renewal.renewal_point;
   if (!point) return false;
   const ReplicaLog& log = context_.log;
@@ -242,7 +242,7 @@ bool LogMembership::may_hold_unrenewed_writes(const LogLineage& renewal) const {
       log.get_commit_point());
 }
 
-std::string LogMembership::describe_unrenewed_writes(const LogLineage& renewal) const {
+std::string LineageTracker::describe_unrenewed_writes(const LogLineage& renewal) const {
   return fmt::format(
       "this replica holds {}, but others resumed as log_id {:?} from older copies, which are not "
       "known to have all its entries, so it may have the only copy of acknowledged writes",
@@ -251,7 +251,7 @@ std::string LogMembership::describe_unrenewed_writes(const LogLineage& renewal) 
       format_log_id(renewal.id));
 }
 
-std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() const {
+std::optional<LineageTracker::MajorityLog> LineageTracker::find_renewed_log() const {
   const LogLineage& own = context_.metadata.get_lineage();
   const Metadata& metadata = context_.metadata.get();
   const LogId stable_id = own.get_stable_id();
@@ -293,7 +293,7 @@ std::optional<LogMembership::MajorityLog> LogMembership::find_renewed_log() cons
   return renewed;
 }
 
-bool LogMembership::has_peer_awaiting_renewal() const {
+bool LineageTracker::has_peer_awaiting_renewal() const {
   const LogLineage& own = context_.metadata.get_lineage();
   bool has_peer = false;
   for_each_replica(get_identified_peers(), [&](ReplicaIndex replica) {
@@ -305,7 +305,7 @@ bool LogMembership::has_peer_awaiting_renewal() const {
   return has_peer;
 }
 
-bool LogMembership::confirm_renewal(bool is_role_durable) {
+bool LineageTracker::confirm_renewal(bool is_role_durable) {
   const LogLineage& own = context_.metadata.get_lineage();
   if (!own.is_renewal_pending() || !own.renewal_point) return false;
   const View view = own.renewal_point->view;
@@ -322,7 +322,7 @@ bool LogMembership::confirm_renewal(bool is_role_durable) {
   return true;
 }
 
-void LogMembership::join_log(const LogLineage& lineage) {
+void LineageTracker::join_log(const LogLineage& lineage) {
   join_time_ = context_.now.monotonic;
   // Earlier copies of the peers' disks may resume, and would never reach the recorded marks.
   const LogLineage& own = context_.metadata.get_lineage();
@@ -343,7 +343,7 @@ void LogMembership::join_log(const LogLineage& lineage) {
 }
 
 // The disk marks of another log cannot expose a disk that was formatted by mistake.
-std::string LogMembership::describe_founding_conflict() const {
+std::string LineageTracker::describe_bootstrap_conflict() const {
   const LogLineage& own = context_.metadata.get_lineage();
   std::string conflict;
   if (!context_.metadata.get().is_newly_formatted()) return conflict;

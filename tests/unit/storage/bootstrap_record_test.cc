@@ -1,4 +1,4 @@
-#include "replica/founding_record.h"
+#include "replica/bootstrap_record.h"
 
 #include <gmock/gmock.h>
 
@@ -24,7 +24,7 @@ struct ConfigurableLedger : Ledger {
   std::vector<ArgumentSpec> arguments;
 };
 
-class FoundingRecordTest : public testing::Test {
+class BootstrapRecordTest : public testing::Test {
  protected:
   // Returns the error, or "". The directory has entries and no checkpoint, unless it is `is_new`.
   std::string start_replica(std::vector<ArgumentSpec> arguments, bool is_new = false) {
@@ -33,11 +33,11 @@ class FoundingRecordTest : public testing::Test {
     EXPECT_TRUE(file_system_.create_directories("/data"));
     const ClusterSettings settings{
         {.name = "request_id_key_fingerprint", .value = key_fingerprint_, .is_permanent = true}};
-    Result<FoundingRecord> record =
-        FoundingRecord::open(file_system_, "/data", settings, ledger, 1);
+    Result<BootstrapRecord> record =
+        BootstrapRecord::open(file_system_, "/data", settings, ledger, 1);
     if (!record) return record.get_error().message;
     if (!is_new) record->omit_request_id_key();
-    record->note_agreeing_node(PeerId{0});
+    record->record_agreeing_node(PeerId{0});
     return "";
   }
 
@@ -46,7 +46,7 @@ class FoundingRecordTest : public testing::Test {
   simulation::SimulatedFileSystem file_system_{scheduler_};
 };
 
-TEST_F(FoundingRecordTest, RefusesAProgramThatEncodesAnOpcodeDifferently) {
+TEST_F(BootstrapRecordTest, RefusesAProgramThatEncodesAnOpcodeDifferently) {
   ASSERT_EQ(start_replica({}, true), "");
   ASSERT_EQ(start_replica({kKey}), "");
   ASSERT_EQ(start_replica({}), "");
@@ -59,7 +59,7 @@ TEST_F(FoundingRecordTest, RefusesAProgramThatEncodesAnOpcodeDifferently) {
             "");
 }
 
-TEST_F(FoundingRecordTest, NewOpcodeKeepsTheRecordedKey) {
+TEST_F(BootstrapRecordTest, NewOpcodeKeepsTheRecordedKey) {
   ASSERT_EQ(start_replica({}, true), "");
   ASSERT_EQ(start_replica({kKey}), "");
   key_fingerprint_ = "wrong";

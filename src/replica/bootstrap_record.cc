@@ -1,4 +1,4 @@
-#include "replica/founding_record.h"
+#include "replica/bootstrap_record.h"
 
 #include "base/logging.h"
 #include "disk/block_file.h"
@@ -9,7 +9,7 @@
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kFoundingRecordFormat{"settings", 1};
+constexpr BlockFormat kBootstrapRecordFormat{"settings", 1};
 constexpr BlockFormat kStateMachineFormat{"machine", 1};
 
 // Returns nothing if the file is missing or damaged.
@@ -23,16 +23,16 @@ Result<std::optional<Bytes>> read_if_intact(FileSystem& file_system, const std::
 
 }  // namespace
 
-Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::string& directory,
-                                            ClusterSettings settings,
-                                            const StateMachine& state_machine,
-                                            uint32_t replica_count) {
-  FoundingRecord record;
+Result<BootstrapRecord> BootstrapRecord::open(FileSystem& file_system, const std::string& directory,
+                                              ClusterSettings settings,
+                                              const StateMachine& state_machine,
+                                              uint32_t replica_count) {
+  BootstrapRecord record;
   record.file_system_ = &file_system;
-  record.path_ = join_path(directory, kFoundingRecordFileName);
+  record.path_ = join_path(directory, kBootstrapRecordFileName);
   record.replica_count_ = replica_count;
   CIDREL_ASSIGN_OR_RETURN(const std::optional<Bytes> encoded,
-                          read_if_intact(file_system, record.path_, kFoundingRecordFormat));
+                          read_if_intact(file_system, record.path_, kBootstrapRecordFormat));
   CIDREL_ASSIGN_OR_RETURN(const std::optional<Bytes> state_machine_name,
                           read_if_intact(file_system, join_path(directory, kStateMachineFileName),
                                          kStateMachineFormat));
@@ -69,13 +69,13 @@ Result<FoundingRecord> FoundingRecord::open(FileSystem& file_system, const std::
   return record;
 }
 
-void FoundingRecord::omit_request_id_key() {
+void BootstrapRecord::omit_request_id_key() {
   std::erase_if(new_settings_, [](const ClusterSetting& setting) {
     return setting.name == "request_id_key_fingerprint";
   });
 }
 
-void FoundingRecord::write_if_agreed(PeerId node) {
+void BootstrapRecord::write_if_agreed(PeerId node) {
   if (node.value < kMaxReplicas) agreeing_replicas_ |= get_mask(node.value);
   if (2 * count_replicas(agreeing_replicas_) <= replica_count_) return;
   is_write_pending_ = false;
@@ -83,7 +83,7 @@ void FoundingRecord::write_if_agreed(PeerId node) {
   settings.insert(settings.end(), new_settings_.begin(), new_settings_.end());
   // A replica with a full disk must still serve. Its next start tries again.
   const Status status =
-      write_metadata_file(*file_system_, path_, kFoundingRecordFormat, encode_values(settings));
+      write_metadata_file(*file_system_, path_, kBootstrapRecordFormat, encode_values(settings));
   if (!status) {
     log_event(LogLevel::kWarning, "settings_not_recorded", "{}", status.get_error().message);
   }

@@ -26,13 +26,13 @@ struct LogProgress {
 // Keeps written-in-full segments ahead of the log's end, in the background. It seals released
 // segments, recycles those that neither the history nor a peer needs, and creates new ones. Only
 // open() and stop() block.
-class SegmentSupply {
+class SegmentPreallocator {
  public:
   // Takes over `store`, whose log ends at `end_block`, and tries to provide the reserve.
-  static Result<std::unique_ptr<SegmentSupply>> open(SegmentStore store, const WalScan& scan,
-                                                     BlockNumber end_block, SpaceLimits limits,
-                                                     SegmentedLog& log,
-                                                     std::unique_ptr<TaskRunner> runner);
+  static Result<std::unique_ptr<SegmentPreallocator>> open(SegmentStore store, const WalScan& scan,
+                                                           BlockNumber end_block,
+                                                           SpaceLimits limits, SegmentedLog& log,
+                                                           std::unique_ptr<TaskRunner> runner);
 
   // Returns null if the segment of `block` does not exist yet.
   File* find_file(BlockNumber block) const;
@@ -62,8 +62,8 @@ class SegmentSupply {
  private:
   struct TaskResult;
 
-  SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimits limits, SegmentedLog& log,
-                std::unique_ptr<TaskRunner> runner);
+  SegmentPreallocator(SegmentStore store, const WalScan& scan, SpaceLimits limits,
+                      SegmentedLog& log, std::unique_ptr<TaskRunner> runner);
   BlockNumber get_end_block() const {
     return (first_open_segment_ + files_.size()) * blocks_per_segment_;
   }

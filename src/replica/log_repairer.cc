@@ -1,4 +1,4 @@
-#include "replica/log_salvager.h"
+#include "replica/log_repairer.h"
 
 #include <algorithm>
 #include <span>
@@ -79,7 +79,7 @@ bool merge_peer_fragments(PeerRpcClient& peers, ReplicaIndex peer, LogFragments&
 
 }  // namespace
 
-LogSalvager::LogSalvager(LogFragments fragments, const ReplicaIdentity& identity,
+LogRepairer::LogRepairer(LogFragments fragments, const ReplicaIdentity& identity,
                          PeerRpcClient& peers, TaskRunnerFactory& runner_factory)
     : identity_(identity),
       peers_(peers),
@@ -87,12 +87,12 @@ LogSalvager::LogSalvager(LogFragments fragments, const ReplicaIdentity& identity
       merged_(std::move(fragments)),
       runner_(runner_factory.create_runner("log-salvage", TaskPriority::kCatchUp)) {}
 
-std::shared_ptr<const LogFragments> LogSalvager::get_fragments() const {
+std::shared_ptr<const LogFragments> LogRepairer::get_fragments() const {
   const std::lock_guard lock(mutex_);
   return fragments_;
 }
 
-void LogSalvager::register_methods(RpcRegistry& registry) {
+void LogRepairer::register_methods(RpcRegistry& registry) {
   registry.register_method(kMethod, [this](ByteView encoded) -> Result<Bytes> {
     const auto request = decode_value<FragmentRequest>(encoded);
     if (!request) return make_error("{} request of {} bytes is malformed", kMethod, encoded.size());
@@ -102,7 +102,7 @@ void LogSalvager::register_methods(RpcRegistry& registry) {
   });
 }
 
-void LogSalvager::poll(MonotonicTime now, Replica& replica) {
+void LogRepairer::poll(MonotonicTime now, Replica& replica) {
   if (is_finished_) return;
   if (!replica.is_recovering()) {
     is_finished_ = true;

@@ -7,7 +7,7 @@
 namespace cidrel::simulation {
 namespace {
 
-class PoorLinkScenario : public Scenario {
+class DegradedLinkScenario : public Scenario {
  protected:
   RuleId add_delay(HostMask sources, HostMask destinations, Duration delay) {
     return get_network().add_rule({.sources = sources,
@@ -17,7 +17,7 @@ class PoorLinkScenario : public Scenario {
   }
 
   // The link to the leader is that of proxy 0 with seed 1, and otherwise that of every node.
-  void start_cluster_with_poor_link(Duration delay) {
+  void start_cluster_with_degraded_link(Duration delay) {
     start_cluster();
     const HostMask sources = GetParam() == 1 ? get_proxy_mask(0) : kAllHosts;
     // The failure detectors adapt to a delay that grows gradually.
@@ -37,11 +37,11 @@ class PoorLinkScenario : public Scenario {
     return world_.get_time() - start_time;
   }
 };
-INSTANTIATE_TEST_SUITE_P(, PoorLinkScenario, testing::Values(1, 2),
+INSTANTIATE_TEST_SUITE_P(, DegradedLinkScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
 
 // Replica 1 would be the first relay, but is behind the same link.
-TEST_P(PoorLinkScenario, ProxyRelaysAroundACongestedLinkToTheLeader) {
+TEST_P(DegradedLinkScenario, ProxyRelaysAroundACongestedLinkToTheLeader) {
   start_cluster();
   start_load_without_log_reads(2);
   const HostMask zone = get_replica_mask(0, 1);
@@ -59,7 +59,7 @@ TEST_P(PoorLinkScenario, ProxyRelaysAroundACongestedLinkToTheLeader) {
   EXPECT_EQ(count_probe_hits("protocol.reply_relayed"), relayed_count);
 }
 
-TEST_P(PoorLinkScenario, LeaderWithLossyAndSlowLinksIsReplaced) {
+TEST_P(DegradedLinkScenario, LeaderWithLossyAndSlowLinksIsReplaced) {
   start_cluster();
   const HostMask zone = get_replica_mask(0, 3);
   add_delay(zone, get_replica_mask(2), 2s);
@@ -83,14 +83,14 @@ TEST_P(PoorLinkScenario, LeaderWithLossyAndSlowLinksIsReplaced) {
   EXPECT_EQ(cluster_->get_view_count(), view_count);
 }
 
-TEST_P(PoorLinkScenario, LinkWithModerateDelayAndLossIsAvoided) {
-  start_cluster_with_poor_link(200ms);
+TEST_P(DegradedLinkScenario, LinkWithModerateDelayAndLossIsAvoided) {
+  start_cluster_with_degraded_link(200ms);
   EXPECT_LT(measure_commits(0), 500ms);
 }
 
 // An expected failure: see journal/bugs/congested_leader_keeps_view.md.
-TEST_P(PoorLinkScenario, KnownIssueLinkBelowBothLimitsIsNotAvoided) {
-  start_cluster_with_poor_link(80ms);
+TEST_P(DegradedLinkScenario, KnownIssueLinkBelowBothLimitsIsNotAvoided) {
+  start_cluster_with_degraded_link(80ms);
   commit_credits(0, "alice", 40);
   const Duration duration = measure_commits(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 500ms), "duration");

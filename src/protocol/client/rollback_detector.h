@@ -10,7 +10,7 @@ namespace cidrel {
 
 // A proxy's memory of the commits of one log. It outlives a rollback of the replicas' disks, and
 // exposes a leader that lacks one of them. No check depends on when a message arrives.
-class CommitWitness {
+class RollbackDetector {
  public:
   // Returns false if the leader of `view` lacks a commit. `view` is at least that of earlier calls.
   // The view stays unverified until `evidence` answers get_query().
@@ -41,7 +41,7 @@ class CommitWitness {
     first_probe_time_ = kNever;
     served_views_ = {};
   }
-  void note_probe(MonotonicTime time) { first_probe_time_ = std::min(first_probe_time_, time); }
+  void record_probe(MonotonicTime time) { first_probe_time_ = std::min(first_probe_time_, time); }
   // Returns false if a leader and its majority serve a lower view than that of enter_view(). Only
   // replies to messages that were sent after that call count.
   bool verify_view(const Quorums& quorums, const Reply& reply) {

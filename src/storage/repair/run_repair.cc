@@ -1,4 +1,4 @@
-#include "storage/repair/run_salvage.h"
+#include "storage/repair/run_repair.h"
 
 #include <algorithm>
 
@@ -34,9 +34,9 @@ bool is_history_sufficient(const HistorySource& history, const Manifest& manifes
 
 // Merges the records of the history and of the peers into those of a run's intact blocks, in key
 // order.
-class RunSalvager {
+class RunRepairer {
  public:
-  RunSalvager(const RunSalvageEnvironment& environment, const HistorySource& history,
+  RunRepairer(const RunRepairEnvironment& environment, const HistorySource& history,
               const Manifest& manifest, PositionRange positions, RunWriter& writer)
       : preparer_(environment.commands, environment.hasher),
         client_(environment.client),
@@ -50,7 +50,7 @@ class RunSalvager {
         writer_(writer) {}
 
   bool has_all_records() const { return has_all_records_; }
-  bool may_have_given_up_ids() const { return id_loss_count_ > 0 && has_history_records_; }
+  bool may_have_discarded_ids() const { return id_loss_count_ > 0 && has_history_records_; }
 
   // `ranges` are ascending. The records of the previous call have been written.
   Status load_records(std::span<const PrefixRange> ranges) {
@@ -164,8 +164,7 @@ RunPlacement infer_placement(FileSystem& file_system, const std::string& directo
   return {uncovered, closest.second};
 }
 
-Status salvage_blocks(const Run& run, RunSalvager& salvager,
-                      std::vector<PrefixRange>& lost_ranges) {
+Status repair_blocks(const Run& run, RunRepairer& repairer, std::vector<PrefixRange>& lost_ranges) {
   const BlockIndex& blocks = run.get_summary().record_blocks;
   std::vector<bool> is_lost(blocks.size());
   for (size_t index = 0; index < blocks.size(); ++index) {
@@ -177,25 +176,25 @@ Status salvage_blocks(const Run& run, RunSalvager& salvager,
                                                            ? blocks[index + 1].first_prefix
                                                            : UINT32_MAX});
   }
-  if (!lost_ranges.empty()) CIDREL_RETURN_IF_ERROR(salvager.load_records(lost_ranges));
+  if (!lost_ranges.empty()) CIDREL_RETURN_IF_ERROR(repairer.load_records(lost_ranges));
 
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (is_lost[index]) continue;
     CIDREL_ASSIGN_OR_RETURN(const Bytes payload, run.read_block(blocks[index]));
     ByteReader block(payload);
     for (KeyedRecord entry; !block.get_remainder().empty() && decode_record(block, entry);) {
-      CIDREL_RETURN_IF_ERROR(salvager.write_records(entry));
+      CIDREL_RETURN_IF_ERROR(repairer.write_records(entry));
     }
   }
-  return salvager.write_records(std::nullopt);
+  return repairer.write_records(std::nullopt);
 }
 
-Status rebuild_all_blocks(uint64_t file_bytes, RunSalvager& salvager) {
+Status rebuild_all_blocks(uint64_t file_bytes, RunRepairer& repairer) {
   const uint64_t step = kPrefixCount / (file_bytes / kMaxBytesPerPass + 1) + 1;
   for (uint64_t first = 0; first < kPrefixCount; first += step) {
     const PrefixRange range{first, first + step - 1};
-    CIDREL_RETURN_IF_ERROR(salvager.load_records({&range, 1}));
-    CIDREL_RETURN_IF_ERROR(salvager.write_records(std::nullopt));
+    CIDREL_RETURN_IF_ERROR(repairer.load_records({&range, 1}));
+    CIDREL_RETURN_IF_ERROR(repairer.write_records(std::nullopt));
   }
   return {};
 }
@@ -212,7 +211,7 @@ Result<std::vector<uint64_t>> read_prefixes(const Run& run, PrefixRange range) {
 }
 
 // `ranges` are those of the unreadable record blocks of `damaged`.
-LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run& salvaged,
+LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run& repaired,
                         std::span<const PrefixRange> ranges) {
   // With a window, the recovered record of a key may be older than the lost one.
   const bool has_window =
@@ -220,7 +219,7 @@ LostKeys find_lost_keys(const Manifest& manifest, const Run& damaged, const Run&
   LostKeys keys;
   for (const PrefixRange& range : ranges) {
     const auto original = read_prefixes(damaged, range);
-    auto recovered = read_prefixes(salvaged, range);
+    auto recovered = read_prefixes(repaired, range);
     if (!original || !recovered) return {.may_include_any_key = true};
     // A given-up ID that the history supplies again also changes the execution.
     if (manifest.id_loss_count > 0)
@@ -255,9 +254,9 @@ void LostKeys::add_keys(const LostKeys& other) {
   std::ranges::inplace_merge(prefixes, middle);
 }
 
-Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
-                                const HistorySource& history, const std::string& directory,
-                                const Manifest& manifest, const CheckpointFile& damaged) {
+Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
+                               const HistorySource& history, const std::string& directory,
+                               const Manifest& manifest, const CheckpointFile& damaged) {
   CheckpointStore& store = environment.store;
   const RunResult run = Run::open(store.get_file_system(), directory, damaged);
   if (!run && !indicates_damage(run.get_error())) return run.get_error();
@@ -270,21 +269,21 @@ Result<SalvagedRun> salvage_run(const RunSalvageEnvironment& environment,
                           RunWriter::create(store.get_file_system(), store.get_directory(),
                                             store.generate_file_name("dedup-salvaged"),
                                             environment.dedup_options.get_block_bytes(tier)));
-  RunSalvager salvager(environment, history, manifest, positions, writer);
+  RunRepairer repairer(environment, history, manifest, positions, writer);
   std::vector<PrefixRange> lost_ranges;
-  CIDREL_RETURN_IF_ERROR(run ? salvage_blocks(**run, salvager, lost_ranges)
-                             : rebuild_all_blocks(damaged.digest.size, salvager));
+  CIDREL_RETURN_IF_ERROR(run ? repair_blocks(**run, repairer, lost_ranges)
+                             : rebuild_all_blocks(damaged.digest.size, repairer));
   CIDREL_ASSIGN_OR_RETURN(const auto output, writer.finish(tier));
   const bool may_have_regained_ids =
-      salvager.may_have_given_up_ids() &&
+      repairer.may_have_discarded_ids() &&
       (!run || output->get_summary().record_count != summary->record_count);
   if (output->get_file().digest == damaged.digest ||
-      (salvager.has_all_records() && !may_have_regained_ids))
-    return SalvagedRun{output->get_file()};
+      (repairer.has_all_records() && !may_have_regained_ids))
+    return RepairedRun{output->get_file()};
   LostKeys lost_keys = run ? find_lost_keys(manifest, **run, *output, lost_ranges)
                            : LostKeys{.may_include_any_key = true};
   lost_keys.positions = positions;
-  return SalvagedRun{output->get_file(), std::move(lost_keys)};
+  return RepairedRun{output->get_file(), std::move(lost_keys)};
 }
 
 }  // namespace cidrel

@@ -1,4 +1,4 @@
-#include "wal/segment_supply.h"
+#include "wal/segment_preallocator.h"
 
 #include <algorithm>
 
@@ -22,15 +22,16 @@ constexpr uint64_t kUrgentRemovalCount = 4;
 
 }  // namespace
 
-struct SegmentSupply::TaskResult {
+struct SegmentPreallocator::TaskResult {
   Status status;
   uint64_t first_segment = 0;
   std::vector<std::unique_ptr<File>> files;
   bool has_ample_space = false;
 };
 
-SegmentSupply::SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimits limits,
-                             SegmentedLog& log, std::unique_ptr<TaskRunner> runner)
+SegmentPreallocator::SegmentPreallocator(SegmentStore store, const WalScan& scan,
+                                         SpaceLimits limits, SegmentedLog& log,
+                                         std::unique_ptr<TaskRunner> runner)
     : store_(std::move(store)),
       blocks_per_segment_(store_.get_blocks_per_segment()),
       max_segment_count_(std::max(limits.max_bytes / store_.get_segment_bytes(), kMinRingSegments)),
@@ -44,12 +45,11 @@ SegmentSupply::SegmentSupply(SegmentStore store, const WalScan& scan, SpaceLimit
   log_.set_min_free_bytes(limits_.min_free_bytes);
 }
 
-Result<std::unique_ptr<SegmentSupply>> SegmentSupply::open(SegmentStore store, const WalScan& scan,
-                                                           BlockNumber end_block,
-                                                           SpaceLimits limits, SegmentedLog& log,
-                                                           std::unique_ptr<TaskRunner> runner) {
-  std::unique_ptr<SegmentSupply> supply(
-      new SegmentSupply(std::move(store), scan, limits, log, std::move(runner)));
+Result<std::unique_ptr<SegmentPreallocator>> SegmentPreallocator::open(
+    SegmentStore store, const WalScan& scan, BlockNumber end_block, SpaceLimits limits,
+    SegmentedLog& log, std::unique_ptr<TaskRunner> runner) {
+  std::unique_ptr<SegmentPreallocator> supply(
+      new SegmentPreallocator(std::move(store), scan, limits, log, std::move(runner)));
   const WalManifest& manifest = supply->store_.get_manifest();
   supply->first_open_segment_ = end_block / supply->blocks_per_segment_;
   while (manifest.end_segment - supply->first_open_segment_ < kMinSpareSegments &&
@@ -64,45 +64,45 @@ Result<std::unique_ptr<SegmentSupply>> SegmentSupply::open(SegmentStore store, c
   return supply;
 }
 
-File* SegmentSupply::find_file(BlockNumber block) const {
+File* SegmentPreallocator::find_file(BlockNumber block) const {
   const uint64_t index = block / blocks_per_segment_ - first_open_segment_;
   return index < files_.size() ? files_[index].get() : nullptr;
 }
 
-bool SegmentSupply::has_capacity(BlockNumber append_block) const {
+bool SegmentPreallocator::has_capacity(BlockNumber append_block) const {
   return !is_at_size_limit(append_block) &&
          (append_block + blocks_per_segment_ < get_end_block() || is_creation_deferred_);
 }
 
-bool SegmentSupply::is_at_size_limit(BlockNumber append_block) const {
+bool SegmentPreallocator::is_at_size_limit(BlockNumber append_block) const {
   const BlockNumber reserve_end = append_block + blocks_per_segment_;
   return reserve_end >= (first_segment_ + max_segment_count_) * blocks_per_segment_;
 }
 
-bool SegmentSupply::awaits_content(BlockNumber block) const {
+bool SegmentPreallocator::awaits_content(BlockNumber block) const {
   return block == get_end_block() && is_bulk_ && has_ample_space_ && !is_task_running_ &&
          content_.empty();
 }
 
-uint64_t SegmentSupply::get_retained_bytes(BlockNumber append_block) const {
+uint64_t SegmentPreallocator::get_retained_bytes(BlockNumber append_block) const {
   const uint64_t segment =
       segment_starts_.empty() ? first_segment_ : segment_starts_.front().segment;
   return (append_block - segment * blocks_per_segment_) * kWalBlockBytes;
 }
 
-uint64_t SegmentSupply::get_allocated_bytes() const {
+uint64_t SegmentPreallocator::get_allocated_bytes() const {
   return (first_open_segment_ + files_.size() - first_segment_) * blocks_per_segment_ *
              kWalBlockBytes +
          log_.count_sealed_bytes_from({});
 }
 
-void SegmentSupply::add_segment_start(SegmentStart start) {
+void SegmentPreallocator::add_segment_start(SegmentStart start) {
   if (segment_starts_.empty() || segment_starts_.back().segment < start.segment) {
     segment_starts_.push_back(start);
   }
 }
 
-void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
+void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
   const BlockNumber append_block = progress.append_block;
   const WalSequence released_sequence = progress.released_sequence;
   for (; (first_open_segment_ + 1) * blocks_per_segment_ <= progress.flushed_end;
@@ -163,14 +163,14 @@ void SegmentSupply::poll(MonotonicTime now, const LogProgress& progress) {
   });
 }
 
-void SegmentSupply::create_segment(std::vector<ByteView> content) {
+void SegmentPreallocator::create_segment(std::vector<ByteView> content) {
   CIDREL_PROBE("wal.segment_created_with_records");
   content_ = std::move(content);
   ++created_count_;
   start_task([this, runner = runner_.get()] { return add_segment(*runner, false, false); });
 }
 
-Status SegmentSupply::add_segment(TaskRunner& runner, bool is_paced, bool is_spare) {
+Status SegmentPreallocator::add_segment(TaskRunner& runner, bool is_paced, bool is_spare) {
   Status added = store_.add_segment(is_paced ? &runner : nullptr,
                                     is_spare ? limits_.min_free_bytes : 0, content_);
   const bool was_out_of_space =
@@ -182,7 +182,7 @@ Status SegmentSupply::add_segment(TaskRunner& runner, bool is_paced, bool is_spa
   return {};
 }
 
-Status SegmentSupply::seal_segments(uint64_t first_segment, LogIndex last_index) {
+Status SegmentPreallocator::seal_segments(uint64_t first_segment, LogIndex last_index) {
   const uint64_t first_released = store_.get_manifest().first_segment;
   CIDREL_RETURN_IF_ERROR(store_.set_first_segment(first_segment));
   log_.get_sealed_segments().seal_segments(first_released, first_segment, last_index,
@@ -191,7 +191,7 @@ Status SegmentSupply::seal_segments(uint64_t first_segment, LogIndex last_index)
   return {};
 }
 
-Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal_due) {
+Status SegmentPreallocator::trim_segments(const LogProgress& progress, bool is_removal_due) {
   // Segments that only peers need, and spare ones, give way as the disk nears its reserve, which is
   // twice `min_free_bytes`.
   CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, store_.get_available_bytes());
@@ -234,7 +234,7 @@ Status SegmentSupply::trim_segments(const LogProgress& progress, bool is_removal
   return trimmed.empty() ? Status() : store_.recycle_segments(trimmed, listed_count + reused_count);
 }
 
-void SegmentSupply::start_task(std::function<Status()> change_store) {
+void SegmentPreallocator::start_task(std::function<Status()> change_store) {
   is_task_running_ = true;
   auto result = std::make_shared<TaskResult>();
   runner_->submit(
@@ -246,7 +246,8 @@ void SegmentSupply::start_task(std::function<Status()> change_store) {
       [this, result] { adopt_result(*result); });
 }
 
-SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segment) const {
+SegmentPreallocator::TaskResult SegmentPreallocator::open_new_segments(
+    uint64_t first_segment) const {
   TaskResult result{.first_segment = store_.get_manifest().first_segment};
   for (uint64_t segment = first_segment; segment < store_.get_manifest().end_segment; ++segment) {
     auto file = store_.open_segment(segment, OpenMode::kUpdate);
@@ -264,7 +265,7 @@ SegmentSupply::TaskResult SegmentSupply::open_new_segments(uint64_t first_segmen
   return result;
 }
 
-void SegmentSupply::adopt_result(TaskResult& result) {
+void SegmentPreallocator::adopt_result(TaskResult& result) {
   is_task_running_ = false;
   status_ = result.status;
   if (!status_) return;
@@ -276,7 +277,7 @@ void SegmentSupply::adopt_result(TaskResult& result) {
   std::ranges::move(result.files, std::back_inserter(files_));
 }
 
-SegmentStore& SegmentSupply::stop() {
+SegmentStore& SegmentPreallocator::stop() {
   runner_.reset();
   return store_;
 }

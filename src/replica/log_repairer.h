@@ -11,9 +11,9 @@ namespace cidrel {
 // Fills the holes of a damaged write-ahead log from the intact records of other damaged logs. With
 // a leader, recovery is faster. Without one, this leaves an accepted loss only what no disk holds.
 // For the ordering thread.
-class LogSalvager {
+class LogRepairer {
  public:
-  LogSalvager(LogFragments fragments, const ReplicaIdentity& identity, PeerRpcClient& peers,
+  LogRepairer(LogFragments fragments, const ReplicaIdentity& identity, PeerRpcClient& peers,
               TaskRunnerFactory& runner_factory);
 
   void register_methods(RpcRegistry& registry);
