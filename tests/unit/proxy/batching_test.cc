@@ -84,7 +84,7 @@ TEST_F(BatchingTest, CommandsThatOvertakeALostBatchAreSubmittedAgainInOrder) {
 
 TEST_F(BatchingTest, NewCommandsNeverInheritTheKnownPositionOfAResubmission) {
   start_proxy();
-  get_application().deferral = Deferral::kNewId;
+  set_deferral(Deferral::kNewId);
   const ConnectionId id = connect_client();
   send_command(id, {"LOG.APPEND", "first", ""});
   send_command(id, {"LOG.APPEND", "old", ""});
@@ -173,7 +173,7 @@ TEST_F(BatchingTest, OnlyTheLastCommandOfAConnectionIsDeferred) {
   start_proxy();
   const ConnectionId first = connect_client();
   const ConnectionId second = connect_client();
-  get_application().deferral = Deferral::kNewId;
+  set_deferral(Deferral::kNewId);
   send_command(first, {"LOG.APPEND", "old", ""});
   send_command(first, {"LOG.APPEND", "old", ""});
   send_command(second, {"LOG.APPEND", "a", ""});
@@ -187,7 +187,7 @@ TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
   start_proxy();
   const ConnectionId first = connect_client();
   const ConnectionId second = connect_client();
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   send_command(first, {"LOG.APPEND", "old", ""});
   EXPECT_EQ(receive_bytes(first, 50ms), "");
   send_command(first, {"LOG.APPEND", "b", ""});
@@ -195,7 +195,7 @@ TEST_F(BatchingTest, DeferredCommandBacksOffAndHoldsUpOnlyItsConnection) {
   EXPECT_EQ(receive_bytes(second, 50ms), ":1\r\n");
   EXPECT_EQ(receive_bytes(first, 1s), "");
   EXPECT_LT(list_batches().size(), 50u);
-  get_application().deferral.reset();
+  set_deferral(std::nullopt);
   EXPECT_EQ(receive_bytes(first), ":2\r\n:3\r\n");
   // A later known position could hide an execution by an earlier copy of a batch.
   EXPECT_EQ(get_application().batches.end()[-2].header.known_position, Position{0});
@@ -206,10 +206,10 @@ TEST_F(BatchingTest, ResubmissionNamesWhatItsFirstBatchKnew) {
   const ConnectionId id = connect_client();
   send_command(id, {"LOG.APPEND", "a", ""});
   EXPECT_EQ(receive_bytes(id), ":1\r\n");
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   send_command(id, {"LOG.APPEND", "old", ""});
   EXPECT_EQ(receive_bytes(id), "");
-  get_application().deferral.reset();
+  set_deferral(std::nullopt);
   EXPECT_EQ(receive_bytes(id), ":2\r\n");
   const BatchTrailer& trailer = get_application().batches.back().trailer;
   EXPECT_EQ(trailer.deferred_position, Position{1});
@@ -219,14 +219,14 @@ TEST_F(BatchingTest, ResubmissionNamesWhatItsFirstBatchKnew) {
 TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareASegment) {
   start_proxy();
   const ConnectionId id = connect_client();
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   send_command(id, {"LOG.APPEND", "old", ""});
   scheduler_.run_for(10ms);
   send_command(id, {"LOG.APPEND", "a", ""});
   scheduler_.run_for(1ms);
   send_command(id, {"LOG.APPEND", "b", ""});
   send_command(id, {"LOG.APPEND", "c", ""});
-  get_application().deferral.reset();
+  set_deferral(std::nullopt);
   EXPECT_EQ(receive_bytes(id), ":1\r\n:2\r\n:3\r\n:4\r\n");
   EXPECT_THAT(list_batches().back(), ElementsAre("a", "b", "c"));
   EXPECT_THAT(get_application().batches.back().segments,
@@ -238,18 +238,18 @@ TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareASegment)
 TEST_F(BatchingTest, CommandStaysDeferrableForAnyCountOfDeferrals) {
   start_proxy();
   const ConnectionId id = connect_client();
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   send_command(id, {"LOG.APPEND", "old", ""});
   EXPECT_EQ(receive_bytes(id, 4s), "");
   EXPECT_GT(list_batches().size(), 100u);
   EXPECT_THAT(list_batches(), ::testing::Each(ElementsAre("deferred")));
-  get_application().deferral.reset();
+  set_deferral(std::nullopt);
   EXPECT_EQ(receive_bytes(id), ":1\r\n");
 }
 
 TEST_F(BatchingTest, BacklogOfDeferredCommandsIsSubmittedAtABoundedRate) {
   start_proxy();
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   for (int count = 0; count < 2000; ++count)
     send_command(connect_client(), {"LOG.APPEND", "old", ""});
   const auto count_deferrals = [&] {
@@ -265,7 +265,7 @@ TEST_F(BatchingTest, DeferredCommandThatExpiresHasAnUnknownOutcome) {
   options_.request_timeout = 50ms;
   start_proxy();
   const ConnectionId id = connect_client();
-  get_application().deferral = Deferral::kReading;
+  set_deferral(Deferral::kReading);
   send_command(id, {"LOG.APPEND", "old", ""});
   EXPECT_THAT(receive_bytes(id, 51ms), StartsWith("-TIMEOUT "));
   send_command(id, {"LOG.APPEND", "a", ""});
@@ -276,14 +276,14 @@ TEST_F(BatchingTest, DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute) {
   start_proxy();
   const ConnectionId id = connect_client();
   const auto resubmit_without_space = [&] {
-    get_application().deferral = Deferral::kReading;
+    set_deferral(Deferral::kReading);
     send_command(id, {"LOG.APPEND", "old", ""});
     scheduler_.run_for(10ms);
     for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
       get_application(index).is_space_available = false;
     }
     scheduler_.run_for(500ms);
-    get_application().deferral.reset();
+    set_deferral(std::nullopt);
     Bytes reply = receive_bytes(id);
     EXPECT_THAT(list_batches().back(), ElementsAre("refused"));
     return reply;

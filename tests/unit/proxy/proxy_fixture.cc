@@ -158,6 +158,10 @@ ProxyFixture::ProxyFixture() : proxy_sender_(std::make_unique<Sender>(*this, kPr
 
 ProxyFixture::~ProxyFixture() = default;
 
+void ProxyFixture::set_deferral(std::optional<Deferral> deferral) {
+  for (const auto& node : nodes_) node->application.deferral = deferral;
+}
+
 RecordingApplication& ProxyFixture::get_application(ReplicaIndex index) {
   return nodes_[index]->application;
 }

@@ -90,6 +90,8 @@ class ProxyFixture : public testing::Test {
   void close_client(ConnectionId id);
   void poll_proxy();
   RecordingApplication& get_application(ReplicaIndex index = 0);
+  // Applies to every replica, since replicas whose positions differ send no results.
+  void set_deferral(std::optional<Deferral> deferral);
 
   struct Client {
     Bytes unsent;
