@@ -28,9 +28,19 @@ votes, so to the protocol this is message loss. The batch is evidence in the log
 The first version took the index and position of a heartbeat for a consistent pair. They were not while a checkpoint was being
 adopted. The position is now 0 unless the storage has reported both together.
 
+## Without any evidence
+
+A leader could still answer between its replay and the first differing heartbeat. The only known cause needs a write of a
+release before 0.3.0, and a deduplication window; without a window, the loss is counted. In exactly such a log, a replica now
+treats the end of the old entries, or the checkpoint that it has loaded, as disputed. Other logs wait for nothing. A flag that
+the first match clears would shorten later restarts, but it would have to be stored and transferred with checkpoints.
+
+Reading the code for this showed two gaps. A peer's position between two own samples counted as a match, although the
+difference may be 1; only an exact match counts now. And the results of forwarded batches reached their responder, which was not
+disputed and sent them on.
+
 ## Limits
 
 - A divergence that keeps the position is still detected only at a checkpoint boundary.
-- If no later batch knew the peers' position, or the diverged replica is ahead, only a heartbeat shows the difference. A leader
-  can answer before a peer has executed that entry and sent one.
+- With another cause, such as a nondeterministic state machine, a leader can answer before a peer's heartbeat shows the difference.
 - While the third is down, two replicas that disagree answer nothing, unless the leader had matched the third.

@@ -71,6 +71,7 @@ class Executor {
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
+  bool may_expire_ids() const { return window_.may_expire_ids(); }
   LogIndex get_position_conflict_index() const {
     return position_conflicts_.empty() ? LogIndex() : position_conflicts_.back().index;
   }

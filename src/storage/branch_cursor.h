@@ -7,6 +7,9 @@
 
 namespace cidrel {
 
+// Whether a release before 0.3.0 has logged the batch or group.
+bool is_legacy_payload(ByteView payload);
+
 // Derives the branches of a log from its entries that have writes. A copy can follow uncommitted
 // entries.
 class BranchCursor {

@@ -248,6 +248,9 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   branch_cursor_ = {manifest.branch_view, manifest.branches.find_branch(manifest.summary.position)};
   committed_log_bytes_ = manifest.summary.log_bytes;
   last_started_index_ = manifest.get_index();
+  const bool has_legacy_writes = manifest.summary.position != Position() &&
+                                 manifest.branches.find_branch(Position{1}).log_tag == 0;
+  legacy_end_index_ = has_legacy_writes ? manifest.get_index() : LogIndex();
   newest_digest_ = {};
   // Replicas that were restored from different sources then notice it at once.
   if (manifest.get_index() != LogIndex()) {
@@ -301,6 +304,7 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
     extend_log_save();
     return false;
   }
+  if (is_legacy_payload(*payload)) legacy_end_index_ = point.index;
   if (executor_.has_skipped_unknown_command()) {
     // The program that accepted the batch could decode it, and may have acknowledged its writes.
     fatal_status_ = make_error(
@@ -319,6 +323,15 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
   }
   if (!fatal_status_) roll_back(point.index - 1);
   return fatal_status_.is_ok();
+}
+
+LogIndex StorageEngine::get_position_conflict_index() const {
+  const LogIndex index = executor_.get_position_conflict_index();
+  const StateSummary& executed = executor_.get_executed();
+  if (!executor_.may_expire_ids() || executed.position == Position()) return index;
+  // Release 0.2.0 could discard request IDs on some replicas only. Once they have expired, only a
+  // comparison of positions shows that.
+  return std::max(index, std::min(legacy_end_index_, executed.point.index));
 }
 
 bool StorageEngine::accepts_payload(ByteView payload) const {

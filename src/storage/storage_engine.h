@@ -57,9 +57,7 @@ class StorageEngine final : public Application, private CommitObserver {
   }
   void allow_history_gap(bool is_allowed) override { exchange_.allow_history_gap(is_allowed); }
   std::optional<Bytes> propose_control_payload() override;
-  LogIndex get_position_conflict_index() const override {
-    return executor_.get_position_conflict_index();
-  }
+  LogIndex get_position_conflict_index() const override;
   StateDigest get_newest_digest() const override { return newest_digest_; }
   void request_state_transfer(LogIndex minimum_index,
                               const std::vector<ReplicaIndex>& sources) override;
@@ -165,6 +163,8 @@ class StorageEngine final : public Application, private CommitObserver {
   uint32_t required_id_loss_count_ = 0;
   std::vector<ReplicaIndex> id_loss_sources_;  // They have `required_id_loss_count_`.
   StateDigest newest_digest_;
+  // At or after the last executed entry that a release before 0.3.0 has logged, or 0.
+  LogIndex legacy_end_index_;
   Bytes committed_dedup_window_;                  // See Manifest::dedup_window.
   std::optional<FetchedCheckpoint> transferred_;  // Not yet adopted.
   bool is_publishing_transferred_ = false;

@@ -82,6 +82,7 @@ void BatchGrouper::collect_results(LogIndex executed_index) {
 }
 
 void BatchGrouper::send_results() {
+  if (proxies_.are_results_withheld()) first_unsent_sequence_ = first_unexecuted_sequence_;
   for (; first_unsent_sequence_ < first_unexecuted_sequence_; ++first_unsent_sequence_) {
     const Group& group = get_group(first_unsent_sequence_);
     message_.view = context_.get_view();

@@ -52,6 +52,7 @@ class Application {
   virtual Position get_commit_position() const = 0;
   // The index of an executed batch whose proxy knew a committed position that execution had not
   // reached there, or 0. Of several, it is the first one with the highest such position.
+  // It is higher if the position at a later index needs a comparison for another reason.
   virtual LogIndex get_position_conflict_index() const { return {}; }
   // False when writes should be refused because disk or memory is nearly exhausted.
   virtual bool has_space() const = 0;

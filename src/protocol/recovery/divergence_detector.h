@@ -20,8 +20,8 @@ class DivergenceDetector {
 
   // Returns the reason to stop, if a majority differs from this replica.
   std::optional<std::string> find_divergence() const;
-  // Returns an index at which a peer or a logged batch contradicts this replica's position, unless
-  // a majority has matched it since. The replica must then send no result.
+  // Returns an index at which a peer or the application disputes this replica's position, unless
+  // a majority has matched it exactly since. The replica must then send no result.
   std::optional<LogIndex> find_disputed_index() const;
 
  private:

@@ -50,6 +50,7 @@ class ProxyTable {
   void set_far_behind(bool is_far_behind) { is_far_behind_ = is_far_behind; }
   // While set, results are dropped. To a proxy that is message loss, so it requests them again.
   void set_results_withheld(bool are_withheld) { are_results_withheld_ = are_withheld; }
+  bool are_results_withheld() const { return are_results_withheld_; }
   bool is_far_behind() const { return is_far_behind_; }
   // A follower may know of commits beyond its own log.
   void set_known_commit_point(LogIndex index) { known_commit_point_ = index; }

@@ -76,8 +76,8 @@ bool DivergenceDetector::compare_point(const ExecutionPoint& point, PeerComparis
                                                               : std::prev(next)->position;
   if (point.position < min_position || point.position > max_position) {
     if (!comparison.differing_index) comparison.differing_index = point.index;
-  } else if (!comparison.differing_index ||
-             (min_position == max_position && point.index >= *comparison.differing_index)) {
+  } else if (min_position == max_position &&
+             point.index >= comparison.differing_index.value_or(LogIndex())) {
     comparison.differing_index.reset();
     comparison.matched_index = std::max(comparison.matched_index, point.index);
     update_confirmed_index();
