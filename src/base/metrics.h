@@ -13,6 +13,10 @@ struct MetricName {
   std::string_view labels = {};  // For example `path="fast"`. Never built from users' text.
 };
 
+inline double convert_to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 // A component keeps plain counters, and passes them to a sink in `report_metrics(MetricSink&)`,
 // which runs on the component's thread.
 class MetricSink {
@@ -21,10 +25,10 @@ class MetricSink {
   virtual void add_counter(const MetricName& name, uint64_t value) = 0;
   virtual void add_gauge(const MetricName& name, double value) = 0;
   virtual void add_histogram(const MetricName& name, const Histogram& histogram) = 0;
+  // A counter of seconds. Only a sink that distinguishes counters from gauges overrides it.
+  virtual void add_duration_counter(const MetricName& name, Duration value) {
+    add_gauge(name, convert_to_seconds(value));
+  }
 };
-
-inline double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
 
 }  // namespace cidrel

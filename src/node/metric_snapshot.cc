@@ -44,6 +44,8 @@ void MetricSnapshot::report_metrics(MetricSink& sink) const {
       sink.add_counter(name, *counter);
     } else if (const auto* gauge = std::get_if<double>(&metric.value)) {
       sink.add_gauge(name, *gauge);
+    } else if (const auto* duration = std::get_if<Duration>(&metric.value)) {
+      sink.add_duration_counter(name, *duration);
     } else {
       sink.add_histogram(name, *std::get<std::shared_ptr<const Histogram>>(metric.value));
     }

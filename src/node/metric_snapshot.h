@@ -18,13 +18,16 @@ class MetricSnapshot final : public MetricSink {
   void add_histogram(const MetricName& name, const Histogram& histogram) override {
     add_value(name, std::make_shared<const Histogram>(histogram));
   }
+  void add_duration_counter(const MetricName& name, Duration value) override {
+    add_value(name, value);
+  }
 
   void report_metrics(MetricSink& sink) const;
   // Returns the response of the `metrics` method (node/admin_client.h).
   nlohmann::json convert_to_json() const;
 
  private:
-  using Value = std::variant<uint64_t, double, std::shared_ptr<const Histogram>>;
+  using Value = std::variant<uint64_t, double, Duration, std::shared_ptr<const Histogram>>;
   struct Metric {
     std::string name;
     std::string help;

@@ -17,6 +17,10 @@ void PrometheusText::add_counter(const MetricName& name, uint64_t value) {
   add_sample(name, "counter", "", "", fmt::to_string(value));
 }
 
+void PrometheusText::add_duration_counter(const MetricName& name, Duration value) {
+  add_sample(name, "counter", "", "", fmt::to_string(convert_to_seconds(value)));
+}
+
 void PrometheusText::add_gauge(const MetricName& name, double value) {
   add_sample(name, "gauge", "", "", fmt::to_string(value));
 }

@@ -17,6 +17,7 @@ class PrometheusText final : public MetricSink {
   void add_counter(const MetricName& name, uint64_t value) override;
   void add_gauge(const MetricName& name, double value) override;
   void add_histogram(const MetricName& name, const Histogram& histogram) override;
+  void add_duration_counter(const MetricName& name, Duration value) override;
 
   std::string format_text() const;
 
