@@ -58,6 +58,10 @@ unreachable (`MajorityCommitsAcrossAGapWhileTheLastCopyIs*`). Skipping a gap and
   heartbeat. With the peers two log segments ahead, 6 of 400 seeds adopted saved entries.
 - **That only a lost range is a gap.** With that fault, one of those 400 seeds lost an entry. The peers had given up
   archiving it, and then reported it as trimmed. A trimmed range now starts the save too, and does not delete its orphan.
+- **That a peer which cannot serve a position lacks it.** It may not have executed its log or adopted its orphan yet, so seed
+  1465 at 9a98dff got `ERR` for an entry that was readable later. A distinct error for each such state would have left the
+  exponential search for a gap's end, which skips a peer's short segment. Instead, each replica publishes the ranges on which its
+  own repair has failed (`history.absence`), and a loss is their intersection (`SkippedRangeTest`).
 
 ## Limits
 

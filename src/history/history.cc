@@ -351,6 +351,10 @@ class OpenHistory final : public History {
       if (is_discarding_) return make_error("the history is being discarded");
       return repair_.handle_block_request(request);
     });
+    registry.register_method(kHistoryAbsenceMethod, [this](ByteView request) -> Result<Bytes> {
+      if (is_discarding_) return make_error("the history is being discarded");
+      return repair_.handle_absence_request(request);
+    });
   }
 
   uint64_t get_lost_count() const override { return repair_.get_lost_count(); }
@@ -597,6 +601,7 @@ class OpenHistory final : public History {
           CIDREL_RETURN_IF_ERROR(orphans_.orphan_full_segments());
           CIDREL_RETURN_IF_ERROR(catalog_.clear());
           CIDREL_RETURN_IF_ERROR(orphans_.load());
+          repair_.clear_gaps();
           if (archive_reader_) archive_reader_->clear_cache();
           if (unproven_reader_) unproven_reader_->clear_cache();
           CIDREL_RETURN_IF_ERROR(staging_.clear());

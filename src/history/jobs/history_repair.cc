@@ -65,6 +65,7 @@ Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runn
   Position from = catalog_.get_summary().first_position;
   uint64_t lost_count = 0;
   std::vector<Gap> gaps;
+  std::vector<PositionRange> absent_ranges;
   // A range that no source has must not hold up the ranges after it.
   while (const auto missing = catalog_.find_missing(from, durable_position)) {
     PositionRange unavailable;
@@ -74,23 +75,67 @@ Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runn
       const Result<bool> has_adopted = adopt_orphans(missing->range.last);
       if (!has_adopted) repaired = has_adopted.get_error();
       if (has_adopted && *has_adopted) repaired = {};
+      if (has_adopted && !*has_adopted) absent_ranges.push_back(missing->range);
     }
     if (repaired) {
       const std::scoped_lock lock(gaps_mutex_);
       std::erase_if(gaps_,
                     [&](const Gap& gap) { return gap.range.contains(missing->range.first); });
+      // The hashes of the new segment may prove an orphan.
+      absent_ranges_.clear();
       return true;
     }
     result = repaired.get_error();
     if (!runner.pause_for({})) break;
+    const PositionRange lost = repaired.get_error().error_number == ENODATA
+                                   ? confirm_absence(unavailable)
+                                   : PositionRange();
+    if (lost.get_count() > 0) unavailable = lost;
+    // A damaged segment is only replaced as a whole.
+    if (missing->is_damaged && unavailable.get_count() > 0) unavailable = missing->range;
     from = (unavailable.get_count() > 0 ? unavailable : missing->range).last + 1;
     lost_count += unavailable.get_count();
-    gaps.push_back({unavailable, /*is_lost=*/repaired.get_error().error_number == ENODATA});
+    gaps.push_back({unavailable, /*is_lost=*/lost.get_count() > 0});
   }
   lost_count_ = lost_count;
   const std::scoped_lock lock(gaps_mutex_);
   gaps_ = std::move(gaps);
+  absent_ranges_ = std::move(absent_ranges);
   return result;
+}
+
+void HistoryRepair::clear_gaps() {
+  lost_count_ = 0;
+  const std::scoped_lock lock(gaps_mutex_);
+  gaps_.clear();
+  absent_ranges_.clear();
+}
+
+// A failed read proves nothing: the peer may have the entry in its write-ahead log or in an orphan.
+PositionRange HistoryRepair::confirm_absence(PositionRange range) {
+  for (const ReplicaIndex peer : peers_) {
+    if (range.get_count() == 0) break;
+    const Result<Bytes> reply =
+        client_.call(peer, kHistoryAbsenceMethod, encode_values(range.first));
+    const auto end = reply ? decode_value<Position>(*reply) : std::nullopt;
+    if (!end || *end <= range.first) return {};
+    range.last = std::min(range.last, *end - 1);
+  }
+  return range;
+}
+
+Result<Bytes> HistoryRepair::handle_absence_request(ByteView request) const {
+  const auto from = decode_value<Position>(request);
+  if (!from) return make_error("malformed {} request", kHistoryAbsenceMethod);
+  Position end = std::max(*from, catalog_.get_first_position());
+  const std::scoped_lock lock(gaps_mutex_);
+  for (const PositionRange& range : absent_ranges_) {
+    if (!range.contains(end)) continue;
+    // The running step may have filled a part of the range.
+    const auto missing = catalog_.find_missing(end, range.last);
+    if (missing && missing->range.contains(end)) end = missing->range.last + 1;
+  }
+  return encode_values(end);
 }
 
 HistoryRepair::Gap HistoryRepair::find_gap(Position position) const {

@@ -8,6 +8,7 @@
 namespace cidrel {
 
 inline constexpr std::string_view kHistoryBlocksMethod = "history.blocks";
+inline constexpr std::string_view kHistoryAbsenceMethod = "history.absence";
 
 // The first position of `range` satisfies `predicate`. Returns a later one that does not, though
 // its predecessor does, or the position after `range`.
@@ -24,8 +25,8 @@ class HistoryRepair {
                 HistorySource archive_source, ArchiveChecker* checker);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
-  // made progress. A range that no source supplies counts as lost only if `adopt_orphans`, called
-  // with its last position, returns false.
+  // made progress. A range that no source supplies is *absent* if `adopt_orphans`, called with its
+  // last position, returns false. It is *lost* only if it is absent or trimmed on every replica.
   Result<bool> run_step(Position durable_position, TaskRunner& runner,
                         const std::function<Result<bool>(Position)>& adopt_orphans);
 
@@ -55,6 +56,10 @@ class HistoryRepair {
   std::vector<CopiedBlock> read_blocks_from_peer(PositionRange range);
   // Serves the peers' read_blocks_from_peer().
   Result<Bytes> handle_block_request(ByteView request) const;
+  // Returns the first position from the requested one on that is neither absent nor trimmed.
+  Result<Bytes> handle_absence_request(ByteView request) const;
+  // After a discard, since the gaps belong to the previous log.
+  void clear_gaps();
 
  private:
   struct Gap {
@@ -67,7 +72,9 @@ class HistoryRepair {
   Gap find_gap(Position position) const;
   // `range` starts with a position that gives ENODATA. Returns the end of the damage, within it.
   Position skip_lost_positions(PositionRange range);
-  // Sets `unavailable` to the start of `missing` that the peers' disks are known to lack. Fails
+  // Returns the start of `range` that is absent or trimmed on every peer, which may be empty.
+  PositionRange confirm_absence(PositionRange range);
+  // Sets `unavailable` to the first part of `missing` that no peer's disk serves at present. Fails
   // with ENODATA if no archive has its first position either.
   Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);
   Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);
@@ -90,7 +97,8 @@ class HistoryRepair {
   const HistorySource archive_source_;
   ArchiveChecker* const checker_;
   mutable std::mutex gaps_mutex_;
-  std::vector<Gap> gaps_;  // As of the last step without progress.
+  std::vector<Gap> gaps_;                     // As of the last step without progress.
+  std::vector<PositionRange> absent_ranges_;  // Ascending. Empty after a step with progress.
 };
 
 }  // namespace cidrel

@@ -293,7 +293,47 @@ TEST_F(HistoryTest, StagingSkipsAMajoritysGapWhichIsLostOnlyWhenEveryPeerLacksIt
   EXPECT_FALSE(wait_until([&] { return get_history(2).get_lost_count() > 0; }));
   EXPECT_GT(get_history(2).get_missing_count(), 0);
   ASSERT_TRUE(open_replica(1));
+  transfer_state(1, 500);
   EXPECT_TRUE(wait_until([&] { return get_history(2).is_lost({500}); }));
+}
+
+// Replicas 0 and 1 have skipped the positions 101 to 500, and replica 2 is at position 100.
+class SkippedRangeTest : public HistoryTest {
+ protected:
+  void SetUp() override {
+    start_cluster(100);
+    for (const ReplicaIndex index : {0, 1}) transfer_state(index, 500);
+  }
+
+  bool is_loss_reported(Position position) {
+    const Result<HistoryPage> page = get_history(0).read({.from = position, .can_wait = false});
+    return !page && page.get_error().error_number == kUnavailableObjectError;
+  }
+};
+
+TEST_F(SkippedRangeTest, IsNotLostWhileAPeerHasNotExecutedIt) {
+  EXPECT_FALSE(wait_until([&] { return is_loss_reported({101}); }));
+  EXPECT_EQ(get_history(0).get_lost_count(), 400);  // Readiness does not wait for the peer.
+  append_through(2, 500);
+  ASSERT_TRUE(wait_until([&] { return get_history(0).get_missing_count() == 0; }));
+  EXPECT_TRUE(check_entries(get_source(0), {{1}, {500}}));
+}
+
+TEST_F(SkippedRangeTest, IsNotLostUntilEveryPeerHasSearchedItsOrphans) {
+  // Without poll(), the history serves reads and runs no repair step.
+  std::unique_ptr<History> history = std::move(replicas[2].history);
+  history->skip_to({500});
+  EXPECT_FALSE(wait_until([&] { return is_loss_reported({101}); }));
+  replicas[2].history = std::move(history);
+  EXPECT_TRUE(wait_until([&] { return is_loss_reported({101}) && is_loss_reported({500}); }));
+}
+
+TEST_F(SkippedRangeTest, ShortSegmentOfAPeerInsideALostRangeIsCopied) {
+  get_history(2).skip_to({300});
+  ASSERT_TRUE(commit_checkpoint(2, 310));
+  transfer_state(2, 500);
+  ASSERT_TRUE(wait_until([&] { return is_loss_reported({300}) && is_loss_reported({311}); }));
+  EXPECT_TRUE(check_entries(get_source(0), {{301}, {310}}));
 }
 
 TEST_F(HistoryTest, BackfillStopsAtRetentionOfPeers) {
