@@ -33,7 +33,8 @@ install(TARGETS ${installed_libraries} EXPORT cidrelTargets
 install(DIRECTORY src/base DESTINATION include/cidrel FILES_MATCHING PATTERN *.h)
 install(FILES src/cli/cli.h DESTINATION include/cidrel/cli)
 install(FILES src/ledger/ledger.h DESTINATION include/cidrel/ledger)
-install(FILES src/state/command.h src/state/reply.h src/state/state_machine.h
+install(FILES src/state/command.h src/state/ordered_key.h src/state/reply.h
+              src/state/state_machine.h
         DESTINATION include/cidrel/state)
 install(EXPORT cidrelTargets NAMESPACE cidrel:: DESTINATION lib/cmake/cidrel)
 write_basic_package_version_file(cidrelConfigVersion.cmake COMPATIBILITY SameMajorVersion)

@@ -110,6 +110,7 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
   // No state hash covers the set of request IDs, so replicas compare it as part of the log's
   // origin.
   if (manifest.id_loss_count > 0) {
+    manifest.id_loss_position = manifest.summary.position;
     CIDREL_ASSIGN_OR_RETURN(
         const WriteDigest digest,
         hash_dedup_records(file_system, directory, manifest, get_unexpired_range(manifest)));

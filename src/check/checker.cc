@@ -36,7 +36,7 @@ bool matches_record(const Observation& observation, const IdRecord& record) {
 
 std::string describe_observation(const Observation& observation) {
   const std::string origin = describe_origin(observation.origin);
-  return observation.reply.empty()
+  return observation.get_reply().empty()
              ? origin
              : origin + " with reply " + describe_value(observation.get_reply());
 }
@@ -174,7 +174,9 @@ class HistoryChecker::Implementation {
 
   void add_unpositioned(ObservationPointer observation) {
     const Claim claim = observation->claim;
-    if (claim == Claim::kInvalid) {
+    const bool may_forget_ids =
+        options_.dedup_retention_commands > 0 || options_.start_position != Position();
+    if (claim == Claim::kInvalid || (claim == Claim::kForgotten && !may_forget_ids)) {
       return report("invalid reply: {}", describe_observation(*observation));
     }
     if (claim == Claim::kAbsent || claim == Claim::kPastTail) {
@@ -244,7 +246,7 @@ class HistoryChecker::Implementation {
     auto suspect = std::make_unique<Observation>(observation);
     suspect->position = position;
     const Position expiry = position + options_.dedup_retention_commands;
-    if (expiry == position) {
+    if (expiry == position || position > observation.position) {
       report_absence(*suspect);
     } else if (expiry > tail_) {
       suspect_absences_.emplace(expiry, std::move(suspect));
@@ -300,9 +302,15 @@ class HistoryChecker::Implementation {
   }
 
   // Returns true if the entry wrongly repeats an ID.
-  bool check_duplicate(const LogEntry& entry, Hash128 id) {
+  bool check_duplicate(const ParsedEntry& entry, Hash128 id) {
     const IdRecord* earlier = ids_.find_record(id);
-    if (!earlier || (may_reuse_id(earlier->position, tail_) && !model_.has_open_hold(id))) {
+    if (!earlier) return false;
+    const Command& command = entry.parsed_command;
+    const bool is_covered_by_since = command.kind == CommandKind::kCancel &&
+                                     command.tick != kAbsentInteger &&
+                                     std::cmp_less(command.tick, earlier->position.value);
+    if (may_reuse_id(earlier->position, tail_) && !model_.has_open_hold(id) &&
+        !is_covered_by_since) {
       return false;
     }
     report("duplicate effect: {} repeats the request ID of position {}", describe_entry(entry),
@@ -378,9 +386,39 @@ class HistoryChecker::Implementation {
     }
   }
 
+  // Whether a reply of LEDGER.DUEHOLDS is the model's, with other clients' holds inserted.
+  bool differs_by_foreign_holds(const Observation& observation) {
+    if (observation.origin.kind != CommandKind::kDueHolds ||
+        (!options_.allows_other_clients && options_.start_position == Position())) {
+      return false;
+    }
+    const Command command = parse_command(observation.get_command());
+    const std::vector<ByteView> own_ids = model_.list_due_holds(command);
+    RespReader reader(observation.get_reply());
+    if (reader.read_array_header() != 3 || reader.read_integer() < 0 ||
+        reader.read_bulk_string() != "ok")
+      return false;
+    const int64_t count = reader.read_array_header();
+    size_t own_count = 0;
+    for (int64_t index = 0; index < count && reader.is_ok(); ++index) {
+      const ByteView id = reader.read_bulk_string();
+      if (own_count < own_ids.size() && id == own_ids[own_count]) {
+        ++own_count;
+      } else if (const Hash128 key = compute_hash128(id);
+                 ids_.find_record(key) || model_.has_open_hold(key)) {
+        return false;
+      }
+    }
+    return reader.is_ok() &&
+           (count == command.count || (count < command.count && own_count == own_ids.size()));
+  }
+
   void check_state_read(const Observation& observation) {
-    const ByteView expected = model_.evaluate_read(tail_, observation.origin.kind, observation.key);
-    if (expected != observation.get_reply()) {
+    const ByteView expected =
+        observation.command_size > 0
+            ? model_.evaluate_list_read(tail_, parse_command(observation.get_command()))
+            : model_.evaluate_read(tail_, observation.origin.kind, observation.key);
+    if (expected != observation.get_reply() && !differs_by_foreign_holds(observation)) {
       report("wrong read: {}, but the model gives {}", describe_observation(observation),
              describe_value(expected));
     }

@@ -13,6 +13,27 @@ std::optional<Position> parse_position(ByteView reply) {
   return Position{static_cast<uint64_t>(position)};
 }
 
+bool has_since(const Command& command) {
+  return (command.kind == CommandKind::kCancel || command.kind == CommandKind::kGetRequest) &&
+         command.tick != kAbsentInteger;
+}
+
+// Returns the tail, unless the reply has other fields or a position that contradicts it.
+std::optional<Position> parse_log_info(ByteView reply) {
+  RespReader reader(reply);
+  if (reader.read_map_header() != 5 || reader.read_bulk_string() != "log_id") return std::nullopt;
+  reader.read_bulk_string();
+  const auto read_field = [&](ByteView name) {
+    return reader.read_bulk_string() == name ? reader.read_integer() : -1;
+  };
+  const int64_t tail = read_field("tail");
+  for (const int64_t position : {read_field("first_position") - 1, read_field("archived_position"),
+                                 read_field("first_deduplicated_position") - 1}) {
+    if (!reader.is_ok() || position < 0 || position > tail) return std::nullopt;
+  }
+  return Position{static_cast<uint64_t>(tail)};
+}
+
 // Returns nothing if the attempt asserts nothing.
 std::optional<Claim> classify_attempt(const Command& command, ByteView reply) {
   const ByteView code = get_error_code(reply);
@@ -20,6 +41,7 @@ std::optional<Claim> classify_attempt(const Command& command, ByteView reply) {
   if (!command.is_valid) {
     return code.empty() && !is_unknown ? std::optional(Claim::kInvalid) : std::nullopt;
   }
+  if (code == "FORGOTTEN") return has_since(command) ? Claim::kForgotten : Claim::kInvalid;
   if (is_write(command.kind)) {
     if (is_unknown) return Claim::kUnknown;
     if (code.empty()) return Claim::kWriteResult;
@@ -51,7 +73,7 @@ Observation& append_observation(Claim claim, const Attempt& attempt, const Comma
 void set_subject(Observation& observation, const Command& command, ByteView reply) {
   observation.key = compute_hash128(command.key);
   if (is_write(command.kind)) observation.fingerprint = compute_fingerprint(command);
-  observation.reply.assign(reply.begin(), reply.end());
+  observation.bytes.assign(reply.begin(), reply.end());
 }
 
 // Returns false unless the reply has at most `count` entries, consecutive from `from`.
@@ -97,15 +119,28 @@ void ParsedAttempts::add_attempt(const Attempt& attempt) {
 
   Observation& observation = append_observation(*claim, attempt, command, observations);
   set_subject(observation, command, attempt.reply);
-  if (claim == Claim::kPastTail) {
+  if (command.kind == CommandKind::kBalances || command.kind == CommandKind::kDueHolds) {
+    observation.bytes.insert(observation.bytes.begin(), attempt.command.begin(),
+                             attempt.command.end());
+    observation.command_size = attempt.command.size();
+  }
+  if (claim == Claim::kAbsent) {
+    observation.position = {has_since(command) ? static_cast<uint64_t>(command.tick) : UINT64_MAX};
+  } else if (claim == Claim::kPastTail) {
     observation.position = {static_cast<uint64_t>(command.amount)};
   } else if (claim == Claim::kLogEntry) {
     observation.claim = Claim::kInvalid;
   } else if (claim <= Claim::kStateRead) {
-    const std::optional<Position> position = parse_position(attempt.reply);
+    const std::optional<Position> position = command.kind == CommandKind::kLogInfo
+                                                 ? parse_log_info(attempt.reply)
+                                                 : parse_position(attempt.reply);
     observation.position = position.value_or(Position{});
     const bool is_valid = position && (position->value > 0 || claim == Claim::kStateRead);
-    if (!is_valid) observation.claim = Claim::kInvalid;
+    if (!is_valid) {
+      observation.claim = Claim::kInvalid;
+    } else if (command.kind == CommandKind::kLogInfo) {
+      set_subject(observation, command, fmt::format(":{}\r\n", observation.position));
+    }
   }
 }
 

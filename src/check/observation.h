@@ -29,25 +29,29 @@ enum class Claim : uint8_t {
   kLogEntry,     // The same and its command, from LOG.READ.
   kStateRead,    // The read took effect directly after this position.
   // Without a position.
-  kUnknown,   // The write may take effect at any later time.
-  kRefused,   // The write has no effect.
-  kConflict,  // The ID belongs to another command.
-  kAbsent,    // The ID had not committed.
-  kPastTail,  // The log ended before `position`.
-  kInvalid,   // No correct server sends this reply.
+  kUnknown,    // The write may take effect at any later time.
+  kRefused,    // The write has no effect.
+  kForgotten,  // Likewise, because request IDs may have expired.
+  kConflict,   // The ID belongs to another command.
+  kAbsent,     // The ID had not committed.
+  kPastTail,   // The log ended before `position`.
+  kInvalid,    // No correct server sends this reply.
 };
 
 struct Observation {
   Claim claim = Claim::kInvalid;
   Origin origin;
-  Position position;
+  Position position;  // For kAbsent: IDs after this one cannot have expired.
   // The attempt takes effect after this position, which earlier replies revealed.
   Position lower_bound;
-  Hash128 key;                                     // Of the request ID, or of a read's argument.
-  uint32_t fingerprint = 0;                        // Of the command, for writes and kLogEntry.
-  boost::container::small_vector<char, 56> reply;  // That of a ledger write fits inline.
+  Hash128 key;                // Of the request ID, or of a read's argument.
+  uint32_t fingerprint = 0;   // Of the command, for writes and kLogEntry.
+  uint32_t command_size = 0;  // Only a read that `key` does not describe keeps its command.
+  // The command, then the reply. That of a ledger write fits inline.
+  boost::container::small_vector<char, 56> bytes;
 
-  ByteView get_reply() const { return {reply.data(), reply.size()}; }
+  ByteView get_command() const { return {bytes.data(), command_size}; }
+  ByteView get_reply() const { return {bytes.data() + command_size, bytes.size() - command_size}; }
 };
 
 // The part of the check of consecutive attempts that another thread can do ahead of a

@@ -30,6 +30,9 @@ class RespReader {
   ByteView get_remainder() const { return input_; }
 
   int64_t read_array_header() { return read_number('*'); }
+  int64_t read_map_header() {
+    return input_.starts_with('%') ? read_number('%') : read_array_header() / 2;
+  }
   int64_t read_integer() { return read_number(':'); }
   ByteView read_bulk_string() { return read_payload(read_number('$')); }
   // Returns the encoding of the next value, of any type.

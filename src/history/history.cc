@@ -377,6 +377,11 @@ class OpenHistory final : public History {
   Position get_oldest_position() const override {
     return archive_ ? Position{1} : catalog_.get_first_position();
   }
+  std::optional<PositionRange> find_archived_range() const override {
+    if (!archive_) return std::nullopt;
+    const CatalogSummary summary = catalog_.get_summary();
+    return PositionRange{summary.dropped_position + 1, summary.archived_position};
+  }
 
   void report_metrics(MetricSink& sink) const override {
     const CatalogSummary summary = catalog_.get_summary();

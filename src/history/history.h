@@ -70,6 +70,8 @@ class History {
   virtual Position get_last_position() const = 0;
   // Earlier positions are trimmed from the local disk.
   virtual Position get_oldest_position() const = 0;
+  // The positions that this replica has found in the archive, if there is one. Some may expire.
+  virtual std::optional<PositionRange> find_archived_range() const = 0;
   // False while too many entries wait for a slow or full disk. Execution must then pause.
   virtual bool has_capacity() const = 0;
   // Only finished segments count, since one that runs out of space is written again.

@@ -4,11 +4,7 @@
 
 namespace cidrel {
 
-// Accounts and holds: the LEDGER.* commands. An account is a keyed value under its name. A hold is
-// a pinned value of the LEDGER.HOLD that opened it.
-//
-// Invariant of every account: 0 <= held <= balance <= 2^63-1, and held is the sum of its open
-// holds.
+// Accounts, holds and counters: the LEDGER.* commands. ledger/records.h defines their storage.
 //
 // An application may derive from it to add commands. It executes them in apply_extension_write()
 // and apply_extension_read(), and gives its keys more than kMaxAccountNameBytes, so that none is an
@@ -19,6 +15,7 @@ class Ledger : public StateMachine {
   // No release of the ledger uses opcodes from this one on.
   static constexpr Opcode kFirstExtensionOpcode = 128;
 
+  // Returns balance - held, or 0 if that is negative. It includes no overdraft.
   static uint64_t get_available_balance(StateReader& state, ByteView account);
   // Has the effect and the reply of LEDGER.TRANSFER. The accounts differ.
   static void apply_transfer(StateWriter& state, ByteView from, ByteView to, uint64_t amount,
@@ -30,6 +27,7 @@ class Ledger : public StateMachine {
   std::optional<uint64_t> compute_code_checksum() const override;
   Status validate_command(const ParsedCommand& command) const override;
   void prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const override;
+  ByteView extract_linked_key(ByteView pinned_value, uint8_t key_offset) const override;
   void apply_write(const ParsedCommand& command, StateWriter& state,
                    ReplyWriter& reply) const override;
   void apply_read(const ParsedCommand& command, StateReader& state,

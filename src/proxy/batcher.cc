@@ -119,6 +119,7 @@ void Batcher::update_readiness(Connection& connection) {
 bool Batcher::poll(ClockReading now, Submitter& submitter) {
   now_ = now.monotonic;
   known_position_ = submitter.get_known_position();
+  log_id_ = submitter.get_log_id();
   while (!unanswered_requests_.empty() &&
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
@@ -399,7 +400,11 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& ba
     return tail_handler_(*connection, reply_.position);
   }
   RespWriter writer = ConnectionTable::start_reply(request);
-  render_reply(reply_, writer);
+  if (request.spec->opcode == kLogInfoOpcode && reply_.shape == ReplyShape::kArray) {
+    render_log_info(reply_, format_log_id(log_id_), writer);
+  } else {
+    render_reply(reply_, writer);
+  }
   connections_.finish_request(request);
 }
 

@@ -115,6 +115,7 @@ class Batcher : private CommitListener {
   FlowController& flow_;
   TailHandler tail_handler_;
   MonotonicTime now_;
+  LogId log_id_;             // A change closes every connection.
   Position known_position_;  // At the last poll.
 
   // Connections whose queued requests may be submitted, in the order of their turns.

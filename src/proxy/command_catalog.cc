@@ -58,13 +58,17 @@ CommandDescription describe_command(const CommandSpec& spec) {
   description.max_word_count = description.arguments.size();
   for (const ArgumentSpec& argument : spec.arguments) {
     const bool is_flag = argument.type == ArgumentType::kFlag;
-    description.arguments.push_back({argument.name,
-                                     is_flag                                   ? "pure-token"
-                                     : argument.type == ArgumentType::kInteger ? "integer"
-                                                                               : "string",
-                                     argument.is_optional(), argument.keyword});
+    description.arguments.push_back(
+        {argument.name,
+         is_flag                                   ? "pure-token"
+         : argument.type == ArgumentType::kInteger ? "integer"
+                                                   : "string",
+         argument.is_optional(), argument.keyword,
+         argument.type == ArgumentType::kList || argument.type == ArgumentType::kOperations});
     if (argument.type == ArgumentType::kOperations) {
       description.max_word_count += argument.maximum * (1 + 2 * kMaxArguments);
+    } else if (argument.type == ArgumentType::kList) {
+      description.max_word_count += argument.max_count;
     } else {
       description.max_word_count += argument.is_optional() && !is_flag ? 2 : 1;
     }
@@ -92,14 +96,15 @@ void write_info(const CommandDescription& description, RespWriter& writer) {
 }
 
 void write_argument_docs(const ArgumentDescription& argument, RespWriter& writer) {
-  writer.write_map_header(2 + size_t{!argument.keyword.empty()} + size_t{argument.is_optional});
+  const bool has_flag = argument.is_optional || argument.is_multiple;
+  writer.write_map_header(2 + size_t{!argument.keyword.empty()} + size_t{has_flag});
   writer.write_field("name", argument.name);
   writer.write_field("type", argument.type);
   if (!argument.keyword.empty()) writer.write_field("token", argument.keyword);
-  if (argument.is_optional) {
+  if (has_flag) {
     writer.write_bulk_string("flags");
     writer.write_set_header(1);
-    writer.write_simple_string("optional");
+    writer.write_simple_string(argument.is_optional ? "optional" : "multiple");
   }
 }
 

@@ -31,6 +31,7 @@ struct ArgumentDescription {
   std::string_view type = "string";  // As in Redis: string, integer or pure-token.
   bool is_optional = false;
   std::string_view keyword = {};
+  bool is_multiple = false;
 };
 
 struct CommandDescription {

@@ -16,6 +16,20 @@ UserRole get_required_role(const CommandSpec& spec) {
                                                                             : UserRole::kWrite;
 }
 
+// Returns the name of an option or operation of `command` that the role `transfer` may not use.
+std::optional<std::string_view> find_privileged_word(const ParsedCommand& command) {
+  for (size_t index = 0; index < command.spec->arguments.size(); ++index) {
+    const ArgumentSpec& spec = command.spec->arguments[index];
+    if (command.arguments[index].is_present && !spec.allows_transfer_role) return spec.keyword;
+  }
+  if (command.spec->operations.empty()) return std::nullopt;
+  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+    if (!operation->spec->allows_transfer_role) return operation->spec->name;
+    if (const auto keyword = find_privileged_word(*operation)) return keyword;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 CommandDispatcher::CommandDispatcher(const CommandTable& commands, const CommandCatalog& catalog,
@@ -131,8 +145,7 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
   Request& request = connections_.allocate_request();
   Status status = commands_.encode_command(spec, words, request.bytes);
   if (status) status = check_batch_capacity(spec, request.bytes.size());
-  if (status && !spec.operations.empty() &&
-      !authorize_operations(connection, request.bytes, writer)) {
+  if (status && spec.is_write() && !authorize_arguments(connection, request.bytes, writer)) {
     connections_.release_request(request);
     return {};
   }
@@ -163,17 +176,15 @@ Status CommandDispatcher::check_batch_capacity(const CommandSpec& spec,
       spec.name, command_bytes, get_max_result_bytes(spec), kMaxPayloadBytes, kMaxResultBytes);
 }
 
-bool CommandDispatcher::authorize_operations(const Connection& connection, ByteView canonical,
-                                             RespWriter& writer) const {
+bool CommandDispatcher::authorize_arguments(const Connection& connection, ByteView canonical,
+                                            RespWriter& writer) const {
   if (!connection.user || connection.user->config.role >= UserRole::kWrite) return true;
   ParsedCommand command;
   CIDREL_ASSERT(commands_.decode_command(canonical, command));
-  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
-    if (operation->spec->allows_transfer_role) continue;
-    const std::string name = fmt::format("{} in {}", operation->spec->name, command.spec->name);
-    return connection_commands_.authorize(connection, UserRole::kWrite, name, writer);
-  }
-  return true;
+  const std::optional<std::string_view> word = find_privileged_word(command);
+  return !word ||
+         connection_commands_.authorize(connection, UserRole::kWrite,
+                                        fmt::format("{} in {}", *word, command.spec->name), writer);
 }
 
 }  // namespace cidrel

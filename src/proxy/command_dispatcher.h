@@ -31,9 +31,10 @@ class CommandDispatcher {
                        std::span<const ByteView> words, RespWriter& writer);
   // A command that does not fit an empty batch would block the queue until its timeout.
   Status check_batch_capacity(const CommandSpec& spec, size_t command_bytes) const;
-  // Returns false, after writing NOPERM, unless the user may run every operation of `canonical`.
-  bool authorize_operations(const Connection& connection, ByteView canonical,
-                            RespWriter& writer) const;
+  // Returns false, after writing NOPERM, unless the user may use every option and operation of
+  // `canonical`.
+  bool authorize_arguments(const Connection& connection, ByteView canonical,
+                           RespWriter& writer) const;
 
   const CommandTable& commands_;
   const CommandCatalog& catalog_;

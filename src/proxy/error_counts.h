@@ -16,9 +16,9 @@ class ErrorCounts {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  static constexpr std::array<std::string_view, 9> kCodes = {"ERR",     "IDCONFLICT", "OVERLOADED",
-                                                             "NOSPACE", "NOAUTH",     "WRONGPASS",
-                                                             "NOPERM",  "TRIMMED",    "TIMEOUT"};
+  static constexpr std::array<std::string_view, 10> kCodes = {
+      "ERR",       "IDCONFLICT", "OVERLOADED", "NOSPACE", "NOAUTH",
+      "WRONGPASS", "NOPERM",     "TRIMMED",    "TIMEOUT", "FORGOTTEN"};
 
   std::array<uint64_t, kCodes.size()> counts_{};
 };

@@ -1,6 +1,7 @@
 #include "proxy/reply_renderer.h"
 
 #include <algorithm>
+#include <array>
 
 namespace cidrel {
 namespace {
@@ -13,6 +14,8 @@ void render_element(const ReplyElement& element, RespWriter& writer) {
       return writer.write_number(element.integer);
     case ReplyElement::Type::kBytes:
       return writer.write_bulk_string(element.bytes);
+    case ReplyElement::Type::kArray:
+      return writer.write_array_header(element.integer);
   }
 }
 
@@ -34,9 +37,23 @@ void render_reply(const DecodedReply& reply, RespWriter& writer) {
           "TIMEOUT",
           "the reply to this pipelined read was lost in the network or a failover; send it again");
     case ReplyShape::kArray:
-      writer.write_array_header(1 + reply.elements.size());
+      writer.write_array_header(1 + reply.elements.size() - reply.nested_element_count);
       writer.write_integer(static_cast<int64_t>(reply.position.value));
       for (const ReplyElement& element : reply.get_elements()) render_element(element, writer);
+  }
+}
+
+void render_log_info(const DecodedReply& reply, std::string_view log_id, RespWriter& writer) {
+  constexpr std::array<std::string_view, 3> kNames = {"first_position", "archived_position",
+                                                      "first_deduplicated_position"};
+  const size_t count = std::min(kNames.size(), reply.elements.size());
+  writer.write_map_header(2 + count);
+  writer.write_field("log_id", log_id);
+  writer.write_bulk_string("tail");
+  writer.write_integer(static_cast<int64_t>(reply.position.value));
+  for (size_t index = 0; index < count; ++index) {
+    writer.write_bulk_string(kNames[index]);
+    writer.write_integer(reply.elements[index].integer);
   }
 }
 

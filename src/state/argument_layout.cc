@@ -5,16 +5,17 @@
 namespace cidrel {
 namespace {
 
-// Flags are left out: they follow the arguments in a byte that is absent unless one is set.
+// Trailing options are left out, since adding one changes no existing encoding.
 void add_argument_layouts(const std::vector<CommandSpec>& commands, const std::string& prefix,
                           std::vector<ArgumentLayout>& layouts) {
   for (const CommandSpec& command : commands) {
     std::vector<std::string> words;
     if (command.has_request_id()) words.emplace_back("request_id");
     for (const ArgumentSpec& argument : command.arguments) {
-      if (argument.type == ArgumentType::kFlag) continue;
+      if (argument.is_trailing()) continue;
       const std::string type = argument.type == ArgumentType::kBytes     ? "bytes"
                                : argument.type == ArgumentType::kInteger ? "integer"
+                               : argument.type == ArgumentType::kList    ? "list"
                                                                          : "operations";
       words.push_back(argument.is_optional() ? "[" + type + "]" : type);
     }

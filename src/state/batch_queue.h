@@ -28,7 +28,11 @@ class BatchQueue {
   // The table may be replaced between calls.
   BatchQueue(const CommandTable& commands, const KeyHasher& hasher,
              const std::unique_ptr<StateTable>& table, DedupIndex& index)
-      : hasher_(hasher), table_(table), index_(index), preparer_(commands, hasher) {}
+      : state_machine_(commands.get_state_machine()),
+        hasher_(hasher),
+        table_(table),
+        index_(index),
+        preparer_(commands, hasher) {}
 
   // Whether every new request ID is also looked up among the pinned values.
   void set_requests_may_be_pinned(bool may_be_pinned) { may_requests_be_pinned_ = may_be_pinned; }
@@ -56,6 +60,7 @@ class BatchQueue {
   void collect_linked_keys(const PreparedBatch& batch, HintCounts begin, HintCounts end);
   void prefetch_linked_records();
 
+  const StateMachine& state_machine_;
   const KeyHasher& hasher_;
   const std::unique_ptr<StateTable>& table_;
   DedupIndex& index_;

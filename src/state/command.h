@@ -25,6 +25,7 @@ inline constexpr Opcode kLogAppendOpcode = 1;
 inline constexpr Opcode kRequestCancelOpcode = 2;
 inline constexpr Opcode kRequestGetOpcode = 3;
 inline constexpr Opcode kLogTailOpcode = 4;
+inline constexpr Opcode kLogInfoOpcode = 5;
 inline constexpr Opcode kFirstApplicationOpcode = 16;
 
 enum class CommandKind : uint8_t { kRead, kWrite };
@@ -36,6 +37,9 @@ enum class ArgumentType : uint8_t {
   // From `minimum` to `maximum` of CommandSpec::operations, each its name and its arguments. It
   // must be the last required argument.
   kOperations,
+  // From 1 to `max_count` strings, whose lengths `minimum` and `maximum` bound. It takes all
+  // remaining words, so it must be the last argument.
+  kList,
 };
 
 struct ArgumentSpec {
@@ -46,8 +50,15 @@ struct ArgumentSpec {
   // Upper-case. If set, the argument is optional and is given as `keyword value`. Such arguments
   // follow the required ones.
   std::string_view keyword = {};
+  uint32_t max_count = 0;  // For ArgumentType::kList.
+  // Above 1 for an option that was added to an existing command in that execution version.
+  uint32_t min_execution_version = 1;
+  // If false, a write with this option needs the role `write`.
+  bool allows_transfer_role = true;
 
   bool is_optional() const { return !keyword.empty(); }
+  // Whether the canonical form has no byte for it unless it is present.
+  bool is_trailing() const { return type == ArgumentType::kFlag || min_execution_version > 1; }
 };
 
 // Declares a command. Validation, the canonical form and COMMAND DOCS all derive from it.
@@ -66,6 +77,8 @@ struct CommandSpec {
   std::vector<CommandSpec> operations = {};
   // Lets users with the role `transfer` run this write or operation. It must create no money.
   bool allows_transfer_role = false;
+  // A proxy refuses the command or operation while the cluster has a lower execution version.
+  uint32_t min_execution_version = 1;
 
   bool is_write() const { return kind == CommandKind::kWrite; }
   bool has_request_id() const { return is_write() || opcode == kRequestGetOpcode; }
@@ -73,7 +86,7 @@ struct CommandSpec {
 
 struct Argument {
   ByteView bytes;        // For ArgumentType::kBytes.
-  uint64_t integer = 0;  // For ArgumentType::kInteger, and the count for kOperations.
+  uint64_t integer = 0;  // For ArgumentType::kInteger, and the count for kOperations and kList.
   bool is_present = false;
 };
 
@@ -86,6 +99,12 @@ struct ParsedCommand {
   // The argument of ArgumentType::kOperations, which the command must have.
   const Argument& get_operations() const;
 };
+
+// The highest `min_execution_version` of the command, its present options and its operations.
+uint32_t get_min_execution_version(const ParsedCommand& command);
+
+// Removes the first string from `list`, the `bytes` of a valid argument of ArgumentType::kList.
+ByteView take_list_element(ByteView& list);
 
 // Decodes the operations of a command, in order.
 class OperationReader {

@@ -1,6 +1,7 @@
 #include "state/command_table.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/assert.h"
@@ -13,6 +14,11 @@ namespace {
 constexpr ArgumentSpec kRequestId{"request_id", ArgumentType::kBytes, 1, kMaxRequestIdBytes};
 
 std::vector<CommandSpec> list_builtin_commands() {
+  constexpr ArgumentSpec kSince{.name = "position",
+                                .type = ArgumentType::kInteger,
+                                .maximum = kMaxInteger,
+                                .keyword = "SINCE",
+                                .min_execution_version = 2};
   return {
       {.opcode = kLogAppendOpcode,
        .name = "LOG.APPEND",
@@ -22,14 +28,21 @@ std::vector<CommandSpec> list_builtin_commands() {
       {.opcode = kRequestCancelOpcode,
        .name = "REQUEST.CANCEL",
        .kind = CommandKind::kWrite,
-       .summary = "Returns the reply of a committed request ID, or commits the ID as cancelled."},
+       .summary = "Returns the reply of a committed request ID, or commits the ID as cancelled.",
+       .arguments = {kSince}},
       {.opcode = kRequestGetOpcode,
        .name = "REQUEST.GET",
-       .summary = "Returns the reply of a committed request ID, or null."},
+       .summary = "Returns the reply of a committed request ID, or null.",
+       .arguments = {kSince}},
       {.opcode = kLogTailOpcode,
        .name = "LOG.TAIL",
        .summary = "Returns the position of the newest write.",
        .max_reply_bytes = kMaxEncodedIntegerBytes},
+      {.opcode = kLogInfoOpcode,
+       .name = "LOG.INFO",
+       .summary = "Returns the log's ID, and its stored, archived and deduplicated positions.",
+       .max_reply_bytes = 4 * kMaxEncodedIntegerBytes,
+       .min_execution_version = 2},
   };
 }
 
@@ -46,7 +59,8 @@ std::string format_usage(const CommandSpec& spec) {
       std::ranges::transform(spec.operations, std::back_inserter(usages), format_usage);
       usage += fmt::format(" <{}>...", fmt::join(usages, " | "));
     } else {
-      usage += fmt::format(" {}", argument.name);
+      usage +=
+          fmt::format(" {}{}", argument.name, argument.type == ArgumentType::kList ? "..." : "");
     }
   }
   return usage;
@@ -58,11 +72,11 @@ bool is_within_bounds(const ArgumentSpec& spec, uint64_t value) {
 
 Status parse_argument(const ArgumentSpec& spec, ByteView word, Argument& argument) {
   argument.is_present = true;
-  if (spec.type == ArgumentType::kBytes) {
+  if (spec.type != ArgumentType::kInteger) {
     argument.bytes = word;
     if (is_within_bounds(spec, word.size())) return {};
-    return make_error("{} must have {} to {} bytes, but has {}", spec.name, spec.minimum,
-                      spec.maximum, word.size());
+    return make_error("{} must have {} to {} bytes, but has {}: {}", spec.name, spec.minimum,
+                      spec.maximum, word.size(), quote_client_text(word));
   }
   CIDREL_ASSIGN_OR_RETURN(argument.integer,
                           parse_number(spec.name, word, spec.minimum, spec.maximum));
@@ -73,28 +87,35 @@ size_t count_required_arguments(const CommandSpec& spec) {
   return std::ranges::find_if(spec.arguments, &ArgumentSpec::is_optional) - spec.arguments.begin();
 }
 
+void write_argument(const ArgumentSpec& spec, const Argument& argument, ByteWriter& writer) {
+  if (spec.type == ArgumentType::kInteger) {
+    writer.write_varint(argument.integer);
+  } else if (spec.type != ArgumentType::kFlag) {
+    writer.write(argument.bytes);
+  }
+}
+
 void append_canonical_form(const ParsedCommand& command, Bytes& output) {
   const CommandSpec& spec = *command.spec;
   ByteWriter writer(output);
   writer.write(spec.opcode);
   if (spec.has_request_id()) writer.write(command.request_id);
-  uint8_t flags = 0;
+  uint8_t trailing_mask = 0;
   static_assert(kMaxArguments <= 8);
   for (size_t index = 0; index < spec.arguments.size(); ++index) {
     const Argument& argument = command.arguments[index];
-    if (spec.arguments[index].type == ArgumentType::kFlag) {
-      if (argument.is_present) flags |= 1U << index;
+    if (spec.arguments[index].is_trailing()) {
+      if (argument.is_present) trailing_mask |= 1U << index;
       continue;
     }
     if (spec.arguments[index].is_optional()) writer.write(argument.is_present);
-    if (!argument.is_present) continue;
-    if (spec.arguments[index].type == ArgumentType::kInteger) {
-      writer.write_varint(argument.integer);
-    } else {
-      writer.write(argument.bytes);
-    }
+    if (argument.is_present) write_argument(spec.arguments[index], argument, writer);
   }
-  if (flags != 0) writer.write(flags);
+  if (trailing_mask != 0) writer.write(trailing_mask);
+  for (; trailing_mask != 0; trailing_mask &= trailing_mask - 1) {
+    const size_t index = std::countr_zero(trailing_mask);
+    write_argument(spec.arguments[index], command.arguments[index], writer);
+  }
 }
 
 // Consumes the words that follow a command's name.
@@ -103,7 +124,7 @@ class WordParser {
   explicit WordParser(std::span<const ByteView> words) : words_(words), word_count_(words.size()) {}
 
   // Stops before the first word that is no argument of `spec`. `operations` receives the bytes of
-  // the command's operations.
+  // the command's operations or list.
   Status parse_command(const CommandSpec& spec, ParsedCommand& command, Bytes& operations) {
     command.spec = &spec;
     if (spec.has_request_id()) {
@@ -116,6 +137,10 @@ class WordParser {
       if (spec.arguments[index].type == ArgumentType::kOperations) {
         CIDREL_RETURN_IF_ERROR(parse_operations(spec, spec.arguments[index], operations));
         command.arguments[index] = {.bytes = operations, .is_present = true};
+      } else if (spec.arguments[index].type == ArgumentType::kList) {
+        const size_t count = words_.size();
+        CIDREL_RETURN_IF_ERROR(parse_list(spec, spec.arguments[index], operations));
+        command.arguments[index] = {operations, count, true};
       } else {
         CIDREL_RETURN_IF_ERROR(parse_value(spec, spec.arguments[index], command.arguments[index]));
       }
@@ -140,7 +165,8 @@ class WordParser {
     if (count_required_arguments(spec) == spec.arguments.size() && spec.operations.empty()) {
       return make_count_error(spec);
     }
-    return make_error("unknown or repeated option {}: expected {}",
+    return make_error("unknown {}or repeated option {}: expected {}",
+                      spec.operations.empty() ? "" : "operation, or unknown ",
                       quote_client_text(words_.front()), format_usage(spec));
   }
 
@@ -154,7 +180,21 @@ class WordParser {
 
   Status parse_value(const CommandSpec& command, const ArgumentSpec& spec, Argument& argument) {
     if (words_.empty()) return make_count_error(command);
-    return parse_argument(spec, take_word(), argument);
+    const Status status = parse_argument(spec, take_word(), argument);
+    if (status) return {};
+    return make_error("{} (in {})", status.get_error().message, command.name);
+  }
+
+  Status parse_list(const CommandSpec& command, const ArgumentSpec& spec, Bytes& output) {
+    if (words_.empty()) return make_count_error(command);
+    if (words_.size() > spec.max_count) {
+      return make_error("{} takes 1 to {} values of {}, but got {}", command.name, spec.max_count,
+                        spec.name, words_.size());
+    }
+    for (Argument element; !words_.empty(); ByteWriter(output).write(element.bytes)) {
+      CIDREL_RETURN_IF_ERROR(parse_value(command, spec, element));
+    }
+    return {};
   }
 
   Status parse_operations(const CommandSpec& command, const ArgumentSpec& spec, Bytes& output) {
@@ -177,23 +217,51 @@ class WordParser {
       ByteWriter(output).write(ByteView(canonical));
     }
     if (is_within_bounds(spec, count)) return {};
-    return make_error("expected {} to {} operations, as in {}", spec.minimum, spec.maximum,
-                      format_usage(command));
+    const std::string actual = count > spec.maximum ? "more"
+                               : words_.empty()     ? std::to_string(count)
+                                                    : quote_client_text(words_.front());
+    return make_error("expected {} to {} operations, but got {}; usage: {}", spec.minimum,
+                      spec.maximum, actual, format_usage(command));
   }
 
   std::span<const ByteView> words_;
   size_t word_count_;
 };
 
-bool decode_flags(ByteView remainder, ParsedCommand& command) {
-  auto flags = static_cast<uint8_t>(remainder.front());
-  if (remainder.size() > 1 || flags == 0) return false;
-  for (size_t index = 0; index < command.spec->arguments.size(); ++index) {
-    if (command.spec->arguments[index].type != ArgumentType::kFlag) continue;
-    command.arguments[index].is_present = (flags >> index & 1) != 0;
-    flags &= ~(1U << index);
+// Stores the count in `argument`. Returns false unless it and each length are valid.
+bool count_list_elements(const ArgumentSpec& spec, Argument& argument) {
+  for (ByteReader reader(argument.bytes); !reader.get_remainder().empty(); ++argument.integer) {
+    ByteView element;
+    if (!reader.read(element) || !is_within_bounds(spec, element.size())) return false;
   }
-  return flags == 0;
+  return argument.integer >= 1 && argument.integer <= spec.max_count;
+}
+
+inline bool decode_argument(const ArgumentSpec& spec, ByteReader& reader, Argument& argument) {
+  const uint64_t length_or_value = reader.read_varint();
+  if (spec.type == ArgumentType::kInteger) {
+    argument.integer = length_or_value;
+  } else {
+    argument.bytes = reader.read_raw(length_or_value);
+  }
+  if (spec.type == ArgumentType::kList) return count_list_elements(spec, argument);
+  return is_within_bounds(spec, length_or_value) || spec.type == ArgumentType::kOperations;
+}
+
+bool decode_trailing_options(ByteReader reader, ParsedCommand& command) {
+  const std::vector<ArgumentSpec>& specs = command.spec->arguments;
+  uint8_t mask = 0;
+  if (!reader.read(mask) || mask == 0) return false;
+  for (; mask != 0; mask &= mask - 1) {
+    const size_t index = std::countr_zero(mask);
+    if (index >= specs.size() || !specs[index].is_trailing()) return false;
+    command.arguments[index].is_present = true;
+    if (specs[index].type != ArgumentType::kFlag &&
+        !decode_argument(specs[index], reader, command.arguments[index])) {
+      return false;
+    }
+  }
+  return reader.is_ok() && reader.get_remainder().empty();
 }
 
 // `encoded` is the canonical form without its opcode.
@@ -208,22 +276,12 @@ bool decode_arguments(const CommandSpec& spec, ByteView encoded, ParsedCommand& 
   Argument* next_argument = command.arguments.data();
   for (const ArgumentSpec& argument_spec : spec.arguments) {
     Argument& argument = *next_argument++;
-    argument = {.is_present = argument_spec.type != ArgumentType::kFlag};
+    argument = {.is_present = !argument_spec.is_trailing()};
     if (argument.is_present && argument_spec.is_optional()) reader.read(argument.is_present);
-    if (!argument.is_present) continue;
-    const uint64_t length_or_value = reader.read_varint();
-    if (!is_within_bounds(argument_spec, length_or_value) &&
-        argument_spec.type != ArgumentType::kOperations) {
-      return false;
-    }
-    if (argument_spec.type == ArgumentType::kInteger) {
-      argument.integer = length_or_value;
-    } else {
-      argument.bytes = reader.read_raw(length_or_value);
-    }
+    if (argument.is_present && !decode_argument(argument_spec, reader, argument)) return false;
   }
   return reader.is_ok() &&
-         (reader.get_remainder().empty() || decode_flags(reader.get_remainder(), command));
+         (reader.get_remainder().empty() || decode_trailing_options(reader, command));
 }
 
 // Stores the count in the argument. Returns false unless it and each operation are valid.
@@ -233,6 +291,17 @@ bool count_operations(ParsedCommand& command) {
   while (reader.read_operation() != nullptr) ++command.arguments[index].integer;
   return reader.is_at_end() &&
          is_within_bounds(command.spec->arguments[index], command.arguments[index].integer);
+}
+
+uint32_t find_max_execution_version(const std::vector<CommandSpec>& commands) {
+  uint32_t version = 1;
+  for (const CommandSpec& spec : commands) {
+    version = std::max(
+        {version, spec.min_execution_version, find_max_execution_version(spec.operations)});
+    for (const ArgumentSpec& argument : spec.arguments)
+      version = std::max(version, argument.min_execution_version);
+  }
+  return version;
 }
 
 }  // namespace
@@ -257,6 +326,7 @@ CommandTable::CommandTable(const StateMachine& state_machine)
                   "max_reply_bytes of the write {} exceeds {}", spec.name, kMaxWriteReplyBytes);
     commands_by_opcode_[spec.opcode] = &spec;
   }
+  max_execution_version_ = find_max_execution_version(commands_);
   std::ranges::copy(state_machine.list_statuses(), std::back_inserter(status_names_));
   CIDREL_ASSERT(status_names_.size() <= kMaxStatusCount, "{} statuses", status_names_.size());
 }
@@ -294,6 +364,27 @@ bool CommandTable::decode_command(ByteView canonical, ParsedCommand& command) co
 
 const Argument& ParsedCommand::get_operations() const {
   return arguments[count_required_arguments(*spec) - 1];
+}
+
+uint32_t get_min_execution_version(const ParsedCommand& command) {
+  const CommandSpec& spec = *command.spec;
+  uint32_t version = spec.min_execution_version;
+  for (size_t index = 0; index < spec.arguments.size(); ++index) {
+    if (command.arguments[index].is_present)
+      version = std::max(version, spec.arguments[index].min_execution_version);
+  }
+  if (spec.operations.empty()) return version;
+  for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
+    version = std::max(version, get_min_execution_version(*operation));
+  }
+  return version;
+}
+
+ByteView take_list_element(ByteView& list) {
+  ByteReader reader(list);
+  const ByteView element = reader.read_raw(reader.read_varint());
+  list = reader.get_remainder();
+  return element;
 }
 
 const ParsedCommand* OperationReader::read_operation() {

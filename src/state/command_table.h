@@ -11,13 +11,14 @@
 
 namespace cidrel {
 
-// The replicated commands: LOG.APPEND, REQUEST.CANCEL, REQUEST.GET, LOG.TAIL and those of a state
-// machine. Immutable and thread-safe.
+// The replicated commands: LOG.APPEND, REQUEST.CANCEL, REQUEST.GET, LOG.TAIL, LOG.INFO and those of
+// a state machine. Immutable and thread-safe.
 //
 // The canonical form of a command is its opcode, its request ID if it has one, and its arguments in
 // declaration order: bytes with a varint length, an integer as a varint, and a presence byte before
 // an optional argument. Operations are bytes, which hold the canonical form of each with a varint
-// length. If any flag is set, a last byte has one bit for each argument, so adding a flag to a
+// length, and a list holds its strings likewise. If any trailing option is present, a byte with one
+// bit for each argument follows, and then the values of those options. So adding one to a
 // command changes no earlier form. Two commands are equal exactly if their canonical forms are.
 class CommandTable {
  public:
@@ -29,6 +30,8 @@ class CommandTable {
   const StateMachine& get_state_machine() const { return state_machine_; }
   const std::vector<CommandSpec>& get_commands() const { return commands_; }
   std::span<const std::string_view> get_status_names() const { return status_names_; }
+  // The highest `min_execution_version` that is declared.
+  uint32_t get_max_execution_version() const { return max_execution_version_; }
 
   // Ignores case. Returns null for an unknown name.
   const CommandSpec* find_command(std::string_view name) const;
@@ -47,6 +50,7 @@ class CommandTable {
   std::vector<CommandSpec> commands_;
   std::array<const CommandSpec*, 256> commands_by_opcode_{};
   std::vector<std::string_view> status_names_;
+  uint32_t max_execution_version_ = 1;
 };
 
 }  // namespace cidrel

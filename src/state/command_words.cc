@@ -25,6 +25,9 @@ void CommandWords::add_words(const ParsedCommand& command) {
       auto& digits = digits_.emplace_back();
       words_.emplace_back(digits.begin(),
                           std::to_chars(digits.begin(), digits.end(), argument.integer).ptr);
+    } else if (spec.type == ArgumentType::kList) {
+      for (ByteView list = argument.bytes; !list.empty();)
+        words_.push_back(take_list_element(list));
     } else if (spec.type == ArgumentType::kOperations) {
       for (OperationReader reader(command); const auto* operation = reader.read_operation();) {
         add_words(*operation);

@@ -34,9 +34,11 @@ static_assert(sizeof(ReplyShape) + std::max(kNoSpaceError.size(), kReusedIdError
 
 }  // namespace
 
-Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index)
+Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index,
+                   std::function<LogExtent()> get_log_extent)
     : commands_(commands),
       index_(index),
+      get_log_extent_(std::move(get_log_extent)),
       queue_(commands, hasher, table_, index),
       transaction_(hasher, table_, index) {}
 
@@ -317,6 +319,11 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   if (collision == Collision::kPending) {
     CIDREL_PROBE("state.deferred_for_read");
     results_.append_value(Deferral::kReading);
+  } else if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
+    ReplyWriter(results_).write_error(
+        fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
+                    "expired or been discarded, and SINCE is {}",
+                    get_last_forgotten_position(), command.parsed.arguments[0].integer));
   } else if (!command.parsed.spec->is_write()) {
     ReplyWriter(results_).write_null();
   } else if (member_->header.kind == BatchKind::kLookupOnly) {
@@ -330,6 +337,20 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   return collision == Collision::kNone;
 }
 
+Position Executor::get_last_forgotten_position() const {
+  const Position known_position = member_->header.known_position;
+  // A loss precedes each batch that has a SINCE, which bounds an unknown loss position.
+  return std::max(window_.get_threshold(known_position),
+                  std::min(id_loss_position_, known_position));
+}
+
+bool Executor::may_be_forgotten(const ParsedCommand& command) const {
+  const Opcode opcode = command.spec->opcode;
+  if (opcode != kRequestGetOpcode && opcode != kRequestCancelOpcode) return false;
+  const Argument& since = command.arguments[0];
+  return since.is_present && since.integer < get_last_forgotten_position().value;
+}
+
 void Executor::execute_read(const ParsedCommand& command) {
   ++read_count_;
   ReplyWriter reply(results_);
@@ -339,6 +360,14 @@ void Executor::execute_read(const ParsedCommand& command) {
     return;
   }
   reply.begin_array(executed_.position);
+  if (command.spec->opcode == kLogInfoOpcode) {
+    const LogExtent extent = get_log_extent_ ? get_log_extent_() : LogExtent();
+    for (const Position position :
+         {extent.first_position, extent.archived_position, get_last_forgotten_position() + 1}) {
+      reply.add_integer(static_cast<int64_t>(position.value));
+    }
+    return;
+  }
   commands_.get_state_machine().apply_read(command, transaction_, reply);
   check_reply_size(*command.spec);
 }

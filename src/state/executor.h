@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "base/metrics.h"
@@ -32,6 +33,12 @@ class CommitObserver : public WriteObserver {
   virtual void handle_entry(const StateSummary& summary, ByteView mutations) = 0;
 };
 
+// The part of LOG.INFO's reply that describes this replica's history instead of the state.
+struct LogExtent {
+  Position first_position{1};  // That is stored or archived.
+  Position archived_position;
+};
+
 enum class Deduplication {
   kEnabled,
   kDisabled,  // For a restore, which replays writes that are known to have taken effect.
@@ -42,7 +49,8 @@ enum class Deduplication {
 class Executor {
  public:
   // Starts with the empty state. The arguments outlive the executor.
-  Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index);
+  Executor(const CommandTable& commands, const KeyHasher& hasher, DedupIndex& index,
+           std::function<LogExtent()> get_log_extent = {});
 
   // Replaces the state, without undoing anything, and returns the old table, whose destruction may
   // take long. The caller resets the index, the streams and the closed pins.
@@ -68,6 +76,9 @@ class Executor {
   // For a replay of the history of a state that has `window`: its writes then note each record that
   // they superseded there.
   void set_source_window(DedupWindow window) { source_window_ = std::move(window); }
+  // See Manifest::id_loss_position.
+  void set_id_loss_position(Position position) { id_loss_position_ = position; }
+  Position get_id_loss_position() const { return id_loss_position_; }
 
   const StateSummary& get_executed() const { return executed_; }
   const StateSummary& get_committed() const { return committed_; }
@@ -125,6 +136,10 @@ class Executor {
   bool execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                        Deduplication deduplication);
   void execute_read(const ParsedCommand& command);
+  // The current batch sees every request ID after this position, and so does each copy of it.
+  Position get_last_forgotten_position() const;
+  // Whether `command` has a SINCE before that position.
+  bool may_be_forgotten(const ParsedCommand& command) const;
   bool has_expired_for_deferred_copy(const RequestRecord& record) const;
   void answer_from_record(const ParsedCommand& command, uint64_t fingerprint,
                           const RequestRecord& record);
@@ -140,11 +155,13 @@ class Executor {
 
   const CommandTable& commands_;
   DedupIndex& index_;
+  std::function<LogExtent()> get_log_extent_;
   std::unique_ptr<StateTable> table_ = std::make_unique<StateTable>();
   BatchQueue queue_;
   Transaction transaction_;
   DedupWindow window_;  // A decoded copy of its record in the table.
   DedupWindow source_window_;
+  Position id_loss_position_;
   // Whether the table's hash is that of the earlier releases, which have logged the last write.
   bool has_legacy_hash_ = false;
   std::optional<Position> refusal_position_;  // The tail at the last lookup-only batch.

@@ -23,21 +23,27 @@ ProgramFingerprint compute_program_fingerprint(const StateMachine& state_machine
   return command_bits << kCodeBits | std::max(code_bits, 1U);
 }
 
-void write_declaration(const CommandSpec& command, ByteWriter& writer) {
+void write_declaration(const CommandSpec& command, uint32_t execution_version, ByteWriter& writer) {
+  if (command.min_execution_version > execution_version) return;
   writer.write(command.opcode, command.name, command.kind, command.max_reply_bytes);
   for (const ArgumentSpec& argument : command.arguments) {
+    if (argument.min_execution_version > execution_version) continue;
     writer.write(argument.type, argument.minimum, argument.maximum, argument.keyword);
+    if (argument.type == ArgumentType::kList) writer.write(argument.max_count);
   }
-  for (const CommandSpec& operation : command.operations) write_declaration(operation, writer);
+  for (const CommandSpec& operation : command.operations)
+    write_declaration(operation, execution_version, writer);
 }
 
 }  // namespace
 
-uint64_t compute_command_fingerprint(const StateMachine& state_machine) {
+uint64_t compute_command_fingerprint(const StateMachine& state_machine,
+                                     uint32_t execution_version) {
   const CommandTable table(state_machine);
   Bytes declarations;
   ByteWriter writer(declarations);
-  for (const CommandSpec& command : table.get_commands()) write_declaration(command, writer);
+  for (const CommandSpec& command : table.get_commands())
+    write_declaration(command, execution_version, writer);
   for (const std::string_view status : table.get_status_names()) writer.write(status);
   return compute_checksum(declarations);
 }

@@ -12,7 +12,9 @@ namespace cidrel {
 inline constexpr std::string_view kCompatibleProgramsKey = "state_machine.compatible_programs";
 
 // Covers what decides how a logged command and its reply are decoded.
-uint64_t compute_command_fingerprint(const StateMachine& state_machine);
+// Declarations of a later version than `execution_version` do not count.
+uint64_t compute_command_fingerprint(const StateMachine& state_machine,
+                                     uint32_t execution_version = UINT32_MAX);
 
 // Returns "builtin", or ten hexadecimal digits.
 std::string format_program(ProgramFingerprint program);

@@ -15,7 +15,8 @@
 
 namespace cidrel {
 
-enum class KeySpace : uint8_t { kApplication, kPinned, kSystem };
+// kAuxiliary and kOrdered are described at StateReader.
+enum class KeySpace : uint8_t { kApplication, kPinned, kSystem, kAuxiliary, kOrdered };
 
 // A keyed hash of a record's key, equal on all replicas.
 using KeyHash = uint32_t;

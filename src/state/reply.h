@@ -38,6 +38,7 @@ enum class ElementTag : uint8_t {
   kInteger,
   kComplementedInteger,
   kBytes,
+  kArray,
   kFirstStatus = 128
 };
 
@@ -75,13 +76,19 @@ class ReplyWriter {
     output_.append_with_length(bytes);
   }
   void add_null() { output_.append_value(ElementTag::kNull); }
+  // The next `element_count` elements form one nested array.
+  void add_array(size_t element_count) {
+    output_.append_value(ElementTag::kArray);
+    output_.append_varint(element_count);
+  }
 
  private:
   AppendBuffer& output_;
 };
 
 struct ReplyElement {
-  enum class Type : uint8_t { kNull, kInteger, kBytes };  // A status decodes as kBytes.
+  // A status decodes as kBytes. A kArray is followed by its `integer` elements.
+  enum class Type : uint8_t { kNull, kInteger, kBytes, kArray };
   Type type = Type::kNull;
   int64_t integer = 0;
   ByteView bytes;
@@ -93,6 +100,7 @@ struct DecodedReply {
   Position position;
   std::string_view error;
   std::vector<ReplyElement> elements;
+  size_t nested_element_count = 0;  // Those of `elements` that belong to a nested array.
 
   std::span<const ReplyElement> get_elements() const { return elements; }
 };

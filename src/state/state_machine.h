@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -8,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "state/command.h"
+#include "state/ordered_key.h"
 #include "state/reply.h"
 
 namespace cidrel {
@@ -21,11 +23,20 @@ inline constexpr size_t kMaxValueBytes = size_t{128} << 10;
 // Besides keyed values, the table holds pinned values. A pinned value belongs to the write that
 // created it, is named by that write's request ID, and keeps the ID deduplicated for as long as it
 // exists, whatever `dedup.retention_commands` is. The ledger's holds are pinned values.
+//
+// Two further key spaces are separate from those. Auxiliary values are keyed values with their own
+// names, such as the ledger's counters. Ordered values can be listed by key, such as its due holds.
 class StateReader {
  public:
   virtual ~StateReader() = default;
   virtual std::optional<ByteView> find(ByteView key) = 0;
   virtual std::optional<ByteView> find_pinned(ByteView request_id) = 0;
+  // The position of the write `request_id`, which must have a pinned value.
+  virtual Position get_pin_position(ByteView request_id) = 0;
+  virtual std::optional<ByteView> find_auxiliary(ByteView key) = 0;
+  virtual std::optional<ByteView> find_ordered(const OrderedKey& key) = 0;
+  // The first `max_count` ordered values whose rank is at most `max_rank`.
+  virtual std::vector<ByteView> list_ordered(uint64_t max_rank, size_t max_count) = 0;
   // Whether release 0.1.0 or 0.2.0 has logged the command, which must keep its effect and reply.
   virtual bool is_legacy_command() const { return false; }
 };
@@ -40,6 +51,11 @@ class StateWriter : public StateReader {
   // Replaces a pinned value. Like unpin(), it does nothing if there is none.
   virtual void update_pinned(ByteView request_id, ByteView value) = 0;
   virtual void unpin(ByteView request_id) = 0;
+  // These two erase `key` if there is no `value`.
+  virtual void set_auxiliary(ByteView key, std::optional<ByteView> value) = 0;
+  virtual void set_ordered(const OrderedKey& key, std::optional<ByteView> value) = 0;
+  // Of the current write.
+  virtual Position get_position() const = 0;
 };
 
 class KeyPrefetcher {
@@ -48,7 +64,7 @@ class KeyPrefetcher {
   // The argument must be a view of one of the command's arguments.
   virtual void prefetch_key(ByteView key) = 0;
   virtual void prefetch_pinned(ByteView request_id) = 0;
-  // The same, and then the key that the pinned value holds from `key_offset` to its end.
+  // The same, and then the key that StateMachine::extract_linked_key() finds in the pinned value.
   virtual void prefetch_pinned_and_key(ByteView request_id, uint8_t key_offset) = 0;
 };
 
@@ -76,6 +92,10 @@ class StateMachine {
   // Names the keys that `command` will probably use. It affects speed only.
   virtual void prefetch_keys(const ParsedCommand& /*command*/,
                              KeyPrefetcher& /*prefetcher*/) const {}
+  // For KeyPrefetcher::prefetch_pinned_and_key(). Returns a part of `pinned_value`.
+  virtual ByteView extract_linked_key(ByteView pinned_value, uint8_t key_offset) const {
+    return pinned_value.substr(std::min<size_t>(key_offset, pinned_value.size()));
+  }
 
   // The reply is [position, elements added to `reply`...], within the spec's max_reply_bytes.
   // apply_write() runs at most once for a request ID; retries get the stored reply.

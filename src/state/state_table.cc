@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "state/ordered_index.h"
 #include "state/request_record.h"
 
 namespace cidrel {
@@ -25,9 +26,12 @@ Hash128 hash_superseded_position(Record record) {
 
 }  // namespace
 
-StateTable::StateTable() { directory_.push_back(create_segment(0)); }
+StateTable::StateTable() : ordered_index_(std::make_unique<OrderedIndex>()) {
+  directory_.push_back(create_segment(0));
+}
 
-StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts) {
+StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts)
+    : ordered_index_(std::make_unique<OrderedIndex>()) {
   const uint32_t part_bits = std::countr_zero(parts.size());
   for (size_t index = 0; index < parts.size(); ++index) {
     StateTable& part = *parts[index];
@@ -54,7 +58,25 @@ StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts) {
     hash_ = hash_ + part.hash_;
     superseded_hash_ = superseded_hash_ + part.superseded_hash_;
     record_count_ += part.record_count_;
+    ordered_index_->take_keys(*part.ordered_index_);
   }
+}
+
+StateTable::~StateTable() = default;
+
+std::vector<ByteView> StateTable::list_ordered(uint64_t max_rank, size_t max_count) const {
+  const auto entries = ordered_index_->list_entries(max_rank, max_count);
+  for (const auto& [key, hash] : entries) prefetch_bucket(hash);
+  for (const auto& [key, hash] : entries) prefetch_record(hash, kCacheLineBytes);
+  std::vector<ByteView> values;
+  values.reserve(entries.size());
+  for (const auto& [key, hash] : entries) {
+    const std::optional<ByteView> value = find({hash, KeySpace::kOrdered, key.get_bytes()});
+    CIDREL_ASSERT(value.has_value(), "the ordered key ({}, {}) has no record", key.rank,
+                  key.position);
+    values.push_back(*value);
+  }
+  return values;
 }
 
 void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* undo_log) {
@@ -67,6 +89,7 @@ void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* und
     const Arena::Reference record = arena_.allocate(encoding.size());
     slot.record = arena_.resolve(record);
     insert_record(*slot.bucket, key.hash, record);
+    if (key.space == KeySpace::kOrdered) ordered_index_->insert_key(key);
   } else {
     const ByteView old_encoding = Record(slot.record).get_encoding();
     if (undo_log != nullptr) {
@@ -77,6 +100,7 @@ void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* und
     superseded_hash_ = superseded_hash_ - hash_superseded_position(Record(slot.record));
     Arena::Reference& record = slot.bucket->records[slot.index];
     if (is_erasure) {
+      if (key.space == KeySpace::kOrdered) ordered_index_->erase_key(key);
       arena_.free(record, old_encoding.size());
       clear_slot(slot);
       return;

@@ -14,6 +14,8 @@
 
 namespace cidrel {
 
+class OrderedIndex;
+
 // The in-memory state: an extendible hash table of records. The high bits of a key's hash select a
 // segment, and the low bits a bucket in it, which is one cache line and overflows into the next. A
 // full segment splits from its buckets alone, in microseconds, so growth never stalls. A lookup
@@ -24,6 +26,7 @@ class StateTable {
   // Joins tables without copying their records. Their count is a power of two, and the leading bits
   // of each hash in `parts[i]` equal `i`.
   explicit StateTable(std::vector<std::unique_ptr<StateTable>> parts);
+  ~StateTable();
 
   // The value is valid until the next mutation.
   std::optional<ByteView> find(const TableKey& key) const {
@@ -31,6 +34,8 @@ class StateTable {
     if (slot.record == nullptr) return std::nullopt;
     return Record(slot.record).get_value();
   }
+  // The first `max_count` values of KeySpace::kOrdered whose rank is at most `max_rank`.
+  std::vector<ByteView> list_ordered(uint64_t max_rank, size_t max_count) const;
   // Appends the inverse mutation to `undo_log`, unless that is null.
   void apply(Mutation mutation, AppendBuffer* undo_log) {
     apply(mutation.get_key(), mutation, undo_log);
@@ -146,6 +151,7 @@ class StateTable {
   Hash128 hash_;
   Hash128 superseded_hash_;  // The difference between the two hashes.
   uint64_t record_count_ = 0;
+  std::unique_ptr<OrderedIndex> ordered_index_;
 };
 
 }  // namespace cidrel

@@ -11,6 +11,12 @@ namespace {
 // Few entries have larger undo and redo logs.
 constexpr size_t kMinCompactionBytes = size_t{8} << 20;
 
+std::optional<ByteView> check_value_size(std::optional<ByteView> value) {
+  const size_t size = value ? value->size() : 0;
+  CIDREL_ASSERT(size <= kMaxValueBytes, "a state machine put {} bytes", size);
+  return value;
+}
+
 }  // namespace
 
 void Transaction::begin_entry(Position collision_threshold) {
@@ -78,11 +84,11 @@ void Transaction::apply_mutation(const TableKey& key, std::optional<ByteView> va
       std::max(kMinCompactionBytes, 2 * (redo_log_.get_size() + undo_log_.get_size()));
 }
 
-TableKey Transaction::make_key(ByteView key) {
+TableKey Transaction::make_key(ByteView key, KeySpace space) {
   CIDREL_ASSERT(key.size() <= kMaxKeyBytes, "a state machine used a key of {} bytes", key.size());
   for (size_t index = command_->begin.keys; index < command_->end.keys; ++index) {
     if (is_same_view(batch_->keys[index], key)) {
-      return {static_cast<KeyHash>(batch_->key_hashes[index]), KeySpace::kApplication, key};
+      return {static_cast<KeyHash>(batch_->key_hashes[index]), space, key};
     }
   }
   if (!are_short_bytes_equal(unhinted_key_.get_view(), key)) {
@@ -90,7 +96,7 @@ TableKey Transaction::make_key(ByteView key) {
     unhinted_key_.append(key);
     unhinted_key_hash_ = hasher_.hash_table_key(key);
   }
-  return {unhinted_key_hash_, KeySpace::kApplication, key};
+  return {unhinted_key_hash_, space, key};
 }
 
 DedupKey Transaction::hash_request_id(ByteView request_id) const {
@@ -110,8 +116,7 @@ std::optional<ByteView> Transaction::find_pinned(ByteView request_id) {
 }
 
 void Transaction::put(ByteView key, ByteView value) {
-  CIDREL_ASSERT(value.size() <= kMaxValueBytes, "a state machine put {} bytes", value.size());
-  apply_mutation(make_key(key), value);
+  apply_mutation(make_key(key), check_value_size(value));
 }
 
 void Transaction::erase(ByteView key) { apply_mutation(make_key(key), std::nullopt); }
@@ -145,6 +150,33 @@ void Transaction::unpin(ByteView request_id) {
     closed_pins_.add_request(key, request, position_);
   }
   apply_mutation(make_pinned_key(key), std::nullopt);
+}
+
+Position Transaction::get_pin_position(ByteView request_id) {
+  const DedupKey key = hash_request_id(request_id);
+  const auto pinned = table_->find(make_pinned_key(key));
+  CIDREL_ASSERT(pinned.has_value(), "a state machine asked for the position of an absent pin");
+  return decode_pinned_record(*pinned).request.position;
+}
+
+std::optional<ByteView> Transaction::find_auxiliary(ByteView key) {
+  return table_->find(make_key(key, KeySpace::kAuxiliary));
+}
+
+std::optional<ByteView> Transaction::find_ordered(const OrderedKey& key) {
+  return table_->find(make_key(key.get_bytes(), KeySpace::kOrdered));
+}
+
+std::vector<ByteView> Transaction::list_ordered(uint64_t max_rank, size_t max_count) {
+  return table_->list_ordered(max_rank, max_count);
+}
+
+void Transaction::set_auxiliary(ByteView key, std::optional<ByteView> value) {
+  apply_mutation(make_key(key, KeySpace::kAuxiliary), check_value_size(value));
+}
+
+void Transaction::set_ordered(const OrderedKey& key, std::optional<ByteView> value) {
+  apply_mutation(make_key(key.get_bytes(), KeySpace::kOrdered), check_value_size(value));
 }
 
 }  // namespace cidrel

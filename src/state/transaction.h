@@ -68,10 +68,17 @@ class Transaction final : public StateWriter {
   void pin(ByteView value) override;
   void update_pinned(ByteView request_id, ByteView value) override;
   void unpin(ByteView request_id) override;
+  Position get_pin_position(ByteView request_id) override;
+  std::optional<ByteView> find_auxiliary(ByteView key) override;
+  std::optional<ByteView> find_ordered(const OrderedKey& key) override;
+  std::vector<ByteView> list_ordered(uint64_t max_rank, size_t max_count) override;
+  void set_auxiliary(ByteView key, std::optional<ByteView> value) override;
+  void set_ordered(const OrderedKey& key, std::optional<ByteView> value) override;
+  Position get_position() const override { return position_; }
 
  private:
   bool is_read_pending(const DedupKey& key) const;
-  TableKey make_key(ByteView key);
+  TableKey make_key(ByteView key, KeySpace space = KeySpace::kApplication);
   DedupKey hash_request_id(ByteView request_id) const;
 
   const KeyHasher& hasher_;

@@ -94,6 +94,11 @@ Status check_untagged_prefix(const CheckpointPin& local, const std::optional<Log
       local->log_id);
 }
 
+LogExtent get_log_extent(const History& history) {
+  if (const auto archived = history.find_archived_range()) return {archived->first, archived->last};
+  return {.first_position = history.get_oldest_position()};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironment& environment,
@@ -187,7 +192,7 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
       history_(std::move(history)),
       dedup_index_(dedup_options, environment.file_system, store_->get_directory(),
                    environment.runner_factory, environment.boot_nonce, &store_->get_spare_files()),
-      executor_(commands_, hasher_, dedup_index_),
+      executor_(commands_, hasher_, dedup_index_, [this] { return get_log_extent(*history_); }),
       state_files_(options_, *store_, environment.runner_factory,
                    [this](const Error& error) { handle_merge_error(error); }),
       checkpointer_({options_, *store_, state_files_, dedup_index_, *history_,
@@ -243,6 +248,7 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   checkpointer_.reset(manifest);
   exchange_.get_scrubber().drop_unpublished_files();
   id_loss_count_ = manifest.id_loss_count;
+  executor_.set_id_loss_position(manifest.id_loss_position);
   may_have_uncounted_id_loss_ = manifest.may_have_uncounted_id_loss;
   commit_view_ = manifest.view;
   branch_cursor_ = {manifest.branch_view, manifest.branches.find_branch(manifest.summary.position)};
@@ -401,7 +407,8 @@ void StorageEngine::start_checkpoint() {
                                   .closed_pins = executor_.get_closed_pins(),
                                   .argument_layouts = identity_.argument_layouts,
                                   .id_loss_count = id_loss_count_,
-                                  .may_have_uncounted_id_loss = may_have_uncounted_id_loss_});
+                                  .may_have_uncounted_id_loss = may_have_uncounted_id_loss_,
+                                  .id_loss_position = executor_.get_id_loss_position()});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {

@@ -53,7 +53,7 @@ def test_boundary_cases(shared_cluster: Cluster) -> None:
 def test_malformed_commands_get_err(shared_cluster: Cluster) -> None:
     with shared_cluster.connect_to_proxy() as connection:
         for text in (
-                "TRANSACTION x", "TRANSACTION x MEMO m", "TRANSACTION x HOLD a 1",
+                "TRANSACTION x", "TRANSACTION x MEMO m", "TRANSACTION x HOLD a 1 HOLD a 1",
                 "TRANSACTION x" + " CREDIT a 1" * 65, "TRANSACTION x CREDIT a 1 DEBIT a",
                 "TRANSACTION x CREDIT a 1 MEMO m DEBIT a 1", "TRANSACTION x TRANSFER a a 1",
                 "TRANSACTION x CREDIT a 1 KEEP", "TRANSACTION x LEDGER.CREDIT a 1",

@@ -26,7 +26,7 @@ Bytes CommandGenerator::draw_command() {
     }
     if (random_.draw_chance(mix_.conflict_probability)) {
       const std::string id = get_request_id(draw_recent_index(writes_.size()));
-      return random_.draw_chance(0.5) ? encode_command({"REQUEST.CANCEL", id}) : draw_write(id);
+      return random_.draw_chance(0.5) ? draw_lookup("REQUEST.CANCEL", id) : draw_write(id);
     }
   }
   return writes_.emplace_back(draw_write(get_request_id(writes_.size())));
@@ -41,6 +41,9 @@ Bytes CommandGenerator::draw_read() {
     const std::string from = std::to_string(draw_recent_index(writes_.size()) + 1);
     return encode_command({"LOG.READ", from, std::to_string(random_.draw_between(1, 20))});
   }
+  if (mix_.settlement_probability > 0 && random_.draw_chance(mix_.settlement_probability)) {
+    return draw_settlement_read();
+  }
   switch (random_.draw_below(6)) {
     case 0:
       return encode_command({"LOG.TAIL"});
@@ -48,9 +51,31 @@ Bytes CommandGenerator::draw_read() {
       return draw_hold_read();
     case 2:
     case 3:
-      return encode_command({"REQUEST.GET", get_request_id(draw_recent_index(writes_.size()))});
+      return draw_lookup("REQUEST.GET", get_request_id(draw_recent_index(writes_.size())));
     default:
       return encode_command({"LEDGER.BALANCE", draw_account()});
+  }
+}
+
+Bytes CommandGenerator::draw_lookup(std::string_view name, const std::string& id) {
+  if (mix_.settlement_probability == 0 || random_.draw_chance(0.5))
+    return encode_command({name, id});
+  return encode_command({name, id, "SINCE", std::to_string(draw_recent_index(writes_.size()))});
+}
+
+Bytes CommandGenerator::draw_settlement_read() {
+  switch (random_.draw_below(5)) {
+    case 0:
+      return encode_command({"LEDGER.GETACCOUNT", draw_account()});
+    case 1:
+      return encode_command({"LEDGER.BALANCES", draw_account(), draw_account(), draw_account()});
+    case 2:
+      return encode_command({"LEDGER.GETCOUNTER", draw_account()});
+    case 3:
+      return encode_command(
+          {"LEDGER.DUEHOLDS", draw_tick(), std::to_string(random_.draw_log_uniform(1, 1000))});
+    default:
+      return encode_command({"LOG.INFO"});
   }
 }
 
@@ -87,12 +112,24 @@ Bytes CommandGenerator::draw_write(const std::string& id) {
 }
 
 Bytes CommandGenerator::draw_settlement(const std::string& id) {
+  if (random_.draw_chance(0.1)) {
+    return encode_command({"LEDGER.EXPIRE", id, draw_tick(), draw_hold_id(), draw_hold_id()});
+  }
   std::vector<std::string> words = {"LEDGER.TRANSACTION", id};
+  const bool opens_hold = random_.draw_chance(0.3);
+  if (opens_hold) {
+    hold_ids_.push_back(id);
+    words.insert(words.end(), {"HOLD", draw_account(), "10", "EXPIRESAT", draw_tick()});
+  }
   const uint64_t operation_count = random_.draw_log_uniform(1, 6);
-  for (uint64_t count = 0; count < operation_count; ++count) {
+  for (uint64_t count = opens_hold ? 1 : 0; count < operation_count; ++count) {
     std::ranges::move(draw_operation(), std::back_inserter(words));
   }
-  if (operation_count == 1 && random_.draw_chance(0.8)) {
+  if (random_.draw_chance(0.25)) {
+    // Counters share their names with accounts, from which they must be separate.
+    words.insert(words.end(), {"INCREMENT", draw_account(), draw_tick(), "1", "2"});
+    if (random_.draw_chance(0.2)) words.insert(words.end(), {"DELETECOUNTER", draw_account()});
+  } else if (operation_count == 1 && random_.draw_chance(0.8)) {
     words[0] = "LEDGER." + words[2];
     words.erase(words.begin() + 2);
   }
@@ -104,7 +141,7 @@ Bytes CommandGenerator::draw_settlement(const std::string& id) {
 std::vector<std::string> CommandGenerator::draw_operation() {
   const std::string account = draw_account();
   const std::string amount = std::to_string(random_.draw_between(1, 40));
-  switch (random_.draw_below(7)) {
+  switch (random_.draw_below(11)) {
     case 0:
       return {"CREDIT", account, amount};
     case 1:
@@ -115,6 +152,17 @@ std::vector<std::string> CommandGenerator::draw_operation() {
       return {"ADJUSTHOLD", draw_hold_id(), amount};
     case 4:
       return {"RELEASE", draw_hold_id()};
+    case 5:
+      return {"ADJUSTHOLD", draw_hold_id(), amount, "EXPIRESAT", draw_tick()};
+    case 6:
+      return {"TRANSFER", account, prefix_ + "fees", amount, "FORCE"};
+    case 7:
+      return {"SETACCOUNT", account,  "OVERDRAFT",
+              amount,       "FROZEN", random_.draw_chance(0.15) ? "1" : "0"};
+    case 8:
+      // A currency is permanent, and declines most later transfers of its account.
+      if (random_.draw_chance(0.9)) return {"DEBIT", account, amount, "FORCE"};
+      return {"SETACCOUNT", account, "CURRENCY", random_.draw_chance(0.8) ? "USD" : "JPY"};
     default:
       return {"CAPTURE", draw_hold_id(), amount, "TO", account, "KEEP"};
   }
@@ -126,6 +174,10 @@ size_t CommandGenerator::draw_recent_index(size_t count) {
 
 std::string CommandGenerator::draw_hold_id() {
   return hold_ids_.empty() ? "none" : hold_ids_[draw_recent_index(hold_ids_.size())];
+}
+
+std::string CommandGenerator::draw_tick() {
+  return std::to_string(writes_.size() / 50 + random_.draw_below(4));
 }
 
 std::string CommandGenerator::draw_account() {

@@ -15,7 +15,8 @@ struct CommandMix {
   double log_read_probability = 0.05;  // Among the reads.
   double repeat_probability = 0.1;     // Of an earlier write, which may still be in flight.
   double conflict_probability = 0.02;  // Of a different write with an earlier ID.
-  double settlement_probability = 0;   // Of a transaction, or of one operation by itself.
+  // Of a transaction, an expiry, or one operation by itself. Also of their reads, among the reads.
+  double settlement_probability = 0;
   uint64_t account_padding_bytes = 0;  // It lengthens the replies of LEDGER.GETHOLD.
 };
 
@@ -31,6 +32,7 @@ class CommandGenerator {
 
  private:
   Bytes draw_read();
+  Bytes draw_settlement_read();
   Bytes draw_settlement(const std::string& id);
   // The name without its prefix, and the arguments, of a write that may be in a transaction.
   std::vector<std::string> draw_operation();
@@ -40,6 +42,9 @@ class CommandGenerator {
   std::string get_request_id(size_t index) const;
   std::string draw_hold_id();
   std::string draw_account();
+  std::string draw_tick();
+  // A REQUEST.GET or REQUEST.CANCEL, maybe with SINCE.
+  Bytes draw_lookup(std::string_view name, const std::string& id);
 
   Random& random_;
   CommandMix mix_;

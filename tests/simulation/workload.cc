@@ -96,7 +96,8 @@ void Workload::handle_finish(Client& client, const Attempt& attempt) {
     world_.report_violation("{} returned {}", check::describe_value(attempt.command),
                             attempt.reply);
   }
-  if (attempt.reply.empty() || (!error_code.empty() && error_code != "IDCONFLICT")) {
+  if (attempt.reply.empty() ||
+      (!error_code.empty() && error_code != "IDCONFLICT" && error_code != "FORGOTTEN")) {
     if (!world_.get_random().draw_chance(options_.abandon_probability)) {
       client.retries.push_back(attempt.command);
     }

@@ -38,12 +38,15 @@ Result<Manifest> decode_manifest(ByteView encoded) {
                             empty.closed_pins, empty.argument_layouts);
   }
   if (version < 4) fields += encode_values(empty.id_loss_count);
-  if (version < 5) fields += encode_values(true);  // may_have_uncounted_id_loss
+  if (version < 5)
+    fields += encode_values(/*may_have_uncounted_id_loss*/ true, empty.id_loss_position);
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {
     return make_system_error(EBADMSG, "manifest of {} bytes is malformed", encoded.size());
   }
+  if (version < 5 && manifest->id_loss_count > 0)
+    manifest->id_loss_position = kUnknownIdLossPosition;
   // An earlier release's last write may have closed a hold of any age.
   if (version < 3) manifest->closed_pins.add_pin(Position{1}, manifest->summary.position);
   return *std::move(manifest);

@@ -19,6 +19,8 @@ namespace cidrel {
 // across replicas and restarts, and carries no meaning.
 using CheckpointFile = DedupFile;
 
+inline constexpr Position kUnknownIdLossPosition{UINT64_MAX};
+
 // The replicated state after one committed log entry. Any replica can adopt it.
 struct Manifest {
   std::string state_machine_name;
@@ -41,9 +43,11 @@ struct Manifest {
   uint32_t id_loss_count = 0;
   // From a manifest before version 5, until count_earlier_id_loss() has read its runs.
   bool may_have_uncounted_id_loss = false;
+  // No request ID after this position was discarded. Before version 5, that position is unknown.
+  Position id_loss_position;
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
                 dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins,
-                argument_layouts, id_loss_count, may_have_uncounted_id_loss)
+                argument_layouts, id_loss_count, may_have_uncounted_id_loss, id_loss_position)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }

@@ -130,6 +130,7 @@ Status count_earlier_id_loss(FileSystem& file_system, const std::string& directo
                 "an earlier release has discarded {} request IDs of the positions {} to {}",
                 range.get_count() - *count, range.first, range.last);
       manifest.id_loss_count = 1;
+      manifest.id_loss_position = kUnknownIdLossPosition;
     }
   }
   manifest.may_have_uncounted_id_loss = false;

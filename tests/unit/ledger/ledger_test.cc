@@ -1,31 +1,9 @@
-#include <gmock/gmock.h>
-
-#include "unit/state/ledger_executor.h"
+#include "unit/ledger/ledger_fixture.h"
 
 namespace cidrel::testing_support {
 namespace {
 
 using testing::HasSubstr;
-
-class LedgerTest : public testing::Test, public LedgerExecutor {
- protected:
-  // Each step is a command and its expected reply. MAX stands for 2^63-1.
-  void run_script(const std::vector<std::pair<std::string, std::string>>& steps) {
-    const auto expand = [](std::string text) {
-      for (size_t offset = 0; (offset = text.find("MAX")) != std::string::npos;) {
-        text.replace(offset, 3, "9223372036854775807");
-      }
-      return text;
-    };
-    for (const auto& [line, expected] : steps) {
-      EXPECT_EQ(execute_line(expand(line)), expand(expected)) << line;
-    }
-  }
-  std::string get_error(const Lines& words) {
-    const Result<Bytes> canonical = encode_words(commands, words);
-    return canonical ? "accepted" : canonical.get_error().message;
-  }
-};
 
 TEST_F(LedgerTest, CreditsAndDebits) {
   run_script({{"LEDGER.BALANCE a", "0 ok 0 0"},
@@ -158,8 +136,8 @@ TEST_F(LedgerTest, TransactionErrorsNameTheOperation) {
     return encode_line(commands, "LEDGER.TRANSACTION r " + operations).get_error().message;
   };
   EXPECT_THAT(get_line_error(""), HasSubstr("1 to 64 operations"));
-  EXPECT_THAT(get_line_error("HOLD a 1"), HasSubstr("<CREDIT account amount | DEBIT"));
-  EXPECT_THAT(get_line_error("CREDIT a 1 HOLD a 1"), HasSubstr("'HOLD'"));
+  EXPECT_THAT(get_line_error("BALANCE a"), HasSubstr("<CREDIT account amount | DEBIT"));
+  EXPECT_THAT(get_line_error("CREDIT a 1 BALANCE a"), HasSubstr("'BALANCE'"));
   EXPECT_THAT(get_line_error("CREDIT a 1 DEBIT a 0"), HasSubstr("operation 2: amount"));
   EXPECT_THAT(get_line_error("CREDIT a 1 DEBIT a"), HasSubstr("operation 2: wrong number"));
   EXPECT_THAT(get_line_error("CREDIT a 1 TRANSFER a a 1"), HasSubstr("operation 2: from and to"));

@@ -62,6 +62,7 @@ inline std::string format_reply(const CommandTable& commands, ByteView encoded) 
   for (const ReplyElement& element : reply.get_elements()) {
     text += element.type == ReplyElement::Type::kInteger ? fmt::format(" {}", element.integer)
             : element.type == ReplyElement::Type::kBytes ? fmt::format(" {}", element.bytes)
+            : element.type == ReplyElement::Type::kArray ? fmt::format(" *{}", element.integer)
                                                          : " null";
   }
   return text;

@@ -36,7 +36,7 @@ TEST_F(FormatTest, EmptyMemoDiffersFromNone) {
 
 TEST_F(FormatTest, ErrorsShowTheUsageAndEscapeTheClientsBytes) {
   EXPECT_THAT(canonicalize_line("LEDGER.DEBIT r a 7 MEMO"),
-              HasSubstr("expected LEDGER.DEBIT request_id account amount [MEMO memo]"));
+              HasSubstr("expected LEDGER.DEBIT request_id account amount [FORCE] [MEMO memo]"));
   EXPECT_THAT(canonicalize_line("LEDGER.CAPTURE r h 7 TO a TO b"),
               HasSubstr("repeated option 'TO'"));
   EXPECT_THAT(canonicalize_line("LOG.TAIL extra"), HasSubstr("wrong number of arguments"));
