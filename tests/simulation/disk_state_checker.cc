@@ -11,6 +11,7 @@ void DiskStateChecker::record_message(ReplicaIndex source, const Message& messag
       Evidence& evidence = replicas_[peer].evidence[reply->incarnations.values[peer]];
       View& view = evidence.recorder_views.try_emplace(source, reply->view).first->second;
       view = std::min(view, reply->view);
+      evidence.reported_views.insert(reply->view);
     });
   } else if (const auto* sync = std::get_if<Sync>(&message);
              sync && source == quorums_.get_leader(sync->view)) {
@@ -25,12 +26,17 @@ void DiskStateChecker::check_replica(const ReplicaHost& host, const ReplicaStatu
   ReplicaRecord& record = replicas_.at(host.get_index());
   const DiskState state = status.disk_state;
   const DiskState previous_state = std::exchange(record.disk_state, state);
+  const View previous_view = std::exchange(record.view, status.view);
   if (is_unconfirmed(state) && !is_unconfirmed(previous_state) && !host.is_rebooted()) {
     world_.report_violation("{} is unconfirmed without a reboot", host.get_name());
   }
   if (state == DiskState::kRegistered && previous_state == DiskState::kUnregistered) {
     check_registration(host, status);
-    record.adopted_view = status.view;
+    // In the same step, the replica may have gone on to a view that no peer had recorded.
+    record.adopted_view = previous_view;
+    for (const View view : record.evidence[status.incarnation].reported_views) {
+      if (view <= status.view) record.adopted_view = std::max(previous_view, view);
+    }
   }
   if (state == DiskState::kConfirmed && record.adopted_view && !host.is_confirmed_by_operator())
     check_confirmation(host, status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/replica_host.h"
 
@@ -19,6 +20,7 @@ class DiskStateChecker {
   // What the other replicas have sent about one incarnation.
   struct Evidence {
     std::map<ReplicaIndex, View> recorder_views;  // The lowest in each one's RecoveryReply.
+    std::set<View> reported_views;                // In any RecoveryReply.
     LogIndex min_sync_index{UINT64_MAX};          // The lowest `last_index` in a leader's Sync.
   };
   struct ReplicaRecord {
@@ -28,6 +30,7 @@ class DiskStateChecker {
     uint64_t normal_incarnation = 0;  // The highest with which it has been normal.
     // It was unregistered, and has neither registered nor recovered since.
     bool has_skipped_registration = false;
+    View view;
     std::optional<View> adopted_view;  // While the disk is kRegistered.
   };
 
