@@ -7,13 +7,20 @@ import (
 	"io"
 	"log"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/gomodule/redigo/redis"
 )
 
+const (
+	daySeconds             = 86400
+	holdSeconds            = 7 * daySeconds
+	maxDailyAuthorizations = "20"
+)
+
 var fieldCounts = map[string]int{
-	"authorize": 4, "increment": 4, "capture": 6, "refund": 6, "void": 3, "expire": 3,
+	"authorize": 5, "increment": 4, "capture": 6, "refund": 8, "void": 3,
 }
 
 // strings.Fields would also split at the UTF-8 forms of other spaces, within a binary ID.
@@ -37,7 +44,11 @@ func buildCommand(event string) ([]string, error) {
 	}
 	switch eventType, id := fields[0], fields[1]; eventType {
 	case "authorize":
-		return []string{"LEDGER.HOLD", id, fields[2], fields[3]}, nil
+		customer, amount := fields[2], fields[3]
+		time, err := strconv.ParseUint(fields[4], 10, 63)
+		return []string{"LEDGER.TRANSACTION", id,
+			"INCREMENT", "daily:" + customer, fmt.Sprint(time / daySeconds), "1", maxDailyAuthorizations,
+			"HOLD", customer, amount, "EXPIRESAT", fmt.Sprint(time + holdSeconds)}, err
 	case "increment":
 		return []string{"LEDGER.ADJUSTHOLD", id, fields[2], fields[3]}, nil
 	case "capture":
@@ -45,11 +56,14 @@ func buildCommand(event string) ([]string, error) {
 		words := []string{"LEDGER.TRANSACTION", id, "CAPTURE", holdID, amount, "TO", merchant, "KEEP"}
 		return appendFeeTransfer(words, merchant, "fees", fee), nil
 	case "refund":
-		customer, merchant, amount, fee := fields[2], fields[3], fields[4], fields[5]
-		words := appendFeeTransfer([]string{"LEDGER.TRANSACTION", id}, "fees", merchant, fee)
+		captureID, capturedAmount := fields[2], fields[3]
+		customer, merchant, amount, fee := fields[4], fields[5], fields[6], fields[7]
+		words := []string{"LEDGER.TRANSACTION", id,
+			"INCREMENT", "refunds:" + captureID, "0", amount, capturedAmount}
+		words = appendFeeTransfer(words, "fees", merchant, fee)
 		return append(words, "TRANSFER", merchant, customer, amount), nil
-	default: // void or expire
-		return []string{"LEDGER.RELEASE", id, fields[2], "MEMO", eventType}, nil
+	default: // void
+		return []string{"LEDGER.RELEASE", id, fields[2]}, nil
 	}
 }
 

@@ -10,25 +10,36 @@ import java.util.stream.Collectors;
 final class CardService {
   // Maps each byte to one character and back, so that IDs and accounts stay binary strings.
   private static final Charset EVENT_CHARSET = StandardCharsets.ISO_8859_1;
+  private static final long DAY_SECONDS = 86400;
+  private static final long HOLD_SECONDS = 7 * DAY_SECONDS;
+  private static final String MAX_DAILY_AUTHORIZATIONS = "20";
 
   /** The event's ID is the request ID, so an event that is delivered twice takes effect once. */
   private static List<String> buildCommand(String event) {
     String[] fields = event.replaceFirst("^\\s+", "").split("\\s+");
     switch (fields[0] + "/" + fields.length) {
-      case "authorize/4":
-        return List.of("LEDGER.HOLD", fields[1], fields[2], fields[3]);
+      case "authorize/5":
+        return buildAuthorization(fields[1], fields[2], fields[3], Long.parseLong(fields[4]));
       case "increment/4":
         return List.of("LEDGER.ADJUSTHOLD", fields[1], fields[2], fields[3]);
       case "capture/6":
         return buildCapture(fields[1], fields[2], fields[3], fields[4], fields[5]);
-      case "refund/6":
-        return buildRefund(fields[1], fields[2], fields[3], fields[4], fields[5]);
+      case "refund/8":
+        return buildRefund(
+            fields[1], fields[2], fields[3], fields[4], fields[5], fields[6], fields[7]);
       case "void/3":
-      case "expire/3":
-        return List.of("LEDGER.RELEASE", fields[1], fields[2], "MEMO", fields[0]);
+        return List.of("LEDGER.RELEASE", fields[1], fields[2]);
       default:
         throw new IllegalArgumentException("unknown event type or wrong field count: " + event);
     }
+  }
+
+  private static List<String> buildAuthorization(
+      String id, String customer, String amount, long time) {
+    String day = Long.toString(time / DAY_SECONDS);
+    return List.of("LEDGER.TRANSACTION", id,
+        "INCREMENT", "daily:" + customer, day, "1", MAX_DAILY_AUTHORIZATIONS,
+        "HOLD", customer, amount, "EXPIRESAT", Long.toString(time + HOLD_SECONDS));
   }
 
   private static List<String> buildCapture(
@@ -39,9 +50,10 @@ final class CardService {
     return words;
   }
 
-  private static List<String> buildRefund(
-      String id, String customer, String merchant, String amount, String fee) {
-    List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id));
+  private static List<String> buildRefund(String id, String captureId, String capturedAmount,
+      String customer, String merchant, String amount, String fee) {
+    List<String> words = new ArrayList<>(List.of("LEDGER.TRANSACTION", id,
+        "INCREMENT", "refunds:" + captureId, "0", amount, capturedAmount));
     words.addAll(buildFeeTransfer("fees", merchant, fee));
     words.addAll(List.of("TRANSFER", merchant, customer, amount));
     return words;

@@ -6,6 +6,9 @@ const { CidrelClient } = require('./cidrel_client');
 
 // Maps each byte to one character and back, so that IDs and accounts stay binary strings.
 const EVENT_ENCODING = 'latin1';
+const DAY_SECONDS = 86400n;
+const HOLD_SECONDS = 7n * DAY_SECONDS;
+const MAX_DAILY_AUTHORIZATIONS = 20;
 
 // An amount is at least 1, so a fee of 0 has no operation.
 function buildFeeTransfer(payer, payee, fee) {
@@ -14,14 +17,16 @@ function buildFeeTransfer(payer, payee, fee) {
 
 // The event's ID is the request ID, so an event that is delivered twice takes effect once.
 const COMMAND_BUILDERS = new Map(Object.entries({
-  authorize: (id, customer, amount) => ['LEDGER.HOLD', id, customer, amount],
+  authorize: (id, customer, amount, time) => ['LEDGER.TRANSACTION', id,
+    'INCREMENT', `daily:${customer}`, BigInt(time) / DAY_SECONDS, 1, MAX_DAILY_AUTHORIZATIONS,
+    'HOLD', customer, amount, 'EXPIRESAT', BigInt(time) + HOLD_SECONDS],
   increment: (id, holdId, newAmount) => ['LEDGER.ADJUSTHOLD', id, holdId, newAmount],
   capture: (id, holdId, merchant, amount, fee) => ['LEDGER.TRANSACTION', id,
     'CAPTURE', holdId, amount, 'TO', merchant, 'KEEP', ...buildFeeTransfer(merchant, 'fees', fee)],
-  refund: (id, customer, merchant, amount, fee) => ['LEDGER.TRANSACTION', id,
+  refund: (id, captureId, capturedAmount, customer, merchant, amount, fee) => [
+    'LEDGER.TRANSACTION', id, 'INCREMENT', `refunds:${captureId}`, 0, amount, capturedAmount,
     ...buildFeeTransfer('fees', merchant, fee), 'TRANSFER', merchant, customer, amount],
-  void: (id, holdId) => ['LEDGER.RELEASE', id, holdId, 'MEMO', 'void'],
-  expire: (id, holdId) => ['LEDGER.RELEASE', id, holdId, 'MEMO', 'expire'],
+  void: (id, holdId) => ['LEDGER.RELEASE', id, holdId],
 }));
 
 function buildCommand(event) {
@@ -31,7 +36,7 @@ function buildCommand(event) {
   if (!builder || builder.length !== fields.length) {
     throw new Error(`unknown event type or wrong field count: ${event}`);
   }
-  return builder(...fields).map((word) => Buffer.from(word, EVENT_ENCODING));
+  return builder(...fields).map((word) => Buffer.from(String(word), EVENT_ENCODING));
 }
 
 // Yields the complete lines. The last field of an unterminated one may be truncated.

@@ -1,9 +1,8 @@
-"""Projects the log into PostgreSQL exactly once, for statements and the expiry of holds.
+"""Projects the log into PostgreSQL exactly once, for statements.
 
 Usage: statements.py init
        statements.py follow
        statements.py statement ACCOUNT START_TIME END_TIME
-       statements.py expire MAX_AGE_SECONDS
        statements.py rewind NEW_LOG_ID
 
 PGHOST, PGDATABASE and libpq's other variables select the database. See ../README.md.
@@ -14,15 +13,13 @@ import os
 import re
 import sys
 import time
-from datetime import datetime, timedelta, timezone
 from itertools import takewhile
 from pathlib import Path
 from typing import NoReturn, cast
 
 import psycopg
 import redis
-from cidrel_client import (CidrelClient, LogChangedError, RefusedCommandError, UnknownOutcomeError,
-                           is_retryable)
+from cidrel_client import CidrelClient, RefusedCommandError, UnknownOutcomeError, is_retryable
 from projection import Database, Entry, parse_entry, project_entry
 
 BATCH_SIZE = 200
@@ -92,48 +89,6 @@ def print_statement(database: Database, account: bytes, start_time: str, end_tim
                       "request_id": request_id.decode(errors="backslashreplace"), "amount": amount}
                      for position, posting_time, request_id, amount in rows],
         "closing_balance": int(opening_balance) + sum(row[-1] for row in rows)}, indent=2))
-
-
-def migrate_tables(database: Database) -> None:
-    """Tables of release 0.2.0 lack projection_time. Their holds count as projected now."""
-    if not database.execute("SELECT FROM pg_attribute WHERE attrelid = 'hold_versions'::regclass "
-                            "AND attname = 'projection_time'").rowcount:
-        database.execute("ALTER TABLE hold_versions "
-                         "ADD IF NOT EXISTS projection_time timestamptz NOT NULL DEFAULT now()")
-
-
-def release_hold(client: CidrelClient, request_id: str, hold_id: bytes, open_position: int) -> str:
-    """Returns the status. The ID of a closed hold may have expired, and name a newer hold."""
-    # The ID of a hold that is open now lasts for dedup.retention_commands further writes.
-    is_open = client.run_command("LEDGER.GETHOLD", hold_id)[1] == b"ok"
-    hold_reply = client.run_command("REQUEST.GET", hold_id)
-    if is_open and hold_reply and hold_reply[0] == open_position:
-        reply = client.run_command("LEDGER.RELEASE", request_id, hold_id, "MEMO", "expire")
-    else:
-        reply = client.run_command("REQUEST.GET", request_id)
-    return str(reply[1].decode()) if reply else "hold_not_found"
-
-
-def expire_holds(database: Database, max_age: timedelta) -> None:
-    migrate_tables(database)
-    # The proxy's clock may be slow, but a hold is at least as old as its first row. The two
-    # conditions share no clock, so a step of the database's satisfies only one.
-    holds = database.execute(
-        "SELECT log_id, open_holds.position, open_holds.hold_id FROM feed_cursor, open_holds "
-        "JOIN hold_versions ON start_position = open_holds.position "
-        "WHERE time < %s AND projection_time < now() - %s ORDER BY open_holds.position",
-        (datetime.now(timezone.utc) - max_age, max_age)).fetchall()
-    if not holds:
-        return
-    log_id = holds[0][0]
-    client = CidrelClient(expected_log_id=log_id)
-    try:
-        for _, position, hold_id in holds:
-            # hold_id may already have the greatest length of a request ID, so it cannot be a part.
-            request_id = f"expire:{log_id}:{position}"
-            print(request_id, release_hold(client, request_id, hold_id, position))
-    except LogChangedError as error:
-        exit_for_changed_log(log_id, error.log_id)
 
 
 def find_readable_position(client: CidrelClient, position: int) -> int:
@@ -215,8 +170,6 @@ if __name__ == "__main__":
             follow_log(connect_database(), CidrelClient())
         case ["statement", account_name, start, end]:
             print_statement(connect_database(), os.fsencode(account_name), start, end)
-        case ["expire", seconds] if seconds.isdecimal():
-            expire_holds(connect_database(), timedelta(seconds=int(seconds)))
         case ["rewind", requested_log_id]:
             rewind_projection(connect_database(), CidrelClient(), requested_log_id)
         case _:

@@ -28,8 +28,7 @@ CREATE TABLE hold_versions (
     hold_id bytea NOT NULL,
     account bytea NOT NULL,
     amount bigint NOT NULL,
-    open_position bigint NOT NULL,
-    projection_time timestamptz NOT NULL DEFAULT now());
+    open_position bigint NOT NULL);
 CREATE INDEX ON hold_versions (start_position);
 CREATE INDEX ON hold_versions (end_position) WHERE end_position IS NOT NULL;
 CREATE INDEX ON hold_versions (hold_id) WHERE end_position IS NULL;

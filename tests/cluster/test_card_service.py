@@ -59,18 +59,20 @@ def list_exchanges(customer, round_index):
     order, shop = f"{customer}:{round_index}", f"{customer}:shop"
     before = DEPOSIT - 80 * round_index
     after = before - 80
+    time = 86400 * round_index
     return [
-        (f"authorize {order}:a {customer} 100", f"ok {before} 100"),
+        (f"authorize {order}:a {customer} 100 {time}", "ok 0"),
         (f"increment {order}:1 {order}:a 150", f"ok {before} 150"),
         (f"increment {order}:2 {order}:a {before + 1}", f"insufficient_funds {before} 150"),
         (f"capture {order}:3 {order}:a {shop} 70 2", "ok 0"),
         (f"capture {order}:4 {order}:a {shop} 81 2", "exceeds_hold 1"),
         (f"capture {order}:5 {order}:a {shop} 1 {DEPOSIT}", "insufficient_funds 2"),
         (f"capture {order}:6 {order}:a {shop} 50 2", "ok 0"),
-        (f"refund {order}:7 {customer} {shop} 40 1", "ok 0"),
-        (f"authorize {order}:b {customer} 25", f"ok {after} 55"),
+        (f"refund {order}:7 {order}:6 50 {customer} {shop} 40 1", "ok 0"),
+        (f"refund {order}:11 {order}:6 50 {customer} {shop} 11 1", "limit_exceeded 1"),
+        (f"authorize {order}:b {customer} 25 {time}", "ok 0"),
         (f"void {order}:8 {order}:b", f"ok {after} 30"),
-        (f"expire {order}:9 {order}:a", f"ok {after} 0"),
+        (f"void {order}:9 {order}:a", f"ok {after} 0"),
         (f"capture {order}:10 {order}:a {shop} 1 1", "hold_not_found 1"),
     ]
 
@@ -149,8 +151,8 @@ def deliver_events(cluster, command, events):
 def test_unterminated_event_has_no_effect(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", 10**6)
-    events = b"authorize a alice 1\r\nauthorize b alice 125000\n"
-    replies = ["2 ok 1000000 1", "3 ok 1000000 125001"]
+    events = b"authorize a alice 1 0\r\nauthorize b alice 125000 1800000000\n"
+    replies = ["2 ok 0", "3 ok 0"]
     assert deliver_events(cluster, service_commands[0], events[:-4]) == (1, replies[:1])
     assert deliver_events(cluster, service_commands[0], events) == (0, replies)
 
@@ -159,18 +161,20 @@ def test_fields_are_binary_strings(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     client = cluster.connect_client()
     names = [b"k\xe4", b"k\xf6", b"k\xa0\x85\x1c\0", "k\xa0\u2028\ufffd".encode()]
-    events = b"".join(b"authorize %s %s 5\n" % (name, name) for name in names)
+    events = b"".join(b"authorize %s %s 5 86401\n" % (name, name) for name in names)
     assert deliver_events(cluster, service_commands[0], events)[0] == 0
     assert [entry[1] for entry in client.execute_command("LOG.READ", 1, 10)] == [
-        [b"LEDGER.HOLD", name, name, b"5"] for name in names]
+        [b"LEDGER.TRANSACTION", name, b"INCREMENT", b"daily:" + name, b"1", b"1", b"20",
+         b"HOLD", name, b"5", b"EXPIRESAT", b"691201"] for name in names]
 
 
 def test_fee_may_be_zero(service_commands, start_cluster):
     cluster = start_cluster("--replicas", 1)
     cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", 100)
-    events = b"authorize a alice 50\ncapture b a shop 30 0\nrefund c alice shop 10 00\nvoid d a\n"
+    events = (b"authorize a alice 50 0\ncapture b a shop 30 0\nrefund c b 30 alice shop 10 00\n"
+              b"void d a\n")
     assert deliver_events(cluster, service_commands[0], events) == (
-        0, ["2 ok 100 50", "3 ok 0", "4 ok 0", "5 ok 80 0"])
+        0, ["2 ok 0", "3 ok 0", "4 ok 0", "5 ok 80 0"])
 
 
 def test_unwritable_reply_stops_the_service(service_commands, start_cluster):

@@ -119,13 +119,14 @@ def test_feed_consumer_resumes_a_large_file(cluster, get_command, tmp_path):
 def test_node_client_replaces_a_closed_connection(cluster):
     balance = 2**62 + 1
     cluster.connect_client().execute_command("LEDGER.CREDIT", "deposit", "alice", balance)
+    cluster.connect_client().execute_command("LEDGER.HOLD", "hold", "alice", 5)
     with subprocess.Popen(["node", REPOSITORY / "examples/node/card_service.js"], text=True,
                           env=create_environment(cluster), stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE) as service:
         try:
             for _ in range(3):
-                print("authorize hold alice 1", file=service.stdin, flush=True)
-                assert service.stdout.readline() == f"2 ok {balance} 1\n"
+                print("increment event hold 1", file=service.stdin, flush=True)
+                assert service.stdout.readline() == f"3 ok {balance} 1\n"
                 close_connections(cluster)
             service.stdin.close()
             assert service.wait(timeout=30) == 0

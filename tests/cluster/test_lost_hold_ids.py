@@ -3,9 +3,8 @@
 import pytest
 
 from harness import wait_until
-from resp_client import RespClient
+from resp_client import RespClient, assert_error
 from test_salvage import SMALL_CHECKPOINTS, damage_runs, restore_without_ids
-from test_statements import execute_sql, postgres, project_writes, run_example  # noqa: F401
 
 pytestmark = pytest.mark.release_only
 
@@ -46,15 +45,7 @@ def test_retry_of_an_open_hold_gets_its_reply_and_holds_nothing_more(start_clust
         retry_replies = client.call_pipeline(HOLDS)
         assert client.call_command("LEDGER.BALANCE", "alice")[3] == len(HOLDS)
         assert retry_replies == replies
-
-
-@pytest.mark.slow
-def test_expiry_releases_holds_whose_ids_were_given_up(postgres, start_cluster):  # noqa: F811
-    cluster, _ = open_holds(start_cluster)
-    run_example(cluster, "init")
-    project_writes(cluster)
-    cluster = lose_request_ids(start_cluster, cluster)
-    # It stands for `rewind`, which needs an entry that has been trimmed.
-    execute_sql(f"UPDATE feed_cursor SET log_id = '{cluster.get_node_status('proxy-0')['log_id']}'")
-    assert run_example(cluster, "expire", 0).stdout.count(" ok\n") == len(HOLDS)
-    assert cluster.connect_client().execute_command("LEDGER.BALANCE", "alice")[3] == 0
+        # Any absent ID may be among the discarded ones.
+        assert_error(client.call_command("REQUEST.CANCEL", "old", "SINCE", 0), "FORGOTTEN")
+        tail = client.call_command("LOG.TAIL")
+        assert client.call_command("REQUEST.CANCEL", "new", "SINCE", tail)[1] == b"cancelled"

@@ -12,7 +12,6 @@ import tempfile
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from unittest import mock
-from zoneinfo import ZoneInfo
 
 import psycopg
 import pytest
@@ -85,6 +84,9 @@ def send_writes(cluster, prefix, count):
         return generator.choice((
             ("CREDIT", payee, 4 * amount), ("DEBIT", payer, amount), ("RELEASE", hold_id),
             ("TRANSFER", payer, payee, amount), ("ADJUSTHOLD", hold_id, amount),
+            ("TRANSFER", payer, payee, amount, "FORCE"),
+            ("ADJUSTHOLD", hold_id, amount, "EXPIRESAT", amount),
+            ("SETACCOUNT", payer, "OVERDRAFT", amount, "FROZEN", 0),
             ("CAPTURE", hold_id, amount, *generator.choice(((), ("TO", payee)))),
             ("CAPTURE", hold_id, amount, *generator.choice(((), ("TO", payee))), "KEEP")))
 
@@ -93,7 +95,9 @@ def send_writes(cluster, prefix, count):
         request_id = f"{prefix}-{index}"
         name, *arguments = generator.choice((
             draw_operation(), draw_operation(), ("HOLD", generator.choice(ACCOUNTS), 20),
-            ("TRANSACTION", *draw_operation(), *draw_operation())))
+            ("TRANSACTION", *draw_operation(), *draw_operation()), ("EXPIRE", 10, *hold_ids[-3:]),
+            ("TRANSACTION", "INCREMENT", "MEMO", 0, 1, 9, "HOLD", generator.choice(ACCOUNTS), 5,
+             "EXPIRESAT", index % 20, "DELETECOUNTER", "CREDIT")))
         if index == 0:
             pipeline.execute_command("LOG.APPEND", request_id, "CREDIT")
         elif index == 1:
@@ -101,7 +105,7 @@ def send_writes(cluster, prefix, count):
         else:
             pipeline.execute_command(f"LEDGER.{name}", request_id, *arguments,
                                      *generator.choice(((), ("MEMO", "KEEP"))))
-        if name == "HOLD":
+        if "HOLD" in (name, *arguments):
             hold_ids.append(request_id)
     pipeline.execute()
 
@@ -151,7 +155,7 @@ def test_each_entry_is_projected_once_across_kills(postgres, start_cluster):
         assert (first.poll(), second.poll()) == (None, None)
 
 
-def test_statement_and_expiry(postgres, start_cluster):
+def test_statement_lists_the_postings_of_its_period(postgres, start_cluster):
     cluster = start_cluster("--replicas", 1)
     client = cluster.connect_client()
     run_example(cluster, "init")
@@ -168,20 +172,6 @@ def test_statement_and_expiry(postgres, start_cluster):
     assert statement["postings"] == [
         {"position": 4, "time": times[4].isoformat(), "request_id": "sale", "amount": amount}
         for amount in (-30, -1)]
-
-    assert run_example(cluster, "expire", 3600).stdout == ""
-    fetch_rows("UPDATE entries SET time = time - interval '2 hours' WHERE position < 4 RETURNING 1")
-    assert run_example(cluster, "expire", 3600).stdout == ""  # A proxy's clock may be slow.
-    fetch_rows("UPDATE hold_versions SET projection_time = projection_time - interval '2 hours' "
-               "WHERE start_position < 4 RETURNING 1")
-    client.execute_command("LEDGER.CAPTURE", "unprojected", "racing", 5)
-    for _ in range(2):
-        assert run_example(cluster, "expire", 3600).stdout.splitlines() == [
-            f"expire:{statement['log_id']}:2 ok", f"expire:{statement['log_id']}:3 hold_not_found"]
-        assert client.execute_command("LEDGER.BALANCE", "alice") == [9, b"ok", 62, 7]
-    with start_follower(cluster):
-        assert_projection_matches_ledger(cluster)
-    assert run_example(cluster, "expire", 3600).stdout == ""
 
 
 def test_changed_log_id_stops_the_projection_until_a_rewind(postgres, start_cluster):
@@ -207,7 +197,7 @@ def test_changed_log_id_stops_the_projection_until_a_rewind(postgres, start_clus
         cluster.connect_client().execute_command("LEDGER.DEBIT", "new-debit", "bob", 1)
         send_writes(cluster, "lost", 300)
         assert follower.wait(timeout=60) == 1
-    for arguments in (["follow"], ["expire", 0], ["rewind", "wrong-id"]):
+    for arguments in (["follow"], ["rewind", "wrong-id"]):
         result = run_example(cluster, *arguments, check=False)
         assert result.returncode == 1 and f"rewind {log_id}" in result.stderr
     old_entries = fetch_rows("SELECT * FROM entries WHERE position > 250 ORDER BY position")
@@ -265,76 +255,11 @@ def project_writes(cluster, *commands):
         assert follower.poll() is None
 
 
-def start_cluster_with_hold(start_cluster, *arguments):
-    cluster = start_cluster("--replicas", 1, *arguments)
-    run_example(cluster, "init")
-    project_writes(cluster, ("LEDGER.CREDIT", "deposit", "alice", 100),
-                   ("LEDGER.HOLD", "hold", "alice", 10))
-    return cluster
-
-
-def test_expiry_ignores_a_newer_hold_with_the_same_id(postgres, start_cluster):
-    cluster = start_cluster_with_hold(start_cluster, "--set", "dedup.retention_commands=1000")
-    client = cluster.connect_client()
-    client.execute_command("LEDGER.RELEASE", "release", "hold")
-
-    def reuse_hold_id():
-        send_writes(cluster, client.execute_command("LOG.TAIL"), 1000)
-        client.execute_command("LEDGER.CREDIT", "deposit-bob", "bob", 100)
-        return client.execute_command("REQUEST.GET", "hold") is None
-
-    wait_until(reuse_hold_id)
-    client.execute_command("LEDGER.HOLD", "hold", "bob", 20)
-    assert run_example(cluster, "expire", 0).stdout.endswith(":2 hold_not_found\n")
-    assert client.execute_command("LEDGER.GETHOLD", "hold")[1:] == [b"ok", b"bob", 20]
-
-
-def test_expiry_sends_no_release_for_a_closed_hold(postgres, start_cluster):
-    """Its ID could expire and name a newer hold before the release arrives."""
-    cluster = start_cluster_with_hold(start_cluster)
-    client = cluster.connect_client()
-    position = client.execute_command("LEDGER.RELEASE", "release", "hold")[0]
-    assert run_example(cluster, "expire", 0).stdout.endswith(":2 hold_not_found\n")
-    assert client.execute_command("LOG.TAIL") == position
-
-
-def test_expiry_ignores_a_step_of_the_database_clock(postgres, start_cluster):
-    cluster = start_cluster_with_hold(start_cluster)
-    execute_sql("CREATE FUNCTION public.now() RETURNS timestamptz "
-                "RETURN pg_catalog.now() + interval '1 hour'; "
-                "ALTER DATABASE postgres SET search_path = public, pg_catalog")
-    assert run_example(cluster, "expire", 900).stdout == ""
-    assert run_example(cluster, "expire", 0).stdout.endswith(":2 ok\n")
-
-
 def test_client_checks_the_host_name_for_every_spelling_of_the_scheme(monkeypatch):
     monkeypatch.setenv("CIDREL_PROXIES", "rediss://localhost:1,REDISS://localhost:2")
     client = runpy.run_path(str(COMMAND[1].with_name("cidrel_client.py")))["CidrelClient"]()
     assert [proxy.connection_pool.make_connection().check_hostname
             for proxy in client.proxies] == [True, True]
-
-
-def test_expiry_ignores_daylight_saving_time(postgres, start_cluster):
-    cluster = start_cluster_with_hold(start_cluster)
-    now = datetime.now(timezone.utc)
-    zone, day_count = next(
-        (zone, day_count) for day_count in range(1, 300)
-        for zone in map(ZoneInfo, ("Europe/Berlin", "Australia/Sydney"))
-        if now.astimezone(zone).dst()
-        and not (now - timedelta(days=day_count - 1)).astimezone(zone).dst())
-    execute_sql(f"ALTER DATABASE postgres SET timezone = '{zone}'")
-    hold_time = now - timedelta(days=day_count, minutes=-30)
-    execute_sql(f"UPDATE entries SET time = '{hold_time}'; "
-                f"UPDATE hold_versions SET projection_time = '{hold_time}'")
-    assert run_example(cluster, "expire", day_count * 86400).stdout == ""
-    assert run_example(cluster, "expire", day_count * 86400 - 3600).stdout.endswith(":2 ok\n")
-
-
-def test_expiry_migrates_tables_of_release_0_2_0(postgres, start_cluster):
-    cluster = start_cluster_with_hold(start_cluster)
-    execute_sql("ALTER TABLE hold_versions DROP projection_time")
-    project_writes(cluster, ("LEDGER.ADJUSTHOLD", "adjustment", "hold", 20))
-    assert run_example(cluster, "expire", 0).stdout.endswith(":2 ok\n")
 
 
 @pytest.mark.parametrize("name", [b"PAYOUT.UPTO", b"LEDGER.SWEEP", b"CREDIT"])
