@@ -40,8 +40,8 @@ def discard_first_run(cluster, name, manifest_version):
                 if path.name.encode() in payload)
     run_count, name_size = payload[start - 2:start]
     payload = (struct.pack("<I", manifest_version) + payload[4:start - 2] + bytes([run_count - 1]) +
-               payload[start + name_size + DIGEST_BYTES:-5] +
-               {3: b"", 4: struct.pack("<I", 1), 5: payload[-5:]}[manifest_version])
+               payload[start + name_size + DIGEST_BYTES:-13] +
+               {3: b"", 4: struct.pack("<I", 1), 5: payload[-13:]}[manifest_version])
     checksum = compute_checksum(payload)
     trailer = struct.pack("<8sQ8sII", b"manifest", 0, compute_checksum(checksum), 1, 2)
     for file_name in ("checkpoint/manifest", "manifest-copy"):
