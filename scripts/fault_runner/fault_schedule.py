@@ -8,6 +8,7 @@ replicas have an incomplete disk at a time.
 import collections
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -64,6 +65,9 @@ class FaultSchedule:
         log_path = self.cluster.get_log_path(name)
         self.cluster.wait_until(lambda: b'"disk_registered"' in log_path.read_bytes(), 30,
                                 f"the event disk_registered of {name}, which has incarnation 1")
+        earlier_log = log_path.read_bytes().partition(b'"disk_registered"')[0]
+        if re.search(rb'"(leading|following|view_change)"', earlier_log):
+            raise RunFailure(f"{name} registered its disk after it had joined, without a reboot")
         return 1
 
     def observe_statuses(self, statuses: dict[str, Status]) -> None:
