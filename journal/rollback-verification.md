@@ -69,3 +69,14 @@ Two failures of those 1,500 seeds concern history gaps, not reboots, and both fo
 
 - A transfer across a gap waited for every peer, so two of three replicas committed nothing. A majority now suffices.
 - Open: `LOG.READ` says that every replica has lost a position, while cut-off replicas still have it in their write-ahead logs.
+
+## A replica that returns in a reused view
+
+A rolled-back leader whose disk the operator has wrongly confirmed can begin the same view again. The holder of the lost write
+then resumed as a follower of that view number, and reported its own commit position to the proxies until a heartbeat exposed it.
+Their later commands timed out. `test_holder_of_a_lost_write_stops_and_keeps_it` met this in 12 of 20 runs on two loaded cores.
+With logs of equal length, the holder did not notice anything within 1 s (`HolderOfALostWriteDoesNotResumeInAReusedView`).
+
+Heartbeats already carry a checksum of the view's start, so a restarted replica compares it before it takes a role. The same
+checksum in every reply and acknowledgement would also cover a holder that returns from a partition, but costs bytes on the commit
+path for a case that needs a false confirmation. Such a holder stops only when the logs contradict each other.

@@ -32,6 +32,17 @@ ReplicaMask find_complete_peers(const ReplicaContext& context) {
   });
 }
 
+// Whether another process has begun this replica's view a second time, from an old disk.
+bool is_view_reused(const ReplicaContext& context) {
+  const uint64_t checksum = context.metadata.compute_view_start_checksum();
+  if (checksum == 0 || context.metadata.get().last_normal_view != context.get_view()) return false;
+  return context.peers.select([&](const Peer& peer) {
+    const Heartbeat& heartbeat = peer.heartbeat;
+    return heartbeat.state == ReplicaState::kNormal && heartbeat.view == context.get_view() &&
+           heartbeat.view_start_checksum != 0 && heartbeat.view_start_checksum != checksum;
+  }) != 0;
+}
+
 }  // namespace
 
 void Replica::finish_restart() {
@@ -86,6 +97,14 @@ void Replica::poll_registration() {
 }
 
 void Replica::resume_after_restart() {
+  // The leader and the proxies would apply this replica's indexes and positions to another log.
+  if (is_view_reused(context_)) {
+    const LogIndex start_index = context_.metadata.get_view_history().starts.back().last_index;
+    if (context_.log.get_commit_point() <= start_index)
+      return start_recovery("a leader with an old disk has reused this replica's view");
+    context_.raise_commit_view(context_.get_view());
+    return discard_abandoned_state();
+  }
   if (context_.get_disk_state() == DiskState::kRegistered)
     context_.adopted_view = context_.get_view();
   // A former leader becomes a follower of its own view, and so suspects itself: followers may

@@ -163,6 +163,7 @@ void Cluster::abandon_served_logs() {
 }
 
 bool Cluster::has_unrelated_log(const ReplicaHost& replica) const {
+  if ((forked_replicas_ & replica.get_host_mask()) != 0) return true;
   return replica.get_node() &&
          unrelated_log_ids_.contains(replica.get_node()->get_replica().get_log_id());
 }

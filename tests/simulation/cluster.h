@@ -65,6 +65,8 @@ class Cluster {
   // Whether the replica holds a log that the last accept_loss() knew nothing of. It must then stop.
   bool has_unrelated_log(const ReplicaHost& replica) const;
   void mark_log_unrelated(LogId id) { unrelated_log_ids_.insert(id); }
+  // For replicas whose log has the cluster's LogId, but has forked from it in a rollback.
+  void set_forked_replicas(HostMask replicas) { forked_replicas_ = replicas; }
   bool has_unrelated_logs() const { return !unrelated_log_ids_.empty(); }
   bool require(std::string_view expectation, const std::function<bool()>& condition,
                Duration timeout = 20s);
@@ -94,6 +96,7 @@ class Cluster {
   std::vector<Host*> hosts_;
   std::set<LogId> served_log_ids_;
   std::set<LogId> unrelated_log_ids_;
+  HostMask forked_replicas_ = 0;
   uint64_t connection_count_ = 0;
 };
 

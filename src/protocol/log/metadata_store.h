@@ -96,9 +96,10 @@ class MetadataStore {
     is_dirty_ = is_view_history_dirty_ = true;
     view_history_ = std::move(view_history);
   }
-  // Identifies the newest element of get_view_history(). It is 0 if there is none.
+  // Identifies the start of the current view. It is 0 if get_view_history() lacks that.
   uint64_t compute_view_start_checksum() const {
-    if (view_history_.log_id != lineage_.id || view_history_.starts.empty()) return 0;
+    if (view_history_.log_id != lineage_.id || view_history_.get_last_view() != metadata_.view)
+      return 0;
     return compute_checksum(encode_values(view_history_.starts.back()));
   }
   // Returns the sequence of the record that has the current metadata.

@@ -92,6 +92,36 @@ TEST_P(UnconfirmedDiskScenario, TrustedDiskResumesWithoutItsCommit) {
   EXPECT_EQ(get_replica(2).get_status().incarnation, 0u);
 }
 
+TEST_P(UnconfirmedDiskScenario, HolderOfALostWriteDoesNotResumeInAReusedView) {
+  verifies_history_ = false;
+  options_.replica_count = 3;
+  start_cluster_with_credits();
+  crash_replicas({2});
+  const DiskImage image = get_replica(1).get_disk().copy_image();
+  move_leadership_to(1);
+  const View view = get_replica(1).get_status().view;
+  ASSERT_EQ(call_command(0, {"LEDGER.CREDIT", "x", "alice", "10"}).status, "ok");
+  world_.run_for(1s);
+  crash_replicas({0, 1});
+  roll_back_disk(1, image);
+  start_replicas({1, 2});
+  expect_wait_and_confirm_disks();
+  ASSERT_EQ(wait_for_leader_after(View{}).get_status().view, view);
+  world_.run_for(1s);
+
+  cluster_->set_forked_replicas(get_replica_mask(0));
+  start_replicas({0});
+  wait_until("the holder's restart",
+             [&] { return get_replica(0).get_status().state != ReplicaState::kRestarting; });
+  EXPECT_EQ(get_replica(0).get_status().state, ReplicaState::kDiverged);
+  world_.run_for(1s);
+  EXPECT_THAT(get_replica(0).get_status().reason, testing::HasSubstr("old disks"));
+  for (const uint32_t proxy_index : {0, 1, 2}) commit_credits(proxy_index, "bob", 1);
+  get_replica(0).wipe_disk();
+  cluster_->set_forked_replicas(0);
+  start_replicas({0});
+}
+
 TEST_P(UnconfirmedDiskScenario, DiskStaysUnconfirmedAcrossProcessRestarts) {
   roll_back_commit_and_stop();
   start_replicas({3, 4});
