@@ -68,7 +68,7 @@ Two failures of those 1,500 seeds concern history gaps, not reboots, and both fo
 `damage_only_executed_copy`:
 
 - A transfer across a gap waited for every peer, so two of three replicas committed nothing. A majority now suffices.
-- Open: `LOG.READ` says that every replica has lost a position, while cut-off replicas still have it in their write-ahead logs.
+- `LOG.READ` reported a position as lost while cut-off replicas still had it in their write-ahead logs ([fix](history-gaps.md#wrong-guesses)).
 
 ## A replica that returns in a reused view
 

@@ -9,6 +9,7 @@
 #include "bench/phase.h"
 #include "bench/quorum_floor.h"
 #include "bench/resource_monitor.h"
+#include "bench/schedule.h"
 #include "bench/scratch_cluster.h"
 #include "bench/summary.h"
 #include "clock/software_clock.h"
@@ -19,11 +20,6 @@ namespace {
 
 constexpr uint64_t kStreamingIdWindow = 10'000'000;
 constexpr Duration kSampleInterval = 2s;
-// Fortieths of the duration: before the followers are killed, while they are away, from their
-// restart to the kill of the leader, and afterwards.
-constexpr std::array<int64_t, 4> kZoneReturnSteps{5, 20, 8, 7};
-
-Duration convert_to_duration(double seconds) { return Duration(std::llround(seconds * 1e9)); }
 
 // Returns false if a stop was requested first.
 bool sleep_until(MonotonicTime time, const std::stop_token& stop) {
@@ -60,6 +56,9 @@ Json convert_options_to_json(const BenchOptions& options) {
           {"check", options.check_mode},
           {"tls", !options.client.tls_ca_file.empty()},
           {"faults", options.faults},
+          {"schedule", options.schedule},
+          {"binary_payloads", options.workload.has_binary_payloads},
+          {"share_cores", options.shares_cores},
           {"zone_round_trip_us", options.zone_round_trip_us},
           {"settings", options.settings},
           {"cores", count_available_cores()}};
@@ -81,10 +80,10 @@ class Benchmark {
     }
     if (status) {
       status = finish_run();
-    } else if (verifier_) {
-      status = check::convert_to_status(verifier_->abort_check(status.get_error()));
+    } else {
+      if (scratch_cluster_) scratch_cluster_->print_log_tails();
+      if (verifier_) status = check::convert_to_status(verifier_->abort_check(status.get_error()));
     }
-    if (!status && scratch_cluster_) scratch_cluster_->print_log_tails();
     CIDREL_RETURN_IF_ERROR(status);
     if (!options_.tolerates_lag && !options_.tolerates_unavailability &&
         result_["valid"] == false) {
@@ -95,6 +94,7 @@ class Benchmark {
 
  private:
   Status run_phases() {
+    CIDREL_ASSIGN_OR_RETURN(schedule_, build_schedule(options_));
     CIDREL_RETURN_IF_ERROR(prepare_output_files(options_));
     if (!options_.json_path.empty()) {
       json_file_.open(options_.json_path);
@@ -107,12 +107,8 @@ class Benchmark {
     if (options_.workload.preload_count > 0) CIDREL_RETURN_IF_ERROR(run_preload());
     if (control_) CIDREL_RETURN_IF_ERROR(control_->inject_standing_faults(options_));
     plan_.steps = {{warmup_ + duration_, options_.rate}};
+    if (!schedule_.empty()) plan_.steps = plan_rate_steps(options_, schedule_);
     if (options_.overload_factor > 0) CIDREL_RETURN_IF_ERROR(plan_overload());
-    if (options_.has_fault("zone-return")) {
-      plan_.steps = {{warmup_, options_.rate}};
-      for (const int64_t share : kZoneReturnSteps)
-        plan_.steps.push_back({duration_ * share / 40, options_.rate});
-    }
     return run_measurement();
   }
 
@@ -165,6 +161,7 @@ class Benchmark {
              .hot_proxy_share = options_.hot_proxy_share,
              .dedicated_proxy_count = options_.dedicated_proxy_count,
              .spins = options_.wait_mode == "spin",
+             .reserves_cores = options_.wait_mode == "spin" && !options_.shares_cores,
              .client_timeout = convert_to_duration(options_.client_timeout_seconds),
              .min_early_retry_delay = std::chrono::milliseconds(options_.early_retry_ms),
              .tolerates_unavailability = options_.tolerates_unavailability};
@@ -247,10 +244,7 @@ class Benchmark {
         monitor_thread = std::jthread(
             [&, time](const std::stop_token& stop) { sample_resources(*monitor, time, stop); });
         fault_thread = std::jthread([&, time](const std::stop_token& stop) {
-          fault_time =
-              options_.has_fault("zone-return")
-                  ? run_zone_return(time, stop)
-                  : inject_timed_fault(time + warmup_ + duration_ / 2, options_.faults, stop);
+          fault_time = inject_scheduled_faults(time + warmup_, stop);
         });
       };
       CIDREL_RETURN_IF_ERROR(phase.run(handle_start, &stages));
@@ -264,7 +258,8 @@ class Benchmark {
     };
     if (*fault_time != kNever) {
       result_["fault_seconds"] = convert_to_seconds(*fault_time - start_time);
-      add_recovery_time(*fault_time, *fault_time);
+      const auto first_fault = std::ranges::find(schedule_, 0.0, &ScheduledEvent::rate);
+      add_recovery_time(start_time + warmup_ + first_fault->offset, *fault_time);
     } else if (options_.overload_factor > 0) {
       result_["backlog_end_seconds"] =
           convert_to_seconds(statistics.get_backlog_end(1) - start_time);
@@ -297,36 +292,25 @@ class Benchmark {
     }
   }
 
-  // Returns when the leader was killed, or kNever.
-  Result<MonotonicTime> run_zone_return(MonotonicTime time, const std::stop_token& stop) {
-    time += warmup_ + plan_.steps[1].duration;
-    if (!sleep_until(time, stop)) return kNever;
-    print_progress("killing the followers");
-    CIDREL_RETURN_IF_ERROR(control_->kill_followers());
-    time += plan_.steps[2].duration;
-    if (!sleep_until(time, stop)) return kNever;
-    print_progress("restarting the followers");
-    CIDREL_RETURN_IF_ERROR(control_->restart_followers());
-    return inject_timed_fault(time + plan_.steps[3].duration, {"kill-leader"}, stop);
-  }
-
-  // Returns when the fault was injected, or kNever.
-  Result<MonotonicTime> inject_timed_fault(MonotonicTime time,
-                                           const std::vector<std::string>& faults,
-                                           const std::stop_token& stop) {
-    const auto fault = std::ranges::find_if(faults, is_leader_fault);
-    const bool is_command = fault == faults.end();
-    if ((is_command && options_.fault_command.empty()) || !sleep_until(time, stop)) return kNever;
-    std::function<Status()> inject = [this] {
-      return run_program("/bin/sh", {"sh", "-c", options_.fault_command});
-    };
-    if (!is_command) {
-      CIDREL_ASSIGN_OR_RETURN(inject, control_->prepare_leader_fault(*fault));
+  // Returns when the last fault was injected, or kNever.
+  Result<MonotonicTime> inject_scheduled_faults(MonotonicTime start_time,
+                                                const std::stop_token& stop) {
+    MonotonicTime fault_time = kNever;
+    for (const ScheduledEvent& event : schedule_) {
+      if (event.rate > 0) continue;
+      if (!sleep_until(start_time + event.offset, stop)) break;
+      const bool is_command = event.action == kFaultCommandAction;
+      std::function<Status()> inject = [this] {
+        return run_program("/bin/sh", {"sh", "-c", options_.fault_command});
+      };
+      if (!is_command) {
+        CIDREL_ASSIGN_OR_RETURN(inject, control_->prepare_action(event.action));
+      }
+      print_progress("injecting " + (is_command ? options_.fault_command : event.action));
+      if (!is_repair_action(event.action)) fault_time = read_monotonic_time();
+      CIDREL_RETURN_IF_ERROR(inject());
     }
-    print_progress("injecting " + (is_command ? options_.fault_command : *fault));
-    const MonotonicTime injection_time = read_monotonic_time();
-    CIDREL_RETURN_IF_ERROR(inject());
-    return injection_time;
+    return fault_time;
   }
 
   Status measure_log_read() {
@@ -372,6 +356,7 @@ class Benchmark {
                           result_["errors"].dump());
     }
     result_["error"] = status ? Json() : Json(status.get_error().message);
+    if (!status && scratch_cluster_) scratch_cluster_->print_log_tails();
     fmt::print("{}", format_summary(result_));
     std::fflush(stdout);
     if (json_file_.is_open() &&
@@ -390,6 +375,7 @@ class Benchmark {
   const StateMachine& state_machine_;
   const Duration warmup_;
   const Duration duration_;
+  std::vector<ScheduledEvent> schedule_;
   std::ofstream json_file_;
   std::unique_ptr<ScratchCluster> scratch_cluster_;
   std::vector<FloorServer> floor_servers_;

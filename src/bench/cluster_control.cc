@@ -26,14 +26,6 @@ Status send_signal(pid_t pid, int signal) {
 
 }  // namespace
 
-std::vector<std::string> list_fault_names() {
-  return {"skew",           "spikes",      "loss",           "kill-followers",
-          "slow-followers", "zone-return", "kill-leader",    "pause-leader",
-          "cut-leader",     "stop-leader", "transfer-leader"};
-}
-
-bool is_leader_fault(std::string_view fault) { return fault.ends_with("-leader"); }
-
 Result<std::unique_ptr<ClusterControl>> ClusterControl::create(const std::string& config_path) {
   auto control = std::make_unique<ClusterControl>();
   CIDREL_ASSIGN_OR_RETURN(control->config_, load_config(config_path));
@@ -77,12 +69,12 @@ Status ClusterControl::inject_standing_faults(const BenchOptions& options) {
           run_fault_command({"clock", node.name, fmt::format("--offset-us={}", offset_us)}));
     }
   }
-  return options.has_fault("kill-followers") ? kill_followers() : Status();
+  if (!options.has_fault("kill-followers")) return {};
+  CIDREL_ASSIGN_OR_RETURN(const auto kill_followers, prepare_action("kill-followers"));
+  return kill_followers();
 }
 
-Result<std::vector<size_t>> ClusterControl::list_minority_of_followers(
-    std::vector<nlohmann::json>& statuses) const {
-  CIDREL_ASSIGN_OR_RETURN(const size_t leader, wait_for_leader(statuses));
+std::vector<size_t> ClusterControl::list_minority_of_followers(size_t leader) const {
   const size_t count = config_.replicas.size();
   std::vector<size_t> followers;
   for (size_t distance = 1; distance <= count / 2; ++distance)
@@ -90,22 +82,27 @@ Result<std::vector<size_t>> ClusterControl::list_minority_of_followers(
   return followers;
 }
 
-Status ClusterControl::kill_followers() {
-  std::vector<nlohmann::json> statuses;
-  CIDREL_ASSIGN_OR_RETURN(const auto followers, list_minority_of_followers(statuses));
-  if (std::ranges::any_of(followers, [&](size_t replica) { return statuses[replica].is_null(); }))
-    statuses = call_nodes("status", kMaxLeaderCallTimeout);
-  for (const size_t replica : followers) {
-    CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
-    CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGKILL));
-    killed_followers_.push_back(config_.replicas[replica].name);
+Status ClusterControl::signal_replica(size_t replica, const std::vector<nlohmann::json>& statuses,
+                                      int signal) {
+  CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(replica, statuses));
+  CIDREL_RETURN_IF_ERROR(send_signal(pid, signal));
+  if (signal == SIGSTOP) {
+    paused_pids_.push_back(pid);
+  } else {
+    stopped_replicas_.push_back(config_.replicas[replica].name);
   }
   return {};
 }
 
-Status ClusterControl::restart_followers() {
+Status ClusterControl::resume_replicas() {
+  for (const pid_t pid : std::exchange(paused_pids_, {}))
+    CIDREL_RETURN_IF_ERROR(send_signal(pid, SIGCONT));
+  return {};
+}
+
+Status ClusterControl::restart_replicas() {
   std::vector<std::future<Status>> starts;
-  for (const std::string& name : std::exchange(killed_followers_, {})) {
+  for (const std::string& name : std::exchange(stopped_replicas_, {})) {
     starts.push_back(std::async(std::launch::async, [this, name] {
       return run_subcommand({"cluster", "start-node", "--dir", config_.get_directory(), name});
     }));
@@ -160,8 +157,8 @@ Status ClusterControl::inject_network_faults(const BenchOptions& options) {
   }
   if (!options.has_fault("slow-followers")) return {};
   std::vector<nlohmann::json> statuses;
-  CIDREL_ASSIGN_OR_RETURN(const auto followers, list_minority_of_followers(statuses));
-  for (const size_t replica : followers) {
+  CIDREL_ASSIGN_OR_RETURN(const size_t leader, wait_for_leader(statuses));
+  for (const size_t replica : list_minority_of_followers(leader)) {
     const NodeConfig& node = config_.replicas[replica];
     for (const std::string& to : zones) {
       CIDREL_RETURN_IF_ERROR(set_link(
@@ -171,30 +168,49 @@ Status ClusterControl::inject_network_faults(const BenchOptions& options) {
   return {};
 }
 
-Result<std::function<Status()>> ClusterControl::prepare_leader_fault(const std::string& fault) {
+Status ClusterControl::partition_leader(size_t leader, bool keeps_zone_proxies) {
+  const NodeConfig& leader_node = config_.replicas[leader];
+  std::vector<std::string> minority;
+  std::vector<std::string> majority;
+  for (const NodeConfig& node : config_.replicas)
+    (node.name == leader_node.name ? minority : majority).push_back(node.name);
+  for (const NodeConfig& node : config_.proxies)
+    (keeps_zone_proxies && node.zone == leader_node.zone ? minority : majority)
+        .push_back(node.name);
+  return run_fault_command({"partition", fmt::to_string(fmt::join(minority, ",")),
+                            fmt::to_string(fmt::join(majority, ","))});
+}
+
+Result<std::function<Status()>> ClusterControl::prepare_action(std::string_view action) {
+  if (action == "restart") return [this] { return restart_replicas(); };
+  if (action == "resume") return [this] { return resume_replicas(); };
+  if (action == "heal") return [this] { return run_fault_command({"heal"}); };
   std::vector<nlohmann::json> statuses;
   CIDREL_ASSIGN_OR_RETURN(const size_t leader, wait_for_leader(statuses));
-  if (fault == "transfer-leader") {
+  if (action == "transfer-leader") {
     return [this] { return run_subcommand({"transfer-leader", "--config", config_.path}); };
   }
-  if (fault == "cut-leader") {
-    const std::string leader_name = config_.replicas[leader].name;
-    std::vector<std::string> others;
-    for (const NodeConfig& node : config_.list_nodes()) {
-      if (node.name != leader_name) others.push_back(node.name);
-    }
-    return [this, leader_name, side = fmt::format("{}", fmt::join(others, ","))] {
-      return run_fault_command({"partition", leader_name, side});
+  if (action == "cut-leader" || action == "strand-leader") {
+    return [this, leader, keeps_zone_proxies = action == "strand-leader"] {
+      return partition_leader(leader, keeps_zone_proxies);
     };
   }
-  CIDREL_ASSIGN_OR_RETURN(const pid_t pid, get_local_pid(leader, statuses));
-  if (fault == "pause-leader") paused_pid_ = pid;
-  const int signal = fault == "pause-leader" ? SIGSTOP : fault == "stop-leader" ? SIGTERM : SIGKILL;
-  return [pid, signal] { return send_signal(pid, signal); };
+  const std::vector<size_t> replicas =
+      action.ends_with("-followers") ? list_minority_of_followers(leader) : std::vector{leader};
+  if (std::ranges::any_of(replicas, [&](size_t replica) { return statuses[replica].is_null(); }))
+    statuses = call_nodes("status", kMaxLeaderCallTimeout);
+  const int signal = action.starts_with("pause-")  ? SIGSTOP
+                     : action.starts_with("stop-") ? SIGTERM
+                                                   : SIGKILL;
+  return [this, replicas, statuses, signal]() -> Status {
+    for (const size_t replica : replicas)
+      CIDREL_RETURN_IF_ERROR(signal_replica(replica, statuses, signal));
+    return {};
+  };
 }
 
 Status ClusterControl::clear_faults() {
-  if (paused_pid_ != 0) CIDREL_RETURN_IF_ERROR(send_signal(std::exchange(paused_pid_, 0), SIGCONT));
+  CIDREL_RETURN_IF_ERROR(resume_replicas());
   return has_injected_faults_ ? run_fault_command({"clear"}) : Status();
 }
 

@@ -27,15 +27,12 @@ class ClusterControl {
   void start_tracing(const StageBreakdown& stages) const;
   void finish_tracing(const Endpoints& endpoints, StageBreakdown& stages) const;
 
-  // Kills as many followers as the cluster tolerates.
-  Status kill_followers();
-  // Starts them again. The configuration file is that of `cidrel cluster start`.
-  Status restart_followers();
   // Injects the faults that last for the whole run.
   Status inject_standing_faults(const BenchOptions& options);
-  // Returns the action that carries out a fault of the present leader.
-  Result<std::function<Status()>> prepare_leader_fault(const std::string& fault);
-  // Ends the injected network and clock faults, and resumes a paused leader.
+  // Selects the nodes for a fault or repair of schedule.h, and returns the function that applies
+  // it.
+  Result<std::function<Status()>> prepare_action(std::string_view action);
+  // Ends the injected network and clock faults, and resumes the paused replicas.
   Status clear_faults();
 
  private:
@@ -43,19 +40,22 @@ class ClusterControl {
   Status inject_network_faults(const BenchOptions& options);
   // Sets `statuses` to the answers that named the leader.
   Result<size_t> wait_for_leader(std::vector<nlohmann::json>& statuses) const;
-  Result<std::vector<size_t>> list_minority_of_followers(
-      std::vector<nlohmann::json>& statuses) const;
+  // As many as the cluster tolerates to lose.
+  std::vector<size_t> list_minority_of_followers(size_t leader) const;
+  // Cuts `leader` off from the other nodes, except for its zone's proxies if `keeps_zone_proxies`.
+  Status partition_leader(size_t leader, bool keeps_zone_proxies);
+  Status signal_replica(size_t replica, const std::vector<nlohmann::json>& statuses, int signal);
+  // The configuration file is that of `cidrel cluster start`.
+  Status restart_replicas();
+  Status resume_replicas();
   Result<size_t> find_leader(const std::vector<nlohmann::json>& statuses) const;
   Result<pid_t> get_local_pid(size_t replica, const std::vector<nlohmann::json>& statuses) const;
 
   Config config_;
   std::unique_ptr<AdminClient> admin_;
   bool has_injected_faults_ = false;
-  pid_t paused_pid_ = 0;
-  std::vector<std::string> killed_followers_;
+  std::vector<pid_t> paused_pids_;
+  std::vector<std::string> stopped_replicas_;
 };
-
-std::vector<std::string> list_fault_names();
-bool is_leader_fault(std::string_view fault);
 
 }  // namespace cidrel::bench

@@ -45,7 +45,7 @@ class EtcdSession final : public Session {
       return submit_call("/etcdserverpb.KV/Range", encode_values(kKeyTag, key), token);
     }
     const size_t size = std::max<size_t>(request.padded_size, key.size()) - key.size();
-    const ByteView value = encoder.generate_padding(request.id, size);
+    const ByteView value = encoder.generate_padding(request, size);
     submit_call("/etcdserverpb.KV/Put", encode_values(kKeyTag, key, kValueTag, value), token);
   }
 

@@ -17,7 +17,8 @@ enum class LoadProtocol : uint8_t { kResp, kEtcd, kBatches, kQuorumFloor };
 
 struct RateStep {
   Duration duration{};
-  double rate = 0;  // Commands per second. 0: closed loop.
+  double rate = 0;    // Commands per second. 0: closed loop.
+  std::string label;  // The scheduled actions that begin the step, if any.
 };
 
 // One phase of load, with connections of its own.
@@ -47,6 +48,7 @@ struct LoadPlan {
   // Each of the first proxies has one of the first workers to itself, and the mean load of a proxy.
   size_t dedicated_proxy_count = 0;
   bool spins = false;  // Polls instead of sleeping, which saves a wake-up on each send and reply.
+  bool reserves_cores = false;
   Duration client_timeout = 10s;
   // Unless 0, an attempt that is unanswered after 1 to 10 times this delay is repeated through
   // another proxy, and stays in flight. The first result counts.

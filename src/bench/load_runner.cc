@@ -36,7 +36,7 @@ Result<WorkerHandle> start_worker(const LoadPlan& plan, size_t index,
   const Descriptor write_end(ends[1]);
   ::fcntl(write_end.get(), F_SETPIPE_SZ, kPipeBytes);
   const auto body = [&] {
-    auto reservation = plan.spins ? CoreReservation::try_acquire() : nullptr;
+    auto reservation = plan.reserves_cores ? CoreReservation::try_acquire() : nullptr;
     run_worker(plan, index, control, write_end.get());
     reservation.reset();
     // The process stays, so that its CPU time can still be read.

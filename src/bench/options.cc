@@ -105,20 +105,13 @@ Status validate_options(const BenchOptions& options) {
   if (options.targets_cluster() && options.profile.empty() && !has_config && !has_addresses) {
     return make_error("expected --profile to start a local cluster, or --config or --address");
   }
-  const bool has_nodes = options.targets_cluster() && (has_config || !has_addresses);
+  const bool has_nodes = options.has_node_access();
   if (!has_nodes && (!options.faults.empty() || options.zone_round_trip_us > 0)) {
     return make_error("faults and zones require a local cluster or --config");
   }
   if ((has_config || has_addresses) && !options.settings.empty()) {
     return make_error("the settings {} apply only to a local cluster",
                       fmt::join(options.settings, ", "));
-  }
-  if ((has_config || has_addresses) && options.has_fault("zone-return")) {
-    return make_error(
-        "the fault zone-return requires a local cluster, without --config or --address");
-  }
-  if (options.has_fault("zone-return") && options.overload_factor > 0) {
-    return make_error("the fault zone-return cannot be combined with the profile overload");
   }
   if (options.target == "replicas" &&
       (!has_nodes || options.pipeline_depth > 1 || options.zone_round_trip_us > 0)) {

@@ -25,7 +25,8 @@ struct WorkloadOptions {
   bool charges_fees = false;       // Each capture is a transaction that also charges a fee.
   uint64_t command_bytes = 200;    // The sum of the arguments' sizes, or the payload of LOG.APPEND.
   uint64_t max_command_bytes = 0;  // If set, sizes are log-uniform from `command_bytes` to this.
-  uint64_t preload_count = 0;      // Credits sent before the measurement, to the accounts in turn.
+  bool has_binary_payloads = false;  // Memos and appended data are incompressible.
+  uint64_t preload_count = 0;  // Credits sent before the measurement, to the accounts in turn.
 };
 
 // How to reach an existing cluster.
@@ -58,6 +59,7 @@ struct BenchOptions {
   std::vector<std::string> faults;
   uint64_t zone_round_trip_us = 0;
   std::string fault_command;
+  std::vector<std::string> schedule;  // TIME:ACTION.
 
   double rate = 300'000;  // 0: closed loop.
   double duration_seconds = 60;
@@ -69,6 +71,7 @@ struct BenchOptions {
   double hot_proxy_share = 0;
   uint64_t worker_count = 0;  // 0: by the rate and the number of cores.
   std::string wait_mode = "auto";
+  bool shares_cores = false;  // Spinning workers reserve no cores.
   double client_timeout_seconds = 10;
   uint64_t early_retry_ms = 0;  // See LoadPlan.
   uint64_t seed = 0;            // 0: random.
@@ -88,6 +91,9 @@ struct BenchOptions {
   bool is_quiet = false;
 
   bool targets_cluster() const { return target == "cidrel" || target == "replicas"; }
+  bool has_node_access() const {
+    return targets_cluster() && (!client.config_path.empty() || client.addresses.empty());
+  }
   bool has_fault(std::string_view fault) const;
 };
 

@@ -27,6 +27,11 @@ void use_customer_load(BenchOptions& options) {
   options.workload.aged_retry_share = 0.001;
 }
 
+void use_customer_faults(BenchOptions& options, std::vector<std::string> faults) {
+  use_customer_load(options);
+  options.faults = std::move(faults);
+}
+
 // A few pipelined connections need few proxies, and a wake-up is nothing next to their latency.
 // Polling processes would only take cores from the replicas (journal/execution-cost.md).
 void use_saturating_writes(BenchOptions& options) {
@@ -86,17 +91,24 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
          options.rate = 1'000'000;
          options.duration_seconds = 20;
        }},
-      {"late", [](BenchOptions& options) { options.faults = {"skew", "spikes"}; }},
-      {"late-skew", [](BenchOptions& options) { options.faults = {"skew"}; }},
-      {"late-spikes", [](BenchOptions& options) { options.faults = {"spikes"}; }},
+      {"late", [](BenchOptions& options) { use_customer_faults(options, {"skew", "spikes"}); }},
+      {"late-skew", [](BenchOptions& options) { use_customer_faults(options, {"skew"}); }},
+      {"late-spikes", [](BenchOptions& options) { use_customer_faults(options, {"spikes"}); }},
       {"late-batches", [](BenchOptions& options) {
+         use_customer_load(options);
          options.settings = {"enable_faults=true", "ordering=deadline", "protocol.injected_late_percent=5"};
        }},
-      {"lossy", [](BenchOptions& options) { options.faults = {"loss"}; }},
-      {"zone-down", [](BenchOptions& options) { options.faults = {"kill-followers"}; }},
+      {"lossy", [](BenchOptions& options) { use_customer_faults(options, {"loss"}); }},
+      {"zone-down", [](BenchOptions& options) { use_customer_faults(options, {"kill-followers"}); }},
       {"zone-return", [](BenchOptions& options) {
-         options.faults = {"zone-return"};
+         use_customer_faults(options, {"zone-return"});
          options.duration_seconds = 40;
+       }},
+      {"stranded-leader", [](BenchOptions& options) {
+         use_customer_load(options);
+         options.duration_seconds = 40;
+         options.schedule = {"15%:strand-leader", "27.5%:heal", "65%:kill-leader", "77.5%:restart"};
+         options.tolerates_unavailability = true;
        }},
       {"failover", [](BenchOptions& options) { use_leader_fault(options, "kill-leader"); }},
       {"failover-pause", [](BenchOptions& options) { use_leader_fault(options, "pause-leader"); }},

@@ -58,9 +58,9 @@ void RequestEncoder::append_request(Bytes& output, const Request& request) {
                                command.source.size() + command.destination.size() +
                                kTypicalKeywordAndAmountBytes;
   if (request.kind == CommandKind::kAppend) {
-    command.data = generate_padding(request.id, request.padded_size);
+    command.data = generate_padding(request, request.padded_size);
   } else if (is_write(request.kind) && request.padded_size > unpadded_size) {
-    command.data = generate_padding(request.id, request.padded_size - unpadded_size);
+    command.data = generate_padding(request, request.padded_size - unpadded_size);
   }
   const AccountText fee_account = request.kind == CommandKind::kTransaction
                                       ? format_account(request.run_tag, request.destination + 1)
@@ -82,11 +82,13 @@ void RequestEncoder::append_request(Bytes& output, const Request& request) {
   append_canonical_command(output, command);
 }
 
-ByteView RequestEncoder::generate_padding(Hash128 id, size_t size) {
+ByteView RequestEncoder::generate_padding(const Request& request, size_t size) {
   if (padding_.size() < size + sizeof(uint64_t)) padding_.resize(size + sizeof(uint64_t));
-  Random random(id.low);
+  Random random(request.id.low);
   for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-    const uint64_t characters = (random.draw_bits() & 0x3f3f3f3f3f3f3f3f) + 0x3030303030303030;
+    uint64_t characters = random.draw_bits();
+    if (!request.has_binary_padding)
+      characters = (characters & 0x3f3f3f3f3f3f3f3f) + 0x3030303030303030;
     std::memcpy(&padding_[offset], &characters, sizeof(characters));
   }
   return {padding_.data(), size};

@@ -28,6 +28,7 @@ struct Request {
   uint32_t run_tag = 0;      // Part of each account name, so that runs share no account.
   CommandKind kind = CommandKind::kOther;
   RequestClass request_class = RequestClass::kWrite;
+  bool has_binary_padding = false;
 };
 
 using UuidText = std::array<char, 36>;
@@ -36,9 +37,9 @@ UuidText format_uuid(Hash128 id);
 class RequestEncoder {
  public:
   void append_request(Bytes& output, const Request& request);
-  // Returns `size` printable bytes that depend on `id` and carry 6 bits each, so that compression
-  // gains little. The view is valid until the next call.
-  ByteView generate_padding(Hash128 id, size_t size);
+  // Returns `size` random bytes that depend on `request.id`. Unless `request.has_binary_padding`,
+  // they are printable, and carry 6 bits each. The view is valid until the next call.
+  ByteView generate_padding(const Request& request, size_t size);
 
  private:
   Bytes padding_;

@@ -44,6 +44,20 @@ double compute_share(uint64_t part, uint64_t total) {
   return total == 0 ? 0 : static_cast<double>(part) / static_cast<double>(total);
 }
 
+// Keeps the largest increase that any node has in each counter of blocked or throttled time.
+void merge_blocked_time(const std::string& node_name, const nlohmann::json& initial_metrics,
+                        const nlohmann::json& metrics, Json& maxima) {
+  for (const auto& [key, value] : metrics.items()) {
+    const std::string_view name = std::string_view(key).substr(0, key.find('{'));
+    if (!name.ends_with("_blocked_seconds_total") && !name.ends_with("_throttled_seconds_total"))
+      continue;
+    const double seconds =
+        value.get<double>() - (initial_metrics.is_null() ? 0 : initial_metrics.value(key, 0.0));
+    if (seconds > (maxima.contains(key) ? maxima[key]["seconds"].get<double>() : 0))
+      maxima[key] = {{"seconds", seconds}, {"node", node_name}};
+  }
+}
+
 }  // namespace
 
 void ResourceMonitor::add_process(const std::string& name, pid_t pid,
@@ -116,6 +130,7 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   uint64_t batch_count = 0;
   uint64_t late_batch_count = 0;
   uint64_t view_change_count = 0;
+  Json blocked_time = Json::object();
   for (size_t index = 0; index < nodes.size(); ++index) {
     const nlohmann::json& initial = initial_statuses_[index];
     const nlohmann::json& status = statuses[index];
@@ -139,8 +154,12 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
         get_increase(initial_metrics_[index], metrics[index], "replica_late_batches_total");
     // A view's number names its leader, so one view change can skip several numbers.
     view_change_count = std::max(view_change_count, get_increase(initial, status, "view_changes"));
+    merge_blocked_time(nodes[index].name,
+                       has_restarted ? nlohmann::json() : initial_metrics_[index], metrics[index],
+                       blocked_time);
     result["nodes"][nodes[index].name] = {{"status", status}, {"metrics", metrics[index]}};
   }
+  result["blocked_time"] = std::move(blocked_time);
   result["fast_commits"] = fast_count;
   result["slow_commits"] = slow_count;
   result["fast_path_share"] = compute_share(fast_count, fast_count + slow_count);

@@ -21,7 +21,7 @@ Result<std::unique_ptr<ScratchCluster>> ScratchCluster::start(const BenchOptions
                                         fmt::format("--proxies={}", options.proxy_count),
                                         fmt::format("--base-port={}", options.base_port),
                                         "--durability=" + options.durability};
-  if (!options.faults.empty() || options.zone_round_trip_us > 0) {
+  if (!options.faults.empty() || !options.schedule.empty() || options.zone_round_trip_us > 0) {
     arguments.emplace_back("--enable-faults");
   }
   for (const std::string& setting : options.settings) arguments.push_back("--set=" + setting);

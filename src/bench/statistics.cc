@@ -58,7 +58,7 @@ Statistics::Statistics(const LoadPlan& plan, MonotonicTime start_time, Duration 
       period_latencies_(kPeriodCount) {
   MonotonicTime end_time = start_time;
   for (const RateStep& step : plan.steps) {
-    steps_.push_back({end_time += step.duration, step.rate, step.duration});
+    steps_.push_back({end_time += step.duration, step.rate, step.duration, step.label});
   }
   period_length_ = std::max<Duration>((end_time - measurement_start_) / kPeriodCount, 1ns);
   for (const Endpoint& server : plan.endpoints.servers) {
@@ -258,7 +258,8 @@ Json Statistics::to_json() const {
   for (const Step& step : steps_) {
     const double seconds = convert_to_seconds(step.duration);
     json["steps"].push_back(
-        {{"seconds", seconds},
+        {{"label", step.label},
+         {"seconds", seconds},
          {"offered_rate", std::round(step.offered_rate)},
          {"commit_rate", std::round(static_cast<double>(step.reply_count) / seconds)},
          {"latency", step.latency.to_json()}});

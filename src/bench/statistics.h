@@ -69,6 +69,7 @@ class Statistics {
     MonotonicTime end_time;
     double offered_rate = 0;
     Duration duration{};
+    std::string label;
     uint64_t reply_count = 0;  // By receive time.
     MonotonicTime backlog_end;
     LatencyDistribution latency;  // By scheduled time.

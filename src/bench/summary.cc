@@ -68,12 +68,12 @@ std::string format_summary(const Json& result) {
   }
   if (result.contains("background_latency"))
     add_line("other proxies", format_latency(result["background_latency"]));
-  if (const Json& faults = result["options"]["faults"];
-      std::count(faults.begin(), faults.end(), "zone-return") > 0) {
-    size_t step_index = 0;
-    for (const char* label : {"  all up", "  zone away", "  catching up", "  new leader"}) {
-      add_line(label, format_latency(result["steps"][++step_index]["latency"]));
-    }
+  for (const Json& step : result["steps"]) {
+    const auto label = step["label"].get<std::string>();
+    if (label.empty()) continue;
+    add_line("step",
+             fmt::format("{}: {:g} s, {:.0f} committed/s, {}", label, get_number(step, "seconds"),
+                         get_number(step, "commit_rate"), format_latency(step["latency"])));
   }
   if (const Json& stages = result["median_stages_us"]; !stages.empty())
     add_line("median", format_stages(stages));
@@ -90,6 +90,12 @@ std::string format_summary(const Json& result) {
         fmt::format("{:.1f}% of commits; {:.2f}% of batches late; {} view changes",
                     100 * get_number(result, "fast_path_share"),
                     100 * get_number(result, "late_batch_share"), result["view_changes"].dump()));
+  }
+  if (result.contains("blocked_time")) {
+    for (const auto& [metric, maximum] : result["blocked_time"].items()) {
+      add_line("blocked", fmt::format("{:.3f} s on {}: {}", get_number(maximum, "seconds"),
+                                      maximum["node"].get<std::string>(), metric));
+    }
   }
   add_line("longest gap",
            fmt::format("{:.1f} ms, at {:.2f} s", get_number(result, "longest_gap_ms"),

@@ -92,7 +92,8 @@ Request Workload::create_request(CommandKind kind, Random& random) const {
           .amount = static_cast<uint32_t>(1 + random.draw_below(kMaxAmount)),
           .padded_size = draw_size(random),
           .run_tag = static_cast<uint32_t>(Random(run_seed_).draw_bits()),
-          .kind = kind};
+          .kind = kind,
+          .has_binary_padding = options_.has_binary_payloads};
 }
 
 uint32_t Workload::draw_size(Random& random) const {

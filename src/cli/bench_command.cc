@@ -1,7 +1,7 @@
 #include "bench/bench.h"
-#include "bench/cluster_control.h"
 #include "bench/profiles.h"
 #include "bench/quorum_floor.h"
+#include "bench/schedule.h"
 #include "cli/client_options.h"
 
 namespace cidrel {
@@ -63,6 +63,9 @@ void add_cluster_options(ProfileOverrides& overrides) {
   overrides.add_option("--keep-data", &BenchOptions::keeps_data, "Keep the local cluster's files");
   overrides.add_option("--fault", &BenchOptions::faults, "Add a fault; repeatable")
       .restrict_to_choices(bench::list_fault_names());
+  overrides.add_option(
+      "--at", &BenchOptions::schedule,
+      "SECONDS:ACTION or PERCENT%:ACTION, such as 5:rate=1000 or 50%:kill-leader; repeatable");
   overrides.add_option("--zone-rtt-us", &BenchOptions::zone_round_trip_us,
                        "Round trip injected between zones");
   overrides.add_option("--fault-command", &BenchOptions::fault_command,
@@ -91,6 +94,8 @@ void add_load_options(ProfileOverrides& overrides) {
       .restrict_to_range(1, 1000);
   overrides.add_option("--wait", &BenchOptions::wait_mode, "What an idle worker does")
       .restrict_to_choices({"auto", "spin", "sleep"});
+  overrides.add_option("--share-cores", &BenchOptions::shares_cores,
+                       "Reserve no cores for spinning workers");
   overrides
       .add_option("--client-timeout", &BenchOptions::client_timeout_seconds,
                   "Seconds before an unanswered connection is closed")
@@ -113,6 +118,8 @@ void add_workload_options(ProfileOverrides& overrides) {
       .add_option("--max-command-bytes", &WorkloadOptions::max_command_bytes,
                   "Vary the size of writes from --command-bytes to this")
       .restrict_to_range(0, 65536);
+  overrides.add_option("--binary-payloads", &WorkloadOptions::has_binary_payloads,
+                       "Make memos and appended data incompressible");
   for (const auto& [name, member, description] :
        {std::tuple{"--balance-share", &WorkloadOptions::balance_share, "LEDGER.BALANCE"},
         {"--request-get-share", &WorkloadOptions::request_get_share, "REQUEST.GET"},

@@ -37,6 +37,16 @@ def test_zone_return_profile_needs_the_restarted_follower(tmp_path):
     assert result["check"]["final_retries"] > 0
 
 
+@pytest.mark.release_only
+def test_schedule_changes_the_rate_and_strands_the_leader(tmp_path):
+    result = run_profile(tmp_path, "light", "--replicas", 3, "--binary-payloads",
+                         "--at", "1:strand-leader", "--at", "50%:rate=2000", "--at", "3:heal",
+                         "--tolerate-unavailability", duration=4)
+    assert [step["offered_rate"] for step in result["steps"]] == [1000, 1000, 1000, 2000, 2000]
+    assert result["view_changes"] >= 1
+    assert result["check"]["final_retries"] > 0
+
+
 @pytest.mark.exclusive
 def test_quorum_floor_starts_local_servers(tmp_path):
     result = run_bench(tmp_path, "--target", "quorum-floor", "--replicas", 3,
