@@ -17,7 +17,6 @@ namespace {
 // The longest that one queue is served before the loop looks at other work. A batch costs as much
 // as several replies, so a short slice starves the replies (journal/proxy-event-loop.md).
 constexpr Duration kTimeSlice = 1ms;
-constexpr size_t kMaxTransferBytes = size_t{64} << 10;
 // More threads would wait for the event loop, which parses and answers every command.
 constexpr size_t kMaxTransferThreads = 5;
 // A group of this size takes several times as long as waking a thread for it.
@@ -344,6 +343,7 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
     serve_client(queue, kind, false);
     now_ = runtime_.read_clock();
   }
+  if (transfer_pool_.has_free_group()) transfer_pool_.start_group(kind);  // Of shared replies.
 }
 
 // With thousands of connections, cache misses take a third of this thread's time.
@@ -405,6 +405,11 @@ void ClientServer::write_output(Client& client, bool is_offloaded) {
   const ByteView output = core_.get_output(client.connection).substr(0, kMaxTransferBytes);
   if (output.empty() || client.is_write_blocked) return resume_or_finish(client);
   ++write_call_count_;
+  if (SharedOutput shared = core_.get_shared_output(client.connection);
+      shared.reply && transfer_pool_.has_free_group()) {
+    client.has_task = true;
+    return transfer_pool_.add_shared_write(client.stream, std::move(shared));
+  }
   if (!is_offloaded) return finish_write(client, client.stream.write(output));
   client.has_task = true;
   transfer_pool_.add_write(client.stream, output);

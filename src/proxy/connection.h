@@ -14,6 +14,7 @@
 #include "proxy/connection_stream.h"
 #include "proxy/resp_parser.h"
 #include "proxy/resp_writer.h"
+#include "proxy/shared_reply.h"
 #include "state/command.h"
 
 namespace cidrel {
@@ -67,6 +68,14 @@ struct Request {
 
 using RequestQueue = IntrusiveList<Request, &Request::batch_hook>;
 
+// Consecutive replies of one connection. At most one of the members is set.
+struct OutputChunk {
+  Bytes bytes;
+  SharedReplyPointer shared_reply;
+
+  size_t get_size() const { return shared_reply ? shared_reply->get_size() : bytes.size(); }
+};
+
 enum class PasswordCheck : uint8_t { kNone, kRunning, kAccepted, kRejected };
 
 struct Connection {
@@ -88,9 +97,9 @@ struct Connection {
   Bytes input;
   // Unsent replies are `output` from `output_offset` on, then `later_outputs`. They are kept in
   // chunks, so that a large backlog is never copied.
-  Bytes output;
+  OutputChunk output;
   size_t output_offset = 0;
-  std::list<Bytes> later_outputs;
+  std::list<OutputChunk> later_outputs;
   size_t output_bytes = 0;             // Of all chunks.
   bool ignores_other_buffers = false;  // See ConnectionTable::exempt_blocked_connection().
   size_t tls_input_bytes = 0;          // Received, but not yet in `input`.
@@ -101,7 +110,7 @@ struct Connection {
   RequestQueue queued_requests;
   // A LOG.READ, always the last of `requests`: later commands must not affect its result.
   Request* log_read = nullptr;
-  Position next_log_position;  // Follows the range of the last LOG.READ.
+  SharedReplyPointer log_reply;  // Replaces the `bytes` of an answered `log_read`.
   uint32_t request_count = 0;
   uint32_t submitted_count = 0;
   ConnectionStream stream;

@@ -19,6 +19,8 @@ constexpr size_t kGuaranteedOutputBytes = size_t{256} << 10;
 constexpr size_t kMaxReusedRequestBytes = 512;
 constexpr size_t kOutputChunkBytes = size_t{64} << 10;
 constexpr size_t kMaxSpareOutputCount = 256;
+// Copying and sending a smaller reply costs no more than passing it to another thread.
+constexpr size_t kMinSharedReplyBytes = size_t{16} << 10;
 
 void free_buffer(Bytes& buffer) { Bytes().swap(buffer); }
 
@@ -63,6 +65,7 @@ void ConnectionTable::abort_connection(Connection& connection) {
     if (request->state != Request::State::kSubmitted) release_request(*request);
   });
   connection.log_read = nullptr;
+  connection.log_reply = nullptr;
   release_output(connection);
   connection.later_outputs.clear();
   connection.output_bytes = 0;
@@ -152,6 +155,17 @@ void ConnectionTable::finish_request(Request& request) {
   emit_replies(*request.connection);
 }
 
+void ConnectionTable::finish_log_read(Connection& connection, SharedReplyPointer reply) {
+  Request& request = *connection.log_read;
+  request.bytes.clear();
+  if (reply->get_size() < kMinSharedReplyBytes) {
+    reply->copy_to(request.bytes);
+  } else {
+    connection.log_reply = std::move(reply);
+  }
+  finish_request(request);
+}
+
 void ConnectionTable::fail_request(Request& request, std::string_view code,
                                    std::string_view message) {
   start_reply(request).write_error(code, message);
@@ -169,7 +183,11 @@ void ConnectionTable::emit_replies(Connection& connection) {
   while (!connection.requests.empty() &&
          connection.requests.front().state == Request::State::kAnswered) {
     Request& request = connection.requests.front();
-    append_output(connection, request.bytes);
+    if (connection.log_read == &request && connection.log_reply) {
+      append_log_reply(connection);
+    } else {
+      append_output(connection, request.bytes);
+    }
     if (connection.log_read == &request) connection.log_read = nullptr;
     connection.request_bytes -= request.charged_bytes;
     --connection.request_count;
@@ -182,10 +200,11 @@ void ConnectionTable::emit_replies(Connection& connection) {
 
 void ConnectionTable::append_output(Connection& connection, Bytes& reply) {
   connection.output_bytes += reply.size();
-  Bytes* chunk =
-      connection.later_outputs.empty() ? &connection.output : &connection.later_outputs.back();
-  if (!chunk->empty() && chunk->size() + reply.size() > kOutputChunkBytes) {
-    chunk = &connection.later_outputs.emplace_back();
+  OutputChunk& last =
+      connection.later_outputs.empty() ? connection.output : connection.later_outputs.back();
+  Bytes* chunk = &last.bytes;
+  if (last.shared_reply || (!chunk->empty() && chunk->size() + reply.size() > kOutputChunkBytes)) {
+    chunk = &connection.later_outputs.emplace_back().bytes;
   }
   if (reply.size() > kOutputChunkBytes) return chunk->swap(reply);
   if (chunk->empty() && !spare_outputs_.empty()) {
@@ -195,11 +214,19 @@ void ConnectionTable::append_output(Connection& connection, Bytes& reply) {
   chunk->append(reply);
 }
 
+void ConnectionTable::append_log_reply(Connection& connection) {
+  OutputChunk& chunk =
+      connection.output_bytes == 0 ? connection.output : connection.later_outputs.emplace_back();
+  chunk.shared_reply = std::move(connection.log_reply);
+  connection.output_bytes += chunk.get_size();
+}
+
 void ConnectionTable::release_output(Connection& connection) {
-  Bytes output;
-  output.swap(connection.output);
+  connection.output_bytes -= connection.output.get_size();
   connection.output_offset = 0;
-  connection.output_bytes -= output.size();
+  connection.output.shared_reply = nullptr;
+  Bytes output;
+  output.swap(connection.output.bytes);
   if (!output.empty() && output.capacity() <= kOutputChunkBytes &&
       spare_outputs_.size() < kMaxSpareOutputCount) {
     output.clear();
@@ -215,13 +242,15 @@ void ConnectionTable::record_input(Connection& connection, bool has_parsed_comma
 void ConnectionTable::consume_output(Connection& connection, size_t size) {
   connection.progress_time = now_;
   connection.output_offset += size;
-  if (connection.output_offset == connection.output.size()) {
+  if (connection.output_offset == connection.output.get_size()) {
     release_output(connection);
     if (!connection.later_outputs.empty()) {
-      connection.output.swap(connection.later_outputs.front());
+      connection.output = std::move(connection.later_outputs.front());
       connection.later_outputs.pop_front();
       mark_changed(connection);
     }
+  } else if (connection.output.shared_reply) {
+    mark_changed(connection);
   }
   update_buffer_charge(connection);
   mark_resumable(connection);

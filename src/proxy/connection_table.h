@@ -52,6 +52,8 @@ class ConnectionTable {
   static RespWriter start_reply(Request& request);
   // Emits the reply in its turn, and releases `request` then.
   void finish_request(Request& request);
+  // Likewise, for `connection.log_read`.
+  void finish_log_read(Connection& connection, SharedReplyPointer reply);
   void fail_request(Request& request, std::string_view code, std::string_view message);
   // Emits `reply` after the replies of all earlier commands.
   void add_reply(Connection& connection, ByteView reply);
@@ -89,6 +91,7 @@ class ConnectionTable {
                          const Connection* blocked_connection = nullptr);
   void emit_replies(Connection& connection);
   void append_output(Connection& connection, Bytes& reply);
+  static void append_log_reply(Connection& connection);
   void release_output(Connection& connection);
   void update_buffer_charge(Connection& connection);
 

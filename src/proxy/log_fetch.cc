@@ -10,7 +10,7 @@
 namespace cidrel {
 namespace {
 
-// An estimate of what RESP adds to an entry, to allocate the reply once.
+// An estimate of what RESP adds to an entry, to size the blocks.
 constexpr size_t kFramingBytesPerEntry = 160;
 
 }  // namespace
@@ -18,7 +18,8 @@ constexpr size_t kFramingBytesPerEntry = 160;
 LogFetch::LogFetch(const LogRange& range, Position tail, uint32_t max_bytes)
     : range_(range),
       required_position_(std::min(tail, range.from + (range.count - 1))),
-      remaining_bytes_(max_bytes) {}
+      remaining_bytes_(max_bytes),
+      entries_(range.from) {}
 
 LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex replica,
                                        const CommandTable& commands) {
@@ -34,7 +35,7 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
     if (indicates_absent_entry(page.get_error())) denying_sources_.insert(replica);
     failure_ = fmt::format("replica {}: {}", replica, page.get_error().message);
     if (page.get_error().error_number == kUnavailableObjectError) {
-      if (entry_count_ > 0) return complete_reply();
+      if (entry_count_ > 0) return Outcome::kComplete;
       denying_sources_.insert(replica);
       archive_failure_ = page.get_error().message;
     }
@@ -46,7 +47,7 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
     return Outcome::kLoading;
   }
   if (page->is_trimmed) {
-    if (entry_count_ > 0) return complete_reply();
+    if (entry_count_ > 0) return Outcome::kComplete;
     denying_sources_.insert(replica);
     oldest_position_ =
         std::min(oldest_position_.value_or(page->oldest_position), page->oldest_position);
@@ -59,7 +60,7 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
   remaining_bytes_ -= std::min(remaining_bytes_, page->entries.size());
   const bool is_cut_short =
       page->entry_count > 0 && (remaining_bytes_ == 0 || page->last_position >= required_position_);
-  if (is_cut_short || range_.from + entry_count_ > required_position_) return complete_reply();
+  if (is_cut_short || range_.from + entry_count_ > required_position_) return Outcome::kComplete;
   CIDREL_PROBE("proxy.log_source_lagging");
   denying_sources_.insert(replica);
   failure_ = fmt::format("replica {} has committed only through position {}, not {}", replica,
@@ -74,8 +75,8 @@ bool LogFetch::is_denied_by(std::span<const ReplicaIndex> sources) const {
 
 bool LogFetch::render_entries(ByteView entries, uint32_t entry_count,
                               const CommandTable& commands) {
-  reply_.reserve(reply_.size() + entries.size() + entry_count * kFramingBytesPerEntry);
-  RespWriter writer(reply_, range_.format);
+  Bytes encoded;
+  RespWriter writer(encoded, range_.format);
   ByteReader reader(entries);
   HistoryEntry entry;
   ParsedCommand command;
@@ -92,16 +93,12 @@ bool LogFetch::render_entries(ByteView entries, uint32_t entry_count,
     for (const ByteView word : words.get_words()) writer.write_bulk_string(word);
     render_reply(reply, writer);
     if (range_.has_time) writer.write_integer(entry.wall_time_us);
+    entries_.append_entry(encoded, encoded.size() + reader.get_remainder().size() +
+                                       (entry_count - index - 1) * kFramingBytesPerEntry);
+    encoded.clear();
     ++entry_count_;
   }
   return true;
-}
-
-LogFetch::Outcome LogFetch::complete_reply() {
-  Bytes header;
-  RespWriter(header, range_.format).write_array_header(entry_count_);
-  reply_.insert(0, header);
-  return Outcome::kComplete;
 }
 
 }  // namespace cidrel

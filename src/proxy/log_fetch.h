@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/peer_rpc.h"
+#include "proxy/encoded_entries.h"
 #include "proxy/resp_writer.h"
 #include "state/command_table.h"
 
@@ -25,7 +26,7 @@ struct LogRange {
 class LogFetch {
  public:
   enum class Outcome {
-    kComplete,  // take_reply() is ready.
+    kComplete,  // get_entries() is ready.
     kLagging,   // The replica has not yet committed the last required entry.
     kLoading,   // The replica is downloading the entries from the archive.
     kTrimmed,
@@ -38,7 +39,7 @@ class LogFetch {
   // Adds the entries that `replica` has. After any outcome but kComplete it may be called again.
   Outcome fetch_page(PeerRpcClient& client, ReplicaIndex replica, const CommandTable& commands);
 
-  Bytes take_reply() { return std::move(reply_); }
+  const EncodedEntries& get_entries() const { return entries_; }
   uint32_t get_entry_count() const { return entry_count_; }
   // Whether the range cannot be read. Replicas trim independently, and one that cannot reach the
   // archive cannot tell, so each of `sources` must have denied it.
@@ -54,12 +55,11 @@ class LogFetch {
 
  private:
   bool render_entries(ByteView entries, uint32_t entry_count, const CommandTable& commands);
-  Outcome complete_reply();
 
   const LogRange range_;
   const Position required_position_;
   size_t remaining_bytes_;
-  Bytes reply_;
+  EncodedEntries entries_;
   uint32_t entry_count_ = 0;
   std::optional<Position> oldest_position_;
   Position first_local_position_;

@@ -8,14 +8,11 @@
 namespace cidrel {
 namespace {
 
-constexpr uint64_t kMaxEntryCount = 10'000;
 // A longer BLOCK is treated as unlimited, which avoids overflow.
 constexpr uint64_t kMaxBlockMilliseconds = uint64_t{1} << 40;
-constexpr uint64_t kMinPageBytes = uint64_t{16} << 10;
 
-// Bounds on one poll, so that thousands of readers that wake together do not delay commits.
+// A bound on one poll, so that thousands of readers that wake together do not delay commits.
 constexpr size_t kMaxReadersPerPoll = 8;
-constexpr size_t kMaxCopiedBytesPerPoll = size_t{256} << 10;
 
 // Smaller pages gain too little from prefetching. The last limit is for all consumers together.
 constexpr uint32_t kMinPrefetchedEntryCount = 500;
@@ -41,10 +38,16 @@ constexpr uint64_t kMaxOverduePageBytes = kMaxHistoryPageBytes / 8;
 constexpr uint64_t kTimeoutPageDivisor = 8;
 constexpr size_t kMaxPageLimitCount = 4096;
 
-Bytes encode_error(std::string_view code, std::string_view message) {
+EncodedEntries::Reply make_reply_without_entries(ByteView bytes) {
+  auto reply = std::make_shared<SharedReply>();
+  reply->append_copy(bytes);
+  return {std::move(reply)};
+}
+
+EncodedEntries::Reply encode_error(std::string_view code, std::string_view message) {
   Bytes reply;
   RespWriter(reply, RespVersion::kResp2).write_error(code, message);
-  return reply;
+  return make_reply_without_entries(reply);
 }
 
 // A replica that answered no call may store positions between `from` and the deniers'
@@ -98,17 +101,21 @@ Status LogReader::prepare_read(Connection& connection, std::span<const ByteView>
 void LogReader::handle_tail(MonotonicTime now, Connection& connection, Position tail) {
   const ClientId client_id = connection.client_id;
   Read& read = reads_.at(client_id);
-  const bool is_sequential = read.range.from == connection.next_log_position;
-  size_t& sequential_count = sequential_counts_[client_id];
-  sequential_count = is_sequential ? sequential_count + 1 : 0;
-  connection.next_log_position = read.range.from + read.range.count;
+  Consumer& consumer = consumers_[client_id];
+  const bool is_sequential = read.range.from == consumer.range_end;
+  consumer.sequential_count = is_sequential ? consumer.sequential_count + 1 : 0;
+  consumer.range_end = read.range.from + read.range.count;
+  read.may_use_feed = read.range.from == consumer.reply_end;
   if (read.range.from <= tail) {
     read.timeout_time = connection.log_read->arrival_time + options_.request_timeout;
-    join_group(now, client_id, read, tail);
-    if (is_sequential) prefetch_pages(now, read.range, tail, sequential_count);
+    read.tail = tail;
+    if (join_feed(now, client_id, read)) return;
+    join_group(now, client_id, read);
+    if (is_sequential) prefetch_pages(now, read.range, tail, consumer.sequential_count);
     return;
   }
-  if (read.block_duration == 0ns) return finish_read(client_id, Bytes(kEmptyArray));
+  if (read.block_duration == 0ns)
+    return finish_read(client_id, make_reply_without_entries(kEmptyArray));
   if (read.block_duration != Duration::max()) {
     read.block_end_time = std::min(read.block_end_time, now + read.block_duration);
   }
@@ -131,7 +138,7 @@ void LogReader::limit_blocking(const Connection& connection, MonotonicTime time)
 
 void LogReader::detach_connection(const Connection& connection) {
   erase_read(connection.client_id);
-  sequential_counts_.erase(connection.client_id);
+  consumers_.erase(connection.client_id);
 }
 
 void LogReader::erase_read(ClientId client_id) {
@@ -146,6 +153,7 @@ void LogReader::erase_read(ClientId client_id) {
 void LogReader::drop_cached_pages() {
   for (const GroupPointer& group : std::exchange(prefetches_, {})) group->is_prefetch = false;
   open_groups_.clear();
+  feeds_.clear();
 }
 
 void LogReader::unblock_read(ClientId client_id, Read& read) {
@@ -162,7 +170,8 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
     const GroupPointer group = prefetches_.front();
     drop_prefetch(group);
   }
-  deliver_replies();
+  deliver_replies(now);
+  expire_feeds(now);
   expire_reads(now);
   const Position known_position = submitter.get_known_position();
   // Without a quorum the known position is stale, so the absence of an entry is no answer.
@@ -203,9 +212,10 @@ void LogReader::wake_readers(MonotonicTime now, Position known_position, bool ha
     unblock_read(client_id, read);
     if (has_entry) {
       read.timeout_time = now + options_.request_timeout;
-      join_group(now, client_id, read, known_position);
+      read.tail = known_position;
+      if (!join_feed(now, client_id, read)) join_group(now, client_id, read);
     } else {
-      finish_read(client_id, Bytes(kEmptyArray));
+      finish_read(client_id, make_reply_without_entries(kEmptyArray));
     }
   }
 }
@@ -238,9 +248,9 @@ void LogReader::expire_reads(MonotonicTime now) {
 
 uint64_t LogReader::choose_page_bytes(const Group& group) const {
   if (connections_.is_buffer_memory_low()) return kMinPageBytes;
-  // Each reader gets a copy, and together they must stay far from the eviction limit.
-  uint64_t page_bytes =
-      options_.max_client_buffer_bytes / 32 / std::max<size_t>(group.readers.size(), 1);
+  // Each reader is charged for the page, and together they must stay far from the eviction limit.
+  const size_t charge_count = group.is_feed ? 1 : std::max<size_t>(group.readers.size(), 1);
+  uint64_t page_bytes = options_.max_client_buffer_bytes / 32 / charge_count;
   if (const auto limit = page_limits_.find(group.range.from); limit != page_limits_.end())
     page_bytes = std::min(page_bytes, limit->second);
   return std::clamp<uint64_t>(page_bytes, kMinPageBytes,
@@ -265,14 +275,19 @@ void LogReader::advance_page_limit(MonotonicTime now, const Group& group) {
   set_page_limit(next, group.max_page_bytes * (is_fast ? 2 : 1));
 }
 
-void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail) {
-  const GroupPointer group = read.group = find_or_create_group(now, read.range);
+void LogReader::add_reader(const GroupPointer& group, ClientId client_id, Read& read) {
+  read.group = group;
   timeout_times_.emplace(read.timeout_time, client_id);
-  group->tail = std::max(group->tail, tail);
+  group->tail = std::max(group->tail, read.tail);
   group->readers.insert(client_id);
+}
+
+void LogReader::join_group(MonotonicTime now, ClientId client_id, Read& read) {
+  const GroupPointer group = find_or_create_group(now, read.range);
+  add_reader(group, client_id, read);
   if (!group->is_prefetch) return;
   drop_prefetch(group);
-  if (!group->reply.empty()) answered_groups_.push_back(group);
+  if (group->reply.bytes) answered_groups_.push_back(group);
 }
 
 LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const LogRange& range) {
@@ -346,7 +361,9 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
                                       .tail = group->tail,
                                       .readers = std::exchange(group->readers, {}),
                                       .is_replacement = true,
-                                      .is_overdue = is_overdue});
+                                      .is_overdue = is_overdue,
+                                      .is_feed = group->is_feed});
+    replace_feed_group(group, replacement);
     for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
     scheduled_groups_.emplace(now, replacement);
   }
@@ -413,6 +430,7 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     if (group->readers.empty()) return;
   }
   if (!group->fetch) {
+    group->first_start_time = now;
     group->max_page_bytes = choose_page_bytes(*group);
     group->fetch = std::make_unique<LogFetch>(group->range, group->tail, group->max_page_bytes);
   }
@@ -490,8 +508,11 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
     archive_source_ = group->source;
     group->source_offset = 0;
   }
+  const auto build_reply = [&] {
+    return fetch.get_entries().build_reply(group->range.from, group->range.count, SIZE_MAX);
+  };
   if (group->is_prefetch && group->outcome == LogFetch::Outcome::kComplete) {
-    group->reply = fetch.take_reply();
+    group->reply = build_reply();
     return;
   }
   if (group->is_prefetch) return drop_prefetch(group);
@@ -503,7 +524,7 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
   }
   const bool is_denied = fetch.is_denied_by(group->quorum_sources);
   if (group->outcome == LogFetch::Outcome::kComplete) {
-    group->reply = fetch.take_reply();
+    if (!group->is_feed) group->reply = build_reply();
     advance_page_limit(now, *group);
   } else if (is_denied && fetch.get_oldest_position() && fetch.get_archive_failure().empty()) {
     group->reply = encode_error(
@@ -522,37 +543,35 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
     scheduled_groups_.emplace(now + kFirstRetryDelay * (1 << doublings), group);
     return;
   }
+  if (group->is_feed) extend_feed(group);
   answered_groups_.push_back(group);
 }
 
-void LogReader::deliver_replies() {
-  size_t copied_bytes = 0;
-  for (size_t count = 0; count < kMaxReadersPerPoll && copied_bytes < kMaxCopiedBytesPerPoll &&
-                         !answered_groups_.empty();
-       ++count) {
+void LogReader::deliver_replies(MonotonicTime now) {
+  for (size_t count = 0; count < kMaxReadersPerPoll && !answered_groups_.empty(); ++count) {
     Group& group = *answered_groups_.front();
     if (group.readers.empty()) {
       answered_groups_.pop_front();
       continue;
     }
-    const ClientId client_id = *group.readers.begin();
-    entry_count_ +=
-        group.outcome == LogFetch::Outcome::kComplete ? group.fetch->get_entry_count() : 0;
-    if (group.readers.size() == 1) {
-      finish_read(client_id, std::move(group.reply));
-      answered_groups_.pop_front();
-    } else {
-      copied_bytes += group.reply.size();
+    const ClientId client_id = group.readers.extract(group.readers.begin()).value();
+    Read& read = reads_.at(client_id);
+    const bool has_failed = group.outcome != LogFetch::Outcome::kComplete;
+    if (!group.is_feed || (has_failed && read.range.from == group.range.from)) {
       finish_read(client_id, group.reply);
+    } else if (has_failed || !join_feed(now, client_id, read)) {
+      join_group(now, client_id, read);
     }
   }
 }
 
-void LogReader::finish_read(ClientId client_id, Bytes reply) {
-  Request& request = *reads_.at(client_id).connection->log_read;
+void LogReader::finish_read(ClientId client_id, const EncodedEntries::Reply& reply) {
+  const Read& read = reads_.at(client_id);
+  Connection& connection = *read.connection;
+  if (reply.entry_count > 0) consumers_[client_id].reply_end = read.range.from + reply.entry_count;
+  entry_count_ += reply.entry_count;
   erase_read(client_id);
-  request.bytes = std::move(reply);
-  connections_.finish_request(request);
+  connections_.finish_log_read(connection, reply.bytes);
 }
 
 void LogReader::report_metrics(MetricSink& sink) const {

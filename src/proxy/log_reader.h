@@ -18,6 +18,8 @@ namespace cidrel {
 // reaches it. Readers that wait for the same range share one fetch. A few background threads fetch
 // and encode, and none of them ever waits for a commit. For a consumer that is catching up, they
 // fetch its next pages in parallel. A fetch can block for seconds, so no timeout waits for one.
+//
+// Consumers at the tail share a feed: one sequence of fetches, whose entries are encoded once.
 class LogReader {
  public:
   LogReader(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
@@ -40,6 +42,9 @@ class LogReader {
  private:
   using ClientId = uint64_t;
 
+  static constexpr uint32_t kMaxEntryCount = 10'000;
+  static constexpr uint64_t kMinPageBytes = uint64_t{16} << 10;
+
   struct Group {
     LogRange range;
     Position tail;
@@ -49,8 +54,10 @@ class LogReader {
     bool is_prefetch = false;     // No reader has asked for the range yet.
     bool is_replacement = false;  // Of a group whose fetch has stalled.
     bool is_overdue = false;      // That fetch was overdue, so this one takes a smaller page.
+    bool is_feed = false;         // It extends a feed, and its readers have their own ranges.
     // The rest is set by the first fetch.
     std::unique_ptr<LogFetch> fetch;
+    MonotonicTime first_start_time;
     uint64_t max_page_bytes = 0;
     LogFetch::Outcome outcome = LogFetch::Outcome::kFailed;
     size_t attempt_count = 0;
@@ -61,7 +68,7 @@ class LogReader {
     MonotonicTime start_time;                   // Of the last attempt, or kNever without a call.
     std::vector<ReplicaIndex> loading_sources;  // Those that download the range from the archive.
     MonotonicTime second_download_time = kNever;
-    Bytes reply;
+    EncodedEntries::Reply reply;
   };
   using GroupPointer = std::shared_ptr<Group>;
   struct Read {
@@ -72,7 +79,22 @@ class LogReader {
     bool is_blocked = false;
     GroupPointer group;
     MonotonicTime timeout_time;  // While it has a group.
+    Position tail;               // Likewise.
+    bool may_use_feed = false;
   };
+  struct Consumer {
+    Position range_end;           // Follows the range of the last read.
+    Position reply_end;           // Follows the last entry that it was sent.
+    size_t sequential_count = 0;  // Of the reads that began at `range_end`.
+  };
+  struct Feed {
+    EncodedEntries entries;
+    GroupPointer group;  // It fetches the next entries.
+    MonotonicTime next_fetch_time;
+    MonotonicTime last_use_time;
+  };
+  // The key has LogRange::has_time.
+  using FeedMap = std::map<std::pair<bool, RespFormat>, Feed>;
   struct Worker {
     bool is_busy = false;
     GroupPointer group;  // Null while idle, and once the running fetch has been abandoned.
@@ -88,7 +110,14 @@ class LogReader {
   uint64_t choose_page_bytes(const Group& group) const;
   void set_page_limit(Position from, uint64_t max_bytes);
   void advance_page_limit(MonotonicTime now, const Group& group);
-  void join_group(MonotonicTime now, ClientId client_id, Read& read, Position tail);
+  FeedMap::iterator find_feed(const LogRange& range);
+  // Answers the read, or adds it to the feed's group. Returns false if it needs its own group.
+  bool join_feed(MonotonicTime now, ClientId client_id, Read& read);
+  void replace_feed_group(const GroupPointer& group, const GroupPointer& replacement);
+  void extend_feed(const GroupPointer& group);
+  void expire_feeds(MonotonicTime now);
+  void add_reader(const GroupPointer& group, ClientId client_id, Read& read);
+  void join_group(MonotonicTime now, ClientId client_id, Read& read);
   GroupPointer find_or_create_group(MonotonicTime now, const LogRange& range);
   void prefetch_pages(MonotonicTime now, LogRange range, Position tail, size_t sequential_count);
   void drop_prefetch(const GroupPointer& group);
@@ -106,8 +135,8 @@ class LogReader {
   void start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                    const Submitter& submitter);
   void handle_outcome(MonotonicTime now, const GroupPointer& group, const Submitter& submitter);
-  void deliver_replies();
-  void finish_read(ClientId client_id, Bytes reply);
+  void deliver_replies(MonotonicTime now);
+  void finish_read(ClientId client_id, const EncodedEntries::Reply& reply);
   void erase_read(ClientId client_id);
 
   const ProxyOptions options_;
@@ -118,7 +147,8 @@ class LogReader {
   TaskRunnerFactory& runner_factory_;
 
   std::map<ClientId, Read> reads_;
-  std::map<ClientId, size_t> sequential_counts_;  // Of the reads that continued the previous one.
+  std::map<ClientId, Consumer> consumers_;
+  FeedMap feeds_;
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
   std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;

@@ -258,7 +258,14 @@ void ProxyCore::handle_peer_close(ClockReading now, ConnectionId id) {
 
 ByteView ProxyCore::get_output(ConnectionId id) const {
   const Connection& connection = get_connection(id);
-  return ByteView(connection.output).substr(connection.output_offset);
+  const auto& [bytes, shared_reply] = connection.output;
+  return shared_reply ? shared_reply->get_bytes_at(connection.output_offset)
+                      : ByteView(bytes).substr(connection.output_offset);
+}
+
+SharedOutput ProxyCore::get_shared_output(ConnectionId id) const {
+  const Connection& connection = get_connection(id);
+  return {connection.output.shared_reply, connection.output_offset};
 }
 
 void ProxyCore::consume_output(ClockReading now, ConnectionId id, size_t size) {
@@ -268,7 +275,7 @@ void ProxyCore::consume_output(ClockReading now, ConnectionId id, size_t size) {
 
 bool ProxyCore::is_finished(ConnectionId id) const {
   const Connection& connection = get_connection(id);
-  return connection.is_closing && connection.requests.empty() && connection.output.empty();
+  return connection.is_closing && connection.requests.empty() && connection.output_bytes == 0;
 }
 
 std::optional<ConnectionId> ProxyCore::take_changed_connection() {

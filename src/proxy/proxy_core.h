@@ -13,6 +13,7 @@
 #include "config/proxy_options.h"
 #include "protocol/types/options.h"
 #include "proxy/connection_id.h"
+#include "proxy/shared_reply.h"
 
 namespace cidrel {
 
@@ -69,6 +70,8 @@ class ProxyCore {
 
   // A prefix of the unsent replies, valid until the next non-const call.
   ByteView get_output(ConnectionId id) const;
+  // If it has a reply, that is a longer prefix, which stays valid and which any thread may send.
+  SharedOutput get_shared_output(ConnectionId id) const;
   // Drops `size` sent bytes. Afterwards get_input_capacity() may have grown. Once the whole prefix
   // is sent, the connection is reported as changed if more output follows.
   void consume_output(ClockReading now, ConnectionId id, size_t size);

@@ -12,7 +12,6 @@ constexpr size_t kGroupsPerThread = 4;
 constexpr size_t kReadsPerWrite = 4;  // The ratio of their costs.
 constexpr size_t kMaxGroupBytes = size_t{256} << 10;
 constexpr size_t kPrefetchBytes = 768;
-constexpr size_t kMaxReadBytes = size_t{64} << 10;
 
 }  // namespace
 
@@ -41,6 +40,11 @@ void TransferPool::add_write(TcpStream& stream, ByteView output) {
   group.buffer.append(output);
 }
 
+void TransferPool::add_shared_write(TcpStream& stream, SharedOutput output) {
+  free_groups_.back()->jobs.push_back(
+      {&stream, stream.get_socket(), output.offset, 0, {}, std::move(output.reply)});
+}
+
 void TransferPool::start_group(TransferKind kind) {
   Group& group = *free_groups_.back();
   if (group.jobs.empty()) return;
@@ -59,7 +63,9 @@ void TransferPool::start_group(TransferKind kind) {
           if (kind == TransferKind::kRead)
             prefetch_bytes(ByteView(group.buffer).substr(job.offset, kPrefetchBytes));
           handler_(job.socket, kind, job.transfer,
-                   ByteView(group.buffer).substr(job.offset, job.transfer.size));
+                   kind == TransferKind::kRead
+                       ? ByteView(group.buffer).substr(job.offset, job.transfer.size)
+                       : ByteView());
         }
         group.jobs.clear();
         group.buffer.clear();
@@ -68,7 +74,7 @@ void TransferPool::start_group(TransferKind kind) {
 }
 
 void TransferPool::read_streams(Group& group) {
-  std::array<char, kMaxReadBytes> input;
+  std::array<char, kMaxTransferBytes> input;
   for (Job& job : group.jobs) {
     // A stream that is skipped stays readable, so its owner queues it again.
     job.transfer = group.buffer.size() >= kMaxGroupBytes
@@ -81,8 +87,25 @@ void TransferPool::read_streams(Group& group) {
 
 void TransferPool::write_streams(Group& group) {
   for (Job& job : group.jobs) {
-    job.transfer = job.stream->write(ByteView(group.buffer).substr(job.offset, job.size));
+    job.transfer = job.shared_reply
+                       ? write_shared_reply(job)
+                       : job.stream->write(ByteView(group.buffer).substr(job.offset, job.size));
   }
+}
+
+Transfer TransferPool::write_shared_reply(const Job& job) {
+  size_t offset = job.offset;
+  while (offset < job.shared_reply->get_size()) {
+    Transfer transfer =
+        job.stream->write(job.shared_reply->get_bytes_at(offset).substr(0, kMaxTransferBytes));
+    if (transfer.state != StreamState::kOpen) {
+      // The next write reports a full socket again.
+      if (transfer.state == StreamState::kBlocked && offset > job.offset) break;
+      return transfer;
+    }
+    offset += transfer.size;
+  }
+  return {.size = offset - job.offset};
 }
 
 }  // namespace cidrel

@@ -5,8 +5,11 @@
 
 #include "base/task_runner.h"
 #include "net/tcp_stream.h"
+#include "proxy/shared_reply.h"
 
 namespace cidrel {
+
+inline constexpr size_t kMaxTransferBytes = size_t{64} << 10;  // Of one call.
 
 enum class TransferKind : uint8_t { kRead, kWrite };
 
@@ -28,15 +31,18 @@ class TransferPool {
   bool is_group_full() const;
   void add_read(TcpStream& stream, size_t max_size);
   void add_write(TcpStream& stream, ByteView output);
+  // Writes until the socket is full.
+  void add_shared_write(TcpStream& stream, SharedOutput output);
   void start_group(TransferKind kind);
 
  private:
   struct Job {
     TcpStream* stream;
     int socket;
-    size_t offset;  // In the group's buffer.
+    size_t offset;  // In `shared_reply`, or else in the group's buffer.
     size_t size;
     Transfer transfer;
+    SharedReplyPointer shared_reply;
   };
   struct Group {
     std::vector<Job> jobs;
@@ -49,6 +55,7 @@ class TransferPool {
 
   static void read_streams(Group& group);
   static void write_streams(Group& group);
+  static Transfer write_shared_reply(const Job& job);
 
   CompletionHandler handler_;
   std::vector<Group> groups_;

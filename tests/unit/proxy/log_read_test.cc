@@ -376,6 +376,80 @@ TEST_F(LogReadTest, FailedOrExpiredPrefetchDoesNotAffectALaterRead) {
   }
 }
 
+// Consumer N has read through position N, for N from 1 to 5.
+class LiveFeedTest : public LogReadTest {
+ protected:
+  void SetUp() override {
+    LogReadTest::SetUp();
+    for (int last = 1; last <= 5; ++last) {
+      send_command(consumers_[last] = connect_client(), {"LOG.READ", "1", std::to_string(last)});
+      ASSERT_EQ(receive_bytes(consumers_[last]), format_entries(1, last));
+    }
+  }
+
+  void append_entries(int count) {
+    for (; count > 0; --count) send_command(writer_, {"LOG.APPEND", "id", "x"});
+    receive_bytes(writer_, 300ms);
+  }
+
+  void continue_consumers() {
+    for (const auto& [last, id] : consumers_)
+      send_command(id, {"LOG.READ", std::to_string(last + 1), "10000"});
+  }
+
+  std::map<int, ConnectionId> consumers_;
+};
+
+TEST_F(LiveFeedTest, ConsumersAtDifferentPositionsShareOneFetch) {
+  append_entries(4995);
+  const size_t earlier_count = count_history_reads();
+  continue_consumers();
+  for (const auto& [last, id] : consumers_) {
+    send_command(id, {"PING"});
+    EXPECT_TRUE(receive_bytes(id) == format_entries(last + 1, 5000) + "+PONG\r\n") << last;
+  }
+  EXPECT_EQ(count_history_reads(), earlier_count + 1);
+}
+
+TEST_F(LiveFeedTest, CachedPagesOfAnySizeHaveTheRequestedEntries) {
+  append_entries(4995);
+  const size_t earlier_count = count_history_reads();
+  int from = 2;
+  for (const int count : {1, 7, 1300, 2, 700, 2600, 388}) {
+    send_command(consumers_[1], {"LOG.READ", std::to_string(from), std::to_string(count)});
+    EXPECT_TRUE(receive_bytes(consumers_[1]) == format_entries(from, from + count - 1)) << from;
+    from += count;
+  }
+  EXPECT_EQ(count_history_reads(), earlier_count + 1);
+}
+
+TEST_F(LiveFeedTest, CacheOmitsNoAcknowledgedWrite) {
+  send_command(consumers_[1], {"LOG.READ", "2", "1"});
+  ASSERT_EQ(receive_bytes(consumers_[1]), format_entries(2, 2));
+  update_applications([](auto& application) { application.visible_position = {5}; });
+  append_entry();
+  send_command(consumers_[1], {"LOG.READ", "3", "10"});
+  EXPECT_EQ(receive_bytes(consumers_[1]), "");
+  update_applications([](auto& application) { application.visible_position = {6}; });
+  EXPECT_EQ(receive_bytes(consumers_[1], 1s), format_entries(3, 6));
+}
+
+TEST_F(LiveFeedTest, OtherFormatsShareNoEntries) {
+  send_command(consumers_[1], {"LOG.READ", "2", "10", "WITHTIME"});
+  EXPECT_THAT(receive_bytes(consumers_[1]), StartsWith("*4\r\n*4\r\n"));
+  send_command(consumers_[2], {"LOG.READ", "3", "10"});
+  EXPECT_EQ(receive_bytes(consumers_[2]), format_entries(3, 5));
+}
+
+TEST_F(LiveFeedTest, ContinuesBesideSilentReplicas) {
+  append_entry();
+  silent_replicas_ = get_mask(1) | get_mask(2);
+  continue_consumers();
+  scheduler_.run_for(2500ms);
+  for (const auto& [last, id] : consumers_)
+    EXPECT_EQ(receive_bytes(id, 0s), format_entries(last + 1, 6));
+}
+
 TEST_F(LogReadTest, ReaderMayCloseAtAnyMoment) {
   for (Duration delay = 0us; delay < 3ms; delay += 20us) {
     send_command(reader_, {"LOG.READ", "1", "10"});
