@@ -45,6 +45,7 @@ class DedupIndex::Implementation {
   void open_files() {
     if (unopened_files.empty()) {
       runs.move_loaded_runs();
+      load_resident_records();
       runs.start_filter_updates();
       return handle_filter_update();
     }
@@ -67,10 +68,38 @@ class DedupIndex::Implementation {
         });
   }
 
+  void load_resident_records() {
+    DiskLookups::RunList run_list = runs.list_runs();
+    has_resident_records = run_list.empty();
+    if (has_resident_records) return;
+    TaskRunner& runner = context.get_memory_runner();
+    context.submit(
+        runner,
+        [&options = context.get_options(), &runner, run_list = std::move(run_list)] {
+          ResidentRecords records = read_resident_records(options, run_list);
+          if (records.failure) runner.pause_for(BackgroundContext::kRetryDelay);
+          return records;
+        },
+        [this](ResidentRecords records) {
+          if (records.failure) {
+            context.report_read_failure(*records.failure);
+            if (context.get_fatal_status()) load_resident_records();
+            return;
+          }
+          recent.set_resident_records(std::move(records));
+          has_resident_records = true;
+          advance_background_work();
+        });
+  }
+
   void handle_filter_update() {
     ++filter_update_count;
+    advance_background_work();
+  }
+
+  void advance_background_work() {
     if (!is_loaded) {
-      if (!unopened_files.empty() || !runs.are_all_searchable()) return;
+      if (!has_resident_records || !runs.are_all_searchable()) return;
       is_loaded = true;
       runs.finish_load();
       runs.remove_runs_through(expired_position);
@@ -109,6 +138,9 @@ class DedupIndex::Implementation {
       const std::optional<DedupRecord> recent_record = recent.find(key);
       if (recent_record && (!is_deferrable || recent_record->position > rule.threshold)) continue;
       Candidates candidates = collect_candidates(key_matches);
+      const VerifiedKey* verified = find_verified_key(rule.verified_keys, key_index);
+      if (candidates.last_position <= (verified != nullptr ? verified->known_position : rule.floor))
+        continue;
       candidates.may_hold_key &= !recent_record;
       if (auto outcome = candidates.may_hold_key ? recent.search_released(key) : std::nullopt) {
         lookups.store_outcome(key, *std::move(outcome));
@@ -163,6 +195,7 @@ class DedupIndex::Implementation {
   Sealer sealer;
 
   std::vector<DedupFile> unopened_files;
+  bool has_resident_records = true;  // It becomes true after every file has been opened.
   bool is_loaded = true;
   std::optional<DedupKey> awaited_key;  // Set while prepare_lookups() returns false.
   Position sealed_position;             // Of the last call of seal().
@@ -197,7 +230,7 @@ void DedupIndex::reset(const std::vector<DedupFile>& files) {
   std::ranges::reverse(self.unopened_files);
   self.sealed_position = self.written_position = self.expired_position = {};
   self.merges.set_size_limit(UINT64_MAX);
-  self.is_loaded = false;
+  self.is_loaded = self.has_resident_records = false;
   self.open_files();
 }
 
@@ -217,11 +250,13 @@ void DedupIndex::open_runs_now() {
 bool DedupIndex::is_loaded() const { return implementation_->is_loaded; }
 
 PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
-                                     std::span<const uint8_t> is_deferrable) {
+                                     std::span<const uint8_t> is_deferrable,
+                                     std::span<const VerifiedKey> verified_keys) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return {};
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.evict_outcomes();
-  self.resolve_matches(keys, {is_deferrable}, false);
+  self.resolve_matches(keys, {.is_deferrable = is_deferrable, .verified_keys = verified_keys},
+                       false);
   return {self.matches.empty() ? self.lookups.get_generation() : 0};
 }
 
@@ -255,6 +290,10 @@ bool DedupIndex::may_collide(const DedupKey& key) const {
 std::optional<DedupRecord> DedupIndex::find(const DedupKey& key) const {
   if (std::optional<DedupRecord> record = implementation_->recent.find(key)) return record;
   return implementation_->lookups.find(key);
+}
+
+uint64_t DedupIndex::get_resident_position_count() const {
+  return implementation_->context.get_options().resident_position_count;
 }
 
 Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) const {
@@ -297,6 +336,13 @@ void DedupIndex::seal(Position position, SealCallback callback, Position floor) 
   CIDREL_ASSERT(position >= self.sealed_position, "position={} sealed={}", position,
                 self.sealed_position);
   self.sealed_position = position;
+  while (const std::optional<Position> first = self.recent.find_first_unsealed_position()) {
+    const Position boundary = self.merges.get_run_boundary(*first);
+    if (boundary >= position) break;
+    CIDREL_PROBE("dedup.seal_split");
+    self.sealer.seal(self.recent.take_unsealed_ranges(boundary),
+                     [&self](auto run) { self.runs.add_sealed_run(std::move(run)); });
+  }
   self.sealer.seal(self.recent.take_unsealed_ranges(position),
                    [&self, position, floor, callback = std::move(callback)](auto run) {
                      self.written_position = position;
@@ -320,6 +366,10 @@ void DedupIndex::expire_through(Position position, uint64_t window_size) {
   if (!self.is_loaded) return;
   self.runs.remove_runs_through(self.expired_position);
   self.runs.start_filter_updates();
+}
+
+void DedupIndex::set_run_alignment(uint64_t step) {
+  implementation_->merges.set_run_alignment(step);
 }
 
 std::vector<DedupFile> DedupIndex::take_obsolete_files() {

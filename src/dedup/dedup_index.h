@@ -44,18 +44,22 @@ class DedupIndex {
   bool is_loaded() const;
 
   // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,
-  // except for deferrable keys.
+  // except for deferrable keys. The last two arguments are those of DeferralRule.
   PrefetchOutcome prefetch(std::span<const DedupKey> keys,
-                           std::span<const uint8_t> is_deferrable = {});
+                           std::span<const uint8_t> is_deferrable = {},
+                           std::span<const VerifiedKey> verified_keys = {});
   // Returns whether find() can answer for all of `keys`; otherwise disk reads are under way. A key
   // in a damaged block stays unresolved until the file is repaired or reset() is called.
   // `outcome` may come from a prefetch() of the same keys, and saves probing the filters again.
-  // It does not wait for the record of a deferrable key that has a collision.
+  // It does not wait for the record of a deferrable key that has a collision, unless that is in a
+  // run with records on both sides of the rule's threshold.
   bool prepare_lookups(std::span<const DedupKey> keys, const PrefetchOutcome& outcome = {},
                        const DeferralRule& rule = {});
   // Returns the newest record of `key`, which was in the last prepare_lookups(). That call returned
   // true, and only find() and insert() were called since. `reply` is valid for as long.
   std::optional<DedupRecord> find(const DedupKey& key) const;
+  // find() has each record among this many of the newest positions, for a deferrable key too.
+  uint64_t get_resident_position_count() const;
   // A quick test, under the same conditions. If it is false, the index holds no record of `key` or
   // of a colliding key, and find() and find_collision() may be skipped.
   bool may_collide(const DedupKey& key) const;
@@ -93,6 +97,9 @@ class DedupIndex {
   // count of retained commands, or 0 without a limit. With a limit, a merged run holds at most a
   // quarter of the window or of the unexpired records, whichever is more.
   void expire_through(Position position, uint64_t window_size);
+  // No further run gets records on both sides of a multiple of `step`, unless that is 0. So no
+  // lookup waits for a read to compare a collision with such a threshold.
+  void set_run_alignment(uint64_t step);
 
   // The index removes no complete file. This returns, once, each file that it no longer reads and
   // that no later seal will list. The caller removes it when no checkpoint or transfer needs it,

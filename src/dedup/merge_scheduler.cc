@@ -112,14 +112,31 @@ void MergeScheduler::allow_failed_merges() {
   for (TierState& state : tiers_) state.awaits_seal = false;
 }
 
+Position MergeScheduler::get_run_boundary(Position position) const {
+  if (run_alignment_ == 0) return {UINT64_MAX};
+  return {(position.value + run_alignment_ - 1) / run_alignment_ * run_alignment_};
+}
+
 std::span<const RunSet::Member> MergeScheduler::choose_inputs(uint32_t tier) const {
   const std::span members(runs_.get_members(tier));
   const size_t fan_in = context_.get_options().merge_fan_in;
   const uint64_t min_record_count = get_min_merged_count(context_.get_options(), tier);
+  const uint64_t resident_count = context_.get_options().resident_position_count;
+  const Position last_position = runs_.get_last_position();
   size_t begin = 0;
   uint64_t record_count = 0;
   for (size_t index = 0; index < members.size() && runs_.is_searchable(tier, members[index]);
        ++index) {
+    // A restart reads the whole of each run that has resident records.
+    if (tier > 0 && members[index].get_last_position() + resident_count > last_position) break;
+    if (index > begin && members[index].get_last_position() >
+                             get_run_boundary(members[begin].get_summary().first_position)) {
+      // These runs would otherwise stay in a tier whose filter is rebuilt often.
+      if (tier > 0 && run_alignment_ >= min_record_count)
+        return members.subspan(begin, index - begin);
+      begin = index;
+      record_count = 0;
+    }
     record_count += members[index].get_summary().record_count;
     while (index + 1 - begin >= fan_in && record_count >= min_record_count) {
       if (record_count <= size_limit_) return members.subspan(begin, index + 1 - begin);
@@ -166,7 +183,7 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
     state.job->inputs.push_back(member.identified.run);
     record_count += member.get_summary().record_count;
   }
-  const bool is_promoted = state.job->inputs.size() < inputs.size() ||
+  const bool is_promoted = tier > 0 || state.job->inputs.size() < inputs.size() ||
                            record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
   state.job->output_tier = is_promoted ? tier + 1 : tier;
   state.job->output_name = context_.generate_file_name();

@@ -14,6 +14,7 @@ namespace cidrel {
 // large enough. Runs leave the first tier without being written, though, and a merge of the second
 // takes as many as make a run of the third. So at full load a record is written by its seal and two
 // merges. The last tier is not merged. A merge takes fewer runs if they exceed `max_merge_bytes`.
+// It also does at a run boundary, where no further input can arrive.
 // Each tier has at most one merge or move, and the merges take turns on one runner.
 class MergeScheduler {
  public:
@@ -25,6 +26,10 @@ class MergeScheduler {
   void allow_failed_merges();
   // No merge produces a run of more than `record_count` records.
   void set_size_limit(uint64_t record_count) { size_limit_ = record_count; }
+  // See DedupIndex::set_run_alignment().
+  void set_run_alignment(uint64_t step) { run_alignment_ = step; }
+  // Returns the last position that a run with a record at `position` may have.
+  Position get_run_boundary(Position position) const;
   // The context's tasks have been cancelled.
   void clear();
 
@@ -61,6 +66,7 @@ class MergeScheduler {
   RunSet& runs_;
   std::array<TierState, kTierCount - 1> tiers_;
   uint64_t size_limit_ = UINT64_MAX;
+  uint64_t run_alignment_ = 0;
   uint64_t merged_bytes_ = 0;
   uint64_t step_count_ = 0;
   IoBacklog backlog_;

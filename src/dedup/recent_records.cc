@@ -11,7 +11,47 @@ namespace {
 // Without a spare table, the owner's thread allocates one of this fraction of the size.
 constexpr uint32_t kInterimTableDivisor = 16;
 
+using OwnedRecords = std::vector<std::pair<DedupKey, OwnedDedupRecord>>;
+
+Status read_records_after(const std::shared_ptr<const Run>& run, Position position,
+                          OwnedRecords& records) {
+  // A repair replaces the file, and the run may still have the damaged one open.
+  CIDREL_RETURN_IF_ERROR(run->reopen());
+  for (RecordCursor cursor(run, kChunkBytes);;) {
+    CIDREL_ASSIGN_OR_RETURN(const bool has_record, cursor.advance());
+    if (!has_record) return {};
+    if (const auto& [key, record] = cursor.get_entry(); record.position > position)
+      records.push_back({key, {record.position, record.fingerprint, Bytes(record.reply)}});
+  }
+}
+
 }  // namespace
+
+ResidentRecords read_resident_records(const DedupOptions& options,
+                                      const std::vector<std::shared_ptr<const Run>>& runs) {
+  Position last_position;
+  for (const auto& run : runs)
+    last_position = std::max(last_position, run->get_summary().last_position);
+  const Position position =
+      last_position - std::min<uint64_t>(last_position.value, options.resident_position_count);
+  OwnedRecords records;
+  for (const auto& run : runs) {
+    if (run->get_summary().last_position <= position) continue;
+    if (const Status status = read_records_after(run, position, records); !status)
+      return {.failure = ReadFailure{run->get_file(), status.get_error()}};
+  }
+  std::ranges::stable_sort(records, {}, [](const auto& entry) { return entry.second.position; });
+  ResidentRecords result;
+  for (const auto& [key, record] : records) {
+    if (result.tables.empty() || !result.tables.back()->has_capacity(record.reply.size())) {
+      result.tables.push_back(std::make_shared<RecentTable>(
+          std::min<size_t>(records.size(), options.table_record_count),
+          options.collision_prefix_bits, record.reply.size()));
+    }
+    result.tables.back()->insert(key, record.get_view());
+  }
+  return result;
+}
 
 RecentRecords::RecentRecords(BackgroundContext& context) : context_(context) { add_table(0); }
 
@@ -69,16 +109,32 @@ std::vector<RecentRange> RecentRecords::take_unsealed_ranges(Position position) 
   return ranges;
 }
 
+std::optional<Position> RecentRecords::find_first_unsealed_position() const {
+  for (const Table& table : tables_) {
+    if (table.sealed_offset < table.records->get_end_offset())
+      return table.records->load_record(table.sealed_offset).second.position;
+  }
+  return std::nullopt;
+}
+
 bool RecentRecords::can_release_through(Position position) const {
   const RecentTable& oldest = *tables_.front().records;
   return tables_.size() > 1 && (oldest.is_empty() || oldest.get_last_position() <= position);
 }
 
+bool RecentRecords::can_free_released_table() const {
+  const DedupOptions& options = context_.get_options();
+  return released_tables_.size() > options.cached_table_count &&
+         released_tables_.front()->get_last_position() + options.resident_position_count <=
+             released_tables_.back()->get_last_position();
+}
+
 void RecentRecords::release_through(Position position) {
   while (can_release_through(position)) {
-    released_tables_.push_back(std::move(tables_.front().records));
+    if (!tables_.front().records->is_empty())
+      released_tables_.push_back(std::move(tables_.front().records));
     tables_.erase(tables_.begin());
-    if (released_tables_.size() > context_.get_options().cached_table_count) {
+    while (can_free_released_table()) {
       context_.destroy_in_background(std::move(released_tables_.front()));
       released_tables_.erase(released_tables_.begin());
     }

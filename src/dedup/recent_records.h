@@ -16,6 +16,15 @@ struct RecentRange {
   uint32_t end_offset = 0;
 };
 
+struct ResidentRecords {
+  std::vector<std::shared_ptr<RecentTable>> tables;  // Oldest first.
+  std::optional<ReadFailure> failure;
+};
+
+// Reads the records of the newest `resident_position_count` positions of `runs`. Blocks.
+ResidentRecords read_resident_records(const DedupOptions& options,
+                                      const std::vector<std::shared_ptr<const Run>>& runs);
+
 // The records that no searchable run holds yet, in a sequence of tables. The next table is
 // allocated, and old ones are freed, in the background.
 class RecentRecords {
@@ -56,10 +65,15 @@ class RecentRecords {
 
   // Returns the records through `position` that no earlier call returned, oldest first.
   std::vector<RecentRange> take_unsealed_ranges(Position position);
+  std::optional<Position> find_first_unsealed_position() const;
   // Releases the full tables that have no record after `position`.
   void release_through(Position position);
   bool can_release_through(Position position) const;
   void clear();
+  // Follows clear(). The tables count as released.
+  void set_resident_records(ResidentRecords records) {
+    released_tables_ = std::move(records.tables);
+  }
   uint64_t get_memory_bytes() const;
 
  private:
@@ -70,6 +84,7 @@ class RecentRecords {
 
   void add_table(size_t reply_bytes);
   void prepare_spare_table();
+  bool can_free_released_table() const;
 
   BackgroundContext& context_;
   std::vector<Table> tables_;                                  // Oldest first. Never empty.

@@ -56,6 +56,7 @@ class RecentTable {
   void insert(const DedupKey& key, const DedupRecord& record);
   void remove_last();
 
+  uint32_t get_end_offset() const { return end_offset_; }
   // Returns the log offset of the first record after `position`, searching from the newest record.
   uint32_t find_offset_after(Position position) const;
   // Calls `visit(key, offset)` for the records at the log offsets [begin_offset, end_offset).

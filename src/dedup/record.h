@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -40,11 +41,26 @@ struct PrefetchOutcome {
   uint64_t miss_generation = 0;
 };
 
+// A key whose records through `known_position` need no search.
+struct VerifiedKey {
+  size_t key_index = 0;
+  Position known_position;
+  Position superseded_position;  // Of the newest of those records, or 0.
+};
+
+// Returns null if `keys`, which is sorted, lacks `key_index`.
+inline const VerifiedKey* find_verified_key(std::span<const VerifiedKey> keys, size_t key_index) {
+  const auto key = std::ranges::lower_bound(keys, key_index, {}, &VerifiedKey::key_index);
+  return key != keys.end() && key->key_index == key_index ? &*key : nullptr;
+}
+
 // Which keys of a batch may be deferred. See DedupIndex::find_collision().
 struct DeferralRule {
   std::span<const uint8_t> is_deferrable;  // By key. Empty if no key is.
   Position threshold;                      // Only the records after it count.
   bool needs_records = false;  // Whether to read the records of deferred keys in the background.
+  Position floor;              // The caller ignores the records through it.
+  std::span<const VerifiedKey> verified_keys;  // None is deferrable.
 };
 
 enum class Collision : uint8_t {

@@ -270,6 +270,15 @@ void RunSet::remove_replaced_runs(uint32_t tier) {
   });
 }
 
+Position RunSet::get_last_position() const {
+  Position position;
+  for (const Tier& tier : tiers_) {
+    if (!tier.members.empty())
+      position = std::max(position, tier.members.back().get_last_position());
+  }
+  return position;
+}
+
 Position RunSet::get_searchable_position() const {
   // Only the first tier receives runs from seals, and they become searchable in order.
   Position position;
@@ -304,13 +313,19 @@ bool RunSet::has_failed_filter_update() const {
   });
 }
 
-std::vector<DedupFile> RunSet::list_files() const {
-  std::vector<DedupFile> files;
+std::vector<std::shared_ptr<const Run>> RunSet::list_runs() const {
+  std::vector<std::shared_ptr<const Run>> runs;
   for (auto tier = tiers_.rbegin(); tier != tiers_.rend(); ++tier) {
     for (const Member& member : tier->members) {
-      if (member.replaced_ids.empty()) files.push_back(member.identified.run->get_file());
+      if (member.replaced_ids.empty()) runs.push_back(member.identified.run);
     }
   }
+  return runs;
+}
+
+std::vector<DedupFile> RunSet::list_files() const {
+  std::vector<DedupFile> files;
+  for (const auto& run : list_runs()) files.push_back(run->get_file());
   return files;
 }
 

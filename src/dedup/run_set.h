@@ -67,6 +67,7 @@ class RunSet {
   bool is_searchable(uint32_t tier, const Member& member) const {
     return member.filter_version <= tiers_[tier].filter.get_complete_version();
   }
+  Position get_last_position() const;
   // The last position of the newest run such that it and all earlier ones are searchable.
   Position get_searchable_position() const;
   // Counts the runs of add_sealed_run() that are not searchable.
@@ -75,7 +76,8 @@ class RunSet {
   bool is_updating_filters() const;
   // Whether a damaged run has kept some filter from becoming complete.
   bool has_failed_filter_update() const;
-  // Returns files that hold each record once.
+  // Both hold each record once.
+  std::vector<std::shared_ptr<const Run>> list_runs() const;
   std::vector<DedupFile> list_files() const;
   // Returns the least unused capacity of a tier's filter.
   uint64_t count_free_records() const;

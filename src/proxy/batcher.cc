@@ -18,15 +18,10 @@ constexpr uint8_t kImmediateDeferralCount = 2;
 constexpr int kMaxDeferralDoublings = 6;
 constexpr uint8_t kSaturatedDeferralCount = kImmediateDeferralCount + 1 + kMaxDeferralDoublings;
 constexpr Duration kFirstDeferralDelay = 500us;
-// Commands at that delay are spaced out, so that a backlog of them adds little load. They must
+// Delayed commands are also spaced out, so that a backlog of them adds little load. They must
 // still return before the leader drops their records (dedup/disk_lookups.h).
-constexpr Duration kSaturatedDeferralSpacing = 50us;
+constexpr Duration kDeferralSpacing = 50us;
 constexpr Duration kMaxDeferralDelay = 500ms;
-// Commands that queued up during a stall would share a segment and stall execution again, because
-// only the last is deferrable. So for this long after a deferral, each command of a short queue is
-// a segment.
-constexpr Duration kSeparationPeriod = 250ms;
-constexpr uint32_t kMaxSeparatedRequestCount = 32;
 
 // The proxy reads the rest of a paused pipeline within this time.
 constexpr Duration kBacklogRefusalPeriod = 500ms;
@@ -190,10 +185,10 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
 
   const size_t end_size = builder_.get_payload_size() + byte_quota;
   const bool is_segment = begin_segment(connection);
-  bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
-                            !connection.stream.needs_new_id() && flow_.allows_dependent_segments();
+  const bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
+                                  !connection.stream.needs_new_id() &&
+                                  flow_.allows_dependent_segments();
   bool has_capacity = true;
-  bool is_last_deferrable = false;
   const uint64_t first_sequence = queue.front().stream_sequence;
   for (uint64_t sequence = first_sequence;
        !queue.empty() && queue.front().stream_sequence == sequence &&
@@ -206,8 +201,11 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     request.state = Request::State::kSubmitted;
     request.is_in_stream = is_segment;
     request.batch_index = static_cast<uint32_t>(builder_.get_command_count());
+    if (request.is_new_id)
+      builder_.add_new_id_proof({.superseded_position = request.superseded_position});
     builder_.add_command(*request.spec, request.bytes);
-    is_last_deferrable = request.spec->has_request_id() && !request.is_new_id;
+    if (request.spec->has_request_id() && !request.is_new_id) builder_.mark_deferrable();
+    connection.stream.submitted_end_sequence = sequence + 1;
     if (request.was_requeued) {
       // Against a later window, the command's own earlier execution could have expired.
       header_.known_position = std::min(header_.known_position, request.first_known_position);
@@ -222,15 +220,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     queue.pop_front();
     requests.push_back(request);
     ++connection.submitted_count;
-    if (is_last_deferrable && request.deferral_count > 0) {
-      // Its request ID collides again, so its dependents would be skipped.
-      accepts_dependents = false;
-      break;
-    }
-    if (is_last_deferrable && accepts_dependents && should_separate(request)) break;
   }
-  // A later command of the segment would overtake a deferred one.
-  if (is_last_deferrable) builder_.mark_deferrable();
   if (is_segment) builder_.end_segment();
   // Two updates, so that a connection that stays ready moves behind the others.
   connection.stream.accepts_dependents = false;
@@ -270,19 +260,14 @@ bool Batcher::begin_segment(Connection& connection) {
     stream.id = last_stream_id_ += stream_id_increment_;
     stream.generation = 0;
   }
-  builder_.begin_segment({.stream_id = stream.id,
-                          .generation = stream.generation,
-                          .first_sequence = first.stream_sequence,
-                          .is_dependent = is_dependent});
+  builder_.begin_segment(
+      {.stream_id = stream.id,
+       .generation = stream.generation,
+       .first_sequence = first.stream_sequence,
+       .is_dependent = is_dependent},
+      is_dependent ? static_cast<SegmentGap>(first.stream_sequence - stream.submitted_end_sequence)
+                   : 0);
   return true;
-}
-
-// Commands that arrived together are a pipeline, and stay together.
-bool Batcher::should_separate(const Request& request) const {
-  const Connection& connection = *request.connection;
-  return now_ < separation_end_time_ && connection.request_count <= kMaxSeparatedRequestCount &&
-         !connection.queued_requests.empty() &&
-         connection.queued_requests.front().arrival_time > request.arrival_time;
 }
 
 void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path) {
@@ -343,9 +328,9 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
     ++deferral_count_;
     request.deferral_count = std::min<uint8_t>(request.deferral_count + 1, kSaturatedDeferralCount);
     request.is_new_id = deferral == Deferral::kNewId;
+    request.superseded_position = decode_superseded_position(encoded_replies_[request.batch_index]);
     request.may_execute_later |= batch.kind == BatchKind::kNormal;
   }
-  if (deferral == Deferral::kReading) separation_end_time_ = now_ + kSeparationPeriod;
   request.state = Request::State::kQueued;
   request.batch_hook.unlink();
   insert_in_order(connection, request);
@@ -356,11 +341,9 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
     connection.backoff_hook.unlink();
     connection.backoff_end_time =
         now_ + kFirstDeferralDelay * (1 << (request.deferral_count - kImmediateDeferralCount - 1));
-    if (request.deferral_count == kSaturatedDeferralCount) {
-      last_spaced_time_ = std::clamp(last_spaced_time_ + kSaturatedDeferralSpacing,
-                                     connection.backoff_end_time, now_ + kMaxDeferralDelay);
-      connection.backoff_end_time = last_spaced_time_;
-    }
+    last_spaced_time_ =
+        std::clamp(last_spaced_time_ + kDeferralSpacing, now_, now_ + kMaxDeferralDelay);
+    connection.backoff_end_time = std::max(connection.backoff_end_time, last_spaced_time_);
     backoff_connections_.insert(connection);
   }
   update_readiness(connection);

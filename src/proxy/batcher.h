@@ -26,7 +26,7 @@ inline constexpr std::string_view kOverloadAdvice =
 // commands are segments of a stream, which execution skips unless they are in order
 // (docs/pipelining.md).
 //
-// A connection's last command in a segment is deferrable: the leader may return it without effect
+// Each command with a request ID is deferrable: the leader may return it without effect
 // instead of stalling on a disk read, and it is then queued again (docs/deduplication.md).
 class Batcher : private CommitListener {
  public:
@@ -96,8 +96,6 @@ class Batcher : private CommitListener {
   bool has_capacity_for(const Request& request) const;
   // Begins a segment with the first queued request, and returns true, unless that needs none.
   bool begin_segment(Connection& connection);
-  // Whether `request`, which was just taken, should be the last of its segment.
-  bool should_separate(const Request& request) const;
   void expire_request(Request& request, Submitter& submitter);
   void record_timeout(const Request& request);
   void refuse_request(Request& request);
@@ -141,7 +139,6 @@ class Batcher : private CommitListener {
     bool ends_with_input;  // The pause was for a LOG.READ, and not for a full pipeline.
   };
   std::map<uint64_t, Backlog> backlogs_;
-  MonotonicTime separation_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
   const BatchBuilder empty_batch_;
@@ -153,7 +150,7 @@ class Batcher : private CommitListener {
 
   std::array<uint64_t, 2> commit_counts_{};
   uint64_t deferral_count_ = 0;
-  MonotonicTime last_spaced_time_;  // The latest end of a backoff at the longest delay.
+  MonotonicTime last_spaced_time_;  // The latest end of a backoff.
   Histogram queue_latency_;
   Histogram commit_latency_;
   Histogram request_latency_;

@@ -59,6 +59,7 @@ struct Request {
   Position arrival_position;      // The proxy's known position at `arrival_time`.
   Position first_known_position;  // Once requeued: that of its first batch.
   LogIndex first_known_index;     // Likewise.
+  Position superseded_position;   // If `is_new_id`: see NewIdProof.
   Bytes bytes;
 
   ListHook connection_hook;

@@ -9,7 +9,8 @@ namespace cidrel {
 struct ConnectionStream {
   uint64_t id = 0;  // 0 until its first segment.
   uint64_t next_sequence = 0;
-  uint32_t generation = 0;  // Counts the skipped commands.
+  uint64_t submitted_end_sequence = 0;  // Follows the last segment that was submitted.
+  uint32_t generation = 0;              // Counts the skipped commands.
   // Further commands may be submitted before those in flight have committed.
   bool accepts_dependents = false;
 

@@ -24,9 +24,10 @@ BatchBuilder::BatchBuilder(const BatchAttributes& attributes) : payload_(kBatchH
 
 bool BatchBuilder::has_capacity_for(const CommandSpec& spec, size_t command_bytes,
                                     size_t max_payload_bytes, size_t max_result_bytes) const {
-  return payload_.size() + 1 + kStreamSegmentBytes + kMaxLengthPrefixBytes + command_bytes +
-                 sizeof(kDeferrableMarker) + 1 + kBatchTrailerBytes <=
-             max_payload_bytes &&
+  constexpr size_t kMaxOverheadBytes = 1 + kStreamSegmentBytes + sizeof(SegmentGap) + 1 +
+                                       kNewIdProofBytes + kMaxLengthPrefixBytes + 1 +
+                                       kBatchTrailerBytes;
+  return payload_.size() + kMaxOverheadBytes + command_bytes <= max_payload_bytes &&
          result_bytes_ + get_max_result_bytes(spec) <= max_result_bytes;
 }
 
@@ -36,15 +37,21 @@ void BatchBuilder::add_command(const CommandSpec& spec, ByteView canonical) {
   result_bytes_ += get_max_result_bytes(spec);
 }
 
-void BatchBuilder::begin_segment(const StreamSegment& segment) {
-  ByteWriter(payload_).write(kStreamSegmentBytes, segment);
+void BatchBuilder::begin_segment(const StreamSegment& segment, SegmentGap gap) {
+  const uint8_t size = kStreamSegmentBytes + (gap == 0 ? 0 : sizeof(gap));
+  ByteWriter(payload_).write(size, segment);
   segment_end_offset_ = payload_.size();
+  if (gap != 0) ByteWriter(payload_).write(gap);
   segment_first_command_ = command_count_;
 }
 
 void BatchBuilder::end_segment() {
   const auto count = static_cast<uint32_t>(command_count_ - segment_first_command_);
   std::memcpy(&payload_[segment_end_offset_ - sizeof(count)], &count, sizeof(count));
+}
+
+void BatchBuilder::add_new_id_proof(const NewIdProof& proof) {
+  ByteWriter(payload_).write(kNewIdProofBytes, proof);
 }
 
 void BatchBuilder::add_trailer(const BatchTrailer& trailer) {

@@ -19,12 +19,15 @@
 // earlier one (DedupIndex::find_collision), it has no effect, and its reply may be a Deferral.
 //
 // Commands may be preceded by a StreamSegment, which has a varint length like a command.
-// So has the BatchTrailer that may follow the last command.
+// So have the NewIdProof that may precede a write, and the BatchTrailer after the last command.
 
 namespace cidrel {
 
 inline constexpr uint8_t kBatchFormatVersion = 5;
 inline constexpr uint8_t kOldestBatchVersionWithAttributes = 5;
+// Earlier versions mark only the last command of a segment as deferrable, settle no deferrable
+// retry, and have neither a NewIdProof nor a gap before a segment.
+inline constexpr uint8_t kOldestBatchVersionWithPipelinedDeferral = 5;
 // Versions 2 and 3 begin no LogBranch, and version 2 also lacks StreamSegment.
 inline constexpr uint8_t kOldestBranchingBatchVersion = 4;
 // Control batches through this version also have FirstExpiry::kImmediate.
@@ -34,11 +37,11 @@ inline constexpr uint8_t kOldestBatchFormatVersion = 2;
 // Never the first byte of a command's length.
 inline constexpr char kDeferrableMarker = 0;
 
-// A reply of one byte, which differs from every ReplyShape. The proxy submits the command again.
+// The first byte of a reply. It differs from every ReplyShape. The proxy submits the command again.
 enum class Deferral : uint8_t {
   kReading = 0x80,  // The leader is reading the ID's record from disk.
-  kNewId,           // The ID is new, so the command takes effect once it is not deferrable.
-  kSkipped,         // The command's StreamSegment was not executed.
+  kNewId,           // The ID is new. NewIdProof::superseded_position follows, unless it is 0.
+  kSkipped,         // An earlier command of the stream is not settled.
 };
 
 // Never an opcode.
@@ -58,6 +61,18 @@ struct StreamSegment {
   CIDREL_FIELDS(marker, stream_id, generation, first_sequence, is_dependent, command_count)
 };
 inline constexpr uint8_t kStreamSegmentBytes = 26;
+// May follow the fields of a dependent StreamSegment. The proxy has answered this many commands
+// just before `first_sequence`, so the segment depends on the command before those.
+using SegmentGap = uint32_t;
+
+// Says that an earlier batch got Deferral::kNewId for the next command. That command ignores the
+// index's records through its batch's known position, so no replica searches a run for it.
+struct NewIdProof {
+  char marker = kSegmentMarker;
+  Position superseded_position;  // See RequestRecord.
+  CIDREL_FIELDS(marker, superseded_position)
+};
+inline constexpr uint8_t kNewIdProofBytes = 9;
 
 // Without one, both fields count as 0.
 struct BatchTrailer {
@@ -143,10 +158,12 @@ class BatchBuilder {
                         size_t max_result_bytes) const;
   void add_command(const CommandSpec& spec, ByteView canonical);
   // The commands that are added between these two calls form the segment.
-  void begin_segment(const StreamSegment& segment);
+  void begin_segment(const StreamSegment& segment, SegmentGap gap = 0);
   void end_segment();
   // For the last command, which has a request ID.
   void mark_deferrable() { payload_.push_back(kDeferrableMarker); }
+  // Precedes a write that is not deferrable.
+  void add_new_id_proof(const NewIdProof& proof);
   // Follows the last command.
   void add_trailer(const BatchTrailer& trailer);
   size_t get_command_count() const { return command_count_; }
@@ -178,10 +195,15 @@ enum class BatchOutcome : uint8_t {
 std::optional<BatchOutcome> decode_batch_results(ByteView results, std::vector<ByteView>& replies);
 
 inline std::optional<Deferral> decode_deferral(ByteView reply) {
-  if (reply.size() != 1) return std::nullopt;
+  if (reply.empty()) return std::nullopt;
   const auto deferral = static_cast<Deferral>(reply.front());
   return deferral >= Deferral::kReading && deferral <= Deferral::kSkipped ? std::optional(deferral)
                                                                           : std::nullopt;
+}
+
+// `reply` begins with Deferral::kNewId.
+inline Position decode_superseded_position(ByteView reply) {
+  return decode_value<Position>(reply.substr(sizeof(Deferral))).value_or(Position());
 }
 
 // The bytes that a command of `spec` may add to the results of its batch. Replicas admit no batch

@@ -30,7 +30,8 @@ void BatchQueue::push_payload(const SharedBytes& payload) {
   StagedEntry& entry = append_entry(payload);
   // The buckets load while the index waits for its filters.
   if (entries_.size() == 1) advance_stage(kBuckets, kStageCount);
-  entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.is_deferrable);
+  entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.is_deferrable,
+                                           entry.batch.verified_keys);
 }
 
 BatchQueue::Entry& BatchQueue::advance_to(const SharedBytes& payload) {

@@ -1,6 +1,7 @@
 #include "state/dedup_window.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "state/record.h"
 
@@ -39,6 +40,18 @@ Position DedupWindow::get_threshold(Position known_position) const {
 
 Position DedupWindow::get_floor(Position tail) const {
   return std::max(get_unforced_floor(tail), forced_.expiry.floor);
+}
+
+uint64_t DedupWindow::get_floor_step(uint64_t min_step) const {
+  const uint64_t step =
+      std::bit_floor(retention_.window_commands / 4 + retention_.max_batch_age_commands / 4);
+  return retention_.window_commands == 0 || step < min_step ? 0 : step;
+}
+
+Position DedupWindow::get_stepped_floor(Position tail, uint64_t min_step) const {
+  const Position floor = get_unforced_floor(tail);
+  const uint64_t step = std::max<uint64_t>(get_floor_step(min_step), 1);
+  return std::max(floor - (floor.value & (step - 1)), forced_.expiry.floor);
 }
 
 Position DedupWindow::get_unforced_threshold(Position known_position) const {

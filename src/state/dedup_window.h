@@ -73,6 +73,12 @@ class DedupWindow {
   // The records through this position are invisible to every batch that is not void at `tail` or
   // later, so the index may drop them.
   Position get_floor(Position tail) const;
+  // Returns a power of two of at most a quarter of the retained records, or 0 if that would be
+  // below `min_step`.
+  uint64_t get_floor_step(uint64_t min_step) const;
+  // Like get_floor(), but it advances in multiples of get_floor_step(), at which the runs of every
+  // replica end. Only a ForcedExpiry leaves it between them.
+  Position get_stepped_floor(Position tail, uint64_t min_step) const;
   // Those of the last ForcedExpiry, by key. There are none once `floor` has passed them all.
   std::span<const UnpinnedRecord> get_kept_records(Position floor) const {
     if (floor >= forced_.tail) return {};

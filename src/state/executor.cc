@@ -59,10 +59,26 @@ void Executor::load_window() {
   const auto encoded = table_->find(kDedupWindowKey);
   window_ = encoded ? DedupWindow::decode_record(*encoded).value() : DedupWindow();
   has_legacy_hash_ = executed_.table_hash != table_->get_replayable_hash();
+  align_runs();
+}
+
+void Executor::align_runs() {
+  index_.set_run_alignment(window_.get_floor_step(index_.get_resident_position_count()));
 }
 
 Hash128 Executor::get_table_hash() const {
   return has_legacy_hash_ ? table_->get_hash() : table_->get_replayable_hash();
+}
+
+// Members may repeat a request ID, so all of them judge collisions alike. Without a collision, a
+// lookup is exact for the records after the floor.
+Position Executor::get_collision_threshold(const PreparedBatch& batch) const {
+  if (std::ranges::all_of(batch.members, &PreparedMember::has_pipelined_deferral))
+    return executed_.dedup_floor;
+  Position threshold;
+  for (const PreparedMember& member : batch.members)
+    threshold = std::max(threshold, window_.get_threshold(member.header.known_position));
+  return threshold;
 }
 
 BatchOutcome Executor::classify_batch(const PreparedMember& batch, Deduplication deduplication) {
@@ -85,8 +101,12 @@ BatchOutcome Executor::classify_batch(const PreparedMember& batch, Deduplication
       batch.header.kind == BatchKind::kNormal && deduplication == Deduplication::kEnabled &&
       window_.may_precede_forced_expiry(batch.header.known_position, batch.trailer.known_index,
                                         executed_.point.index + 1);
-  if (may_execute_retry || (batch.header.kind != BatchKind::kControl &&
-                            window_.is_void(batch.header.known_position, executed_.position))) {
+  // A second copy would ignore the record of the first.
+  const bool has_foreign_proof =
+      batch.has_new_id_proof && batch.header.known_position > executed_.position;
+  if (may_execute_retry || has_foreign_proof ||
+      (batch.header.kind != BatchKind::kControl &&
+       window_.is_void(batch.header.known_position, executed_.position))) {
     CIDREL_PROBE("state.void_batch");
     ++void_batch_count_;
     return BatchOutcome::kVoid;
@@ -101,15 +121,10 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   BatchQueue::Entry& queued = queue_.advance_to(payload);
   const PreparedBatch& batch = queued.batch;
   for (const auto& prepared : batch.segments) streams_.prefetch_slot(prepared.segment.stream_id);
-  // Members may repeat a request ID, so all of them judge collisions alike. Without a collision, a
-  // lookup is exact for any lower threshold too.
-  Position collision_threshold;
-  for (const PreparedMember& member : batch.members) {
-    collision_threshold =
-        std::max(collision_threshold, window_.get_threshold(member.header.known_position));
-  }
+  const Position collision_threshold = get_collision_threshold(batch);
   if (!index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
-                              {batch.is_deferrable, collision_threshold, results != nullptr})) {
+                              {batch.is_deferrable, collision_threshold, results != nullptr,
+                               executed_.dedup_floor, batch.verified_keys})) {
     return false;
   }
 
@@ -168,7 +183,10 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
     if (member_->header.kind == BatchKind::kLookupOnly) refusal_position_ = executed_.position;
     execute_commands(batch, deduplication);
   }
-  executed_.dedup_floor = window_.get_floor(executed_.position);
+  const uint64_t min_floor_step =
+      member_->has_pipelined_deferral() ? index_.get_resident_position_count() : UINT64_MAX;
+  executed_.dedup_floor = std::max(executed_.dedup_floor,
+                                   window_.get_stepped_floor(executed_.position, min_floor_step));
 }
 
 void Executor::execute_control_batch() {
@@ -182,6 +200,7 @@ void Executor::execute_control_batch() {
     window_.force_expiry(*member_->forced_expiry, executed_.position, executed_.point.index + 1);
   }
   transaction_.apply_mutation(kDedupWindowKey, window_.encode_record());
+  align_runs();
 }
 
 void Executor::execute_commands(const PreparedBatch& batch, Deduplication deduplication) {
@@ -206,15 +225,13 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
   const StreamSegment& segment = prepared.segment;
   const Position known_position = member_->header.known_position;
   StreamRecord record = streams_.get_record(segment.stream_id);
-  if (!record.admits_segment(segment, known_position)) {
+  const auto skip_commands = [&](uint32_t first_offset) {
+    for (uint32_t offset = first_offset; offset < segment.command_count; ++offset)
+      skip_command(batch, batch.commands[prepared.first_command + offset]);
+  };
+  if (!record.admits_segment(segment, prepared.gap, known_position)) {
     CIDREL_PROBE("state.segment_skipped");
-    skipped_command_count_ += segment.command_count;
-    for (uint32_t offset = 0; offset < segment.command_count; ++offset) {
-      begin_reply();
-      results_.append_value(Deferral::kSkipped);
-      finish_reply();
-    }
-    return;
+    return skip_commands(0);
   }
 
   // A later copy of a write that got NOSPACE may be answered with a later position.
@@ -222,7 +239,8 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
   for (uint32_t offset = 0; offset < segment.command_count; ++offset) {
     const size_t index = prepared.first_command + offset;
     const ReadReplyCache::Key read_key{segment.stream_id, segment.first_sequence + offset};
-    const bool is_settled = execute_command(batch, index, deduplication) && may_settle;
+    const bool may_be_deferred = !execute_command(batch, index, deduplication);
+    const bool is_settled = !may_be_deferred && may_settle;
     if (const CommandSpec& spec = *batch.commands[index].parsed.spec; !spec.is_write()) {
       const bool may_be_repeated =
           read_key.sequence < record.next_sequence || !record.is_complete_for(known_position);
@@ -234,6 +252,11 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
     }
     if (is_settled) record.next_sequence = std::max(record.next_sequence, read_key.sequence + 1);
     finish_reply();
+    if (may_be_deferred && member_->has_pipelined_deferral()) {
+      if (offset + 1 < segment.command_count) CIDREL_PROBE("state.segment_interrupted");
+      skip_commands(offset + 1);
+      break;
+    }
   }
   record.generation = segment.generation;
   record.end_position = executed_.position + 1;
@@ -310,15 +333,15 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
       record && deduplication == Deduplication::kEnabled) {
     answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
     // Another replica may have the record on its disk only.
-    return batch.is_deferrable[request_index] == 0;
+    return batch.is_deferrable[request_index] == 0 ||
+           (member_->has_pipelined_deferral() && transaction_.has_found_resident_record());
   }
   // Whether there is a collision depends on the log alone. Its kind only selects among replies.
   const Collision collision = batch.is_deferrable[request_index] == 0
                                   ? Collision::kNone
                                   : transaction_.find_collision(batch.request_keys[request_index]);
   if (collision == Collision::kPending) {
-    CIDREL_PROBE("state.deferred_for_read");
-    results_.append_value(Deferral::kReading);
+    write_deferral(collision);
   } else if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
     ReplyWriter(results_).write_error(
         fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
@@ -329,8 +352,7 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
   } else if (member_->header.kind == BatchKind::kLookupOnly) {
     ReplyWriter(results_).write_error(kNoSpaceError);
   } else if (collision == Collision::kResolved) {
-    CIDREL_PROBE("state.deferred_new_id");
-    results_.append_value(Deferral::kNewId);
+    write_deferral(collision);
   } else {
     execute_write(batch, command);
   }
@@ -349,6 +371,44 @@ bool Executor::may_be_forgotten(const ParsedCommand& command) const {
   if (opcode != kRequestGetOpcode && opcode != kRequestCancelOpcode) return false;
   const Argument& since = command.arguments[0];
   return since.is_present && since.integer < get_last_forgotten_position().value;
+}
+
+void Executor::skip_command(const PreparedBatch& batch, const PreparedCommand& command) {
+  transaction_.begin_command(batch, command, executed_.position + 1);
+  begin_reply();
+  const CommandSpec& spec = *command.parsed.spec;
+  if (const size_t request_index = command.begin.requests;
+      member_->has_pipelined_deferral() && spec.has_request_id() &&
+      batch.is_deferrable[request_index] != 0) {
+    const DedupKey& key = batch.request_keys[request_index];
+    const std::optional<RequestRecord> record = transaction_.find_request(key);
+    // A newer record may be that of a later command of the stream.
+    if (record && record->position <= member_->header.known_position) {
+      CIDREL_PROBE("state.retry_answered_out_of_order");
+      answer_from_record(command.parsed, batch.fingerprints[request_index], *record);
+      return finish_reply();
+    }
+    const Collision collision = record ? Collision::kNone : transaction_.find_collision(key);
+    if (collision == Collision::kPending || (collision == Collision::kResolved && spec.is_write() &&
+                                             !may_be_forgotten(command.parsed))) {
+      write_deferral(collision);
+      return finish_reply();
+    }
+  }
+  ++skipped_command_count_;
+  results_.append_value(Deferral::kSkipped);
+  finish_reply();
+}
+
+void Executor::write_deferral(Collision collision) {
+  if (collision == Collision::kPending) {
+    CIDREL_PROBE("state.deferred_for_read");
+    return results_.append_value(Deferral::kReading);
+  }
+  CIDREL_PROBE("state.deferred_new_id");
+  results_.append_value(Deferral::kNewId);
+  if (const Position position = transaction_.get_superseded_position(); position != Position())
+    results_.append_value(position);
 }
 
 void Executor::execute_read(const ParsedCommand& command) {
@@ -543,7 +603,7 @@ std::optional<Bytes> Executor::propose_forced_expiry() const {
   ForcedExpiry expiry{threshold, min_known_position};
   if (threshold < window_.get_first_change_position())
     expiry.floor = closed_pins.limit_floor(threshold);
-  if (expiry.floor <= executed_.dedup_floor) return std::nullopt;
+  if (expiry.floor <= window_.get_floor(executed_.position)) return std::nullopt;
   for (const UnpinnedRecord& record : closed_pins.get_records()) {
     if (record.pin_position <= expiry.floor && record.close_position > threshold)
       expiry.kept_records.push_back(record);

@@ -121,6 +121,7 @@ class Executor {
   // `position` is that of the last write before `entry`.
   static void report_writes(const SpeculativeEntry& entry, Position position,
                             WriteObserver& observer);
+  Position get_collision_threshold(const PreparedBatch& batch) const;
   BatchOutcome classify_batch(const PreparedMember& batch, Deduplication deduplication);
   // These execute `*member_`, and append its results to `results_`.
   void execute_member(const PreparedBatch& batch, Deduplication deduplication);
@@ -135,6 +136,10 @@ class Executor {
   bool execute_command(const PreparedBatch& batch, size_t index, Deduplication deduplication);
   bool execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                        Deduplication deduplication);
+  // For a command whose predecessor in its stream is not settled. It has no effect, but a retry is
+  // answered, so that any number of old IDs in a pipeline take the commits of one.
+  void skip_command(const PreparedBatch& batch, const PreparedCommand& command);
+  void write_deferral(Collision collision);
   void execute_read(const ParsedCommand& command);
   // The current batch sees every request ID after this position, and so does each copy of it.
   Position get_last_forgotten_position() const;
@@ -151,6 +156,7 @@ class Executor {
   void finish_reply();
   // Derives the members below that cache a part of the table or of `executed_`.
   void load_window();
+  void align_runs();
   Hash128 get_table_hash() const;
 
   const CommandTable& commands_;

@@ -32,6 +32,24 @@ class HintCollector final : public KeyPrefetcher {
   PreparedBatch& batch_;
 };
 
+bool is_new_id_proof(const PreparedMember& member, ByteView element) {
+  return element.size() == kNewIdProofBytes && element.starts_with(kSegmentMarker) &&
+         member.has_pipelined_deferral();
+}
+
+std::optional<PreparedSegment> decode_segment(const PreparedMember& member, ByteView element,
+                                              size_t first_command) {
+  PreparedSegment prepared{.first_command = first_command};
+  ByteReader reader(element);
+  if (reader.read(prepared.segment) && !reader.get_remainder().empty() &&
+      member.has_pipelined_deferral()) {
+    reader.read(prepared.gap);
+  }
+  if (!reader.is_ok() || !reader.get_remainder().empty() || prepared.segment.command_count == 0)
+    return std::nullopt;
+  return prepared;
+}
+
 }  // namespace
 
 bool has_unknown_command(const CommandTable& commands, ByteView payload) {
@@ -107,6 +125,8 @@ HintCounts BatchPreparer::count_hints(const PreparedBatch& batch) const {
 
 void BatchPreparer::truncate_hints(HintCounts counts, PreparedBatch& batch) {
   batch.is_deferrable.resize(counts.requests);
+  std::erase_if(batch.verified_keys,
+                [&](const VerifiedKey& key) { return key.key_index >= counts.requests; });
   request_ids_.resize(counts.requests);
   request_commands_.resize(counts.requests);
   std::erase_if(wildcard_indexes_, [&](uint32_t index) { return index >= counts.requests; });
@@ -166,21 +186,32 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     if (index == batch.command_storage.size()) batch.command_storage.emplace_back();
     PreparedCommand& command = batch.command_storage[index];
     ByteView canonical = reader.read_raw(reader.read_varint());
-    if (canonical.starts_with(kSegmentMarker)) {
+    if (canonical.starts_with(kSegmentMarker) && !is_new_id_proof(member, canonical)) {
       if (member.header.version > kLastBatchVersionWithoutTrailer &&
           canonical.size() == kBatchTrailerBytes && reader.get_remainder().empty()) {
         ByteReader(canonical).read(member.trailer);
         break;
       }
-      const std::optional<StreamSegment> segment = decode_value<StreamSegment>(canonical);
-      if (!segment || segment->command_count == 0 || index < segment_end) return false;
-      segment_end = index + segment->command_count;
-      batch.segments.push_back({*segment, index});
+      const std::optional<PreparedSegment> prepared = decode_segment(member, canonical, index);
+      if (!prepared || index < segment_end) return false;
+      segment_end = index + prepared->segment.command_count;
+      batch.segments.push_back(*prepared);
       ++member.segment_count;
+      canonical = reader.read_raw(reader.read_varint());
+    }
+    const bool has_proof = is_new_id_proof(member, canonical);
+    if (has_proof) [[unlikely]] {
+      NewIdProof proof;
+      ByteReader(canonical).read(proof);
+      batch.verified_keys.push_back(
+          {counts.requests, member.header.known_position, proof.superseded_position});
+      member.has_new_id_proof = true;
       canonical = reader.read_raw(reader.read_varint());
     }
     if (!reader.is_ok() || !commands_.decode_command(canonical, command.parsed)) return false;
     const CommandSpec& spec = *command.parsed.spec;
+    if (has_proof && (!spec.is_write() || reader.get_remainder().starts_with(kDeferrableMarker)))
+      return false;
     result_bytes += get_max_result_bytes(spec);
     least_result_bytes += spec.has_request_id() ? get_max_result_bytes(spec) : kLostResultBytes;
     if (least_result_bytes > kMaxResultBytes) return false;

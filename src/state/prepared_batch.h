@@ -34,6 +34,7 @@ struct PreparedMember {
   bool is_well_formed = false;  // Otherwise it has no commands.
   // Its program had smaller reply bounds. The results of its reads might not fit a message.
   bool exceeds_result_bound = false;
+  bool has_new_id_proof = false;
   BatchHeader header;
   BatchAttributes attributes;
   DedupRetention retention;                   // Of a control batch.
@@ -43,10 +44,15 @@ struct PreparedMember {
   size_t command_count = 0;
   size_t first_segment = 0;
   size_t segment_count = 0;
+
+  bool has_pipelined_deferral() const {
+    return header.version >= kOldestBatchVersionWithPipelinedDeferral;
+  }
 };
 
 struct PreparedSegment {
   StreamSegment segment;
+  SegmentGap gap = 0;
   size_t first_command = 0;
 };
 
@@ -64,6 +70,8 @@ struct PreparedBatch {
   std::vector<uint8_t> is_deferrable;
   // 0 for REQUEST.GET and REQUEST.CANCEL, which match every command.
   std::vector<uint64_t> fingerprints;
+  // One element for each NewIdProof, in order.
+  std::vector<VerifiedKey> verified_keys;
   // The table keys that the commands will probably use.
   std::vector<ByteView> keys;
   std::vector<uint64_t> key_hashes;

@@ -11,7 +11,7 @@ struct StateSummary {
   Hash128 table_hash;
   Hash128 request_hash;    // Of every write's ID, fingerprint and reply.
   uint64_t log_bytes = 0;  // The payloads so far, plus a fixed charge for each entry.
-  Position dedup_floor;    // See DedupWindow::get_floor().
+  Position dedup_floor;    // See DedupWindow::get_stepped_floor().
   uint64_t dedup_window_commands = 0;
   CIDREL_FIELDS(point, position, table_hash, request_hash, log_bytes, dedup_floor,
                 dedup_window_commands)

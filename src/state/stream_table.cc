@@ -4,11 +4,12 @@
 
 namespace cidrel {
 
-bool StreamRecord::admits_segment(const StreamSegment& segment, Position known_position) const {
+bool StreamRecord::admits_segment(const StreamSegment& segment, SegmentGap gap,
+                                  Position known_position) const {
   if (segment.generation < generation) return false;
   // An incomplete record may lack a later generation.
   return !segment.is_dependent ||
-         (segment.first_sequence <= next_sequence && is_complete_for(known_position));
+         (segment.first_sequence <= next_sequence + gap && is_complete_for(known_position));
 }
 
 StreamTable::StreamTable(const std::vector<StreamRecord>& records)

@@ -22,7 +22,7 @@ struct StreamRecord {
   bool is_complete_for(Position known_position) const {
     return known_position >= complete_position;
   }
-  bool admits_segment(const StreamSegment& segment, Position known_position) const;
+  bool admits_segment(const StreamSegment& segment, SegmentGap gap, Position known_position) const;
 };
 
 // The records of the recent streams. It is replicated state, which a manifest holds whole: the

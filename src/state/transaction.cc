@@ -43,10 +43,19 @@ void Transaction::begin_batch(Position threshold, Position floor, bool may_expir
 std::optional<RequestRecord> Transaction::find_request(const DedupKey& key) {
   may_collide_ = index_.may_collide(key);
   auto record = may_collide_ ? index_.find(key) : std::nullopt;
+  has_found_resident_record_ = record && record->position > threshold_ &&
+                               record->position + index_.get_resident_position_count() >= position_;
   for (const UnpinnedRecord& kept :
        std::ranges::equal_range(kept_records_, key, {}, &UnpinnedRecord::key)) {
     if ((!record || record->position < kept.close_position) && !is_read_pending(key))
       record = DedupRecord{kept.close_position, kept.fingerprint, kept.reply};
+  }
+  if (const VerifiedKey* verified =
+          find_verified_key(batch_->verified_keys, command_->begin.requests)) [[unlikely]] {
+    // Only some replicas have such a record in memory.
+    if (record && record->position <= verified->known_position) record.reset();
+    if (verified->superseded_position > floor_)
+      superseded_position_ = verified->superseded_position;
   }
   if (record && record->position > threshold_) return decode_index_record(*record);
   if (record && record->position > floor_) superseded_position_ = record->position;

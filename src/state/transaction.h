@@ -50,6 +50,10 @@ class Transaction final : public StateWriter {
   Collision find_collision(const DedupKey& key) const {
     return may_collide_ ? index_.find_collision(key, collision_threshold_) : Collision::kNone;
   }
+  // Whether the command's find_request() has returned a record that every replica has in memory.
+  bool has_found_resident_record() const { return has_found_resident_record_; }
+  // Of the command's find_request(). See RequestRecord.
+  Position get_superseded_position() const { return superseded_position_; }
   // Whether the batch would see an earlier record of the ID, had `record` not replaced it.
   bool hides_visible_record(const RequestRecord& record) const {
     return record.superseded_position > threshold_;
@@ -101,6 +105,7 @@ class Transaction final : public StateWriter {
   Position position_;
   Position superseded_position_;
   bool may_collide_ = true;
+  bool has_found_resident_record_ = false;
   bool has_pinned_value_ = false;
   AppendBuffer pinned_value_;
   AppendBuffer scratch_;

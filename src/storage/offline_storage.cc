@@ -23,6 +23,10 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   parameters.storage_options.source_dedup_window = window;
   parameters.storage_options.dedup_retention = {};
   parameters.history_options.retention_bytes = 4 * parameters.history_options.segment_bytes;
+  // The replay of an earlier release's writes advances the floor without steps.
+  const uint64_t min_floor_step = manifest.branches.find_branch({1}).log_tag == 0
+                                      ? UINT64_MAX
+                                      : parameters.dedup_options.resident_position_count;
   OfflineStorage storage;
   CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
 
@@ -37,7 +41,8 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
     DedupWindow replayed_window;
     replayed_window.set_retention(retention, first_position, window.get_first_expiry());
     if (retention.window_commands == 0 ||
-        replayed_window.get_floor(expected.position) > expected.dedup_floor) {
+        replayed_window.get_stepped_floor(expected.position, min_floor_step) >
+            expected.dedup_floor) {
       retention.window_commands = expected.position - expected.dedup_floor + 1;
     }
     CIDREL_RETURN_IF_ERROR(storage.set_dedup_retention(retention, window.get_first_expiry()));

@@ -271,7 +271,7 @@ void StorageEngine::replace_table(std::unique_ptr<StateTable> table, const State
   committed_dedup_window_ = executor_.get_table().find(kDedupWindowKey).value_or("");
 }
 
-bool StorageEngine::can_execute() const {
+std::optional<BlockCause> StorageEngine::find_block_cause() const {
   // A replacement for a damaged checkpoint is adopted when execution has reached its index.
   const bool awaits_replacement =
       transferred_ && transferred_->replaces_damage &&
@@ -280,11 +280,17 @@ bool StorageEngine::can_execute() const {
   const bool has_speculative_memory =
       log_saver_.get_save_index() > executor_.get_executed().point.index ||
       executor_.get_speculative_bytes() <= options_.speculative_memory_bytes;
-  return !awaits_replacement && !exchange_.is_pausing_execution() && has_table() &&
-         !keeps_discarded_ids() && lifecycle_ != StorageLifecycle::kRewriting &&
-         fatal_status_.is_ok() && history_->has_capacity() && dedup_index_.has_capacity() &&
-         has_speculative_memory &&
-         checkpointer_.get_pending_count() < options_.max_pending_checkpoints;
+  if (lifecycle_ == StorageLifecycle::kLoading) return BlockCause::kLoad;
+  if (awaits_replacement || exchange_.is_pausing_execution() || !has_table() ||
+      keeps_discarded_ids() || lifecycle_ == StorageLifecycle::kRewriting || !fatal_status_) {
+    return BlockCause::kRepair;
+  }
+  if (!history_->has_capacity()) return BlockCause::kHistory;
+  if (!dedup_index_.has_capacity()) return BlockCause::kIndex;
+  if (!has_speculative_memory) return BlockCause::kSpeculation;
+  if (checkpointer_.get_pending_count() >= options_.max_pending_checkpoints)
+    return BlockCause::kCheckpoint;
+  return std::nullopt;
 }
 
 void StorageEngine::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
@@ -299,14 +305,17 @@ bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, B
       log_saver_.confirm_execution(save_index, point.index);
     }
   };
-  is_execution_blocked_ = !can_execute();
-  if (is_execution_blocked_) {
+  const std::optional<BlockCause> block_cause = find_block_cause();
+  is_execution_blocked_ = block_cause.has_value();
+  if (block_cause) {
+    blocked_time_.record_block(*block_cause);
     CIDREL_PROBE("storage.execution_blocked");
     extend_log_save();
     return false;
   }
   const Position previous_position = executor_.get_executed().position;
   if (!executor_.execute(point, payload, results, deduplication_)) {
+    blocked_time_.record_block(dedup_index_.is_loaded() ? BlockCause::kLookup : BlockCause::kLoad);
     extend_log_save();
     return false;
   }
@@ -592,6 +601,7 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
   CIDREL_RETURN_IF_ERROR(dedup_index_.get_fatal_status());
   CIDREL_RETURN_IF_ERROR(exchange_.get_fatal_status());
+  blocked_time_.advance_time(now);
   if (now >= next_maintenance_time_) {
     next_maintenance_time_ = now + options_.maintenance_interval;
     run_maintenance(now);
@@ -611,7 +621,7 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime history_time, history_->poll(now));
   CIDREL_ASSIGN_OR_RETURN(const MonotonicTime checkpoint_time, checkpointer_.poll(now));
   const MonotonicTime hash_log_time = state_hash_log_->poll(now, get_checkpoint().point.index);
-  if (is_execution_blocked_ && can_execute()) {
+  if (is_execution_blocked_ && !find_block_cause()) {
     is_execution_blocked_ = false;
     return now;
   }
@@ -679,6 +689,7 @@ void StorageEngine::supply_spare_chunk() {
 
 void StorageEngine::report_metrics(MetricSink& sink) const {
   executor_.report_metrics(sink);
+  blocked_time_.report_metrics(sink);
   dedup_index_.report_metrics(sink);
   history_->report_metrics(sink);
   state_files_.report_metrics(sink);

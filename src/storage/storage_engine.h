@@ -7,6 +7,7 @@
 #include "protocol/execution/application.h"
 #include "state/executor.h"
 #include "state/program_identity.h"
+#include "storage/blocked_time.h"
 #include "storage/checkpoint/checkpoint_loader.h"
 #include "storage/checkpoint/checkpointer.h"
 #include "storage/checkpoint/state_hash_log.h"
@@ -106,7 +107,7 @@ class StorageEngine final : public Application, private CommitObserver {
   void handle_entry(const StateSummary& summary, ByteView mutations) override;
   bool has_table() const { return lifecycle_ >= StorageLifecycle::kServing; }
   bool keeps_discarded_ids() const { return id_loss_count_ < required_id_loss_count_; }
-  bool can_execute() const;
+  std::optional<BlockCause> find_block_cause() const;
   void start_checkpoint();
   // Makes `manifest` the live state, with `table`.
   void install_state(const Manifest& manifest, std::unique_ptr<StateTable> table);
@@ -170,6 +171,7 @@ class StorageEngine final : public Application, private CommitObserver {
   bool is_publishing_transferred_ = false;
   uint64_t generation_ = 0;  // Counts replacements of the state.
   StorageLifecycle lifecycle_ = StorageLifecycle::kServing;
+  BlockedTime blocked_time_;
   bool is_execution_blocked_ = false;
   bool is_checkpoint_requested_ = false;
   bool is_removing_files_ = false;

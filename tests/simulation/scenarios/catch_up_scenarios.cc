@@ -19,6 +19,7 @@ class CatchUpScenario : public Scenario {
     replica.storage.transfer.bytes_per_second = 400'000;
     replica.storage.transfer.scrub_interval = 1h;
     replica.dedup = {.table_record_count = 256,
+                     .resident_position_count = 256,
                      .merge_fan_in = 4,
                      .first_tier_size_bits = 9,
                      .filter_shard_size_bits = 10,

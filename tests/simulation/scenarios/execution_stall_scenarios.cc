@@ -46,11 +46,11 @@ class ExecutionStallScenario : public Scenario {
 INSTANTIATE_TEST_SUITE_P(, ExecutionStallScenario, testing::Values(1),
                          testing::PrintToStringParamName());
 
-TEST_P(ExecutionStallScenario, KnownIssueOldRetryInsideAPipelineDelaysOtherClients) {
+TEST_P(ExecutionStallScenario, OldRetryInsideAPipelineDelaysNoOtherClient) {
   set_read_time_per_byte(200us);
   send_pipeline_with_old_retry();
   const Duration commit_latency = measure_commit_latency();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 10ms), "commit_latency");
+  EXPECT_LT(commit_latency, 10ms);
   set_read_time_per_byte({});
 }
 
@@ -65,7 +65,7 @@ TEST_P(ExecutionStallScenario, KnownIssueRestartedClusterExecutesNothingUntilIts
   set_read_time_per_byte({});
 }
 
-TEST_P(ExecutionStallScenario, KnownIssueLeaderThatRepairsARunDelaysNewCommands) {
+TEST_P(ExecutionStallScenario, LeaderThatRepairsARunDelaysNoNewCommand) {
   // The merges end, so that the retry is the first to read a damaged block.
   world_.run_for(500ms);
   ReplicaHost& leader = get_replica(0);
@@ -80,9 +80,7 @@ TEST_P(ExecutionStallScenario, KnownIssueLeaderThatRepairsARunDelaysNewCommands)
   get_network().add_rule({.types = 0, .drops_calls = true});
   send_pipeline_with_old_retry();
   const Duration commit_latency = measure_commit_latency();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 50ms), "commit_latency");
-  // The leader steps down, although its repair cannot finish.
-  EXPECT_LT(commit_latency, 2 * options_.replica.protocol.disk_stall_timeout);
+  EXPECT_LT(commit_latency, 50ms);
 }
 
 TEST_P(ExecutionStallScenario, NewCommandsCommitWhilePipelinesOfOldRetriesSaturateTheDisks) {
@@ -101,7 +99,7 @@ TEST_P(ExecutionStallScenario, NewCommandsCommitWhilePipelinesOfOldRetriesSatura
       }
     }
     world_.run_for(2ms);
-    EXPECT_LT(measure_commit_latency(), 2s);
+    EXPECT_LT(measure_commit_latency(), 50ms);
     for (const Attempt* retry : last_retries) {
       EXPECT_EQ(parse_reply(wait_for_reply(*retry)).status, "ok");
     }

@@ -169,17 +169,18 @@ TEST_F(BatchingTest, VoidBatchYieldsTimeoutAndIsNotResubmitted) {
   EXPECT_EQ(list_batches().size(), 1u);
 }
 
-TEST_F(BatchingTest, OnlyTheLastCommandOfAConnectionIsDeferred) {
+TEST_F(BatchingTest, CommandInsideAPipelineIsDeferredWithItsSuccessors) {
   start_proxy();
   const ConnectionId first = connect_client();
   const ConnectionId second = connect_client();
   set_deferral(Deferral::kNewId);
   send_command(first, {"LOG.APPEND", "old", ""});
-  send_command(first, {"LOG.APPEND", "old", ""});
+  send_command(first, {"LOG.APPEND", "b", ""});
   send_command(second, {"LOG.APPEND", "a", ""});
-  EXPECT_EQ(receive_bytes(first), ":1\r\n:3\r\n");
-  EXPECT_EQ(receive_bytes(second), ":2\r\n");
-  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("old", "deferred", "a"), ElementsAre("old")));
+  EXPECT_EQ(receive_bytes(first), ":2\r\n:3\r\n");
+  EXPECT_EQ(receive_bytes(second), ":1\r\n");
+  EXPECT_THAT(list_batches(),
+              ElementsAre(ElementsAre("deferred", "skipped", "a"), ElementsAre("old", "b")));
   EXPECT_EQ(proxy_->get_status().fast_commits + proxy_->get_status().slow_commits, 3u);
 }
 
@@ -214,24 +215,6 @@ TEST_F(BatchingTest, ResubmissionNamesWhatItsFirstBatchKnew) {
   const BatchTrailer& trailer = get_application().batches.back().trailer;
   EXPECT_EQ(trailer.deferred_position, Position{1});
   EXPECT_EQ(trailer.known_index, LogIndex{1});
-}
-
-TEST_F(BatchingTest, AfterADeferralOnlyCommandsThatArrivedTogetherShareASegment) {
-  start_proxy();
-  const ConnectionId id = connect_client();
-  set_deferral(Deferral::kReading);
-  send_command(id, {"LOG.APPEND", "old", ""});
-  scheduler_.run_for(10ms);
-  send_command(id, {"LOG.APPEND", "a", ""});
-  scheduler_.run_for(1ms);
-  send_command(id, {"LOG.APPEND", "b", ""});
-  send_command(id, {"LOG.APPEND", "c", ""});
-  set_deferral(std::nullopt);
-  EXPECT_EQ(receive_bytes(id), ":1\r\n:2\r\n:3\r\n:4\r\n");
-  EXPECT_THAT(list_batches().back(), ElementsAre("a", "b", "c"));
-  EXPECT_THAT(get_application().batches.back().segments,
-              ElementsAre(testing::Field(&StreamSegment::command_count, 1),
-                          testing::Field(&StreamSegment::command_count, 2)));
 }
 
 // Without its mark, the command would make every replica wait for the read.

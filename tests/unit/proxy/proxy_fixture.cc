@@ -30,14 +30,20 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
   reader.read(batch.header);
   ParsedCommand command;
   StreamSegment segment;  // What remains of the current one.
+  bool is_skipping = false;
   for (ByteView canonical; outcome == BatchOutcome::kExecuted && reader.read(canonical);) {
     if (canonical.starts_with(kSegmentMarker)) {
       if (canonical.size() == kBatchTrailerBytes) {
         batch.trailer = decode_value<BatchTrailer>(canonical).value();
         break;
       }
-      segment = decode_value<StreamSegment>(canonical).value();
+      if (canonical.size() == kNewIdProofBytes) continue;
+      segment = decode_value<StreamSegment>(canonical.substr(0, kStreamSegmentBytes)).value();
       batch.segments.push_back(segment);
+      const SegmentGap gap =
+          decode_value<SegmentGap>(canonical.substr(kStreamSegmentBytes)).value_or(0);
+      is_skipping =
+          segment.is_dependent && segment.first_sequence > next_sequences_[segment.stream_id] + gap;
       continue;
     }
     const bool is_in_segment = segment.command_count > 0;
@@ -46,7 +52,7 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
     AppendBuffer reply;
     const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
     if (is_deferrable) reader.read_raw(sizeof(kDeferrableMarker));
-    if (is_in_segment && segment.is_dependent && segment.first_sequence > next_sequence) {
+    if (is_in_segment && is_skipping) {
       batch.commands.emplace_back("skipped");
       reply.append_value(Deferral::kSkipped);
     } else if (is_deferrable && deferral && command.request_id == "old") {
@@ -69,7 +75,8 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
     if (!is_in_segment) continue;
     --segment.command_count;
     ++segment.first_sequence;
-    if (!decode_deferral(reply.get_view())) next_sequence = segment.first_sequence;
+    is_skipping = decode_deferral(reply.get_view()).has_value();
+    if (!is_skipping) next_sequence = segment.first_sequence;
   }
   positions_.push_back(position);
   if (results != nullptr) results->append(encoded_results);

@@ -28,6 +28,36 @@ class StreamTest : public testing::Test, protected LedgerExecutor {
     return std::make_shared<const Bytes>(
         builder.finish({.kind = kind, .known_position = get_tail()}));
   }
+  // Every request ID is deferrable, as a proxy submits it.
+  SharedBytes build_pipeline(StreamSegment segment, const Lines& lines, SegmentGap gap = 0,
+                             uint8_t version = kBatchFormatVersion) {
+    segment.stream_id = kStreamId;
+    BatchBuilder builder;
+    builder.begin_segment(segment, gap);
+    for (const std::string& line : lines) {
+      const CommandSpec& spec = *commands.find_command(line.substr(0, line.find(' ')));
+      builder.add_command(spec, *encode_line(commands, line));
+      if (spec.has_request_id()) builder.mark_deferrable();
+    }
+    builder.end_segment();
+    return std::make_shared<const Bytes>(
+        builder.finish({.version = version, .known_position = get_tail()}));
+  }
+  SharedBytes build_proved_write(const std::string& line, Position known_position,
+                                 Position superseded_position) {
+    BatchBuilder builder;
+    builder.add_new_id_proof({.superseded_position = superseded_position});
+    builder.add_command(*commands.find_command("LOG.APPEND"), *encode_line(commands, line));
+    return std::make_shared<const Bytes>(builder.finish({.known_position = known_position}));
+  }
+  // Writes the IDs "old-1" to "old-200". The first half is then only on the disk.
+  void write_old_ids() {
+    for (int number = 1; number <= 200; ++number) {
+      execute_line(fmt::format("LOG.APPEND old-{} x", number));
+      if (number % 20 == 0) commit_and_seal();
+    }
+    wait_count = 0;
+  }
   SharedBytes build_dependent(uint64_t sequence, const std::string& line) {
     return build_segment({.first_sequence = sequence, .is_dependent = true}, {line});
   }
@@ -67,9 +97,84 @@ TEST_F(StreamTest, NoSpaceAndADeferrableRetrySettleNothing) {
   EXPECT_THAT(execute_payload(dependent), ElementsAre("skipped"));
 
   execute_line("LOG.APPEND a x");
+  for (uint64_t number = 0; number < index.get_resident_position_count(); ++number)
+    execute_line(fmt::format("LOG.APPEND later-{} x", number));
   EXPECT_THAT(execute_payload(build_segment({}, {"LOG.APPEND a x"}, BatchKind::kNormal, true)),
               ElementsAre("1 ok"));
   EXPECT_THAT(execute_payload(dependent), ElementsAre("skipped"));
+}
+
+TEST_F(StreamTest, RetryOfAResidentIdSettlesExceptInABatchOfVersion4) {
+  execute_line("LOG.APPEND a x");
+  const SharedBytes dependent = build_dependent(1, "LOG.APPEND b x");
+  EXPECT_THAT(execute_payload(build_pipeline({}, {"LOG.APPEND a x"}, 0, 4)), ElementsAre("1 ok"));
+  EXPECT_THAT(execute_payload(dependent), ElementsAre("skipped"));
+  EXPECT_THAT(execute_payload(build_pipeline({}, {"LOG.APPEND a x", "LOG.APPEND b x"})),
+              ElementsAre("1 ok", "2 ok"));
+}
+
+TEST_F(StreamTest, AllOldIdsOfAPipelineAreReadTogetherWithoutAWait) {
+  write_old_ids();
+  const SharedBytes first =
+      build_pipeline({}, {"LOG.APPEND old-1 x", "LOG.APPEND a x", "REQUEST.GET old-2"});
+  const SharedBytes second = build_pipeline({.first_sequence = 3, .is_dependent = true},
+                                            {"LOG.APPEND old-3 y", "LOG.TAIL"});
+  EXPECT_THAT(execute_payload(first), ElementsAre("reading", "skipped", "reading"));
+  EXPECT_THAT(execute_payload(second), ElementsAre("reading", "skipped"));
+  scheduler.run_until_idle();
+  EXPECT_THAT(execute_payload(first), ElementsAre("1 ok", "skipped", "2 ok"));
+  EXPECT_THAT(execute_payload(second), ElementsAre("IDCONFLICT", "skipped"));
+
+  const SharedBytes read =
+      build_pipeline({.first_sequence = 4, .is_dependent = true}, {"LOG.TAIL"}, 2);
+  EXPECT_THAT(execute_payload(read), ElementsAre("skipped"));
+  EXPECT_THAT(execute_payload(build_pipeline({.first_sequence = 1}, {"LOG.APPEND a x"})),
+              ElementsAre("201 ok"));
+  EXPECT_THAT(execute_payload(read), ElementsAre("201"));
+  EXPECT_EQ(wait_count, 0);
+}
+
+TEST_F(StreamTest, ProvedWriteSearchesNoRunAndTakesEffectOnce) {
+  set_retention(100, 1000);
+  write_old_ids();
+  const SharedBytes reuse = build_pipeline({}, {"LOG.APPEND old-1 y"});
+  EXPECT_THAT(execute_payload(reuse), ElementsAre("reading"));
+  scheduler.run_until_idle();
+  Bytes results;
+  ASSERT_TRUE(executor.execute({get_executed_index() + 1}, reuse, &results));
+  EXPECT_EQ(results,
+            encode_values(BatchOutcome::kExecuted, encode_values(Deferral::kNewId, Position{1})));
+
+  // No outcome of a search is cached for this ID, as on a follower.
+  EXPECT_THAT(execute_payload(build_proved_write("LOG.APPEND old-2 y", {201}, {2})),
+              ElementsAre("void"));
+  const SharedBytes proved = build_proved_write("LOG.APPEND old-2 y", {200}, {2});
+  EXPECT_THAT(execute_payload(proved), ElementsAre("201 ok"));
+  EXPECT_THAT(execute_payload(proved), ElementsAre("201 ok"));
+  // This batch would see the superseded record.
+  EXPECT_THAT(
+      execute_payload(build_payload(commands, {"LOG.APPEND old-2 x"}, {.known_position = {50}})),
+      ElementsAre("TIMEOUT"));
+  EXPECT_EQ(wait_count, 0);
+}
+
+TEST_F(StreamTest, NoIdNearTheRetentionLimitWaitsForARead) {
+  set_retention(500, 30);
+  for (int number = 1; number <= 1500; ++number) {
+    execute_line(fmt::format("LOG.APPEND old-{} x", number));
+    if (number % 19 == 0) commit_and_seal();
+  }
+  wait_count = 0;
+  for (int number = 1; number <= 1500; ++number) {
+    const SharedBytes lookup = build_payload(commands, {fmt::format("REQUEST.GET old-{}", number)},
+                                             {.known_position = get_tail()}, true);
+    execute_payload(lookup);
+    scheduler.run_until_idle();
+    ASSERT_THAT(execute_payload(lookup),
+                ElementsAre(number <= 1000 ? "null" : fmt::format("{} ok", number)));
+  }
+  EXPECT_EQ(wait_count, 0);
+  EXPECT_GT(index.count_merge_steps(), 0);
 }
 
 TEST_F(StreamTest, SkippedSegmentHasNoEffectAfterItsResubmissionGotNoSpace) {
