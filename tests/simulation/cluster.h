@@ -31,6 +31,7 @@ class Cluster {
   World& get_world() { return world_; }
   const ClusterOptions& get_options() const { return options_; }
   Network& get_network() { return network_; }
+  SimulatedRpcServers& get_rpc_servers() { return environment_.rpc_servers; }
   ReplicaHost& get_replica(ReplicaIndex index) { return replicas_.at(index); }
   ProxyHost& get_proxy(uint32_t index) { return proxies_.at(index); }
   std::deque<ReplicaHost>& get_replicas() { return replicas_; }

@@ -1,5 +1,6 @@
 // Damaged files on more replicas than the cluster tolerates, or on its last disk.
 
+#include "history/jobs/history_repair.h"
 #include "node/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -93,12 +94,12 @@ class RepairScenario : public Scenario {
     if (options_.has_archive) cluster_->set_archive_mounted(get_replica_mask(0), true);
   }
 
-  // Replica 1 receives no commit, but answers calls, so its peers report the gap as lost.
-  void commit_credits_without_replica_1(int credit_count = 1000) {
+  // Replica 1 receives no commit, but answers calls, so its peers become ready without the gap.
+  void commit_credits_without_replica_1() {
     const RuleId rule = get_network().add_rule(
         {.destinations = get_replica_mask(1), .types = kAllMessageTypes & ~kMessageTypes<Probe>});
     cluster_->start_all();
-    commit_credits(0, "account", credit_count);
+    commit_credits(0, "account", 1000);
     get_replica(1).crash();
     get_network().remove_rule(rule);
   }
@@ -291,7 +292,15 @@ TEST_P(RepairScenario, ArchiveProvesTheLastCopyOfAnEntry) {
   options_.replica.storage.dedup_retention = {.window_commands = 1000,
                                               .max_batch_age_commands = 1000};
   ASSERT_NO_FATAL_FAILURE(damage_only_executed_copy());
-  commit_credits_without_replica_1(/*credit_count=*/5000);
+  // Release 0.3.0 gave up an entry that a peer had only logged. These handlers cause the same trim.
+  RpcRegistry& server = cluster_->get_rpc_servers().get_server(1);
+  server.register_method(kHistoryReadMethod, [](ByteView) -> Result<Bytes> {
+    return make_system_error(ENOENT, "the position is missing");
+  });
+  server.register_method(kHistoryAbsenceMethod,
+                         [](ByteView) -> Result<Bytes> { return encode_values(kMaxPosition); });
+  for (const ReplicaIndex index : {0, 2}) get_replica(index).start();
+  commit_credits(0, "account", 5000);
   const auto has_entry = [&](ReplicaIndex index, uint64_t position, bool is_archive_allowed) {
     const Result<HistoryPage> page =
         get_replica(index).get_node()->get_history().read({.from = {position},
