@@ -10,7 +10,6 @@
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxThreadCount = 3;
 // Each number of threads divides it.
 constexpr size_t kSocketCount = 6;
 // For ordering, execution and background work.
@@ -36,9 +35,9 @@ double get_load_limit(size_t thread_count) {
 // Replicas address a proxy by its one session, and a cluster can have more proxies instead.
 size_t choose_max_thread_count(SendOffload offload, NodeId node_id) {
   if (offload == SendOffload::kOff || node_id >= kProxyBit) return 0;
-  if (offload == SendOffload::kOn) return kMaxThreadCount;
+  if (offload == SendOffload::kOn) return kMaxIoThreadCount;
   return std::min(std::max(count_available_cores(), kOtherCoreCount) - kOtherCoreCount,
-                  kMaxThreadCount);
+                  kMaxIoThreadCount);
 }
 
 UdpSocket& add_socket(UdpSockets& sockets, std::unique_ptr<UdpSocket> socket) {
@@ -173,10 +172,15 @@ MonotonicTime DatagramIo::supervise_threads(MonotonicTime now) {
         thread->send_messages();
       }
     }
-    if (running_threads != active_threads_) {
+    // Sends are two thirds of the work. A thread that no other may join leaves the rest to the loop.
+    const bool are_threads_receiving =
+        !running_threads.empty() &&
+        (options_.send_offload == SendOffload::kOn || std::min(thread_limit_, threads_.size()) > 1);
+    if (running_threads != active_threads_ || are_threads_receiving != are_threads_receiving_) {
       flush_messages();
       set_sockets_enabled(false);
       active_threads_ = running_threads;
+      are_threads_receiving_ = are_threads_receiving;
       set_sockets_enabled(true);
     }
   }
@@ -199,7 +203,7 @@ void DatagramIo::update_thread_count(MonotonicTime now) {
   average_load_ += (load - average_load_) / kAverageSampleCount;
   if (thread_count_ < threads_.size() && average_load_ > get_load_limit(thread_count_))
     ++thread_count_;
-  if (!is_offload_allowed_) thread_count_ = 0;
+  thread_count_ = std::min(thread_count_, thread_limit_);
   if (thread_count_ == 0 || average_load_ > get_load_limit(thread_count_ - 1)) {
     shrink_time_ = now + kShrinkDelay;
   } else if (now >= shrink_time_) {
@@ -211,7 +215,7 @@ void DatagramIo::update_thread_count(MonotonicTime now) {
 void DatagramIo::set_sockets_enabled(bool is_enabled) {
   for (size_t index = 0; index < context_.sockets.size(); ++index) {
     const UdpSocket& socket = *context_.sockets[index];
-    if (active_threads_.empty()) {
+    if (!are_threads_receiving_) {
       loop_.set_descriptor_enabled(socket.get_descriptor(), is_enabled);
     } else {
       active_threads_[index % active_threads_.size()]->set_socket_enabled(socket, is_enabled);

@@ -8,6 +8,8 @@
 
 namespace cidrel {
 
+inline constexpr size_t kMaxIoThreadCount = 3;
+
 // Does a node's socket calls and cryptography: on the event loop's thread, which has the least
 // latency under light load, or on as many IoThreads as the measured work needs
 // (journal/io-threads.md). The methods are for the loop's thread.
@@ -38,7 +40,7 @@ class DatagramIo {
   MonotonicTime supervise_threads(MonotonicTime now);
 
   // Restricts SendOffload::kAuto.
-  void set_offload_allowed(bool is_allowed) { is_offload_allowed_ = is_allowed; }
+  void set_thread_limit(size_t thread_limit) { thread_limit_ = thread_limit; }
 
   SharedKeyRing& get_key_ring() { return context_.key_ring; }
   const UdpSockets& get_sockets() const { return context_.sockets; }
@@ -72,7 +74,8 @@ class DatagramIo {
   size_t thread_count_ = 0;                // How many the load needs.
   std::vector<IoThread*> active_threads_;  // Those of them that have not stalled.
   std::array<SendLane, 256> send_lanes_;   // By PeerId, modulo the size.
-  bool is_offload_allowed_ = true;
+  size_t thread_limit_ = kMaxIoThreadCount;
+  bool are_threads_receiving_ = false;
   bool has_remainder_ = false;  // Of fetched records.
   MonotonicTime next_check_time_;
   uint64_t takeover_count_ = 0;

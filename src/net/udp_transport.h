@@ -45,7 +45,7 @@ class UdpTransport final : public MessageSender {
   // Flushes, and returns the latest time for the next iteration. Call it at the end of the hook.
   MonotonicTime finish_iteration(MonotonicTime now);
 
-  void set_offload_allowed(bool is_allowed) { io_.set_offload_allowed(is_allowed); }
+  void set_io_thread_limit(size_t thread_limit) { io_.set_thread_limit(thread_limit); }
   void set_link_faults(InboundLinks links);
 
   SocketAddress get_local_address() const;

@@ -1,6 +1,9 @@
 #include "node/loop_placement.h"
 
 #include <algorithm>
+#include <set>
+
+#include "net/datagram_io.h"
 
 namespace cidrel {
 namespace {
@@ -16,6 +19,17 @@ std::string_view get_host(const NodeConfig& node) {
 
 size_t count_local_nodes(std::span<const NodeConfig> nodes, const NodeConfig& node) {
   return std::ranges::count(nodes, get_host(node), get_host);
+}
+
+IoThreadLimits choose_io_thread_limits(const Config& config, const NodeConfig& node) {
+  std::set<std::string_view> zones;
+  for (const NodeConfig& replica : config.replicas) {
+    if (get_host(replica) == get_host(node)) zones.insert(replica.zone);
+  }
+  if (count_local_nodes(config.replicas, node) <= 1)
+    return {kMaxIoThreadCount, kMaxIoThreadCount, kMaxIoThreadCount};
+  return {.leader = kMaxIoThreadCount,
+          .zone_relay = std::max<size_t>(kMaxIoThreadCount / zones.size(), 1)};
 }
 
 // Proxies that share a host reserve cores only if all of them can. Otherwise a few would hold most

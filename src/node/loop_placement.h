@@ -16,4 +16,12 @@ size_t count_local_nodes(std::span<const NodeConfig> nodes, const NodeConfig& no
 std::optional<CorePool> choose_core_pool(const Config& config, const NodeConfig& node,
                                          size_t core_count);
 
+// The most I/O threads that a replica may use in each role. Replicas on one host share its cores.
+struct IoThreadLimits {
+  size_t leader = 0;
+  size_t zone_relay = 0;
+  size_t follower = 0;
+};
+IoThreadLimits choose_io_thread_limits(const Config& config, const NodeConfig& node);
+
 }  // namespace cidrel

@@ -439,7 +439,7 @@ class NodeRuntime::Implementation {
   // Tells processes apart that have the same name and PID on different hosts.
   const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());
   LogLimiter mismatch_log_limiter_;
-  const size_t local_replica_count_ = count_local_nodes(config_.replicas, node_);
+  const IoThreadLimits io_thread_limits_ = choose_io_thread_limits(config_, node_);
   const uint64_t open_file_limit_ = raise_open_file_limit();
   const Descriptor signal_descriptor_;
   JsonLogWriter log_writer_;
@@ -505,9 +505,9 @@ MessageSender& NodeRuntime::get_message_sender() { return *implementation_->gate
 
 void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
 
-void NodeRuntime::set_leading(bool is_leading) {
-  implementation_->transport_->set_offload_allowed(is_leading ||
-                                                   implementation_->local_replica_count_ == 1);
+void NodeRuntime::set_replica_role(bool is_leading, bool is_relaying) {
+  const IoThreadLimits& limits = implementation_->io_thread_limits_;
+  implementation_->transport_->set_io_thread_limit(is_leading ? limits.leader : is_relaying ? limits.zone_relay : limits.follower);
 }
 
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {

@@ -77,7 +77,7 @@ class NodeRuntime {
   void flush_messages();
   // Of the replicas that share a host, only the leader uses I/O threads. The others' would take
   // cores that the rest of the host needs more (journal/io-threads.md).
-  void set_leading(bool is_leading);
+  void set_replica_role(bool is_leading, bool is_relaying);
   TaskRunnerFactory& get_task_runner_factory();
   // Thread-safe. Injected faults apply to its calls.
   PeerRpcClient& get_peer_rpc_client();

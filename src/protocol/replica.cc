@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/commit/zone_relay.h"
 #include "protocol/election/designated_quorum.h"
 
 namespace cidrel {
@@ -22,7 +23,8 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
                  LogPageSource& page_source, StorageClient& execution, ClockReading now)
     : inputs_{now, PeerTable(Quorums(identity.replica_count).get_all_replicas() &
                              ~get_mask(identity.index))},
-      context_(identity, options, inputs_, std::move(restored), sender, wal, page_source,
+      loopback_(identity.index, sender),
+      context_(identity, options, inputs_, std::move(restored), loopback_, wal, page_source,
                execution),
       lineage_tracker_(context_, inputs_.peers),
       proxies_(context_),
@@ -46,6 +48,8 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
   }
 }
 
+Replica::~Replica() = default;
+
 MonotonicTime Replica::poll(ClockReading now) {
   // The next records describe another log, and a restart must never combine them with the old
   // checkpoint. So the replica waits for its removal, which takes two directory syncs.
@@ -63,7 +67,10 @@ MonotonicTime Replica::poll(ClockReading now) {
     // A peer may take part in the new log without a Registration or a Recovery.
     context_.peer_tokens.replace_all_tokens();
     if (registration_) registration_.emplace(context_, ++recovery_count_);
+    if (zone_relay_) std::exchange(zone_relay_, nullptr)->abandon_groups();
   }
+  if (zone_relay_) zone_relay_->submit_groups();
+  deliver_own_messages();
   poll_role();
   poll_catch_up();
   if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
@@ -74,7 +81,11 @@ MonotonicTime Replica::poll(ClockReading now) {
                              follower_ && leader_timer_.get_waiting_duration() >= kMaxAdaptedDelay);
   }
   context_.execution.send_requests(now.monotonic);
+  proxies_.set_can_relay((leader_ || (follower_ && !is_lagging())) &&
+                         !leadership_.suspects_leader() &&
+                         (!zone_relay_ || zone_relay_->is_usable()));
   proxies_.flush();
+  poll_zone_relay();
   compactor_.poll(executor_.get_final_index());
 
   if (std::exchange(needs_heartbeat_round_, false)) {
@@ -86,6 +97,19 @@ MonotonicTime Replica::poll(ClockReading now) {
   }
   send_heartbeats(std::exchange(heartbeat_requesters_, 0), false);
   return std::min(context_.wake_time, next_tick_time_);
+}
+
+void Replica::poll_zone_relay() {
+  deliver_own_messages();
+  if (!zone_relay_) return;
+  zone_relay_->submit_groups();
+  zone_relay_->poll();
+  if (loopback_.has_messages()) context_.wake_at(context_.now.monotonic);
+}
+
+void Replica::deliver_own_messages() {
+  loopback_.deliver_messages(
+      [this](ByteView message) { handle_message(context_.now, PeerId{context_.self}, message); });
 }
 
 void Replica::poll_role() {
@@ -205,6 +229,8 @@ void Replica::update_leadership() {
   start_view_change(*view);
 }
 
+bool Replica::is_relaying() const { return zone_relay_ && zone_relay_->is_busy(); }
+
 bool Replica::is_participating() const {
   return context_.state == ReplicaState::kNormal || context_.state == ReplicaState::kViewChange;
 }
@@ -234,6 +260,7 @@ void Replica::end_role(ReplicaState next_state) {
   recovery_.reset();
   registration_.reset();
   proxies_.reset_view();
+  zone_relay_.reset();
   leadership_.record_role_end();
   inputs_.state = next_state;
   needs_heartbeat_round_ = true;

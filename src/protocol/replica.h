@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 
 #include "base/metrics.h"
@@ -8,6 +9,7 @@
 #include "protocol/commit/follower.h"
 #include "protocol/commit/leader.h"
 #include "protocol/commit/log_compactor.h"
+#include "protocol/commit/loopback_sender.h"
 #include "protocol/election/leadership_policy.h"
 #include "protocol/election/view_change.h"
 #include "protocol/recovery/disk_marks.h"
@@ -22,6 +24,8 @@
 
 namespace cidrel {
 
+class ZoneRelay;
+
 // One replica of the protocol: a deterministic state machine with no system call, thread or clock.
 // It routes messages to its current role, and moves between the roles:
 //
@@ -33,6 +37,7 @@ class Replica {
   Replica(const ReplicaIdentity& identity, const ProtocolOptions& options, RestoredReplica restored,
           MessageSender& sender, WriteAheadLog& wal, LogPageSource& page_source,
           StorageClient& execution, ClockReading now);
+  ~Replica();
 
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Call after each group of messages, after each completion of a write or a task, and at the
@@ -40,6 +45,8 @@ class Replica {
   MonotonicTime poll(ClockReading now);
 
   bool is_leading() const { return leader_.has_value(); }
+  // Whether it has recently acted as a zone relay.
+  bool is_relaying() const;
   bool is_participating() const;
   // Whether the replica acts from this directory, which has the flag of an unconfirmed disk if it
   // needs one. Until then, a restart of the process must still count as a reboot.
@@ -81,7 +88,7 @@ class Replica {
   void extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index);
 
  private:
-  // Messages from proxies. `source` is empty if a follower has relayed them.
+  // Messages from proxies and zone relays. `source` is empty if a follower has relayed them.
   void handle_from_proxy(std::optional<PeerId> source, const Submit& submit);
   void handle_from_proxy(std::optional<PeerId> source, const Probe& probe);
   void record_proxy_message(std::optional<PeerId> source, const ProxyHeader& header);
@@ -107,6 +114,8 @@ class Replica {
   // The work that is due only every few milliseconds, or after a heartbeat.
   void tick();
   void poll_role();
+  void poll_zone_relay();
+  void deliver_own_messages();
   void send_heartbeats(ReplicaMask destinations, bool needs_answer);
   void detect_own_pause();
   void update_buffers();
@@ -154,6 +163,7 @@ class Replica {
   void stop_on_contradiction(std::string reason);
 
   ReplicaInputs inputs_;
+  LoopbackSender loopback_;
   ReplicaContext context_;
   LineageTracker lineage_tracker_;
   ProxyTable proxies_;
@@ -174,6 +184,8 @@ class Replica {
   std::optional<ViewChange> view_change_;
   std::optional<Recovery> recovery_;
   std::optional<Registration> registration_;  // The state is still kRestarting.
+  std::unique_ptr<ZoneRelay> zone_relay_;     // From a leader's or follower's first relayed batch.
+  uint64_t zone_relay_count_ = 0;
   bool is_confirmed_by_operator_ = false;
   ReplicaMask bootstrap_peers_ = 0;  // They have answered this process before their first entry.
   uint64_t recovery_count_ = 0;

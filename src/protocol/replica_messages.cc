@@ -1,5 +1,6 @@
 // How the replica routes each message to its current role, and the heartbeats that it exchanges.
 
+#include "protocol/commit/zone_relay.h"
 #include "protocol/replica.h"
 #include "protocol/types/leader_payload.h"
 
@@ -44,7 +45,7 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
   inputs_.now = now;
   current_message_ = message;
   LogId log_id;
-  const std::optional<Message> decoded = decode_message(message, &log_id);
+  std::optional<Message> decoded = decode_message(message, &log_id);
   if (id_loss_survey_ && decoded) [[unlikely]] {
     const auto* heartbeat = std::get_if<Heartbeat>(&*decoded);
     if (heartbeat != nullptr && source.value < kMaxReplicas)
@@ -56,9 +57,10 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
     if (!has_id_loss_survey()) id_loss_survey_.reset();
   }
   const bool is_same_log = log_id == context_.get_log_id();
-  const auto dispatch = [&](const auto& content) {
-    if constexpr (requires { this->handle_from_proxy(source, content); }) {
-      if (source.value < kMaxReplicas) return false;
+  const auto dispatch = [&]<typename Content>(Content& content) {
+    if constexpr (std::is_same_v<Content, Reply>) {
+      if (zone_relay_ && is_same_log) zone_relay_->handle_reply(source.value, content);
+    } else if constexpr (requires { this->handle_from_proxy(source, content); }) {
       if (is_same_log) {
         handle_from_proxy(source, content);
       } else {
@@ -93,15 +95,28 @@ void Replica::record_proxy_message(std::optional<PeerId> source, const ProxyHead
 }
 
 void Replica::handle_from_proxy(std::optional<PeerId> source, const Submit& submit) {
-  if (is_leader_payload(submit.payload) || !context_.execution.accepts_payload(submit.payload))
-      [[unlikely]] {
+  // Only a zone relay may submit a group. A follower has checked any message that it passes on.
+  bool is_permitted = !is_batch_group(submit.payload) || !source || source->value < kMaxReplicas;
+  for_each_batch(submit.payload, [&](ByteView payload) {
+    is_permitted =
+        is_permitted && !is_leader_payload(payload) && context_.execution.accepts_payload(payload);
+  });
+  if (!is_permitted) [[unlikely]] {
     ++context_.counters.invalid_messages;
     return;
   }
   record_proxy_message(source, submit.header);
   ++context_.counters.received_batches;
   record_waiting_batch();
-  if (leader_) {
+  if (submit.is_for_zone_relay) {
+    if (!source || (!leader_ && !follower_)) return;
+    if (!zone_relay_) {
+      const uint64_t incarnation = compute_checksum(encode_values(
+          kBatchGroupMarker, context_.boot_nonce, context_.get_view(), ++zone_relay_count_));
+      zone_relay_ = std::make_unique<ZoneRelay>(context_, proxies_, loopback_, incarnation);
+    }
+    zone_relay_->handle_submit(submit);
+  } else if (leader_) {
     leader_->handle_submit(submit);
   } else if (submit.responder) {
     return;  // No sync will name this batch, only its group.

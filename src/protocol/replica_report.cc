@@ -176,6 +176,10 @@ void Replica::report_metrics(MetricSink& sink) const {
                    counters.late_batches);
   sink.add_counter({"replica_refused_batches_total", "Batches that the leader had no room for."},
                    counters.refused_batches);
+  sink.add_counter({"replica_relayed_batches_total", "Batches that the zone relay has accepted."},
+                   counters.relayed_batches);
+  sink.add_counter({"replica_relayed_groups_total", "Groups that the zone relay has submitted."},
+                   counters.relayed_groups);
   sink.add_counter({"replica_repaired_entries_total", "Entries that a sync added or reordered."},
                    counters.repaired_entries);
   sink.add_counter({"replica_fetched_payloads_total", "Payloads fetched from another replica."},

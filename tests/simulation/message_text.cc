@@ -15,7 +15,7 @@ std::string get_type_name() {
 
 template <Scalar T>
 std::string describe(T value) {
-  if constexpr (std::is_same_v<T, DiskState>) {
+  if constexpr (std::is_enum_v<T> && !std::is_same_v<T, ReplicaState>) {
     return fmt::to_string(static_cast<int>(value));
   } else if constexpr (std::is_enum_v<T>) {
     return std::string(get_state_name(value));

@@ -6,14 +6,12 @@
 
 namespace cidrel {
 
-enum class CommitPath { kFast, kSlow };
-
 // The evidence that a proxy has collected for one batch, within one view.
 class CommitTracker {
  public:
   void add_result(const BatchResult& result) {
-    result_ = {result.index, result.hash, Bytes(result.results), result.designated_quorum,
-               result.log_hash};
+    result_ = {result.index,    result.hash,       Bytes(result.results), result.designated_quorum,
+               result.log_hash, result.commit_path};
   }
   // A replica votes again after a sync has repaired its log. Only the last vote can match, but
   // votes may be reordered, so one that matches is never replaced.
@@ -31,6 +29,7 @@ class CommitTracker {
   std::optional<CommitPath> decide(const Quorums& quorums,
                                    const PerReplica<LogIndex>& sync_points) const {
     if (!result_) return std::nullopt;
+    if (result_->commit_path) return result_->commit_path;  // A zone relay has applied this rule.
     ReplicaMask matching = 0;
     ReplicaMask covering = 0;
     for_each_replica(quorums.get_all_replicas(), [&](ReplicaIndex replica) {
@@ -63,6 +62,7 @@ class CommitTracker {
     Bytes results;
     ReplicaMask designated_quorum;
     std::optional<uint64_t> log_hash;
+    std::optional<CommitPath> commit_path;
   };
 
   bool is_matching(ReplicaIndex replica) const {

@@ -27,6 +27,7 @@ void ReplicaMonitor::record_reply(ClockReading now, const Reply& reply, bool is_
   ReplicaInfo& info = replicas_[reply.replica];
   info.state = reply.state;
   info.has_space = reply.has_space;
+  info.can_relay = reply.can_relay;
   info.oldest_position = reply.oldest_position;
   info.last_receive_time = now.monotonic;
   if (!reply.results.empty()) info.last_result_time = now.monotonic;
@@ -80,10 +81,10 @@ void ReplicaMonitor::record_probe(MonotonicTime now, ReplicaMask replicas) {
   });
 }
 
-ReplicaMask ReplicaMonitor::get_replicas_to_probe(MonotonicTime now, Duration interval) const {
+ReplicaMask ReplicaMonitor::get_replicas_to_probe(MonotonicTime now, Duration silence) const {
   ReplicaMask replicas = 0;
   for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
-    if (replicas_[replica].last_echo_time <= now - interval / 2) replicas |= get_mask(replica);
+    if (replicas_[replica].last_echo_time <= now - silence) replicas |= get_mask(replica);
   });
   return replicas;
 }
@@ -154,6 +155,30 @@ ReplicaIndex ReplicaMonitor::choose_responder(MonotonicTime now, ReplicaIndex le
     }
   }
   return leader;
+}
+
+// All proxies of a zone take the same replica, so that its groups are few.
+std::optional<ReplicaIndex> ReplicaMonitor::choose_zone_relay(MonotonicTime now,
+                                                              ReplicaIndex leader) const {
+  ReplicaMask candidates = 0;
+  Duration shortest = kMaxDelay;
+  for_each_replica(get_normal_replicas(now), [&](ReplicaIndex replica) {
+    const ReplicaInfo& info = replicas_[replica];
+    if (!info.can_relay || now < info.exclusion_end_time || !is_reachable(now, replica) ||
+        is_distant(now, replica)) {
+      return;
+    }
+    candidates |= get_mask(replica);
+    shortest = std::min(shortest, info.round_trip.get_low_quantile());
+  });
+  const Duration limit = std::max(shortest * 3 / 2, shortest + kMinResponderGain);
+  std::optional<ReplicaIndex> choice;
+  for_each_replica(candidates, [&](ReplicaIndex replica) {
+    if (replicas_[replica].round_trip.get_low_quantile() <= limit &&
+        choice.value_or(leader) == leader)
+      choice = replica;
+  });
+  return choice;
 }
 
 void ReplicaMonitor::record_missing_answer(MonotonicTime now, ReplicaIndex responder,

@@ -23,8 +23,8 @@ class ReplicaMonitor {
   // `known_position` is the newest position that any replica has reported.
   void record_commit_position(MonotonicTime now, const Reply& reply, Position known_position);
   void record_probe(MonotonicTime now, ReplicaMask replicas);
-  // The replicas that have echoed no new message for half of `interval`.
-  ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration interval) const;
+  // The replicas that have echoed no new message for `silence`.
+  ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration silence) const;
 
   // Messages reach the replica and come back without a relay.
   bool is_reachable(MonotonicTime now, ReplicaIndex replica) const;
@@ -44,6 +44,8 @@ class ReplicaMonitor {
   }
   // The replica that should answer forwarded batches: the leader, unless a follower is much nearer.
   ReplicaIndex choose_responder(MonotonicTime now, ReplicaIndex leader) const;
+  // The nearest replica that can relay batches, and a follower if one is about as near.
+  std::optional<ReplicaIndex> choose_zone_relay(MonotonicTime now, ReplicaIndex leader) const;
   // Excludes `responder` for a while, unless it has sent a result since `time`.
   void record_missing_answer(MonotonicTime now, ReplicaIndex responder, MonotonicTime time);
   Duration get_round_trip(ReplicaIndex replica) const {
@@ -63,6 +65,7 @@ class ReplicaMonitor {
   struct ReplicaInfo {
     ReplicaState state = ReplicaState::kRestarting;
     bool has_space = true;
+    bool can_relay = false;
     Position oldest_position;
     std::optional<MonotonicTime> last_receive_time;
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.

@@ -5,11 +5,14 @@
 #include "base/assert.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/types/batch_group.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kBusyProbeInterval = 10ms;
+// While grouped batches commit in time, no commit depends on the other replicas' replies.
+constexpr Duration kUnusedReplicaProbeInterval = 45ms;
 constexpr Duration kSearchProbeInterval = 50ms;
 constexpr Duration kBusyPeriod = 100ms;
 constexpr Duration kLeaderTimeout = 1s;
@@ -50,8 +53,8 @@ bool Submitter::has_leader() const {
 }
 
 SubmitLoad Submitter::get_load() const {
-  return {has_leader(), pending_bytes_, pending_.size(), monitor_.get_queueing_delay(get_leader()),
-          last_submit_time_};
+  return {has_leader(), pending_bytes_, pending_.size(),
+          monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())), last_submit_time_};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload) {
@@ -80,9 +83,14 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
   batch.stamp_time = now_.monotonic;
   batch.deadline.reset();
   batch.responder.reset();
+  batch.zone_relay.reset();
   batch.skipped_replicas = 0;
   release_delay_ = 0ns;
-  if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
+  const bool may_join_group = !relay_ && !is_batch_group(batch.payload) && !batch.has_large_results;
+  if (policy_.uses_zone_relays && zone_relay_ && may_join_group &&
+      batch.payload.size() <= kMaxForwardedBytes) {
+    batch.zone_relay = zone_relay_;
+  } else if (policy_.uses_deadlines && !relay_ && monitor_.get_clock().is_synchronized()) {
     release_delay_ = options_.fixed_release_delay > 0ns
                          ? options_.fixed_release_delay
                          : std::min(monitor_.estimate_quorum_delay(now_.monotonic, get_leader(),
@@ -99,17 +107,21 @@ void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
       batch.skipped_replicas =
           quorums_.get_all_replicas() & ~ReplicaMask{policy_.designated_quorum};
     }
-  } else if (policy_.uses_forwarding && !relay_ &&
+  } else if (policy_.uses_forwarding && may_join_group &&
              batch.payload.size() <= get_max_forwarded_bytes()) {
     batch.responder = responder_;
   }
+  grouping_replica_ =
+      batch.responder ? get_leader() : std::optional<ReplicaIndex>(batch.zone_relay);
   send_batch(sequence, batch,
-             batch.responder ? get_mask(get_leader())
-                             : quorums_.get_all_replicas() & ~ReplicaMask{batch.skipped_replicas});
+             grouping_replica_
+                 ? get_mask(*grouping_replica_)
+                 : quorums_.get_all_replicas() & ~ReplicaMask{batch.skipped_replicas});
   const MonotonicTime result_time = now_.monotonic + get_resend_timeout();
-  batch.probe_time = result_time + (batch.responder ? commit_latency_.get_median() : 0ns);
-  // The leader's answers to other batches can show a loss before the commit is overdue.
-  batch.timer.reset(batch.responder == get_leader() ? result_time : batch.probe_time);
+  batch.probe_time = result_time + (grouping_replica_ ? commit_latency_.get_median() : 0ns);
+  // The destination's answers to other batches can show a loss before the commit is overdue.
+  batch.timer.reset(batch.zone_relay || batch.responder == get_leader() ? result_time
+                                                                        : batch.probe_time);
   next_resend_time_ = std::min(next_resend_time_, batch.timer.get_due_time());
 }
 
@@ -121,12 +133,13 @@ size_t Submitter::get_max_forwarded_bytes() const {
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
   batch.send_time = now_.monotonic;
-  destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
+  if (!batch.zone_relay)
+    destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
   const ProxyHeader header{incarnation_, batch.stamp_time, relay_, pending_.begin()->first};
-  outbox_.multicast(destinations,
-                    Submit{header, sequence, batch.deadline, batch.skipped_replicas,
-                           batch.responder, batch.follows_slow_commit, batch.payload});
+  outbox_.multicast(destinations, Submit{header, sequence, batch.deadline, batch.skipped_replicas,
+                                         batch.responder, batch.follows_slow_commit, batch.payload,
+                                         batch.zone_relay.has_value()});
 }
 
 // When the leader's result is overdue.
@@ -144,48 +157,55 @@ void Submitter::handle_message(ClockReading now, PeerId source, ByteView message
   now_ = now;
   LogId log_id;
   std::optional<Message> decoded = decode_message(message, &log_id);
-  Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr;
-  if (reply == nullptr || source.value >= quorums_.get_replica_count() ||
-      reply->replica >= quorums_.get_replica_count() || reply->proxy_incarnation != incarnation_) {
+  if (Reply* reply = decoded ? std::get_if<Reply>(&*decoded) : nullptr)
+    handle_reply(now, source, *reply, log_id);
+}
+
+void Submitter::handle_reply(ClockReading now, PeerId source, Reply& reply, LogId log_id) {
+  now_ = now;
+  if (source.value >= quorums_.get_replica_count() ||
+      reply.replica >= quorums_.get_replica_count() || reply.proxy_incarnation != incarnation_) {
     return;
   }
-  if (log_selector_.record_reply(quorums_, *reply, log_id)) enter_log();
+  if (log_selector_.record_reply(quorums_, reply, log_id)) enter_log();
   if (log_id != get_log_id()) {
-    if (get_log_id() != LogId{}) reply->state = ReplicaState::kRecovering;
-    reply->policy.reset();
-    return monitor_.record_reply(now, *reply, source.value == reply->replica);
+    if (get_log_id() != LogId{}) reply.state = ReplicaState::kRecovering;
+    reply.policy.reset();
+    return monitor_.record_reply(now, reply, source.value == reply.replica);
   }
-  disk_marks_[reply->replica] = std::max(disk_marks_[reply->replica], reply->disk_mark);
-  if (!rollback_detector_.has_loss() && !rollback_detector_.verify_view(quorums_, *reply))
+  disk_marks_[reply.replica] = std::max(disk_marks_[reply.replica], reply.disk_mark);
+  if (!rollback_detector_.has_loss() && !rollback_detector_.verify_view(quorums_, reply))
     return refuse_log();
-  const bool is_normal = reply->state == ReplicaState::kNormal;
-  if (is_normal && reply->view < view_ && reply->policy) return;  // A deposed leader.
-  monitor_.record_reply(now, *reply, source.value == reply->replica);
-  monitor_.record_commit_position(now.monotonic, *reply, known_position_);
-  if (!is_normal || reply->view < view_ || rollback_detector_.has_loss()) return;
-  const bool was_view_verified = rollback_detector_.is_verified(reply->view);
-  if (reply->leader_start &&
-      !rollback_detector_.verify_leader(reply->view, *reply->leader_start, reply->log_evidence)) {
+  const bool is_normal = reply.state == ReplicaState::kNormal;
+  if (is_normal && reply.view < view_ && reply.policy) return;  // A deposed leader.
+  monitor_.record_reply(now, reply, source.value == reply.replica);
+  monitor_.record_commit_position(now.monotonic, reply, known_position_);
+  if (!is_normal || reply.view < view_ || rollback_detector_.has_loss()) return;
+  const bool was_view_verified = rollback_detector_.is_verified(reply.view);
+  if (reply.leader_start &&
+      !rollback_detector_.verify_leader(reply.view, *reply.leader_start, reply.log_evidence)) {
     return refuse_log();
   }
 
-  const bool is_new_view = reply->view > view_;
-  const bool is_view_verified = rollback_detector_.is_verified(reply->view);
-  if (is_view_verified) known_position_ = std::max(known_position_, reply->commit_position);
-  if (reply->policy && reply->replica == quorums_.get_leader(reply->view)) {
-    policy_ = *reply->policy;
+  const bool is_new_view = reply.view > view_;
+  const bool is_view_verified = rollback_detector_.is_verified(reply.view);
+  if (is_view_verified) known_position_ = std::max(known_position_, reply.commit_position);
+  if (reply.policy && reply.replica == quorums_.get_leader(reply.view)) {
+    policy_ = *reply.policy;
     if (is_view_verified) leader_receive_time_ = now.monotonic;
-    if (relay_ && source.value != reply->replica) record_relayed_reply(source.value, *reply);
-    record_answered(reply->newest_sent, reply->first_buffered_sequence);
+    if (relay_ && source.value != reply.replica) record_relayed_reply(source.value, reply);
+    record_answer(reply);
+  } else if (reply.can_relay && reply.replica != quorums_.get_leader(reply.view)) {
+    record_answer(reply);
   }
-  if (!reply->has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
-  if (is_new_view) enter_view(reply->view);
-  if (reply->leader_start && !is_view_verified && !std::exchange(has_requested_evidence_, true)) {
+  if (!reply.has_space || !has_space_) has_space_ = monitor_.has_space(now.monotonic);
+  if (is_new_view) enter_view(reply.view);
+  if (reply.leader_start && !is_view_verified && !std::exchange(has_requested_evidence_, true)) {
     CIDREL_PROBE("protocol.log_evidence_requested");
     send_probe(get_mask(get_leader()), false);
   }
-  reply_delay_ = reply->echo ? monitor_.get_clock().get_time(now) - reply->echo->replied : 0ns;
-  record_evidence(*reply, was_view_verified);
+  reply_delay_ = reply.echo ? monitor_.get_clock().get_time(now) - reply.echo->replied : 0ns;
+  record_evidence(reply, was_view_verified);
 }
 
 void Submitter::refuse_log() {
@@ -214,7 +234,8 @@ void Submitter::enter_view(View view) {
   sync_points_ = {};
   commit_point_ = {};
   relay_.reset();
-  responder_ = get_leader();
+  // The followers may not have started the view yet.
+  zone_relay_ = responder_ = get_leader();
   for (auto& [sequence, batch] : pending_) {
     CIDREL_PROBE("protocol.batch_resent_in_new_view");
     batch.tracker = {};
@@ -244,6 +265,10 @@ void Submitter::record_evidence(const Reply& reply, bool was_view_verified) {
     const auto found = pending_.find(result.sequence);
     if (found == pending_.end()) continue;
     PendingBatch& batch = found->second;
+    if (result.commit_path && result.results.empty()) [[unlikely]] {
+      if (!std::exchange(batch.has_large_results, true)) stamp_and_send(result.sequence, batch);
+      continue;
+    }
     if (!batch.tracker.has_result()) {
       result_histogram_.record(now_.monotonic - batch.submit_time);
       batch.timer.reset(now_.monotonic + commit_latency_.get_high_quantile() + 200us);
@@ -277,6 +302,7 @@ Submitter::PendingMap::iterator Submitter::commit_if_decided(PendingMap::iterato
   }
   commit_latency_.add_sample(std::min<Duration>(latency, options_.get_max_release_delay()));
   was_last_commit_slow_ = batch->second.deadline && path == CommitPath::kSlow;
+  last_commit_ = {tracker.get_index(), tracker.get_log_hash()};
   listener_.handle_commit(batch->first, tracker.get_results(), *path);
   return erase_batch(batch);
 }
@@ -303,12 +329,31 @@ MonotonicTime Submitter::poll(ClockReading now) {
                    needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
 }
 
-void Submitter::record_answered(MonotonicTime send_time,
-                                std::optional<uint64_t> first_buffered_sequence) {
-  const std::pair evidence(send_time, first_buffered_sequence.value_or(UINT64_MAX));
-  if (evidence <= std::pair(answered_send_time_, first_buffered_sequence_)) return;
-  std::tie(answered_send_time_, first_buffered_sequence_) = evidence;
+void Submitter::record_answer(const Reply& reply) {
+  const Answer answer{reply.newest_sent, reply.first_buffered_sequence.value_or(UINT64_MAX)};
+  if (answer <= answers_[reply.replica]) return;
+  answers_[reply.replica] = answer;
   if (std::exchange(awaits_answer_, false)) next_resend_time_ = now_.monotonic;
+}
+
+// Another relay puts a second copy of each batch in the log, which a stalled cluster cannot afford.
+// So a relay has failed only if the leader answers twice, a timeout apart, while it does not.
+bool Submitter::detect_zone_relay_failure(ReplicaIndex zone_relay) {
+  const MonotonicTime relay_time = answers_[zone_relay].send_time;
+  const MonotonicTime leader_time = answers_[get_leader()].send_time;
+  std::optional<MonotonicTime>& suspicion_time = suspicion_times_[zone_relay];
+  if (suspicion_time <= relay_time) suspicion_time.reset();
+  if (!suspicion_time && leader_time > relay_time) suspicion_time = now_.monotonic;
+  if (!suspicion_time || leader_time < *suspicion_time + get_resend_timeout()) return false;
+  CIDREL_PROBE("protocol.zone_relay_failed");
+  monitor_.record_missing_answer(now_.monotonic, zone_relay, kNever);
+  choose_routes();
+  return true;
+}
+
+void Submitter::choose_routes() {
+  responder_ = monitor_.choose_responder(now_.monotonic, get_leader());
+  zone_relay_ = monitor_.choose_zone_relay(now_.monotonic, get_leader());
 }
 
 // A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
@@ -334,10 +379,14 @@ void Submitter::resend_overdue_batches() {
         sequence == pending_.begin()->first &&
         now - batch.send_time >
             release_delay_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
+    const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
     const bool is_lost =
-        batch.send_time < answered_send_time_ && sequence < first_buffered_sequence_;
-    if (is_lost && (!has_result || lacks_votes)) {
-      if (!has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
+        batch.send_time < answer.send_time && sequence < answer.first_buffered_sequence;
+    const bool needs_new_route =
+        batch.zone_relay &&
+        (is_lost ? relay_.has_value() : detect_zone_relay_failure(*batch.zone_relay));
+    if (needs_new_route || (is_lost && (!has_result || lacks_votes))) {
+      if (is_lost && !has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       if (batch.responder.value_or(get_leader()) != get_leader()) {
         CIDREL_PROBE("protocol.responder_bypassed");
@@ -345,9 +394,13 @@ void Submitter::resend_overdue_batches() {
         responder_ = monitor_.choose_responder(now, get_leader());
         batch.responder = get_leader();
       }
-      send_batch(
-          sequence, batch,
-          is_first_loss || batch.responder ? get_mask(get_leader()) : quorums_.get_all_replicas());
+      if (needs_new_route) {
+        stamp_and_send(sequence, batch);
+      } else if (is_first_loss || batch.responder || batch.zone_relay) {
+        send_batch(sequence, batch, get_mask(batch.zone_relay.value_or(get_leader())));
+      } else {
+        send_batch(sequence, batch, quorums_.get_all_replicas());
+      }
       ++resend_count;
       ++resend_count_;
       resend_pause_end_ =
@@ -359,7 +412,8 @@ void Submitter::resend_overdue_batches() {
       next_resend_time_ = std::min(next_resend_time_, batch.probe_time);
     } else {
       // With a result, a vote, a sync or an acknowledgement is missing.
-      probed_replicas |= has_result ? quorums_.get_all_replicas() : get_mask(get_leader());
+      probed_replicas |= has_result ? quorums_.get_all_replicas()
+                                    : get_mask(batch.zone_relay.value_or(get_leader()));
       awaits_answer_ |= !has_result;
     }
   }
@@ -378,8 +432,12 @@ void Submitter::send_probes() {
   const MonotonicTime now = now_.monotonic;
   update_relay();
   has_space_ = monitor_.has_space(now);
-  responder_ = monitor_.choose_responder(now, get_leader());
-  const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, now - last_probe_time_);
+  choose_routes();
+  Duration silence = (now - last_probe_time_) / 2;
+  if (grouping_replica_ && !relay_ && !is_position_watched_ &&
+      overdue_probe_timer_.get_attempt_count() == 0)
+    silence = std::max(silence, kUnusedReplicaProbeInterval);
+  const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, silence);
   last_probe_time_ = now;
   monitor_.record_probe(now, destinations);
   rollback_detector_.record_probe(now);
@@ -471,6 +529,8 @@ void Submitter::report_metrics(MetricSink& sink) const {
                  policy_.uses_deadlines ? 1 : 0);
   sink.add_gauge({"proxy_uses_forwarding", "1 while small batches go to the leader alone."},
                  policy_.uses_forwarding ? 1 : 0);
+  sink.add_gauge({"proxy_zone_relay", "Index of the replica that relays small batches, or -1."},
+                 policy_.uses_zone_relays && zone_relay_ ? *zone_relay_ : -1.0);
   sink.add_gauge({"proxy_responder", "Index of the replica that answers forwarded batches."},
                  responder_);
   sink.add_gauge({"proxy_uses_relay", "1 while the leader is reached through a follower."},

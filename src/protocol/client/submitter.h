@@ -40,6 +40,11 @@ struct SubmitLoad {
 // and view changes, and decides when each has committed.
 class Submitter {
  public:
+  struct CommittedEntry {
+    LogIndex index;
+    std::optional<uint64_t> log_hash;  // As in BatchResult.
+  };
+
   // `incarnation` is random at each start.
   Submitter(uint32_t replica_count, uint64_t incarnation, const ProtocolOptions& options,
             MessageSender& sender, CommitListener& listener, ClockReading now);
@@ -51,6 +56,8 @@ class Submitter {
   void abandon(uint64_t sequence);
 
   void handle_message(ClockReading now, PeerId source, ByteView message);
+  // Like handle_message(), for a decoded message. It may modify `reply`.
+  void handle_reply(ClockReading now, PeerId source, Reply& reply, LogId log_id);
   // Call after each group of messages or batches, and at the returned time.
   MonotonicTime poll(ClockReading now);
 
@@ -61,6 +68,9 @@ class Submitter {
   Duration get_reply_delay() const { return reply_delay_; }
   // The highest that a replica has reported in the current view.
   LogIndex get_commit_point() const { return commit_point_; }
+  // Of the batch in the current or last call of CommitListener::handle_commit().
+  const CommittedEntry& get_last_commit() const { return last_commit_; }
+  const DelayEstimator& get_commit_latency() const { return commit_latency_; }
   // A recent committed position.
   Position get_known_position() const { return known_position_; }
   // While set, an idle proxy refreshes the known position as often as a busy one.
@@ -79,6 +89,9 @@ class Submitter {
   bool is_reachable(ReplicaIndex replica) const {
     return monitor_.is_reachable(now_.monotonic, replica);
   }
+  bool reaches_leader_directly() const {
+    return has_leader() && !relay_ && is_reachable(get_leader());
+  }
   void report_metrics(MetricSink& sink) const;
 
  private:
@@ -89,12 +102,21 @@ class Submitter {
     std::optional<ClusterTime> deadline;
     uint8_t skipped_replicas = 0;
     std::optional<uint8_t> responder;
+    std::optional<uint8_t> zone_relay;
+    bool has_large_results = false;  // They do not fit those of a relay's group.
     bool follows_slow_commit = false;
     MonotonicTime submit_time;
     MonotonicTime send_time;  // Of the newest copy.
     CommitTracker tracker;
     MonotonicTime probe_time;  // Until then, a missing result causes no probe.
     RetryTimer timer;
+  };
+  // A replica has answered a message sent at `send_time`. An earlier batch for it without a result
+  // is lost, or its result is, if its sequence is below the first that the replica holds.
+  struct Answer {
+    MonotonicTime send_time;
+    uint64_t first_buffered_sequence = 0;
+    auto operator<=>(const Answer&) const = default;
   };
   using PendingMap = std::map<uint64_t, PendingBatch>;
 
@@ -113,7 +135,9 @@ class Submitter {
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
-  void record_answered(MonotonicTime send_time, std::optional<uint64_t> first_buffered_sequence);
+  void record_answer(const Reply& reply);
+  bool detect_zone_relay_failure(ReplicaIndex zone_relay);
+  void choose_routes();
   void resend_overdue_batches();
   void send_probes();
   void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
@@ -145,6 +169,10 @@ class Submitter {
   std::optional<MonotonicTime> relay_probe_time_;
   Duration relay_timeout_{};  // Derived from the round trip through `relay_`, if that is known.
   ReplicaIndex responder_ = 0;
+  std::optional<ReplicaIndex> zone_relay_;
+  // When the leader was first seen to answer a later message than this zone relay.
+  PerReplica<std::optional<MonotonicTime>> suspicion_times_{};
+  std::optional<ReplicaIndex> grouping_replica_;  // The only destination of the last batch, if any.
   MonotonicTime last_overdue_time_;
 
   uint64_t last_sequence_ = 0;
@@ -154,15 +182,13 @@ class Submitter {
   MonotonicTime last_probe_time_;
   MonotonicTime next_resend_time_ = kNever;
   MonotonicTime resend_pause_end_;
-  // The leader has answered a message sent at this time. An earlier batch without a result is lost,
-  // or its result is, if its sequence is below the first that the leader holds.
-  MonotonicTime answered_send_time_;
-  uint64_t first_buffered_sequence_ = 0;
-  bool awaits_answer_ = false;  // An overdue batch may still be in the leader's queue.
+  PerReplica<Answer> answers_{};  // Of the leader, and of replicas while they can relay.
+  bool awaits_answer_ = false;    // An overdue batch may still be in the leader's queue.
   RetryTimer overdue_probe_timer_;
   bool needs_sync_ = false;
   MonotonicTime last_sync_request_time_;
 
+  CommittedEntry last_commit_;
   DelayEstimator commit_latency_;
   bool was_last_commit_slow_ = false;
   Duration release_delay_{};

@@ -7,12 +7,9 @@
 namespace cidrel {
 namespace {
 
-constexpr size_t kTargetGroupBytes = 16 << 10;
-static_assert(kTargetGroupBytes + kMaxForwardedBytes < kMaxPayloadBytes);
 // Committed groups that are kept for proxies whose answer was lost. A later resend executes again.
 // Their results also stay within half of `max_uncommitted_bytes`.
 constexpr uint64_t kKeptGroupCount = 256;
-constexpr size_t kTypicalMemberCount = 16;
 
 }  // namespace
 
@@ -37,7 +34,7 @@ bool BatchGrouper::answer_if_known(BatchId id) {
 void BatchGrouper::add_batch(BatchId id, ReplicaIndex responder, ByteView payload) {
   if (!has_open_group()) {
     open_payload_.push_back(kBatchGroupMarker);
-    groups_.emplace_back().members.reserve(kTypicalMemberCount);
+    groups_.emplace_back().members.reserve(kTypicalGroupMembers);
   }
   std::vector<Member>& members = groups_.back().members;
   locations_.try_emplace(id, MemberLocation{get_end_sequence() - 1, members.size()});

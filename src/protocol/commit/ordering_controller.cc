@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/coverage.h"
+#include "protocol/types/batch_group.h"
 
 namespace cidrel {
 namespace {
@@ -32,11 +33,14 @@ OrderingController::OrderingController(const ProtocolOptions& options, Monotonic
       policy_{.designated_quorum = designated_quorum},
       margin_us_(previous_policy.margin_us),
       period_start_(now),
-      high_load_end_time_(previous_policy.uses_forwarding ? now + kLowLoadDelay : now),
+      high_load_end_time_(previous_policy.uses_forwarding || previous_policy.uses_zone_relays
+                              ? now + kLowLoadDelay
+                              : now),
       deadline_pause_end_time_(now) {}
 
 void OrderingController::record_batch(const Submit& submit) {
-  datagram_count_ += 1 + submit.payload.size() / kBytesPerDatagram;
+  for_each_batch(submit.payload, [this](ByteView) { ++datagram_count_; });
+  datagram_count_ += submit.payload.size() / kBytesPerDatagram;
   if (!submit.deadline) return;
   ++margin_batch_count_;
   ++deadline_batch_count_;
@@ -63,6 +67,7 @@ void OrderingController::update(MonotonicTime now, bool has_fast_quorum,
                                ? has_fast_quorum && !is_load_high && now >= deadline_pause_end_time_
                                : options_.ordering == Ordering::kDeadline;
   policy_.uses_forwarding = is_load_high && !policy_.uses_deadlines;
+  policy_.uses_zone_relays = is_load_high && policy_.uses_deadlines;
 }
 
 // The margin is stable when kTolerableMissShare of the batches miss.

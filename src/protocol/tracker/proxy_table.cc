@@ -1,6 +1,7 @@
 #include "protocol/tracker/proxy_table.h"
 
 #include "base/coverage.h"
+#include "protocol/types/batch_group.h"
 
 namespace cidrel {
 namespace {
@@ -71,6 +72,16 @@ void ProxyTable::record_buffered_batch(BatchId batch_id) {
   if (found != sessions_.end()) found->second->buffered_sequences.insert(batch_id.sequence);
 }
 
+bool ProxyTable::is_buffered(BatchId batch_id) const {
+  const auto found = sessions_.find(batch_id.proxy_incarnation);
+  return found != sessions_.end() && found->second->buffered_sequences.contains(batch_id.sequence);
+}
+
+bool ProxyTable::advance_relayed_sequence(BatchId batch_id) {
+  uint64_t& sequence = sessions_.at(batch_id.proxy_incarnation)->relayed_sequence;
+  return std::exchange(sequence, std::max(sequence, batch_id.sequence)) < batch_id.sequence;
+}
+
 void ProxyTable::forget_buffered_batch(BatchId batch_id) {
   const auto found = sessions_.find(batch_id.proxy_incarnation);
   if (found != sessions_.end()) found->second->buffered_sequences.erase(batch_id.sequence);
@@ -91,13 +102,20 @@ void ProxyTable::queue_vote(BatchId batch_id, Hash128 log_hash) {
 }
 
 void ProxyTable::queue_result(LogIndex index, const ReplicaLog::Entry& entry) {
-  add_result(entry.key.batch_id.proxy_incarnation,
-             {entry.key.batch_id.sequence, index, context_.metadata.compute_vote_hash(entry.hash),
-              entry.results, context_.metadata.get().designated_quorum, entry.hash.low});
+  if (!sessions_.contains(entry.key.batch_id.proxy_incarnation)) return;
+  const bool is_oversized =
+      entry.results.size() > kMaxResultBytes && is_batch_group(entry.get_payload());
+  const Bytes reduced_results = is_oversized ? omit_large_results(entry.results) : Bytes();
+  queue_batch_result(
+      entry.key.batch_id.proxy_incarnation,
+      {entry.key.batch_id.sequence, index, context_.metadata.compute_vote_hash(entry.hash),
+       is_oversized ? reduced_results : entry.results, context_.metadata.get().designated_quorum,
+       entry.hash.low});
+  if (is_oversized) flush();
 }
 
 void ProxyTable::queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results) {
-  add_result(batch_id.proxy_incarnation, {batch_id.sequence, index, std::nullopt, results});
+  queue_batch_result(batch_id.proxy_incarnation, {batch_id.sequence, index, std::nullopt, results});
 }
 
 bool ProxyTable::resend_retained_result(BatchId batch_id) {
@@ -119,7 +137,7 @@ void ProxyTable::drop_delivered_results(uint64_t incarnation,
   resent_results_.drop_delivered_results(incarnation, pending_sequences);
 }
 
-void ProxyTable::add_result(uint64_t incarnation, const BatchResult& result) {
+void ProxyTable::queue_batch_result(uint64_t incarnation, const BatchResult& result) {
   Session* session = find_and_queue(incarnation);
   if (session == nullptr || are_results_withheld_) return;
   const size_t size = result.results.size() + sizeof(BatchResult);
@@ -188,6 +206,7 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
   reply.state = context_.metadata.get_lineage().is_renewal_pending() ? ReplicaState::kRestarting
                                                                      : context_.state;
   reply.view = context_.get_view();
+  reply.can_relay = can_relay_;
   reply.has_space = context_.execution.has_space();
   reply.oldest_position = context_.execution.get_summary().oldest_position;
   reply.leader_start = leader_start_;
@@ -210,7 +229,7 @@ void ProxyTable::reset_view() {
   durable_sync_point_ = known_commit_point_ = {};
   retained_results_.drop_results_before(kNever);
   resent_results_.drop_results_before(kNever);
-  is_far_behind_ = false;
+  is_far_behind_ = can_relay_ = false;
   policy_.reset();
   leader_start_.reset();
 }

@@ -29,8 +29,11 @@ class ProxyTable {
   // Passes the leader's encoded reply on to the proxy.
   void relay_reply(uint64_t incarnation, ByteView message);
 
-  // The leader has accepted the batch, and will call queue_result() for it.
+  // The leader or the zone relay has accepted the batch, and will queue its result.
   void record_buffered_batch(BatchId batch_id);
+  bool is_buffered(BatchId batch_id) const;
+  // Returns whether the batch follows all that its proxy has sent to this replica's zone relay.
+  bool advance_relayed_sequence(BatchId batch_id);
   // Another replica answers the batch.
   void forget_buffered_batch(BatchId batch_id);
   void queue_reply(uint64_t incarnation);
@@ -39,6 +42,7 @@ class ProxyTable {
   // The results must stay valid until the next flush(). A large result leaves at once.
   void queue_result(LogIndex index, const ReplicaLog::Entry& entry);
   void queue_grouped_result(BatchId batch_id, LogIndex index, ByteView results);
+  void queue_batch_result(uint64_t incarnation, const BatchResult& result);
   // Returns false unless the batch has committed in this view, and its large result is retained.
   bool resend_retained_result(BatchId batch_id);
   // See Probe::pending_sequences.
@@ -48,6 +52,7 @@ class ProxyTable {
   // These go into every Reply. The sync point is 0 unless the replica is normal.
   void set_durable_sync_point(LogIndex index) { durable_sync_point_ = index; }
   void set_far_behind(bool is_far_behind) { is_far_behind_ = is_far_behind; }
+  void set_can_relay(bool can_relay) { can_relay_ = can_relay; }
   // While set, results are dropped. To a proxy that is message loss, so it requests them again.
   void set_results_withheld(bool are_withheld) { are_results_withheld_ = are_withheld; }
   bool are_results_withheld() const { return are_results_withheld_; }
@@ -72,13 +77,13 @@ class ProxyTable {
     MonotonicTime last_receive_time;
     bool is_queued = false;
     size_t result_bytes = 0;
+    uint64_t relayed_sequence = 0;
     absl::btree_set<uint64_t> buffered_sequences;
     Reply reply;
   };
 
   Session* find_and_queue(uint64_t incarnation);
   void queue_session(Session& session);
-  void add_result(uint64_t incarnation, const BatchResult& result);
   void send_reply(Session& session);
   void send_result_alone(const Session& session, const BatchResult& result);
   // Adds the replica's index, state, view and space.
@@ -93,6 +98,7 @@ class ProxyTable {
   LogIndex durable_sync_point_;
   LogIndex known_commit_point_;
   bool is_far_behind_ = false;
+  bool can_relay_ = false;
   bool are_results_withheld_ = false;
   std::optional<SubmitPolicy> policy_;
   std::optional<LeaderStart> leader_start_;

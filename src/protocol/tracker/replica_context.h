@@ -40,6 +40,8 @@ struct ReplicaCounters {
   uint64_t received_batches = 0;
   uint64_t late_batches = 0;
   uint64_t refused_batches = 0;
+  uint64_t relayed_batches = 0;
+  uint64_t relayed_groups = 0;
   uint64_t repaired_entries = 0;
   uint64_t fetched_payloads = 0;
   uint64_t streamed_bytes = 0;

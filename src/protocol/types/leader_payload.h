@@ -7,7 +7,7 @@ namespace cidrel {
 // The second byte of each payload from Application::propose_control_payload().
 inline constexpr char kControlPayloadKind = 2;
 
-// Tells whether only a leader may create `payload`. A control payload changes the cluster's
+// Tells whether only a replica may create `payload`. A control payload changes the cluster's
 // settings, and a batch group can contain one.
 inline bool is_leader_payload(ByteView payload) {
   return is_batch_group(payload) || (payload.size() > 1 && payload[1] == kControlPayloadKind);

@@ -15,6 +15,7 @@ bool is_valid(ClusterTime time) {
   return count > -(int64_t{1} << 60) && count < int64_t{1} << 62;
 }
 bool is_valid(ReplicaState state) { return state <= ReplicaState::kDiverged; }
+bool is_valid(CommitPath path) { return path <= CommitPath::kSlow; }
 bool is_valid(DiskState state) { return is_known_disk_state(state); }
 template <typename Tag>
 bool is_valid(Ordinal<Tag> ordinal) {
@@ -57,7 +58,8 @@ bool is_valid(const T& value) {
 
 bool is_valid(const Submit& submit) {
   return are_fields_valid(submit) &&
-         submit.payload.size() <= (submit.responder ? kMaxForwardedBytes : kMaxPayloadBytes);
+         submit.payload.size() <=
+             (submit.responder || submit.is_for_zone_relay ? kMaxForwardedBytes : kMaxPayloadBytes);
 }
 bool is_valid(const Sync& sync) {
   return are_fields_valid(sync) && sync.first_index.value > 0 &&

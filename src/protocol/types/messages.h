@@ -42,8 +42,9 @@ struct Submit {
   std::optional<uint8_t> responder;
   bool follows_slow_commit = false;  // The proxy's last commit had a deadline, and was not fast.
   ByteView payload;
+  bool is_for_zone_relay = false;  // Only the receiver was sent the batch. See ZoneRelay.
   CIDREL_FIELDS(header, sequence, deadline, skipped_replicas, responder, follows_slow_commit,
-                payload)
+                payload, is_for_zone_relay)
 };
 
 // The log through `index` was committed in `view` or earlier, so each later view begins with it.
@@ -90,6 +91,8 @@ struct Vote {
   CIDREL_FIELDS(sequence, hash)
 };
 
+enum class CommitPath : uint8_t { kFast, kSlow };
+
 // The leader's speculative results. It is not a vote.
 struct BatchResult {
   uint64_t sequence = 0;
@@ -98,7 +101,10 @@ struct BatchResult {
   ByteView results;
   uint8_t designated_quorum = 0;     // Of the view. See Quorums::is_fast_quorum().
   std::optional<uint64_t> log_hash;  // With `hash`: the low half of the log hash alone.
-  CIDREL_FIELDS(sequence, index, hash, results, designated_quorum, log_hash)
+  // From a zone relay: the batch has committed on this path. If `results` is empty, they did not
+  // fit the group's, and the proxy must submit the batch by itself.
+  std::optional<CommitPath> commit_path;
+  CIDREL_FIELDS(sequence, index, hash, results, designated_quorum, log_hash, commit_path)
 };
 
 // How the leader asks proxies to submit.
@@ -108,7 +114,9 @@ struct SubmitPolicy {
   bool uses_forwarding = false;  // For batches of at most kMaxForwardedBytes.
   uint8_t designated_quorum = 0;
   bool has_majority = false;  // The leader can commit without the proxy's links to the followers.
-  CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum, has_majority)
+  bool uses_zone_relays = false;  // For batches of at most kMaxForwardedBytes.
+  CIDREL_FIELDS(uses_deadlines, margin_us, uses_forwarding, designated_quorum, has_majority,
+                uses_zone_relays)
 };
 
 // How the leader began its view.
@@ -149,10 +157,11 @@ struct Reply {
   std::optional<uint64_t> commit_hash;
   // For the last Probe::log_query, from the leader of a later view.
   std::optional<LogEvidence> log_evidence;
+  bool can_relay = false;  // The sender is normal, and has a good link to the leader.
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, oldest_position, has_space, is_far_behind, first_buffered_sequence,
                 newest_sent, echo, policy, votes, results, disk_mark, leader_start, commit_hash,
-                log_evidence)
+                log_evidence, can_relay)
 };
 
 // ---- Replica to replica

@@ -14,9 +14,13 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
       fixed_release_delay, 0us, 1s);
   visitor.visit_integer(
       {"protocol.forwarding_datagram_rate",
-       "Datagrams per second from the proxies above which small batches go to the leader alone, "
-       "which forwards them in groups. `ordering = \"deadline\"` never forwards."},
+       "Datagrams per second from the proxies above which small batches are joined into groups, by "
+       "a relay in each zone if they carry deadlines, and otherwise by the leader."},
       forwarding_datagram_rate, 0, 1000000000);
+  visitor.visit_duration(
+      {"protocol.fixed_relay_interval_us",
+       "Least time between two groups of a relay. 0 derives it from the commit latency."},
+      fixed_relay_interval, 0us, 10ms);
   visitor.visit_enum({"protocol.fast_quorum",
                       "The replicas whose votes commit a batch by its deadline: any 4 of 5 with "
                       "`super`, or the majority that the view names with `designated`."},

@@ -22,6 +22,7 @@ struct ProtocolOptions {
   Ordering ordering = Ordering::kAuto;
   Duration fixed_release_delay = 0us;
   uint64_t forwarding_datagram_rate = 20000;
+  Duration fixed_relay_interval = 0us;
   // kDesignated needs 6 packets a batch instead of 10, and keeps the fast path with a zone down. It
   // is off because each change of its members is a view change, and forwarding is faster under
   // load. Use it with Ordering::kDeadline. See journal/commit-path.md.
