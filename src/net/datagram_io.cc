@@ -172,7 +172,8 @@ MonotonicTime DatagramIo::supervise_threads(MonotonicTime now) {
         thread->send_messages();
       }
     }
-    // Sends are two thirds of the work. A thread that no other may join leaves the rest to the loop.
+    // Sends are two thirds of the work. A thread that no other may join leaves the rest to the
+    // loop.
     const bool are_threads_receiving =
         !running_threads.empty() &&
         (options_.send_offload == SendOffload::kOn || std::min(thread_limit_, threads_.size()) > 1);

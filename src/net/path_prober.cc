@@ -1,6 +1,7 @@
 #include "net/path_prober.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "net/network_options.h"
 
@@ -25,6 +26,9 @@ void PathProber::record_datagram(MonotonicTime now, PeerId peer) {
   const auto [entry, is_new] = paths_.try_emplace(peer.value);
   Path& path = entry->second;
   if (is_new) path = {now, std::vector<uint32_t>(sizes_.size())};
+  if (now - std::exchange(path.receive_time, now) > kSparseInterval &&
+      path.round_counts.front() <= 1)
+    path.round_time = now;
   if (now - path.round_time < kProbeInterval) return;
   path.round_time = now;
   send_round(peer, path);

@@ -20,6 +20,9 @@ class PathProber {
   static constexpr Duration kProbeInterval = 500ms;
   // The path of a peer that has sent nothing for this long limits no datagram.
   static constexpr Duration kPathTimeout = 10s;
+  // A peer that sends this rarely is an idle one of many proxies. A round would cost several times
+  // its own traffic, so it starts none while the largest size passes.
+  static constexpr Duration kSparseInterval = 1s;
   static constexpr uint32_t kFailedRoundCount = 8;
 
   using ProbeSender = std::function<void(PeerId peer, size_t datagram_size)>;
@@ -40,6 +43,7 @@ class PathProber {
     MonotonicTime round_time;
     // For each of `sizes_`: the rounds that have ended since it, or a larger one, has returned.
     std::vector<uint32_t> round_counts;
+    MonotonicTime receive_time;
   };
 
   void send_round(PeerId peer, const Path& path) const;

@@ -51,6 +51,7 @@ const SessionTable::Session* SessionTable::accept_datagram(MonotonicTime now,
     session->address = datagram.source;
   }
   session->last_receive_time = now;
+  session->uncollected_bytes += datagram.size + kDatagramOverheadBytes;
   return session;
 }
 
@@ -75,6 +76,15 @@ SessionTable::Session* SessionTable::add_session(const DatagramHeader& header) {
 const SessionTable::Session* SessionTable::find_proxy(PeerId peer_id) const {
   const auto iterator = proxies_.find(peer_id.value);
   return iterator == proxies_.end() ? nullptr : iterator->second;
+}
+
+uint64_t SessionTable::collect_received_bytes(const std::function<bool(PeerId)>& is_counted) {
+  uint64_t total = 0;
+  for (const auto& [id, session] : sessions_) {
+    const uint64_t byte_count = std::exchange(session->uncollected_bytes, 0);
+    if (byte_count > 0 && is_counted(session->peer_id)) total += byte_count;
+  }
+  return total;
 }
 
 void SessionTable::record_rejection(MonotonicTime now, const SocketAddress& source,

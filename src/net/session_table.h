@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -27,6 +28,7 @@ class SessionTable {
     PeerId peer_id;
     SocketAddress address;  // The source of the datagram with the highest sequence.
     MonotonicTime last_receive_time;
+    uint64_t uncollected_bytes = 0;
     ReplayWindow replay_window;
   };
 
@@ -37,6 +39,9 @@ class SessionTable {
   const Session* accept_datagram(MonotonicTime now, const ReceivedDatagram& datagram);
   // Returns null if the session has expired.
   const Session* find_proxy(PeerId peer_id) const;
+
+  // Returns the bytes received since the last call from the peers that `is_counted` selects.
+  uint64_t collect_received_bytes(const std::function<bool(PeerId)>& is_counted);
 
   void record_rejection(MonotonicTime now, const SocketAddress& source, Rejection rejection,
                         const DatagramHeader& header = {});

@@ -63,6 +63,7 @@ class UdpTransport final : public MessageSender {
   size_t get_probed_size() const { return io_.get_probed_size(); }
 
   const SessionTable& get_sessions() const { return sessions_; }
+  SessionTable& get_sessions() { return sessions_; }
   void report_metrics(MetricSink& sink) const;
 
  private:

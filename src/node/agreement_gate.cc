@@ -167,6 +167,11 @@ std::optional<std::string_view> AgreementGate::find_proxy_name(PeerId proxy) con
   return entry->second.name;
 }
 
+std::string_view AgreementGate::get_proxy_zone(PeerId proxy) const {
+  const auto entry = peers_.find(proxy.value);
+  return entry == peers_.end() ? std::string_view() : entry->second.zone;
+}
+
 std::vector<ReplicaIndex> AgreementGate::list_active_replicas(MonotonicTime now) const {
   std::vector<ReplicaIndex> replicas;
   for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {

@@ -66,6 +66,8 @@ class AgreementGate final : public MessageSender {
   const std::vector<std::string>& get_exited_proxies() const { return exited_proxies_; }
   // Returns "" until the announcement of `proxy` arrives, and nothing if it is not to be listed.
   std::optional<std::string_view> find_proxy_name(PeerId proxy) const;
+  // Returns "" until the announcement of `proxy` arrives.
+  std::string_view get_proxy_zone(PeerId proxy) const;
   // The replicas that have sent to this node within kActivityTimeout, whatever their settings.
   std::vector<ReplicaIndex> list_active_replicas(MonotonicTime now) const;
 

@@ -314,7 +314,14 @@ class NodeRuntime::Implementation {
     return make_error("settings mismatch: {}", mismatch);
   }
 
-  MetricSnapshot collect_metrics(const StatusSource& source) const {
+  bool is_in_other_zone(PeerId peer) const {
+    const std::string_view zone = peer.value < config_.replicas.size()
+                                      ? config_.replicas[peer.value].zone
+                                      : gate_->get_proxy_zone(peer);
+    return !zone.empty() && zone != node_.zone;
+  }
+
+  MetricSnapshot collect_metrics(const StatusSource& source) {
     MetricSnapshot snapshot;
     source.report_metrics(snapshot);
     if (&source == service_) {
@@ -322,6 +329,11 @@ class NodeRuntime::Implementation {
       stall_monitor_.report_metrics(snapshot);
       transport_->report_metrics(snapshot);
       rpc_server_->report_metrics(snapshot);
+      cross_zone_bytes_ += transport_->get_sessions().collect_received_bytes(
+          std::bind_front(&Implementation::is_in_other_zone, this));
+      snapshot.add_counter({"network_cross_zone_bytes_total",
+                            "UDP payload bytes received from nodes in other zones."},
+                           cross_zone_bytes_);
       snapshot.add_gauge(
           {"mismatched_peers", "Nodes whose messages are refused for their settings."},
           static_cast<double>(list_mismatches(read_monotonic_time(), true).size()));
@@ -447,6 +459,7 @@ class NodeRuntime::Implementation {
   NodeService* service_ = nullptr;
   StatusSources status_sources_;
   LoopStallMonitor stall_monitor_;
+  uint64_t cross_zone_bytes_ = 0;
   Status exit_status_;
   bool is_shutting_down_ = false;
   std::atomic<int> pending_call_count_ = 0;
@@ -507,7 +520,9 @@ void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages
 
 void NodeRuntime::set_replica_role(bool is_leading, bool is_relaying) {
   const IoThreadLimits& limits = implementation_->io_thread_limits_;
-  implementation_->transport_->set_io_thread_limit(is_leading ? limits.leader : is_relaying ? limits.zone_relay : limits.follower);
+  implementation_->transport_->set_io_thread_limit(is_leading    ? limits.leader
+                                                   : is_relaying ? limits.zone_relay
+                                                                 : limits.follower);
 }
 
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {

@@ -110,6 +110,7 @@ class Replica {
   void handle_from_replica(ReplicaIndex source, const RecoveryRequest& request);
   void handle_from_replica(ReplicaIndex source, const RecoveryReply& reply);
   void handle_from_replica(ReplicaIndex source, const Relayed& relayed);
+  void handle_from_replica(ReplicaIndex source, const ZoneCopy& copy);
 
   // The work that is due only every few milliseconds, or after a heartbeat.
   void tick();

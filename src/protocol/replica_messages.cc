@@ -162,6 +162,22 @@ void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
   }
 }
 
+void Replica::handle_from_replica(ReplicaIndex, const ZoneCopy& copy) {
+  const ReplicaMask peers = context_.peers.get_all();
+  LogId log_id;
+  const std::optional<Message> inner = decode_message(copy.message, &log_id);
+  if (!inner || log_id != get_log_id() || copy.origin >= kMaxReplicas ||
+      !contains_replica(peers, copy.origin))
+    return;
+  context_.outbox.multicast(copy.neighbors & peers, ZoneCopy{copy.origin, 0, copy.message});
+  current_message_ = copy.message;
+  if (const auto* submit = std::get_if<Submit>(&*inner)) {
+    handle_from_proxy(PeerId{copy.origin}, *submit);
+  } else if (const auto* probe = std::get_if<Probe>(&*inner)) {
+    handle_from_proxy(PeerId{copy.origin}, *probe);
+  }
+}
+
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
   const Heartbeat& previous = context_.peers[source].heartbeat;
   if (heartbeat.boot_nonce == previous.boot_nonce && heartbeat.sent < previous.sent) return;

@@ -30,6 +30,7 @@ ProtocolOptions draw_protocol_options(Random& random) {
           {Ordering::kAuto, Ordering::kDeadline, Ordering::kDeadline, Ordering::kLeader}),
       .fixed_release_delay = random.draw_chance(0.2) ? random.draw_log_uniform(200us, 3ms) : 0us,
       .forwarding_datagram_rate = random.draw_choice<uint64_t>({0, 0, 2000, 20000}),
+      .copy_within_zones = random.draw_chance(0.5),
       .fast_quorum =
           random.draw_choice({FastQuorum::kSuper, FastQuorum::kSuper, FastQuorum::kDesignated}),
       .leader_timeout = random.draw_choice({10ms, 25ms, 25ms}),

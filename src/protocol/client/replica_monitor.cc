@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kReplicaTimeout = 1s;
 constexpr Duration kMaxDelay = 1s;
-constexpr Duration kMinResponderGain = 150us;
 constexpr Duration kResponderExclusion = 100ms;
 constexpr Duration kMaxExecutionLag = 100ms;
 
@@ -28,6 +27,7 @@ void ReplicaMonitor::record_reply(ClockReading now, const Reply& reply, bool is_
   info.state = reply.state;
   info.has_space = reply.has_space;
   info.can_relay = reply.can_relay;
+  info.has_many_proxies = reply.has_many_proxies;
   info.oldest_position = reply.oldest_position;
   info.last_receive_time = now.monotonic;
   if (!reply.results.empty()) info.last_result_time = now.monotonic;
@@ -90,7 +90,26 @@ ReplicaMask ReplicaMonitor::get_replicas_to_probe(MonotonicTime now, Duration si
 }
 
 bool ReplicaMonitor::is_alive(MonotonicTime now, ReplicaIndex replica) const {
-  return replicas_[replica].last_receive_time > now - kReplicaTimeout;
+  const std::optional<MonotonicTime>& time = replicas_[replica].last_receive_time;
+  return time && is_current(now, replica, *time);
+}
+
+bool ReplicaMonitor::is_current(MonotonicTime now, ReplicaIndex replica,
+                                MonotonicTime receive_time) const {
+  if (now - receive_time < kReplicaTimeout) return true;
+  const ReplicaInfo& info = replicas_[replica];
+  return info.has_many_proxies && info.last_receive_time == receive_time &&
+         now - receive_time < kProbeRotationPeriod + kReplicaTimeout &&
+         now - info.unanswered_since.value_or(now) < kReplicaTimeout;
+}
+
+ReplicaMask ReplicaMonitor::get_crowded_replicas() const {
+  ReplicaMask replicas = 0;
+  for_each_replica(quorums_.get_all_replicas(), [&](ReplicaIndex replica) {
+    const ReplicaInfo& info = replicas_[replica];
+    if (info.has_many_proxies && !info.unanswered_since) replicas |= get_mask(replica);
+  });
+  return replicas;
 }
 
 bool ReplicaMonitor::is_reachable(MonotonicTime now, ReplicaIndex replica) const {
@@ -144,13 +163,12 @@ Duration ReplicaMonitor::estimate_quorum_delay(MonotonicTime now, ReplicaIndex l
 // All proxies of a zone take its first replica, so that its others can stay passive.
 ReplicaIndex ReplicaMonitor::choose_responder(MonotonicTime now, ReplicaIndex leader) const {
   const Duration leader_round_trip = replicas_[leader].round_trip.get_low_quantile();
-  const Duration limit = std::min(leader_round_trip * 2 / 3, leader_round_trip - kMinResponderGain);
   const ReplicaMask normal_replicas = get_normal_replicas(now);
   for (ReplicaIndex replica = 0; replica < quorums_.get_replica_count(); ++replica) {
     const ReplicaInfo& info = replicas_[replica];
     if (contains_replica(normal_replicas & ~far_behind_replicas_, replica) &&
         is_reachable(now, replica) && now >= info.exclusion_end_time &&
-        info.round_trip.get_low_quantile() < limit) {
+        is_much_nearer(info.round_trip.get_low_quantile(), leader_round_trip)) {
       return replica;
     }
   }
@@ -171,10 +189,9 @@ std::optional<ReplicaIndex> ReplicaMonitor::choose_zone_relay(MonotonicTime now,
     candidates |= get_mask(replica);
     shortest = std::min(shortest, info.round_trip.get_low_quantile());
   });
-  const Duration limit = std::max(shortest * 3 / 2, shortest + kMinResponderGain);
   std::optional<ReplicaIndex> choice;
   for_each_replica(candidates, [&](ReplicaIndex replica) {
-    if (replicas_[replica].round_trip.get_low_quantile() <= limit &&
+    if (!is_much_nearer(shortest, replicas_[replica].round_trip.get_low_quantile()) &&
         choice.value_or(leader) == leader)
       choice = replica;
   });

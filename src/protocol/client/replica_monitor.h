@@ -25,6 +25,10 @@ class ReplicaMonitor {
   void record_probe(MonotonicTime now, ReplicaMask replicas);
   // The replicas that have echoed no new message for `silence`.
   ReplicaMask get_replicas_to_probe(MonotonicTime now, Duration silence) const;
+  // The replicas with Reply::has_many_proxies that have answered their last probe.
+  ReplicaMask get_crowded_replicas() const;
+  // Whether a reply that arrived at `receive_time` still shows that `replica` is alive.
+  bool is_current(MonotonicTime now, ReplicaIndex replica, MonotonicTime receive_time) const;
 
   // Messages reach the replica and come back without a relay.
   bool is_reachable(MonotonicTime now, ReplicaIndex replica) const;
@@ -66,6 +70,7 @@ class ReplicaMonitor {
     ReplicaState state = ReplicaState::kRestarting;
     bool has_space = true;
     bool can_relay = false;
+    bool has_many_proxies = false;
     Position oldest_position;
     std::optional<MonotonicTime> last_receive_time;
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.

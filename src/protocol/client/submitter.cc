@@ -49,7 +49,8 @@ Submitter::Submitter(uint32_t replica_count, uint64_t incarnation, const Protoco
       last_probe_time_(now.monotonic - kIdleProbeInterval) {}
 
 bool Submitter::has_leader() const {
-  return leader_receive_time_ > now_.monotonic - kLeaderTimeout;
+  return leader_receive_time_ &&
+         monitor_.is_current(now_.monotonic, get_leader(), *leader_receive_time_);
 }
 
 SubmitLoad Submitter::get_load() const {
@@ -322,9 +323,9 @@ MonotonicTime Submitter::poll(ClockReading now) {
   const bool is_busy =
       is_position_watched_ || !pending_.empty() || now.monotonic < last_submit_time_ + kBusyPeriod;
   const Duration interval = is_busy        ? kBusyProbeInterval
-                            : has_leader() ? kIdleProbeInterval
+                            : has_leader() ? idle_probe_interval_
                                            : kSearchProbeInterval;
-  if (now.monotonic >= last_probe_time_ + interval) send_probes();
+  if (now.monotonic >= last_probe_time_ + interval) send_probes(!is_busy && has_leader());
   return std::min({last_probe_time_ + interval, next_resend_time_,
                    needs_sync_ ? last_sync_request_time_ + sync_request_interval : kNever});
 }
@@ -428,7 +429,7 @@ void Submitter::resend_overdue_batches() {
   next_resend_time_ = std::min(next_resend_time_, overdue_probe_timer_.get_due_time());
 }
 
-void Submitter::send_probes() {
+void Submitter::send_probes(bool is_idle) {
   const MonotonicTime now = now_.monotonic;
   update_relay();
   has_space_ = monitor_.has_space(now);
@@ -437,7 +438,13 @@ void Submitter::send_probes() {
   if (grouping_replica_ && !relay_ && !is_position_watched_ &&
       overdue_probe_timer_.get_attempt_count() == 0)
     silence = std::max(silence, kUnusedReplicaProbeInterval);
-  const ReplicaMask destinations = monitor_.get_replicas_to_probe(now, silence);
+  ReplicaMask destinations = monitor_.get_replicas_to_probe(now, silence);
+  idle_probe_interval_ = kIdleProbeInterval;
+  if (const ReplicaMask crowded = is_idle && !relay_ ? monitor_.get_crowded_replicas() : 0) {
+    const uint32_t count = quorums_.get_replica_count();
+    destinations &= ~crowded | get_mask((incarnation_ + ++idle_probe_count_) % count);
+    idle_probe_interval_ = std::min<Duration>(kProbeRotationPeriod / count, kLeaderTimeout / 2);
+  }
   last_probe_time_ = now;
   monitor_.record_probe(now, destinations);
   rollback_detector_.record_probe(now);

@@ -139,7 +139,7 @@ class Submitter {
   bool detect_zone_relay_failure(ReplicaIndex zone_relay);
   void choose_routes();
   void resend_overdue_batches();
-  void send_probes();
+  void send_probes(bool is_idle);
   void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
   void record_relayed_reply(ReplicaIndex relay, const Reply& reply);
   void update_relay();
@@ -180,6 +180,8 @@ class Submitter {
   uint64_t pending_bytes_ = 0;
   MonotonicTime last_submit_time_;
   MonotonicTime last_probe_time_;
+  Duration idle_probe_interval_ = kIdleProbeInterval;
+  uint64_t idle_probe_count_ = 0;
   MonotonicTime next_resend_time_ = kNever;
   MonotonicTime resend_pause_end_;
   PerReplica<Answer> answers_{};  // Of the leader, and of replicas while they can relay.

@@ -32,8 +32,9 @@ ZoneRelay::ZoneRelay(ReplicaContext& context, ProxyTable& proxies, MessageSender
       proxies_(proxies),
       log_id_(context.get_log_id()),
       start_time_(context.now.monotonic),
-      submitter_(context.quorums.get_replica_count(), incarnation, context.options, sender, *this,
-                 context.now) {}
+      multicaster_(context, sender),
+      submitter_(context.quorums.get_replica_count(), incarnation, context.options, multicaster_,
+                 *this, context.now) {}
 
 bool ZoneRelay::is_usable() const {
   return submitter_.reaches_leader_directly() ||
@@ -94,6 +95,8 @@ void ZoneRelay::answer_member(const Group& group, const Member& member) {
 
 void ZoneRelay::handle_reply(ReplicaIndex source, Reply& reply) {
   if (reply.view != context_.get_view() || log_id_ != context_.get_log_id()) return;
+  if (source == reply.replica && source < kMaxReplicas)
+    multicaster_.record_delivery(source, reply.newest_sent);
   submitter_.handle_reply(context_.now, PeerId{source}, reply, log_id_);
 }
 

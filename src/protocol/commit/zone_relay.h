@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/client/submitter.h"
+#include "protocol/commit/zone_multicaster.h"
 #include "protocol/tracker/proxy_table.h"
 
 namespace cidrel {
@@ -65,6 +66,7 @@ class ZoneRelay final : private CommitListener {
   ProxyTable& proxies_;
   const LogId log_id_;
   const MonotonicTime start_time_;
+  ZoneMulticaster multicaster_;
   Submitter submitter_;
   std::deque<Group> groups_;
   uint64_t first_sequence_ = 1;

@@ -7,6 +7,8 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kSessionTimeout = 10s;
+constexpr Duration kSessionSweepInterval = 1s;
+constexpr size_t kManyProxiesCount = 128;
 // A Reply is sent early beyond these sizes, so that one lost datagram costs little.
 constexpr size_t kMaxQueuedResultBytes = 4096;
 constexpr size_t kMaxQueuedVotes = 48;
@@ -207,6 +209,7 @@ void ProxyTable::transmit_reply(const Session& session, Reply& reply) {
                                                                      : context_.state;
   reply.view = context_.get_view();
   reply.can_relay = can_relay_;
+  reply.has_many_proxies = sessions_.size() > kManyProxiesCount;
   reply.has_space = context_.execution.has_space();
   reply.oldest_position = context_.execution.get_summary().oldest_position;
   reply.leader_start = leader_start_;
@@ -237,6 +240,8 @@ void ProxyTable::reset_view() {
 void ProxyTable::remove_inactive_proxies() {
   retained_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
   resent_results_.drop_results_before(context_.now.monotonic - kSessionTimeout);
+  if (context_.now.monotonic < next_sweep_time_) return;
+  next_sweep_time_ = context_.now.monotonic + kSessionSweepInterval;
   absl::erase_if(sessions_, [&](const auto& item) {
     const Session& session = *item.second;
     return !session.is_queued &&

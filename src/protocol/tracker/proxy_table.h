@@ -92,6 +92,7 @@ class ProxyTable {
   ReplicaContext& context_;
   absl::btree_map<uint64_t, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> queued_sessions_;
+  MonotonicTime next_sweep_time_;
   RetainedResults retained_results_;
   // Those that a proxy has asked for again. Results that arrive at once cannot displace them.
   RetainedResults resent_results_;

@@ -18,4 +18,9 @@ constexpr Duration add_round_trip_tolerance(Duration round_trip) {
   return 4 * round_trip + kRoundTripTolerance;
 }
 
+// Whether two round trips differ as those within a zone and between zones do.
+inline bool is_much_nearer(Duration round_trip, Duration other_round_trip) {
+  return round_trip < std::min(other_round_trip * 2 / 3, other_round_trip - 150us);
+}
+
 }  // namespace cidrel

@@ -68,6 +68,8 @@ struct LogQuery {
 
 // The longest time between a proxy's periodic probes.
 inline constexpr Duration kIdleProbeInterval = 250ms;
+// Instead, an idle proxy probes the replicas with Reply::has_many_proxies in turn, each this often.
+inline constexpr Duration kProbeRotationPeriod = 1750ms;
 
 // Asks for a Reply.
 struct Probe {
@@ -158,10 +160,11 @@ struct Reply {
   // For the last Probe::log_query, from the leader of a later view.
   std::optional<LogEvidence> log_evidence;
   bool can_relay = false;  // The sender is normal, and has a good link to the leader.
+  bool has_many_proxies = false;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, oldest_position, has_space, is_far_behind, first_buffered_sequence,
                 newest_sent, echo, policy, votes, results, disk_mark, leader_start, commit_hash,
-                log_evidence, can_relay)
+                log_evidence, can_relay, has_many_proxies)
 };
 
 // ---- Replica to replica
@@ -368,11 +371,19 @@ struct SupplyRequest {
   CIDREL_FIELDS(follower, payload_keys, sync)
 };
 
+// An encoded Submit or Probe from the zone relay of `origin`. See ZoneMulticaster.
+struct ZoneCopy {
+  uint8_t origin = 0;
+  uint8_t neighbors = 0;  // The receiver sends each of these replicas a copy.
+  ByteView message;
+  CIDREL_FIELDS(origin, neighbors, message)
+};
+
 // The order of the alternatives is part of the wire format.
 using Message =
     std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
                  PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest, RecoveryReply,
-                 Relayed, ForwardedBatch, GroupResults, SupplyRequest, ViewHistory>;
+                 Relayed, ForwardedBatch, GroupResults, SupplyRequest, ViewHistory, ZoneCopy>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

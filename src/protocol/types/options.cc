@@ -21,6 +21,10 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
       {"protocol.fixed_relay_interval_us",
        "Least time between two groups of a relay. 0 derives it from the commit latency."},
       fixed_relay_interval, 0us, 10ms);
+  visitor.visit_boolean({"protocol.copy_within_zones",
+                         "Makes a relay send each group to one replica in each other zone, which "
+                         "copies it to its neighbors. That saves bytes, and adds a hop."},
+                        copy_within_zones);
   visitor.visit_enum({"protocol.fast_quorum",
                       "The replicas whose votes commit a batch by its deadline: any 4 of 5 with "
                       "`super`, or the majority that the view names with `designated`."},

@@ -23,6 +23,9 @@ struct ProtocolOptions {
   Duration fixed_release_delay = 0us;
   uint64_t forwarding_datagram_rate = 20000;
   Duration fixed_relay_interval = 0us;
+  // Saves a third of the bytes between zones. It is off because the extra hop lengthens every hold.
+  // Turn it on where that traffic is billed or scarce. See journal/zone-relays.md.
+  bool copy_within_zones = false;
   // kDesignated needs 6 packets a batch instead of 10, and keeps the fast path with a zone down. It
   // is off because each change of its members is a view change, and forwarding is faster under
   // load. Use it with Ordering::kDeadline. See journal/commit-path.md.

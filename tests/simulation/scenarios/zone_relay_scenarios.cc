@@ -1,0 +1,183 @@
+// The commit path under load, where a relay in each zone gives groups of batches one deadline.
+
+#include "protocol/types/batch_group.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+// The zones are {replicas 0 and 3, proxy 2}, {replicas 1 and 4, proxy 0} and {replica 2, proxy 1}.
+class ZoneRelayScenario : public Scenario {
+ protected:
+  static constexpr Duration kZoneDelay = 500us;
+
+  void start_relays() {
+    options_.network = {.delay = 10us, .zone_delay = kZoneDelay, .jitter = 3us};
+    options_.replica.durability = Durability::kMemory;
+    options_.replica.protocol.ordering = Ordering::kDeadline;
+    options_.replica.protocol.forwarding_datagram_rate = 0;
+    options_.replica.protocol.log_memory_bytes = 64 << 20;
+    options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
+    options_.replica.wal.segment_bytes = 4 << 20;
+    start_cluster();
+    get_network().add_observer(std::bind_front(&ZoneRelayScenario::record_route, this));
+    world_.run_for(600ms);
+    start_load_without_log_reads(12);
+    world_.run_for(200ms);
+  }
+
+  void record_route(HostIndex source, HostMask destinations, const Message& message) {
+    if (std::holds_alternative<Submit>(message)) {
+      routes_[source] |= destinations;
+    } else if (const auto* copy = std::get_if<ZoneCopy>(&message)) {
+      record_route(source, destinations, *decode_message(copy->message));
+    }
+  }
+  void record_routes_for(Duration duration) {
+    routes_ = {};
+    world_.run_for(duration);
+  }
+
+  double measure_fast_share(Duration duration) {
+    double fast_count = 0;
+    double slow_count = 0;
+    const auto add_counts = [&](double sign) {
+      for (const uint32_t proxy : {0, 1, 2}) {
+        const ProxyStatus status = cluster_->get_proxy(proxy).get_status();
+        fast_count += sign * static_cast<double>(status.fast_commits);
+        slow_count += sign * static_cast<double>(status.slow_commits);
+      }
+    };
+    add_counts(-1);
+    world_.run_for(duration);
+    add_counts(1);
+    return fast_count / (fast_count + slow_count);
+  }
+
+  Duration measure_median_latency(uint32_t proxy_index) {
+    std::vector<Duration> latencies;
+    for (int count = 0; count < 21; ++count) {
+      const MonotonicTime start_time = world_.get_time();
+      commit_credits(proxy_index, "alice", 1);
+      latencies.push_back(world_.get_time() - start_time);
+    }
+    std::ranges::sort(latencies);
+    return latencies[latencies.size() / 2];
+  }
+
+  std::map<HostIndex, HostMask> routes_;  // The destinations of each host's batches and groups.
+};
+INSTANTIATE_TEST_SUITE_P(, ZoneRelayScenario, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
+
+TEST_P(ZoneRelayScenario, CommitsAreFastAndCrossZonesTwiceWhereverTheLeaderIs) {
+  start_relays();
+  for (const ReplicaIndex leader : {0, 1, 2}) {
+    if (leader != 0) move_leadership_to(leader);
+    world_.run_for(100ms);
+    EXPECT_GT(measure_fast_share(100ms), 0.9) << leader;
+    for (const uint32_t proxy : {0, 1, 2}) {
+      EXPECT_LT(measure_median_latency(proxy), 2 * kZoneDelay + 300us) << leader << ", " << proxy;
+    }
+  }
+}
+
+TEST_P(ZoneRelayScenario, EachProxySendsOnlyToAFollowerInItsZone) {
+  start_relays();
+  record_routes_for(50ms);
+  EXPECT_EQ(routes_[kMaxReplicas + 0], get_replica_mask(1));
+  EXPECT_EQ(routes_[kMaxReplicas + 1], get_replica_mask(2));
+  EXPECT_EQ(routes_[kMaxReplicas + 2], get_replica_mask(3));
+}
+
+TEST_P(ZoneRelayScenario, MissedDeadlinesLeaveTheMedianAndTheFastPath) {
+  options_.replica.protocol.injected_late_percent = 5;
+  start_relays();
+  EXPECT_GT(measure_fast_share(200ms), 0.8);
+  EXPECT_GT(get_replica(0).collect_metrics().at("replica_late_batches_total"), 20);
+  for (const uint32_t proxy : {0, 1, 2})
+    EXPECT_LT(measure_median_latency(proxy), 2 * kZoneDelay + 300us) << proxy;
+}
+
+TEST_P(ZoneRelayScenario, CommitsCrossZonesTwiceWithAZoneDown) {
+  start_relays();
+  get_replica(1).crash();
+  get_replica(4).crash();
+  EXPECT_LT(workload_->measure_longest_gap(400ms), 10ms);
+  for (const uint32_t proxy : {1, 2})
+    EXPECT_LT(measure_median_latency(proxy), 2 * kZoneDelay + 300us) << proxy;
+}
+
+TEST_P(ZoneRelayScenario, ProxyTurnsToAnotherRelayWhenItsOwnCrashes) {
+  start_relays();
+  workload_->restrict_proxies(get_proxy_mask(0));
+  world_.run_for(100ms);
+  get_replica(1).crash();
+  EXPECT_LT(workload_->measure_longest_gap(200ms), 15ms);
+  record_routes_for(50ms);
+  EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(4));
+  EXPECT_LT(measure_median_latency(0), 2 * kZoneDelay + 300us);
+}
+
+TEST_P(ZoneRelayScenario, ProxyLeavesARelayThatReachesNoOtherReplica) {
+  start_relays();
+  workload_->restrict_proxies(get_proxy_mask(0));
+  world_.run_for(100ms);
+  get_network().partition_hosts(get_replica_mask(1), get_replica_mask(0, 2, 3, 4));
+  EXPECT_LT(workload_->measure_longest_gap(200ms), 60ms);
+  EXPECT_LT(workload_->measure_longest_gap(2s), 10ms);
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(ZoneRelayScenario, StalledLeaderMovesNoBatchToAnotherRelay) {
+  start_relays();
+  for (const Duration duration : {3ms, 8ms, 14ms}) {
+    const RuleId stall = get_network().add_rule(
+        {.destinations = get_replica_mask(0), .action = LinkRule::Action::kHoldUntilRemoval});
+    world_.run_for(duration);
+    get_network().remove_rule(stall);
+    world_.run_for(100ms);
+  }
+  EXPECT_EQ(count_probe_hits("protocol.zone_relay_failed"), 0u);
+}
+
+TEST_P(ZoneRelayScenario, CommitsResumeQuicklyAfterALeaderCrash) {
+  start_relays();
+  get_replica(0).crash();
+  EXPECT_LT(workload_->measure_longest_gap(300ms), 50ms);
+  EXPECT_GT(measure_fast_share(100ms), 0.9);
+}
+
+TEST_P(ZoneRelayScenario, RelayAnswersNothingThatOnlyItAndTheLeaderHold) {
+  start_relays();
+  workload_->stop();
+  commit_credits(0, "alice", 20);
+  const RuleId loss = get_network().add_rule(
+      {.destinations = get_replica_mask(2, 3, 4), .types = kMessageTypes<Submit, PayloadReply>});
+  const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
+  world_.run_for(20ms);
+  ASSERT_EQ(get_replica(1).get_status().sync_point, get_replica(0).get_status().sync_point);
+  ASSERT_LT(get_replica(3).get_status().sync_point, get_replica(0).get_status().sync_point);
+  EXPECT_FALSE(attempt.is_finished);
+
+  cluster_->get_proxy(0).crash();
+  get_replica(0).crash();
+  get_replica(1).crash();
+  world_.run_for(2ms);
+  get_network().remove_rule(loss);
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 20);
+}
+
+TEST_P(ZoneRelayScenario, CopiedGroupsEnterEachZoneOnceUntilTheCopierCrashes) {
+  options_.replica.protocol.copy_within_zones = true;
+  start_relays();
+  routes_ = {};
+  EXPECT_GT(measure_fast_share(30ms), 0.9);
+  EXPECT_EQ(routes_[2], get_replica_mask(0, 4));
+  get_replica(4).crash();
+  EXPECT_LT(workload_->measure_longest_gap(50ms), 10ms);
+  EXPECT_GT(measure_fast_share(100ms), 0.9);
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
