@@ -27,7 +27,7 @@ void PathProber::record_datagram(MonotonicTime now, PeerId peer) {
   Path& path = entry->second;
   if (is_new) path = {now, std::vector<uint32_t>(sizes_.size())};
   if (now - std::exchange(path.receive_time, now) > kSparseInterval &&
-      path.round_counts.front() <= 1)
+      datagram_size_ == sizes_.front())
     path.round_time = now;
   if (now - path.round_time < kProbeInterval) return;
   path.round_time = now;

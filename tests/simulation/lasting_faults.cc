@@ -31,6 +31,8 @@ void change_view_on_slow_links(Cluster& cluster, Workload& workload) {
   cluster.require("a view change on slow links", world.limit_test_rate(has_new_majority),
                   5s + 60 * delay);
   cluster.heal();
+  // Heartbeats in flight would make a replica look alive after the next phase has crashed it.
+  world.run_for(delay);
   workload.start();
   workload.require_progress(20);
 }

@@ -18,7 +18,8 @@ void ZoneMulticaster::update_neighbors(ReplicaMask destinations) {
   next_update_time_ = now + kDeliveryTimeout;
   ReplicaMask eligible = 0;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
-    if (contains_replica(sample_destinations_, replica) && delivered_send_times_[replica] < sample_time_)
+    if (contains_replica(sample_destinations_, replica) &&
+        delivered_send_times_[replica] < sample_time_)
       exclusion_end_times_[replica] = now + kCopyExclusion;
     if (now >= exclusion_end_times_[replica]) eligible |= get_mask(replica);
   });
