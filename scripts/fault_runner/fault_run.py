@@ -79,7 +79,7 @@ class FaultRun:
             "--pipeline", arguments.pipeline, "--accounts", 1_000_000, "--seed", arguments.seed,
             "--duration", arguments.duration + CHECK_TIMEOUT_SECONDS, "--warmup", 0,
             "--wait", "sleep", "--workers", arguments.rate // 40_000 + 1, "--check", "stream",
-            "--tolerate-unavailability", "--json", self.result_path)
+            "--back-office-share", 0.1, "--tolerate-unavailability", "--json", self.result_path)
 
     def report_aborted_check(self) -> None:
         """Ends the load, and prints the violations so far and how much was checked."""

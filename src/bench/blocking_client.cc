@@ -24,11 +24,11 @@ BlockingClient::BlockingClient(Endpoints endpoints, uint64_t first_connection_id
       connection_id_(first_connection_id),
       read_buffer_(kReadBufferBytes) {}
 
-Result<check::Attempt> BlockingClient::call(ByteView command) {
+Result<check::Attempt> BlockingClient::call(ByteView command, size_t reply_count) {
   const MonotonicTime start = read_monotonic_time();
   reply_timeout_ = kFirstReplyTimeout;
   for (size_t failure_count = 1;; ++failure_count) {
-    const Result<ByteView> reply = call_once(command);
+    const Result<ByteView> reply = call_once(command, reply_count);
     const MonotonicTime now = read_monotonic_time();
     const ByteView code = reply ? check::get_error_code(*reply) : ByteView{};
     if (reply && code.empty()) return check::Attempt{connection_id_, start, now, command, *reply};
@@ -39,9 +39,13 @@ Result<check::Attempt> BlockingClient::call(ByteView command) {
               : reply.get_error().error_number != EXDEV &&
                     (!endpoints_.cluster_id.empty() || failure_count < endpoints_.servers.size());
     if (!is_transient || now - start > kRetryTimeout) {
-      return make_error("{}: {}: {}", endpoints_.servers[server_index_].address.to_string(),
-                        check::describe_value(command),
-                        reply ? reply->substr(1, reply->size() - 3) : reply.get_error().message);
+      Error error =
+          make_error("{}: {}: {}", endpoints_.servers[server_index_].address.to_string(),
+                     check::describe_value(command),
+                     reply ? reply->substr(1, reply->size() - 3) : reply.get_error().message);
+      if (is_transient || code == "NOSPACE") error.error_number = EAGAIN;
+      stream_ = {};  // Further replies may follow.
+      return error;
     }
     stream_ = {};
     server_index_ = (server_index_ + 1) % endpoints_.servers.size();
@@ -58,7 +62,7 @@ void BlockingClient::send_ahead(ByteView command) {
   if (!stream_.write_some(output_)) stream_ = {};
 }
 
-Result<ByteView> BlockingClient::call_once(ByteView command) {
+Result<ByteView> BlockingClient::call_once(ByteView command, size_t reply_count) {
   const Bytes command_sent_ahead = std::exchange(command_sent_ahead_, {});
   if (stream_.is_open() && !command_sent_ahead.empty()) {
     if (command_sent_ahead == command) return receive_reply();
@@ -74,7 +78,7 @@ Result<ByteView> BlockingClient::call_once(ByteView command) {
     CIDREL_RETURN_IF_ERROR(check_cluster_id());
   }
   output_ = command;
-  return receive_reply();
+  return receive_reply(reply_count);
 }
 
 Status BlockingClient::check_cluster_id() {
@@ -95,22 +99,25 @@ Status BlockingClient::check_cluster_id() {
                EXDEV};
 }
 
-Result<ByteView> BlockingClient::receive_reply() {
+Result<ByteView> BlockingClient::receive_reply(size_t reply_count) {
   const MonotonicTime deadline = read_monotonic_time() + reply_timeout_;
   input_.clear();
   // An array is scanned by element, so that each byte of a large reply is scanned about once.
   size_t scanned_size = 0;
-  for (int64_t remaining_count = 1; remaining_count > 0;) {
+  for (int64_t missing_element_count = 0; reply_count > 0 || missing_element_count > 0;) {
     check::RespReader reader(ByteView(input_).substr(scanned_size));
     int64_t element_count = 0;
-    if (scanned_size == 0 && input_.starts_with('*')) {
-      element_count = reader.read_array_header();
-    } else {
-      reader.read_value();
+    if (missing_element_count == 0 && reader.get_remainder().starts_with('*')) {
+      element_count = std::max<int64_t>(reader.read_array_header(), 0);
+    } else if (const ByteView value = reader.read_value();
+               missing_element_count == 0 && value.starts_with('-')) {
+      return value;
     }
     if (reader.is_ok()) {
       scanned_size = input_.size() - reader.get_remainder().size();
-      remaining_count += element_count - 1;
+      if (missing_element_count == 0) --reply_count;
+      missing_element_count =
+          missing_element_count == 0 ? element_count : missing_element_count - 1;
     } else if (reader.get_state() == check::RespReader::State::kTruncated) {
       CIDREL_RETURN_IF_ERROR(wait_for_input(deadline));
     } else {

@@ -17,7 +17,9 @@ class BlockingClient {
 
   // Repeats `command` after a lost connection, TIMEOUT or OVERLOADED, for up to a minute. Any other
   // error reply is an Error. The views in the result are valid until the next call.
-  Result<check::Attempt> call(ByteView command);
+  // An Error has EAGAIN if a later call may succeed. `command` may be a pipeline of `reply_count`
+  // commands, whose replies are concatenated.
+  Result<check::Attempt> call(ByteView command, size_t reply_count = 1);
 
   // Sends `command` without waiting, so that the next call(), if it has the same command, finds its
   // reply on the way.
@@ -27,8 +29,9 @@ class BlockingClient {
 
  private:
   Status check_cluster_id();
-  Result<ByteView> call_once(ByteView command);
-  Result<ByteView> receive_reply();
+  Result<ByteView> call_once(ByteView command, size_t reply_count);
+  // Returns only the first error reply, if there is one.
+  Result<ByteView> receive_reply(size_t reply_count = 1);
   Status wait_for_input(MonotonicTime deadline);
 
   Endpoints endpoints_;

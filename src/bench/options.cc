@@ -86,7 +86,7 @@ Status validate_options(const BenchOptions& options) {
   const WorkloadOptions& workload = options.workload;
   const double share_sum = workload.balance_share + workload.request_get_share +
                            workload.retry_share + workload.oldest_retry_share +
-                           workload.append_share;
+                           workload.append_share + workload.back_office_share;
   if (share_sum > 1 + 1e-9) {
     return make_error("the shares of the workload add up to {:g}; expected at most 1", share_sum);
   }

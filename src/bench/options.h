@@ -21,8 +21,10 @@ struct WorkloadOptions {
   double retry_share = 0.005;
   double oldest_retry_share = 0;  // Retries of the preloaded credits.
   double append_share = 0;
-  double aged_retry_share = 0;     // Of the writes: each is sent again within kMaxRetryAge.
-  bool charges_fees = false;       // Each capture is a transaction that also charges a fee.
+  double aged_retry_share = 0;       // Of the writes: each is sent again within kMaxRetryAge.
+  bool charges_fees = false;         // Each capture is a transaction that also charges a fee.
+  bool uses_authorizations = false;  // Each hold is a transaction with a counter and an expiry.
+  double back_office_share = 0;      // Account rules, forced debits, expiry, and the rarer reads.
   uint64_t command_bytes = 200;    // The sum of the arguments' sizes, or the payload of LOG.APPEND.
   uint64_t max_command_bytes = 0;  // If set, sizes are log-uniform from `command_bytes` to this.
   bool has_binary_payloads = false;  // Memos and appended data are incompressible.

@@ -71,6 +71,10 @@ const std::map<std::string, ProfileFunction>& get_profiles() {
       {"proxies", add_many_proxies},
       {"zones", add_zones},
       {"customer", use_customer_load},
+      {"authorization", [](BenchOptions& options) {
+         use_customer_load(options);
+         options.workload.uses_authorizations = true;
+       }},
       {"dedicated", [](BenchOptions& options) {
          use_customer_load(options);
          options.dedicated_proxy_count = 3;

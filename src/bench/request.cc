@@ -28,6 +28,35 @@ ByteView get_view(const std::array<char, kSize>& text) {
   return {text.data(), kSize};
 }
 
+// Completes a command whose request has a tick. Returns the approximate size of the added words.
+size_t add_tick_arguments(uint32_t tick, check::Command& command) {
+  constexpr int64_t kDaySeconds = 86'400;
+  constexpr int64_t kDailyLimit = 1'000'000'000'000;
+  const ByteView source = command.source;
+  const int64_t amount = command.amount;
+  command.tick = tick;
+  if (command.kind == CommandKind::kTransaction) {
+    command.operations = {
+        {.kind = CommandKind::kIncrement,
+         .source = source,
+         .amount = amount,
+         .tick = tick / kDaySeconds,
+         .limit = kDailyLimit},
+        {.kind = CommandKind::kHold, .source = source, .amount = amount, .tick = tick}};
+    return source.size() + 46;
+  }
+  // Each kind encodes only the fields that its syntax has.
+  if (!is_write(command.kind) && command.kind != CommandKind::kGetRequest) command.key = source;
+  command.is_forced = true;
+  command.limit = amount;
+  command.frozen = amount % 16 == 0 ? 1 : 0;
+  if (amount % 1024 == 1) command.currency = "USD";
+  command.count = 1 + amount % 100;
+  command.operations = {{.source = source}};
+  if (!command.destination.empty()) command.operations.push_back({.source = command.destination});
+  return 0;
+}
+
 }  // namespace
 
 UuidText format_uuid(Hash128 id) {
@@ -54,18 +83,19 @@ void RequestEncoder::append_request(Bytes& output, const Request& request) {
   command.source = request.account == kNoAccount ? get_view(hold_id) : get_view(account);
   if (request.destination != kNoAccount) command.destination = get_view(destination);
   constexpr size_t kTypicalKeywordAndAmountBytes = 8;
-  const size_t unpadded_size = get_command_name(request.kind).size() + command.key.size() +
-                               command.source.size() + command.destination.size() +
-                               kTypicalKeywordAndAmountBytes;
+  const size_t tick_bytes = request.tick != 0 ? add_tick_arguments(request.tick, command) : 0;
+  const size_t unpadded_size = tick_bytes + get_command_name(request.kind).size() +
+                               command.key.size() + command.source.size() +
+                               command.destination.size() + kTypicalKeywordAndAmountBytes;
   if (request.kind == CommandKind::kAppend) {
     command.data = generate_padding(request, request.padded_size);
   } else if (is_write(request.kind) && request.padded_size > unpadded_size) {
     command.data = generate_padding(request, request.padded_size - unpadded_size);
   }
-  const AccountText fee_account = request.kind == CommandKind::kTransaction
-                                      ? format_account(request.run_tag, request.destination + 1)
-                                      : AccountText{};
-  if (request.kind == CommandKind::kTransaction) {
+  const bool is_settlement = request.kind == CommandKind::kTransaction && request.tick == 0;
+  const AccountText fee_account =
+      is_settlement ? format_account(request.run_tag, request.destination + 1) : AccountText{};
+  if (is_settlement) {
     constexpr int64_t kFeeDivisor = 50;
     command.operations = {
         {.kind = CommandKind::kAdjustHold, .source = command.source, .amount = command.amount},

@@ -26,6 +26,8 @@ struct Request {
   uint32_t amount = 0;
   uint32_t padded_size = 0;  // A memo pads a write to this size.
   uint32_t run_tag = 0;      // Part of each account name, so that runs share no account.
+  // If not 0: a transaction is an authorization that expires then, and a debit is forced.
+  uint32_t tick = 0;
   CommandKind kind = CommandKind::kOther;
   RequestClass request_class = RequestClass::kWrite;
   bool has_binary_padding = false;

@@ -18,6 +18,9 @@ CommandKind draw_write_kind(Random& random) {
   return percentile < 69 ? CommandKind::kCredit : CommandKind::kTransfer;
 }
 
+// The tick of a hold that opens at `now`: a week later, in seconds.
+uint32_t compute_expiry_tick(MonotonicTime now) { return (now.time_since_epoch() + 7 * 24h) / 1s; }
+
 }  // namespace
 
 Workload::Workload(const WorkloadOptions& options, uint64_t run_seed, uint64_t worker_seed,
@@ -44,6 +47,7 @@ RoutedRequest Workload::draw_request(MonotonicTime now) {
     return {request};
   }
   if (is_drawn(options_.append_share)) return {create_request(CommandKind::kAppend, random_)};
+  if (is_drawn(options_.back_office_share)) return {draw_back_office_request(now)};
   if (is_drawn(options_.oldest_retry_share)) {
     Request request = get_preload_request(random_.draw_below(options_.preload_count));
     request.request_class = RequestClass::kOldestRetry;
@@ -56,7 +60,7 @@ RoutedRequest Workload::draw_request(MonotonicTime now) {
     if (!is_retry) routed.request.kind = CommandKind::kGetRequest;
     return routed;
   }
-  return {draw_ledger_write()};
+  return {draw_ledger_write(now)};
 }
 
 Request Workload::get_preload_request(uint64_t index) {
@@ -81,7 +85,9 @@ void Workload::record_send(const Request& request, uint16_t proxy, MonotonicTime
 }
 
 void Workload::record_reply(const Request& request, ByteView reply) {
-  if (request.kind == CommandKind::kHold && request.request_class == RequestClass::kWrite &&
+  const bool opens_hold = request.kind == CommandKind::kHold ||
+                          (request.kind == CommandKind::kTransaction && request.tick != 0);
+  if (opens_hold && request.request_class == RequestClass::kWrite &&
       reply.find("\nok\r") != ByteView::npos) {
     open_holds_.push_back({request.id, request.amount});
   }
@@ -103,7 +109,7 @@ uint32_t Workload::draw_size(Random& random) const {
   return std::lround(min_size * std::pow(ratio, random.draw_fraction()));
 }
 
-Request Workload::draw_ledger_write() {
+Request Workload::draw_ledger_write(MonotonicTime now) {
   Request request = create_request(draw_write_kind(random_), random_);
   if (request.kind == CommandKind::kCapture || request.kind == CommandKind::kRelease) {
     if (open_holds_.size() > kMinOpenHolds) {
@@ -125,10 +131,32 @@ Request Workload::draw_ledger_write() {
   if (!mark_funded(request.account)) {
     request.kind = CommandKind::kCredit;
     request.amount = kFundingAmount;
+  } else if (request.kind == CommandKind::kHold && options_.uses_authorizations) {
+    request.kind = CommandKind::kTransaction;
+    request.tick = compute_expiry_tick(now);
   } else if (request.kind == CommandKind::kTransfer) {
     request.destination = choose_merchant();
     if (request.destination == kNoAccount) request.destination = draw_account();
     if (request.destination == request.account) ++request.destination;
+  }
+  return request;
+}
+
+Request Workload::draw_back_office_request(MonotonicTime now) {
+  using enum CommandKind;
+  Request request = create_request(
+      random_.draw_choice({kTransaction, kTransaction, kSetAccount, kDebit, kExpire, kGetAccount,
+                           kBalances, kGetCounter, kDueHolds, kLogInfo, kGetRequest}),
+      random_);
+  request.tick = compute_expiry_tick(now);
+  if (!is_write(request.kind)) request.request_class = RequestClass::kRead;
+  if (request.kind == kGetRequest) {
+    request.tick = UINT32_MAX;  // No ID after this position has expired.
+  } else if (request.kind != kExpire) {
+    request.account = draw_account();
+    if (request.kind == kBalances) request.destination = draw_account();
+  } else if (!open_holds_.empty()) {
+    request.hold_id = open_holds_[random_.draw_below(open_holds_.size())].id;
   }
   return request;
 }

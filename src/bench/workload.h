@@ -49,7 +49,8 @@ class Workload {
 
   Request create_request(CommandKind kind, Random& random) const;
   uint32_t draw_size(Random& random) const;
-  Request draw_ledger_write();
+  Request draw_ledger_write(MonotonicTime now);
+  Request draw_back_office_request(MonotonicTime now);
   uint32_t draw_account();
   // Returns the merchant's account while it is below its share, otherwise kNoAccount.
   uint32_t choose_merchant();

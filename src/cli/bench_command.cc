@@ -127,6 +127,8 @@ void add_workload_options(ProfileOverrides& overrides) {
         {"--oldest-retry-share", &WorkloadOptions::oldest_retry_share, "retries of the preload"},
         {"--aged-retry-share", &WorkloadOptions::aged_retry_share,
          "writes that are sent again within 30 s"},
+        {"--back-office-share", &WorkloadOptions::back_office_share,
+         "account changes, forced debits, hold expiry and the rarer reads"},
         {"--append-share", &WorkloadOptions::append_share, "LOG.APPEND"}}) {
     overrides.add_option(name, member, fmt::format("The share of {}", description))
         .restrict_to_range(0, 1);
