@@ -8,6 +8,9 @@ void ProxyOptions::visit_options(OptionVisitor& visitor) {
   visitor.visit_duration(
       {"proxy.request_timeout_ms", "How long a command waits for its commit before TIMEOUT."},
       request_timeout, 1ms, 1h);
+  visitor.visit_duration(
+      {"proxy.slow_command_us", "SLOWLOG records the commands that take at least this long."},
+      slow_command_threshold, 0us, 1h);
   visitor.visit_integer(
       {"proxy.max_queued_bytes",
        "Memory for commands that await their reply. At half of it pipelines are no longer read; "

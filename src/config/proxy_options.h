@@ -10,6 +10,7 @@ namespace cidrel {
 
 struct ProxyOptions {
   Duration request_timeout = 5s;
+  Duration slow_command_threshold = 10ms;
   uint64_t max_queued_bytes = uint64_t{256} << 20;
   uint64_t max_client_buffer_bytes = uint64_t{512} << 20;
   uint64_t max_pipelined_commands = 1024;

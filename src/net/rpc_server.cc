@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/audit_log.h"
 #include "base/logging.h"
 #include "clock/software_clock.h"
 #include "net/log_limiter.h"
@@ -75,6 +76,10 @@ class RpcServer::Implementation {
   }
 
   void set_caller_check(CallerCheck check) { check_caller_ = std::move(check); }
+
+  void set_audit_actions(AuditActionLookup get_action) {
+    get_audit_action_ = std::move(get_action);
+  }
 
   void refuse_calls(std::string reason) {
     refusal_reason_ = std::move(reason);
@@ -201,8 +206,22 @@ class RpcServer::Implementation {
                                            run_handler(entry->second.handler, method, request.body),
                                            asio::use_awaitable);
       }
+      if (is_started_) audit_call(channel, method, response);
       co_await channel.write_response(response);
     }
+  }
+
+  void audit_call(RpcChannel& channel, const std::string& method, const Result<Bytes>& response) {
+    const auto entry = methods_.find(method);
+    if (!get_audit_action_ || entry == methods_.end()) return;
+    const std::string_view action = get_audit_action_(method, entry->second.is_administrative);
+    if (action.empty()) return;
+    boost::system::error_code ignored_error;
+    const tcp::endpoint peer = channel.get_socket().remote_endpoint(ignored_error);
+    log_audit_event({"audit_admin_call", response ? "ok" : "failed",
+                     channel.get_key_scope() == KeyScope::kProxy ? "proxy-key" : "cluster-key",
+                     peer.address().to_string(), std::string(action),
+                     response ? "" : response.get_error().message});
   }
 
   asio::awaitable<void> serve_bulk_call(RpcChannel& channel, const RpcHandler& handler,
@@ -214,6 +233,7 @@ class RpcServer::Implementation {
     try {
       const Result<Bytes> response = co_await asio::co_spawn(
           worker->pool.get_context(), run_handler(handler, method, request), asio::use_awaitable);
+      audit_call(channel, method, response);
       worker->writing_channel = &channel;
       worker->progress_time = worker->write_start_time = read_monotonic_time();
       co_await channel.write_response(response);
@@ -245,6 +265,7 @@ class RpcServer::Implementation {
   const std::shared_ptr<asio::ssl::context> tls_context_ = create_rpc_tls_context();
   std::map<std::string, Method> methods_;  // Constant once `is_started_` is set.
   CallerCheck check_caller_ = [](std::string_view, KeyScope, ByteView) { return Status(); };
+  AuditActionLookup get_audit_action_;
   std::atomic<bool> is_started_ = false;
   bool is_accepting_ = false;
   std::string refusal_reason_;
@@ -281,6 +302,10 @@ RpcServer::~RpcServer() { stop(); }
 
 void RpcServer::register_method(std::string_view method, RpcHandler handler) {
   implementation_->add_method(method, std::move(handler), false);
+}
+
+void RpcServer::set_audit_actions(AuditActionLookup get_action) {
+  implementation_->set_audit_actions(std::move(get_action));
 }
 
 void RpcServer::register_admin_method(std::string_view method, RpcHandler handler) {

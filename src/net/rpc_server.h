@@ -34,6 +34,11 @@ class RpcServer final : public RpcRegistry {
 
   void register_method(std::string_view method, RpcHandler handler) override;
   void register_admin_method(std::string_view method, RpcHandler handler);
+  // `get_action` names a method for the audit log, or returns an empty string to log none of its
+  // calls.
+  using AuditActionLookup =
+      std::function<std::string_view(std::string_view method, bool is_administrative)>;
+  void set_audit_actions(AuditActionLookup get_action);
   // Before start(). `check` precedes each handler, and its Error refuses the call.
   using CallerCheck =
       std::function<Status(std::string_view method, KeyScope scope, ByteView caller_settings)>;

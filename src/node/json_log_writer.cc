@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "clock/software_clock.h"
@@ -15,6 +17,8 @@ namespace cidrel {
 namespace {
 
 constexpr size_t kMaxQueuedEvents = 4096;
+constexpr size_t kMaxQueuedAuditEvents = 65536;
+constexpr Duration kDropReportInterval = 1s;
 constexpr Duration kFlushTimeout = 1s;
 
 struct LogEvent {
@@ -22,17 +26,40 @@ struct LogEvent {
   LogLevel level;
   std::string name;
   std::string message;
+  std::optional<AuditEvent> audit = {};
+};
+
+// Limits the audit events of one name and outcome, so that clients cannot fill the disk. The burst
+// covers the logins of all connections after a restart.
+struct AuditBudget {
+  static constexpr Duration kInterval = 10ms;
+  static constexpr int kBurstCount = 20'000;
+
+  MonotonicTime refill_time;  // When the whole burst is available again.
+  uint64_t drop_count = 0;
+
+  bool admit_event(MonotonicTime now) {
+    if (refill_time >= now + kBurstCount * kInterval) return false;
+    refill_time = std::max(refill_time, now) + kInterval;
+    return true;
+  }
 };
 
 std::string format_event(const LogEvent& event, const std::string& node_name) {
   constexpr std::array kLevelNames{"info", "warning", "error"};
-  const nlohmann::ordered_json line{
+  nlohmann::ordered_json line{
       {"time", fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(event.wall_time / 1s),
                            event.wall_time % 1s / 1us)},
       {"level", kLevelNames.at(static_cast<size_t>(event.level))},
       {"node", node_name},
       {"event", event.name},
       {"message", event.message}};
+  if (event.audit) {
+    line["user"] = event.audit->user;
+    line["address"] = event.audit->address;
+    line["action"] = event.audit->action;
+    line["outcome"] = event.audit->outcome;
+  }
   return format_json(line) + '\n';
 }
 
@@ -52,14 +79,30 @@ struct JsonLogWriter::Queue {
   std::condition_variable condition;
   std::vector<LogEvent> events;
   uint64_t drop_count = 0;
+  size_t audit_event_count = 0;  // In `events`. They displace no other event.
+  std::map<std::pair<std::string_view, std::string_view>, AuditBudget> audit_budgets;
+  MonotonicTime drop_report_time = kNever;  // For `audit_budgets`.
   bool is_closed = false;
   bool is_flushed = false;
+
+  void report_dropped_audit_events() {
+    drop_report_time = kNever;
+    for (auto& [kind, budget] : audit_budgets) {
+      if (budget.drop_count == 0) continue;
+      events.push_back({read_wall_time(), LogLevel::kWarning, "audit_events_dropped",
+                        fmt::format("dropped {} events {} with outcome {}",
+                                    std::exchange(budget.drop_count, 0), kind.first, kind.second)});
+    }
+  }
 
   void write_events(int descriptor, const std::string& node_name) {
     std::unique_lock lock(mutex);
     while (true) {
-      condition.wait(lock, [this] { return is_closed || !events.empty(); });
-      if (events.empty()) break;
+      condition.wait_for(lock, kDropReportInterval,
+                         [this] { return is_closed || !events.empty(); });
+      if (is_closed || read_monotonic_time() >= drop_report_time) report_dropped_audit_events();
+      if (is_closed && events.empty()) break;
+      audit_event_count = 0;
       std::vector<LogEvent> batch = std::exchange(events, {});
       if (const uint64_t count = std::exchange(drop_count, 0)) {
         batch.push_back({read_wall_time(), LogLevel::kWarning, "log_events_dropped",
@@ -95,12 +138,34 @@ LogSink JsonLogWriter::get_sink() const {
     LogEvent event{read_wall_time(), level, std::string(name), std::string(message)};
     {
       const std::lock_guard lock(queue->mutex);
-      if (queue->is_closed || queue->events.size() == kMaxQueuedEvents) {
+      if (queue->is_closed || queue->events.size() - queue->audit_event_count == kMaxQueuedEvents) {
         ++queue->drop_count;
         return;
       }
       queue->events.push_back(std::move(event));
     }
+    queue->condition.notify_all();
+  };
+}
+
+AuditSink JsonLogWriter::get_audit_sink() const {
+  return [queue = queue_](AuditEvent audit) {
+    const MonotonicTime now = read_monotonic_time();
+    const std::lock_guard lock(queue->mutex);
+    AuditBudget& budget = queue->audit_budgets[{audit.name, audit.outcome}];
+    if (queue->is_closed || queue->audit_event_count == kMaxQueuedAuditEvents ||
+        !budget.admit_event(now)) {
+      ++budget.drop_count;
+      queue->drop_report_time = std::min(queue->drop_report_time, now + kDropReportInterval);
+      return;
+    }
+    ++queue->audit_event_count;
+    LogEvent event{read_wall_time(), audit.outcome == "ok" ? LogLevel::kInfo : LogLevel::kWarning,
+                   std::string(audit.name),
+                   fmt::format("{}: {}{}{}", audit.action, audit.outcome,
+                               audit.detail.empty() ? "" : "; ", audit.detail)};
+    event.audit = std::move(audit);
+    queue->events.push_back(std::move(event));
     queue->condition.notify_all();
   };
 }

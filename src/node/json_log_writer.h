@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/audit_log.h"
 #include "base/logging.h"
 
 namespace cidrel {
@@ -18,6 +19,8 @@ class JsonLogWriter {
 
   // The sink may outlive the writer. It then discards events.
   LogSink get_sink() const;
+  // Likewise. Its events have further fields, and each kind has its own rate limit.
+  AuditSink get_audit_sink() const;
 
  private:
   struct Queue;

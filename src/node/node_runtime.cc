@@ -73,6 +73,13 @@ Result<ClusterSettings> load_cluster_settings(const Config& config, std::string_
   return list_cluster_settings(definition);
 }
 
+// Every administrative method is audited, except those that only report.
+std::string_view get_audit_action(std::string_view method, bool is_administrative) {
+  if (method == "checkpoint.pin") return "copy_checkpoint";
+  const bool is_report = method == "status" || method == "metrics" || method.starts_with("get_");
+  return is_administrative && !is_report ? method : "";
+}
+
 }  // namespace
 
 class NodeRuntime::Implementation {
@@ -86,6 +93,7 @@ class NodeRuntime::Implementation {
         signal_descriptor_(std::move(signal_descriptor)),
         log_writer_(STDERR_FILENO, node_.name) {
     set_log_sink(log_writer_.get_sink());
+    set_audit_sink(log_writer_.get_audit_sink());
   }
 
   Status open_components() {
@@ -121,6 +129,7 @@ class NodeRuntime::Implementation {
                            kind_ == NodeKind::kProxy ? kMaxProxyHandshakeCount
                                                      : RpcServer::kMaxUnauthenticatedConnections);
     CIDREL_ASSIGN_OR_RETURN(rpc_server_, RpcServer::create(address, key_ring, max_handshake_count));
+    rpc_server_->set_audit_actions(get_audit_action);
     rpc_server_->set_caller_check(std::bind_front(&Implementation::check_caller, this));
     rpc_server_->refuse_calls(fmt::format(
         "{} is starting as process {}{}", node_.name, getpid(),
@@ -343,6 +352,8 @@ class NodeRuntime::Implementation {
 
   void register_common_methods() {
     register_json_method("status", [this](const json&) { return fetch_status(kAdminTimeout); });
+    // Its only effect is the audit event.
+    register_json_method("backup", [](const json&) { return json::object(); });
     register_json_method("metrics", [this](const json&) -> Result<json> {
       CIDREL_ASSIGN_OR_RETURN(const MetricSnapshot snapshot, fetch_metrics(kAdminTimeout));
       return snapshot.convert_to_json();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/audit_log.h"
 #include "base/background_task.h"
 #include "proxy/password_hash.h"
 
@@ -22,6 +23,11 @@ std::array<uint8_t, 32> compute_digest(ByteView salt, ByteView password) {
   return digest;
 }
 
+void audit_user_change(const UserConfig& user, std::string action) {
+  log_audit_event({"audit_user_change", "ok", user.name, "", std::move(action),
+                   "role " + std::string(kRoleNames[static_cast<size_t>(user.role)])});
+}
+
 }  // namespace
 
 Authenticator::Authenticator(TaskRunnerFactory& runner_factory, ResultHandler result_handler)
@@ -34,11 +40,23 @@ void Authenticator::replace_users(const std::vector<UserConfig>& users) {
     const auto old = old_users.find(config.name);
     const bool is_kept =
         old != old_users.end() && old->second->config.password_hash == config.password_hash;
+    if (!is_kept)
+      audit_user_change(config, old == old_users.end() ? "add_user" : "change_password");
+    if (old != old_users.end() && old->second->config.role != config.role)
+      audit_user_change(config, "change_role");
     const auto user = is_kept ? old->second : std::make_shared<User>();
     user->config = config;
     user->is_revoked = false;
     users_[config.name] = user;
   }
+  for (const auto& [name, user] : old_users) {
+    if (!users_.contains(name)) audit_user_change(user->config, "remove_user");
+  }
+}
+
+std::string Authenticator::get_attempted_user(ConnectionId connection) const {
+  const auto attempt = attempts_.find(connection);
+  return attempt == attempts_.end() ? "" : attempt->second.credentials.first.name;
 }
 
 std::shared_ptr<const User> Authenticator::find_verified_user(ByteView name,

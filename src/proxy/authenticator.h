@@ -63,6 +63,8 @@ class Authenticator {
   // The client has closed or half-closed. All such attempts of a name share one turn.
   void demote_attempt(ConnectionId connection);
   void cancel_attempt(ConnectionId connection);
+  // Empty for an unknown user, or without an attempt.
+  std::string get_attempted_user(ConnectionId connection) const;
 
  private:
   // The digest is a fast hash of the password.

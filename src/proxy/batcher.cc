@@ -50,6 +50,7 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
                  TailHandler tail_handler)
     : request_timeout_(options.request_timeout),
       commands_(commands),
+      slow_log_(commands, options.slow_command_threshold),
       connections_(connections),
       flow_(flow),
       tail_handler_(std::move(tail_handler)),
@@ -115,6 +116,7 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
   now_ = now.monotonic;
   known_position_ = submitter.get_known_position();
   log_id_ = submitter.get_log_id();
+  slow_log_.set_wall_time(now.local.time_since_epoch());
   while (!unanswered_requests_.empty() &&
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
@@ -453,6 +455,13 @@ void Batcher::refuse_backlogs(const Submitter& submitter) {
 }
 
 void Batcher::unlink_request(Request& request) {
+  if (slow_log_.is_slow(now_ - request.arrival_time)) [[unlikely]] {
+    const Batch* batch =
+        request.state == Request::State::kSubmitted ? find_batch(request.batch_sequence) : nullptr;
+    const MonotonicTime submit_time =
+        batch != nullptr ? std::max(batch->submit_time, request.arrival_time) : now_;
+    slow_log_.add_entry(request, submit_time - request.arrival_time, now_ - submit_time);
+  }
   request.batch_hook.unlink();
   request.timeout_hook.unlink();
   if (request.connection == nullptr) return;

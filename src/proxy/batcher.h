@@ -9,6 +9,7 @@
 #include "proxy/command_tracer.h"
 #include "proxy/connection_table.h"
 #include "proxy/flow_controller.h"
+#include "proxy/slow_log.h"
 #include "state/batch.h"
 #include "state/command_table.h"
 
@@ -38,6 +39,7 @@ class Batcher : private CommitListener {
           ConnectionTable& connections, FlowController& flow, TailHandler tail_handler);
 
   CommitListener& get_commit_listener() { return *this; }
+  SlowLog& get_slow_log() { return slow_log_; }
   CommandTracer& get_tracer() { return tracer_; }
 
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
@@ -109,6 +111,7 @@ class Batcher : private CommitListener {
 
   const Duration request_timeout_;
   const CommandTable& commands_;
+  SlowLog slow_log_;
   ConnectionTable& connections_;
   FlowController& flow_;
   TailHandler tail_handler_;

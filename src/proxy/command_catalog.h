@@ -20,6 +20,7 @@ enum class LocalCommand : uint8_t {
   kSelect,
   kClient,
   kInfo,
+  kSlowLog,
   kMulti,
   kExec,
   kDiscard,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/audit_log.h"
 #include "proxy/password_hash.h"
 #include "proxy/peer_host.h"
 #include "state/client_words.h"
@@ -19,6 +20,19 @@ Status check_client_name(ByteView name) {
   if (name.size() <= kMaxClientNameBytes && std::ranges::all_of(name, is_visible)) return {};
   return make_error("a client name has at most {} printable ASCII characters and no space, got {}",
                     kMaxClientNameBytes, quote_client_text(name));
+}
+
+void audit_command(const Connection& connection, std::string_view command_name,
+                   std::string_view outcome, std::string detail = {}) {
+  log_audit_event({outcome == "ok" ? "audit_admin_command" : "audit_command_refused", outcome,
+                   connection.user ? connection.user->config.name : "", connection.peer_address,
+                   std::string(command_name), std::move(detail)});
+}
+
+void audit_login(const Connection& connection, ByteView user_name, std::string_view outcome) {
+  constexpr size_t kMaxNameBytes = 128;
+  log_audit_event({"audit_login", outcome, std::string(user_name.substr(0, kMaxNameBytes)),
+                   connection.peer_address, "AUTH"});
 }
 
 void write_hello_reply(const Connection& connection, RespWriter& writer) {
@@ -39,11 +53,13 @@ void write_hello_reply(const Connection& connection, RespWriter& writer) {
 
 ConnectionCommands::ConnectionCommands(const ProxyIdentity& identity, const CommandCatalog& catalog,
                                        ConnectionTable& connections, Authenticator& authenticator,
+                                       SlowLog& slow_log,
                                        std::function<ProxyStatus()> status_source)
     : identity_(identity),
       catalog_(catalog),
       connections_(connections),
       authenticator_(authenticator),
+      slow_log_(slow_log),
       status_source_(std::move(status_source)) {}
 
 bool ConnectionCommands::authorize(const Connection& connection, UserRole role,
@@ -51,10 +67,12 @@ bool ConnectionCommands::authorize(const Connection& connection, UserRole role,
   const User* user = connection.user.get();
   if (user == nullptr && !authenticator_.has_users()) return true;
   if (user == nullptr || user->is_revoked) {
+    audit_command(connection, command_name, "NOAUTH");
     writer.write_error("NOAUTH", "Authentication required.");
     return false;
   }
   if (user->config.role >= role) return true;
+  audit_command(connection, command_name, "NOPERM");
   writer.write_error(
       "NOPERM", fmt::format("user {} has the role {}, but {} needs the role {}",
                             quote_client_text(user->config.name), get_role_name(user->config.role),
@@ -89,6 +107,8 @@ Status ConnectionCommands::run_command(LocalCommand command, Connection& connect
     case LocalCommand::kInfo:
       write_info(writer);
       return {};
+    case LocalCommand::kSlowLog:
+      return run_slow_log(connection, words, writer);
     case LocalCommand::kMulti:
       connection.is_in_transaction = true;
       writer.write_simple_string("OK");
@@ -124,12 +144,14 @@ bool ConnectionCommands::authenticate(Connection& connection, ByteView name, Byt
                              ? authenticator_.find_verified_user(name, password)
                              : authenticator_.look_up_password(name, password, host)) {
     connection.user = std::move(user);
+    audit_login(connection, name, "ok");
     return true;
   } else {
     connection.password_check = PasswordCheck::kRunning;
     authenticator_.start_attempt(connection.id, name, password, host);
     return false;
   }
+  audit_login(connection, name, "WRONGPASS");
   writer.write_error("WRONGPASS", "invalid username-password pair or user is disabled.");
   return false;
 }
@@ -208,6 +230,7 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
   } else if (is_subcommand("LIST", 0)) {
     if (authorize(connection, UserRole::kAdmin, "CLIENT LIST", writer) &&
         connections_.acquire_scan_permit(connection)) {
+      audit_command(connection, "CLIENT LIST", "ok");
       write_client_list(writer);
     }
   } else if (is_subcommand("KILL", 2) && matches_keyword(words[1], "ID")) {
@@ -221,6 +244,14 @@ Status ConnectionCommands::run_client(Connection& connection, std::span<const By
         "GETNAME, SETINFO key value, NUMBERS STRING|INTEGER, ID, LIST or KILL ID id",
         quote_client_text(words[0]));
   }
+  return {};
+}
+
+Status ConnectionCommands::run_slow_log(Connection& connection, std::span<const ByteView> words,
+                                        RespWriter& writer) {
+  if (!authorize(connection, UserRole::kAdmin, "SLOWLOG", writer)) return {};
+  CIDREL_RETURN_IF_ERROR(slow_log_.run_command(words, writer));
+  if (matches_keyword(words[0], "RESET")) audit_command(connection, "SLOWLOG RESET", "ok");
   return {};
 }
 
@@ -245,6 +276,8 @@ Status ConnectionCommands::kill_client(Connection& caller, ByteView client_id, R
     connections_.abort_connection(connection);
     ++killed_count;
   });
+  audit_command(caller, "CLIENT KILL", "ok",
+                fmt::format("closed {} connections with ID {}", killed_count, id));
   writer.write_integer(killed_count);
   return {};
 }

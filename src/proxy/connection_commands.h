@@ -7,6 +7,7 @@
 #include "proxy/command_catalog.h"
 #include "proxy/connection_table.h"
 #include "proxy/proxy_core.h"
+#include "proxy/slow_log.h"
 
 namespace cidrel {
 
@@ -14,7 +15,7 @@ namespace cidrel {
 class ConnectionCommands {
  public:
   ConnectionCommands(const ProxyIdentity& identity, const CommandCatalog& catalog,
-                     ConnectionTable& connections, Authenticator& authenticator,
+                     ConnectionTable& connections, Authenticator& authenticator, SlowLog& slow_log,
                      std::function<ProxyStatus()> status_source);
 
   // Returns false, after writing NOAUTH or NOPERM, unless the connection's user has `role`.
@@ -31,6 +32,7 @@ class ConnectionCommands {
   Status run_auth(Connection& connection, std::span<const ByteView> words, RespWriter& writer);
   Status run_hello(Connection& connection, std::span<const ByteView> words, RespWriter& writer);
   Status run_client(Connection& connection, std::span<const ByteView> words, RespWriter& writer);
+  Status run_slow_log(Connection& connection, std::span<const ByteView> words, RespWriter& writer);
   void write_client_list(RespWriter& writer) const;
   Status kill_client(Connection& caller, ByteView client_id, RespWriter& writer);
   void write_info(RespWriter& writer) const;
@@ -41,6 +43,7 @@ class ConnectionCommands {
   const CommandCatalog& catalog_;
   ConnectionTable& connections_;
   Authenticator& authenticator_;
+  SlowLog& slow_log_;
   std::function<ProxyStatus()> status_source_;
 };
 

@@ -1,5 +1,6 @@
 #include "proxy/proxy_core.h"
 
+#include "base/audit_log.h"
 #include "base/logging.h"
 #include "base/prefetch.h"
 #include "protocol/client/submitter.h"
@@ -52,7 +53,7 @@ class ProxyCore::Implementation {
         log_reader(options, commands, connections, log_rpc_client, runner_factory,
                    identity.replica_count),
         authenticator(runner_factory, std::bind_front(&Implementation::end_password_check, this)),
-        connection_commands(identity, catalog, connections, authenticator,
+        connection_commands(identity, catalog, connections, authenticator, batcher.get_slow_log(),
                             [this] { return get_status(); }),
         dispatcher(commands, catalog, connections, connection_commands, batcher, log_reader),
         current_time(now.monotonic) {}
@@ -164,6 +165,10 @@ class ProxyCore::Implementation {
   void detach_connection(Connection& connection) {
     batcher.detach_connection(connection);
     log_reader.detach_connection(connection);
+    if (connection.password_check == PasswordCheck::kRunning) {
+      log_audit_event({"audit_login", "abandoned", authenticator.get_attempted_user(connection.id),
+                       connection.peer_address, "AUTH"});
+    }
     authenticator.cancel_attempt(connection.id);
   }
 
