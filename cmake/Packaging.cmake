@@ -24,7 +24,6 @@ endfunction()
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 cidrel_collect_libraries(cidrel_cli)
-cidrel_collect_libraries(cidrel_ledger)
 set_target_properties(cidrel_ledger PROPERTIES EXPORT_NAME ledger)
 set_target_properties(cidrel_cli PROPERTIES EXPORT_NAME cidrel)
 set_property(TARGET cidrel_cli APPEND PROPERTY INTERFACE_COMPILE_FEATURES cxx_std_20)

@@ -11,7 +11,7 @@
 namespace cidrel {
 namespace {
 
-constexpr BlockFormat kBackupFormat{"backup", 2, 1};
+constexpr BlockFormat kBackupFormat{"backup", 3, 1};
 constexpr std::string_view kDescriptionFileName = "backup";
 
 // Returns null if a source has no checkpoint yet; its history is then complete.
@@ -85,7 +85,8 @@ Result<BackupDescription> create_backup(FileSystem& file_system, PeerRpcClient& 
       .history = {std::min(request.history_from.value_or(stored.first), checkpoint_position + 1),
                   std::max({stored.last, checkpoint_position, request.min_position})},
       .has_checkpoint = manifest != nullptr,
-      .branches = manifest ? manifest->branches : LogBranches()};
+      .branches = manifest ? manifest->branches : LogBranches(),
+      .log_id = request.log_id};
   const HistorySource cluster =
       restrict_to_one_log(create_cluster_history_source(peers, request.sources),
                           {description.branches, checkpoint_position}, "a replica's history");
@@ -127,12 +128,14 @@ Result<BackupDescription> read_backup_description(FileSystem& file_system,
   const std::string path = join_path(directory, kDescriptionFileName);
   CIDREL_ASSIGN_OR_RETURN(const Bytes encoded,
                           read_metadata_file(file_system, path, kBackupFormat));
-  std::optional<BackupDescription> description = decode_value<BackupDescription>(encoded);
-  if (!description)
-    description = decode_value<BackupDescription>(
-        encoded + encode_values(LogBranches(), std::optional<Hash128>()));
-  if (!description) return make_system_error(EBADMSG, "{} is malformed", path);
-  return *std::move(description);
+  // Each earlier version lacks a suffix of the fields.
+  const BackupDescription empty;
+  for (const Bytes& suffix : {Bytes(), encode_values(empty.log_id),
+                              encode_values(empty.branches, empty.request_hash, empty.log_id)}) {
+    if (auto description = decode_value<BackupDescription>(encoded + suffix))
+      return *std::move(description);
+  }
+  return make_system_error(EBADMSG, "{} is malformed", path);
 }
 
 }  // namespace cidrel

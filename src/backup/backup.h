@@ -20,7 +20,8 @@ struct BackupDescription {
   // These two cover the writes through `history.last`. Not in version 1.
   LogBranches branches;
   std::optional<Hash128> request_hash;
-  CIDREL_FIELDS(cluster_id, history, has_checkpoint, branches, request_hash)
+  uint64_t log_id = 0;  // Not in version 2.
+  CIDREL_FIELDS(cluster_id, history, has_checkpoint, branches, request_hash, log_id)
 };
 
 struct BackupRequest {
@@ -32,6 +33,7 @@ struct BackupRequest {
   std::optional<Position> history_from;
   uint64_t unique_seed = 0;  // Random.
   Position min_position;     // From a ReadBarrier.
+  uint64_t log_id = 0;       // That the sources serve.
 };
 
 // Copies a running cluster's state, through the newest position that any source has committed once

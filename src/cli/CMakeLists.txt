@@ -4,6 +4,7 @@ cidrel_add_library(cli
   cidrel_config
   cidrel_proxy
   cidrel_disk
+  cidrel_ledger
   cidrel_node
   cidrel_replica
 )

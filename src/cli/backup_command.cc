@@ -1,10 +1,10 @@
 #include <algorithm>
-#include <filesystem>
 #include <thread>
 
 #include "backup/backup.h"
 #include "backup/read_barrier.h"
 #include "cli/backup_key_file.h"
+#include "cli/backup_sources.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
 #include "cli/replica_survey.h"
@@ -86,18 +86,6 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
   }
 }
 
-// A replica deletes or refuses files that it does not know.
-Status check_outside_data_directories(FileSystem& file_system, const std::string& directory) {
-  std::error_code error;
-  for (auto path =
-           std::filesystem::weakly_canonical(std::filesystem::absolute(directory, error), error);
-       path.has_relative_path(); path = path.parent_path()) {
-    if (read_directory_identity(file_system, path))
-      return make_error("--to {} is inside the data directory {}", directory, path.string());
-  }
-  return {};
-}
-
 Status run_backup(const BackupArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
   // The client's comparison with the replicas' settings omits a key that does not load.
@@ -113,17 +101,20 @@ Status run_backup(const BackupArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(config, *client, request));
 
   const auto file_system = create_posix_file_system();
-  CIDREL_RETURN_IF_ERROR(check_outside_data_directories(*file_system, arguments.directory));
-  CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(arguments.directory));
-  CIDREL_RETURN_IF_ERROR(create_empty_directory(*file_system, arguments.directory));
+  CIDREL_ASSIGN_OR_RETURN(const auto lock,
+                          create_output_directory(*file_system, arguments.directory));
   CIDREL_RETURN_IF_ERROR(write_text_file(get_backup_key_path(arguments.directory), key_text, 0600));
   ConfiguredReplicas all_replicas(config, client->get_rpc_client());
   // After an accept-loss the backup fails, instead of continuing with another log.
   LogRpcClient replicas(all_replicas);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
-  replicas.set_log_id(find_served_log(statuses));
+  const LogId log_id = find_served_log(statuses);
+  replicas.set_log_id(log_id);
+  request.log_id = log_id.value;
   CIDREL_ASSIGN_OR_RETURN(const BackupDescription backup,
                           create_backup(*file_system, replicas, request));
+  std::ignore = client->call(config.replicas[request.sources.front()], "backup",
+                             nlohmann::json::object(), 1s);
   fmt::print("backed up through position {}, with the log from position {}, to {}\n",
              backup.history.last, backup.history.first, arguments.directory);
   return {};

@@ -224,16 +224,13 @@ void expire_holds(StateWriter& state, uint64_t tick, ByteView hold_ids, ReplyWri
 
 }  // namespace
 
-// An extension that overrides apply_write() pins values without kExtensionPinPrefix. So a value
-// counts as a hold only if it keeps the account's invariant, which every real hold does.
 std::optional<Hold> find_hold(StateReader& state, ByteView hold_id, Account& account) {
   std::optional<Hold> hold = Hold::decode_record(
       state.find_pinned(hold_id).value_or(""),
       [&](const OrderedKey& key) { return state.find_ordered(key) == hold_id; });
   if (!hold) return hold;
   account = load_account(state, hold->get_account_name());
-  if ((hold->amount == 0 || hold->amount > account.held) && !state.is_legacy_command())
-    hold.reset();
+  if (!hold->is_covered_by(account) && !state.is_legacy_command()) hold.reset();
   return hold;
 }
 
