@@ -263,6 +263,9 @@ class OpenHistory final : public History {
   Result<MonotonicTime> poll(MonotonicTime now) override {
     CIDREL_RETURN_IF_ERROR(status_);
     MonotonicTime wake_time = download_.poll(now, get_durable_position());
+    const bool is_backfilling = download_.get_backfill_end() != Position();
+    if (std::exchange(was_backfilling_, is_backfilling) && !is_backfilling)
+      repair_job_.skip_pause();
     if (is_discarding_) {
       poll_discard();
       return kNever;
@@ -287,9 +290,7 @@ class OpenHistory final : public History {
                                    !*has_converted;
                              });
     } else if (!is_converting && is_due(repair_job_)) {
-      repair_job_.start_step([this, position = get_durable_position()](TaskRunner& runner) {
-        return run_repair_step(position, runner);
-      });
+      start_repair_step();
     }
     if (archiver_) {
       wake_time =
@@ -416,6 +417,19 @@ class OpenHistory final : public History {
     UncommittedEntries entries;
     std::function<void(const Status&)> on_saved;
   };
+
+  void start_repair_step() {
+    repair_job_.start_step(
+        [this, backfill_end = download_.get_backfill_end(), position = get_durable_position()](
+            TaskRunner& runner) { return run_repair_step(backfill_end, position, runner); },
+        [this](const Result<bool>& /*has_advanced*/) {
+          const PositionRange range = repair_.take_backfill_range();
+          if (range.get_count() > 0 && !is_discarding_ && !download_.has_transfer_attempt() &&
+              download_.get_backfill_end() == Position()) {
+            download_.start_backfill(range, get_branches(range).commit_epoch);
+          }
+        });
+  }
 
   void start_pending_save() {
     const std::shared_ptr<PendingSave> save = std::exchange(pending_save_, nullptr);
@@ -550,14 +564,15 @@ class OpenHistory final : public History {
             kUnavailableObjectError};
   }
 
-  Result<bool> run_repair_step(Position durable_position, TaskRunner& runner) {
+  Result<bool> run_repair_step(Position backfill_end, Position durable_position,
+                               TaskRunner& runner) {
     CIDREL_RETURN_IF_ERROR(staging_.promote_segments(durable_position));
     CIDREL_RETURN_IF_ERROR(staging_.drop_trimmed_segments());
     CIDREL_RETURN_IF_ERROR(staging_.remove_staged_orphans(orphans_));
     const bool is_complete = catalog_.get_summary().count_missing(durable_position) == 0;
     Result<bool> has_repaired =
         is_complete ? false
-                    : repair_.run_step(durable_position, runner,
+                    : repair_.run_step(backfill_end, durable_position, runner,
                                        std::bind_front(&OrphanStore::adopt_entries, &orphans_));
     if (has_repaired && *has_repaired) return true;
     // An orphan may be the last copy of its entries until each of its positions is stored again.
@@ -639,6 +654,7 @@ class OpenHistory final : public History {
 
   // Used by the owner and the completions only.
   std::optional<Position> preserved_position_;  // The last one when prepare_discard() began.
+  bool was_backfilling_ = false;
   bool is_discard_prepared_ = false;
   std::vector<std::function<void()>> discard_callbacks_;
   std::shared_ptr<PendingSave> pending_save_;

@@ -112,6 +112,11 @@ unsigned RpcChannel::select_key(const ClusterKey& cluster_key, KeyScope scope,
 
 asio::awaitable<void> RpcChannel::perform_handshake(asio::ssl::stream_base::handshake_type side) {
   get_socket().set_option(asio::ip::tcp::no_delay(true));
+  // BBR takes the delayed acknowledgement of a response for the path's bandwidth, and then paces
+  // the next response for 80 ms (journal/catch-up.md). Every process may select Reno.
+  constexpr std::string_view kCongestionControl = "reno";
+  setsockopt(get_socket().native_handle(), IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(),
+             kCongestionControl.size());
   // No authority is trusted, so a server that offers a certificate instead of the key fails. Our
   // server has no certificate, so it completes a handshake only with the key.
   if (side == asio::ssl::stream_base::client) stream_.set_verify_mode(asio::ssl::verify_peer);

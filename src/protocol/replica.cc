@@ -74,7 +74,6 @@ MonotonicTime Replica::poll(ClockReading now) {
   poll_role();
   poll_catch_up();
   if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
-  executor_.defer_stored_entries(catch_up_.should_defer_execution());
   incarnation_recorder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
     executor_.submit_entries(leader_.has_value(),
@@ -145,7 +144,7 @@ void Replica::poll_role() {
 void Replica::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now > scheduled_tick_time_) {
-    leader_timer_.record_own_stall(now - scheduled_tick_time_);
+    leadership_.record_own_stall(now - scheduled_tick_time_);
     executor_.record_own_stall(now - scheduled_tick_time_);
   }
   detect_own_pause();
@@ -164,7 +163,7 @@ void Replica::tick() {
   compactor_.update(executor_.get_final_index());
   context_.admission.update(now,
                             compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
-  lag_monitor_.update(leader_.has_value(), executor_.get_final_index());
+  lag_tracker_.update(leader_.has_value(), executor_.get_final_index());
   update_buffers();
   proxies_.remove_inactive_proxies();
   if (leader_) leader_->tick();
@@ -282,7 +281,7 @@ void Replica::start_leading() {
                 "designated quorum {:b}", quorum);
   end_role(ReplicaState::kNormal);
   role_start_sequence_ = context_.wal.get_last_sequence();
-  leader_.emplace(context_, proxies_, executor_);
+  leader_.emplace(context_, proxies_, executor_, lag_tracker_);
   log_event(LogLevel::kInfo, "leading", "leading view {} from index {}", metadata.view,
             log.get_sync_point());
 }

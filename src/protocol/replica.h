@@ -20,7 +20,7 @@
 #include "protocol/recovery/recovery.h"
 #include "protocol/recovery/registration.h"
 #include "protocol/sync/catch_up.h"
-#include "protocol/tracker/lag_monitor.h"
+#include "protocol/tracker/lag_tracker.h"
 
 namespace cidrel {
 
@@ -171,7 +171,7 @@ class Replica {
   LogExecutor executor_;
   LogCompactor compactor_;
   CatchUp catch_up_{context_};
-  LagMonitor lag_monitor_{context_};
+  LagTracker lag_tracker_{context_};
   DiskMarks disk_marks_;
   LeadershipPolicy leadership_;
   LeaderTimer& leader_timer_ = leadership_.get_leader_timer();

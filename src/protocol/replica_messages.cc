@@ -180,7 +180,11 @@ void Replica::handle_from_replica(ReplicaIndex, const ZoneCopy& copy) {
 
 void Replica::handle_from_replica(ReplicaIndex source, const Heartbeat& heartbeat) {
   const Heartbeat& previous = context_.peers[source].heartbeat;
-  if (heartbeat.boot_nonce == previous.boot_nonce && heartbeat.sent < previous.sent) return;
+  // A late duplicate would make a dead peer appear alive.
+  if (heartbeat.boot_nonce == previous.boot_nonce &&
+      std::tie(heartbeat.sent, heartbeat.sequence) <= std::tie(previous.sent, previous.sequence)) {
+    return;
+  }
   // A process that this one does not reach, such as that of a replaced machine, must not displace
   // one that it does. A restarted process answers the requested heartbeat at once.
   const MonotonicTime echo_limit = context_.now.monotonic - kPeerTimeout;
@@ -217,6 +221,9 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (is_same_process) peer.update_loss_share(heartbeat.sequence);
   peer.was_known_before_bootstrap = context_.metadata.get().is_newly_formatted() ||
                                     (is_same_process && peer.was_known_before_bootstrap);
+  if (!is_same_process) peer.first_receive_time = now;
+  if (heartbeat.echo && (!peer.heartbeat.echo || heartbeat.echo->sent != peer.heartbeat.echo->sent))
+    peer.last_echo_time = now;
   peer.heartbeat = heartbeat;
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
@@ -247,7 +254,9 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   // An echo from before a pause would count it as a round trip, and delay the next view change.
   detect_own_pause();
   if (peer.has_answered && heartbeat.echo && heartbeat.echo->sent >= resume_time_) {
-    peer.round_trip.add_sample(std::min(heartbeat.echo->get_round_trip(now), kMaxRoundTrip));
+    const Duration round_trip = std::min(heartbeat.echo->get_round_trip(now), kMaxRoundTrip);
+    peer.round_trip.add_sample(round_trip);
+    peer.standing_round_trip.add_sample(now, std::max<Duration>(round_trip, 1us));
     if (is_from_leader && heartbeat.is_leading) {
       context_.clock.add_leader_echo(context_.now, *heartbeat.echo);
     }
@@ -275,7 +284,6 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .needs_heartbeat = needs_answer,
                       .reachable_replicas = context_.peers.select(
                           [&](const Peer& peer) { return peer.is_alive(now); }),
-                      .reliable_senders = context_.peers.get_reliable_senders(now),
                       .base_index = context_.log.get_base_index(),
                       .base_hash = context_.log.get_point(context_.log.get_base_index()).hash,
                       .commit_view = context_.get_commit_view(),
@@ -283,7 +291,6 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
                       .stored_index = context_.log.get_stored_index(),
                       .commit_position = context_.execution.get_position_at(final_index),
                       .execution = executor_.get_progress(),
-                      .processed_bytes = catch_up_.get_processed_bytes(),
                       .sync_point = context_.log.get_sync_point(),
                       .last_index = context_.log.get_last_index(),
                       .view_start_index = leader_ ? leader_->get_view_start_index() : LogIndex{},
@@ -306,6 +313,8 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
     heartbeat.echoed_boot_nonce = peer.heartbeat.boot_nonce;
     heartbeat.comparison_point = lineage_tracker_.find_comparison_point(replica);
     heartbeat.knew_receiver_before_bootstrap = peer.was_known_before_bootstrap;
+    heartbeat.loss_percent = static_cast<uint8_t>(100 * peer.loss_share);
+    heartbeat.relayed_witnesses = disk_marks_.find_witnesses_for(replica);
     heartbeat.token = context_.peer_tokens.get_token(replica);
     if (registration_ && registration_->is_revoking())
       heartbeat.revoked_token = context_.metadata.get_shutdown_record().tokens[replica];

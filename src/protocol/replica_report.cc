@@ -5,8 +5,8 @@
 namespace cidrel {
 
 bool Replica::is_backlogged_leader() const {
-  return leader_ && (is_lagging() || !lag_monitor_.is_current() ||
-                     lag_monitor_.count_lag_commands() > kMaxUnexecutedWrites);
+  return leader_ && (is_lagging() || !lag_tracker_.is_current() ||
+                     lag_tracker_.estimate_own_backlog() > kMaxTakeoverBacklog);
 }
 
 Result<Hash128> Replica::get_log_hash(LogIndex index) const {
@@ -29,7 +29,7 @@ ReplicaStatus Replica::get_status() const {
                        .commit_point = context_.log.get_commit_point(),
                        .executed_index = executor_.get_executed_index(),
                        .commit_position = context_.execution.get_commit_position(),
-                       .lag_commands = lag_monitor_.count_lag_commands(),
+                       .lag_commands = lag_tracker_.count_lag_commands(),
                        .view_change_count = context_.counters.view_changes,
                        .lineage = context_.metadata.get_lineage()};
   // A disk without a write-ahead log of its own has never been normal, yet its checkpoint belongs
@@ -104,7 +104,7 @@ ReplicaStatus Replica::get_status() const {
   } else if (is_backlogged_leader()) {
     status.reason = fmt::format("{} commands behind; the leader has executed {} of {} log entries",
                                 status.lag_commands, status.executed_index, status.sync_point);
-  } else if (!leader_ && !lag_monitor_.is_current()) {
+  } else if (!leader_ && !lag_tracker_.is_current()) {
     status.reason = fmt::format(
         "{} commands behind; not known to have stored and executed what was committed 1 s ago",
         status.lag_commands);
@@ -150,12 +150,16 @@ void Replica::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"replica_commit_position", "Position of the newest committed write."},
                  static_cast<double>(context_.execution.get_commit_position().value));
   sink.add_gauge({"replica_lag_commands", "Committed writes that the replica has yet to execute."},
-                 static_cast<double>(lag_monitor_.count_lag_commands()));
+                 static_cast<double>(lag_tracker_.count_lag_commands()));
   sink.add_gauge(
       {"replica_is_behind", "1 while the replica is over a second behind the leader."},
-      catch_up_.is_active() || !lag_monitor_.is_current() || is_backlogged_leader() ? 1 : 0);
+      catch_up_.is_active() || !lag_tracker_.is_current() || is_backlogged_leader() ? 1 : 0);
   sink.add_counter({"replica_catch_up_bytes_total", "Log fetched from the other replicas' disks."},
                    counters.streamed_bytes);
+  sink.add_duration_counter(
+      {"replica_throttled_seconds_total",
+       "Time for which the leader slowed the log, since no follower could take over."},
+      lag_tracker_.get_throttled_duration());
   add_index({"replica_last_index", "Index of the newest batch in the log."}, log.get_last_index());
   add_index({"replica_sync_point", "Newest batch known to be in the leader's log."},
             log.get_sync_point());
@@ -170,6 +174,8 @@ void Replica::report_metrics(MetricSink& sink) const {
                  convert_to_seconds(context_.clock.get_offset(context_.now)));
   sink.add_gauge({"replica_leader_timeout_seconds", "The failure detector's current timeout."},
                  convert_to_seconds(leader_timer_.get_timeout()));
+  sink.add_gauge({"replica_service_delay_seconds", "Expected commit time if this replica led."},
+                 convert_to_seconds(leadership_.get_own_delays().service_delay));
   sink.add_counter({"replica_batches_total", "Batches received from proxies, resends included."},
                    counters.received_batches);
   sink.add_counter({"replica_late_batches_total", "Batches that could not keep their deadline."},

@@ -58,11 +58,12 @@ HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
       archive_source_(std::move(archive_source)),
       checker_(checker) {}
 
-Result<bool> HistoryRepair::run_step(Position durable_position, TaskRunner& runner,
+Result<bool> HistoryRepair::run_step(Position backfill_end, Position durable_position,
+                                     TaskRunner& runner,
                                      const std::function<Result<bool>(Position)>& adopt_orphans) {
   Result<bool> result = catalog_.check_next_trailers();
   if (!result || *result) return result;
-  Position from = catalog_.get_summary().first_position;
+  Position from = std::max(catalog_.get_summary().first_position, backfill_end + 1);
   uint64_t lost_count = 0;
   std::vector<Gap> gaps;
   std::vector<PositionRange> absent_ranges;
@@ -201,7 +202,12 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   }
 
   Result<HistoryPage> report = read_from_disks({missing.range.first, 1});
-  if (has_entries(report)) return copy_range(missing, read_from_disks, runner);
+  if (has_entries(report)) {
+    CIDREL_RETURN_IF_ERROR(copy_range(missing, read_from_disks, runner));
+    if (const auto rest = catalog_.find_missing(missing.range.first, missing.range.last))
+      backfill_range_ = rest->range;
+    return {};
+  }
   if (!report && !is_lost(report)) return report.get_error();
   const Position end = report ? report->oldest_position : skip_lost_positions(missing.range);
   unavailable = {missing.range.first, std::clamp(end - 1, missing.range.first, missing.range.last)};

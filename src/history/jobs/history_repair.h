@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <utility>
 #include <vector>
 
 #include "history/archive/archive_checker.h"
@@ -27,8 +28,11 @@ class HistoryRepair {
   // Every position through `durable_position` should be in the catalog. Returns true if the step
   // made progress. A range that no source supplies is *absent* if `adopt_orphans`, called with its
   // last position, returns false. It is *lost* only if it is absent or trimmed on every replica.
-  Result<bool> run_step(Position durable_position, TaskRunner& runner,
+  // A StagingDownload is fetching the positions through `backfill_end`.
+  Result<bool> run_step(Position backfill_end, Position durable_position, TaskRunner& runner,
                         const std::function<Result<bool>(Position)>& adopt_orphans);
+  // Call it between steps. Returns, once, the rest of a gap whose start a peer's disk has supplied.
+  PositionRange take_backfill_range() { return std::exchange(backfill_range_, {}); }
 
   // The rest is thread-safe. Reads start with `peer`, until another one answers in its place.
   void prefer_peer(ReplicaIndex peer);
@@ -96,6 +100,7 @@ class HistoryRepair {
   const HistoryOptions options_;
   const HistorySource archive_source_;
   ArchiveChecker* const checker_;
+  PositionRange backfill_range_;
   mutable std::mutex gaps_mutex_;
   std::vector<Gap> gaps_;                     // As of the last step without progress.
   std::vector<PositionRange> absent_ranges_;  // Ascending. Empty after a step with progress.

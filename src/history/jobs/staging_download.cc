@@ -22,8 +22,21 @@ void StagingDownload::start(PositionRange range, uint64_t epoch, ReplicaIndex so
   repair_.prefer_peer(source);
 }
 
+void StagingDownload::start_backfill(PositionRange range, uint64_t epoch) {
+  CIDREL_PROBE("history.parallel_backfill");
+  attempt_ =
+      std::make_shared<Attempt>(Attempt{.range = range, .epoch = epoch, .is_backfill = true});
+}
+
+Position StagingDownload::get_backfill_end() const {
+  if (!attempt_ || !attempt_->is_backfill) return {};
+  const Result<bool> is_finished = get_outcome();
+  return is_finished && !*is_finished ? attempt_->range.last : Position();
+}
+
 bool StagingDownload::has_attempt(Position last_position, uint64_t epoch) const {
-  return attempt_ && attempt_->range.last == last_position && attempt_->epoch == epoch;
+  return has_transfer_attempt() && attempt_->range.last == last_position &&
+         attempt_->epoch == epoch;
 }
 
 Result<bool> StagingDownload::get_outcome() const {
@@ -38,6 +51,7 @@ bool StagingDownload::is_idle() const {
 
 MonotonicTime StagingDownload::poll(MonotonicTime now, Position durable_position) {
   const bool is_active = attempt_ && attempt_->status;
+  if (attempt_ && attempt_->is_backfill) durable_position = {};
   // The plan must see every segment of the previous attempt.
   if (is_active && !attempt_->is_planned && is_idle()) start_planning(durable_position);
   if (is_active && attempt_->is_planned) assign_ranges();

@@ -22,13 +22,18 @@ class StagingDownload {
 
   // Replaces the current attempt. `range` is of a log of `epoch`, and `source` is asked first.
   void start(PositionRange range, uint64_t epoch, ReplicaIndex source);
+  // Starts an attempt for a gap before the durable position. Any other attempt replaces it.
+  void start_backfill(PositionRange range, uint64_t epoch);
+  // The last position of the backfill under way, or 0.
+  Position get_backfill_end() const;
   // The streams still publish what they have received, so poll() must go on.
   void cancel() { attempt_.reset(); }
+  bool has_transfer_attempt() const { return attempt_ && !attempt_->is_backfill; }
   bool has_attempt(Position last_position, uint64_t epoch) const;
   // Of the current attempt. True once each position is staged, trimmed, lost or was durable.
   Result<bool> get_outcome() const;
   PositionRange get_range() const { return attempt_->range; }
-  bool has_lost_entries() const { return attempt_ && attempt_->has_lost_entries; }
+  bool has_lost_entries() const { return has_transfer_attempt() && attempt_->has_lost_entries; }
   bool is_idle() const;
   // Uncompressed, of all attempts.
   uint64_t get_fetched_bytes() const { return fetched_bytes_; }
@@ -42,6 +47,7 @@ class StagingDownload {
   struct Attempt {
     PositionRange range;
     uint64_t epoch = 0;
+    bool is_backfill = false;
     bool is_planned = false;
     bool has_lost_entries = false;
     std::deque<PositionRange> unassigned_ranges;

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "protocol/types/link_quality.h"
-
 namespace cidrel {
 namespace {
 
 constexpr Duration kReplicaTimeout = 1s;
 constexpr Duration kMaxDelay = 1s;
 constexpr Duration kResponderExclusion = 100ms;
+// The replicas measure a new queue at the leader up to this much later than a proxy.
+constexpr Duration kSlowRouteTimeout = 500ms;
 constexpr Duration kMaxExecutionLag = 100ms;
 
 // A stall of a replica delays many consecutive samples. A later deadline would not have helped
@@ -42,10 +42,12 @@ void ReplicaMonitor::record_reply(ClockReading now, const Reply& reply, bool is_
   if (reply.policy) clock_.add_leader_echo(now, echo);
   const Duration round_trip = std::min(echo.get_round_trip(now.monotonic), kMaxDelay);
   info.round_trip.add_sample(round_trip);
-  if (round_trip <= kPoorRoundTrip) {
-    info.poor_round_trip_since.reset();
-  } else if (!info.poor_round_trip_since) {
-    info.poor_round_trip_since = now.monotonic;
+  info.standing_round_trip.add_sample(now.monotonic, round_trip);
+  info.leader_delivery_time = reply.leader_delivery_ms * 1ms;
+  if (!has_much_faster_route(now.monotonic, reply.replica)) {
+    info.slow_route_since.reset();
+  } else if (!info.slow_route_since) {
+    info.slow_route_since = now.monotonic;
   }
   info.queueing.add_round_trip(now.monotonic, round_trip);
   if (clock_.is_synchronized()) {
@@ -118,16 +120,21 @@ bool ReplicaMonitor::is_reachable(MonotonicTime now, ReplicaIndex replica) const
                                    probe_timeout_ + 2 * info.round_trip.get_median();
 }
 
-bool ReplicaMonitor::is_distant(MonotonicTime now, ReplicaIndex replica) const {
-  const ReplicaInfo& info = replicas_[replica];
-  if (now - info.poor_round_trip_since.value_or(now) <= kDegradedLinkTimeout) return false;
-  uint32_t nearer_count = 0;
+bool ReplicaMonitor::has_much_faster_route(MonotonicTime now, ReplicaIndex replica) const {
+  const auto get_route_delay = [&](ReplicaIndex index) {
+    return replicas_[index].standing_round_trip.get_delay() + replicas_[index].leader_delivery_time;
+  };
+  const Duration delay = get_route_delay(replica);
+  if (!is_much_slower(delay, 0ns)) return false;
+  bool has_faster_route = false;
   for_each_replica(get_normal_replicas(now), [&](ReplicaIndex other) {
-    nearer_count += is_reachable(now, other) &&
-                    add_round_trip_tolerance(replicas_[other].round_trip.get_median()) <
-                        info.round_trip.get_median();
+    has_faster_route |= is_reachable(now, other) && is_much_slower(delay, get_route_delay(other));
   });
-  return nearer_count >= quorums_.get_majority();
+  return has_faster_route;
+}
+
+bool ReplicaMonitor::is_distant(MonotonicTime now, ReplicaIndex replica) const {
+  return now - replicas_[replica].slow_route_since.value_or(now) > kSlowRouteTimeout;
 }
 
 ReplicaMask ReplicaMonitor::get_normal_replicas(MonotonicTime now) const {

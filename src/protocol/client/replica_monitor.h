@@ -6,6 +6,7 @@
 
 #include "clock/delay_estimator.h"
 #include "protocol/client/queueing_estimator.h"
+#include "protocol/types/link_quality.h"
 #include "protocol/types/messages.h"
 
 namespace cidrel {
@@ -32,7 +33,8 @@ class ReplicaMonitor {
 
   // Messages reach the replica and come back without a relay.
   bool is_reachable(MonotonicTime now, ReplicaIndex replica) const;
-  // Its round trips have lately been long, and much longer than those to the nearest majority.
+  // The route to the leader through `replica`, which may be the leader, has lately been much slower
+  // than another one. A queue at the leader delays all routes alike.
   bool is_distant(MonotonicTime now, ReplicaIndex replica) const;
   // The normal replicas that have answered recently, directly or not.
   ReplicaMask get_normal_replicas(MonotonicTime now) const;
@@ -76,7 +78,9 @@ class ReplicaMonitor {
     std::optional<MonotonicTime> newest_echoed;  // When the newest echoed message was sent.
     std::optional<MonotonicTime> last_echo_time;
     std::optional<MonotonicTime> unanswered_since;
-    std::optional<MonotonicTime> poor_round_trip_since;
+    std::optional<MonotonicTime> slow_route_since;
+    StandingDelay standing_round_trip;
+    Duration leader_delivery_time{};
     DelayEstimator one_way_delay;
     DelayEstimator round_trip;
     QueueingEstimator queueing;
@@ -88,6 +92,7 @@ class ReplicaMonitor {
   };
 
   bool is_alive(MonotonicTime now, ReplicaIndex replica) const;
+  bool has_much_faster_route(MonotonicTime now, ReplicaIndex replica) const;
 
   Quorums quorums_;
   Duration probe_timeout_;

@@ -20,10 +20,12 @@ constexpr Duration kMaxVoterEchoAge = 1s;
 
 }  // namespace
 
-Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& executor)
+Leader::Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& executor,
+               LagTracker& lag_tracker)
     : context_(context),
       proxies_(proxies),
       executor_(executor),
+      lag_tracker_(lag_tracker),
       voter_(context, proxies),
       controller_(context.options, context.now.monotonic, context.last_policy,
                   context.metadata.get().designated_quorum),
@@ -167,20 +169,15 @@ void Leader::poll() {
   grouper_.answer_committed_batches();
 }
 
-MonotonicTime Leader::get_release_time() const {
-  return std::max(throttle_.get_release_time(), catch_up_throttle_.get_release_time());
-}
-
 void Leader::release_batches() {
   ReplicaLog& log = context_.log;
   const MonotonicTime now = context_.now.monotonic;
   const ClusterTime cluster_now = context_.get_cluster_time();
   const bool uses_deadlines = get_policy().uses_deadlines;
-  while (get_release_time() <= now && log.release_next(cluster_now)) {
+  while (lag_tracker_.get_release_time() <= now && log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
-    throttle_.record_release(entry.batch->payload->size());
-    catch_up_throttle_.record_release(entry.batch->payload->size());
+    lag_tracker_.record_release(entry.batch->payload->size());
     bool needs_all_followers = now < prompt_sync_end_time_;
     if (grouper_.record_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
@@ -195,7 +192,7 @@ void Leader::release_batches() {
     if (needs_all_followers) sync_sender_.await_sync(context_.peers.get_all());
   }
   if (const auto deadline = log.get_next_deadline()) {
-    context_.wake_at(std::max(now + (*deadline - cluster_now), get_release_time()));
+    context_.wake_at(std::max(now + (*deadline - cluster_now), lag_tracker_.get_release_time()));
   }
 }
 
@@ -248,8 +245,6 @@ void Leader::check_follower_lag() {
 void Leader::tick() {
   const MonotonicTime now = context_.now.monotonic;
   if (now >= next_lag_check_time_) check_follower_lag();
-  throttle_.update();
-  catch_up_throttle_.update();
   if (!has_better_designated_quorum(context_)) best_quorum_time_ = now;
   const ReplicaMask followers = context_.peers.select([&](const Peer& peer) {
     return peer.is_alive(now) && peer.is_participating() && !peer.heartbeat.suspects_leader;

@@ -6,8 +6,7 @@
 #include "protocol/commit/sync_sender.h"
 #include "protocol/commit/voter.h"
 #include "protocol/tracker/acknowledgement_table.h"
-#include "protocol/tracker/catch_up_throttle.h"
-#include "protocol/tracker/execution_throttle.h"
+#include "protocol/tracker/lag_tracker.h"
 
 namespace cidrel {
 
@@ -16,7 +15,8 @@ namespace cidrel {
 // The view's first log must be durable before the leader is constructed.
 class Leader {
  public:
-  Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& executor);
+  Leader(ReplicaContext& context, ProxyTable& proxies, const LogExecutor& executor,
+         LagTracker& lag_tracker);
 
   void handle_submit(const Submit& submit);
   void handle_probe(const Probe& probe);
@@ -41,8 +41,6 @@ class Leader {
   // Returns false if the leader has no capacity for the batch.
   bool admit_batch(const Submit& submit);
   void close_group();
-  // The earliest time at which the throttles allow the next entry.
-  MonotonicTime get_release_time() const;
   void release_batches();
   void answer_resent_batch(const OrderKey& key);
   void request_prompt_syncs();
@@ -56,6 +54,7 @@ class Leader {
   ReplicaContext& context_;
   ProxyTable& proxies_;
   const LogExecutor& executor_;
+  LagTracker& lag_tracker_;
   Voter voter_;
   OrderingController controller_;
   LogIndex view_start_index_;
@@ -63,8 +62,6 @@ class Leader {
   ActiveQuorum active_quorum_;
   SyncSender sync_sender_;
   BatchGrouper grouper_;
-  ExecutionThrottle throttle_{context_};
-  CatchUpThrottle catch_up_throttle_{context_};
   LogIndex last_group_index_;
   LogIndex reported_sync_point_;        // To the responders.
   MonotonicTime prompt_sync_end_time_;  // Until then, every follower gets every sync at once.

@@ -25,7 +25,9 @@ void LogCompactor::update(LogIndex final_index) {
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
     oldest_peer_checkpoint_ = std::min(oldest_peer_checkpoint_, heartbeat.checkpoint_index);
-    first_peer_index = std::min(first_peer_index, heartbeat.stored_index + 1);
+    // A peer whose disk reads slowly fetches the entries again for their execution.
+    first_peer_index = std::min(
+        first_peer_index, std::min(heartbeat.stored_index, heartbeat.execution.final_index) + 1);
   });
   context_.wal.retain_for_peers(first_peer_index);
 

@@ -4,7 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
-#include "protocol/tracker/execution_throttle.h"
+#include "protocol/tracker/lag_tracker.h"
 
 namespace cidrel {
 namespace {
@@ -81,7 +81,7 @@ void LogExecutor::collect_results(bool is_leading) {
 bool LogExecutor::submit_stored_entries() {
   for (LogIndex index = pipeline_.get_submitted_index() + 1; index <= context_.log.get_base_index();
        ++index) {
-    if (are_stored_entries_deferred_ || !pipeline_.has_capacity()) return false;
+    if (!pipeline_.has_capacity()) return false;
     if (!stored_reader_ || stored_reader_->get_next_index() != index) {
       stored_reader_.emplace(context_, index);
     }

@@ -19,8 +19,6 @@ class LogExecutor {
   // Takes what has been executed from the pipeline. The leader sends its results to the proxies.
   void collect_results(bool is_leading);
   void submit_entries(bool is_leading, bool is_leader_silent);
-  // While set, entries that have left memory are not read back for their execution.
-  void defer_stored_entries(bool is_deferred) { are_stored_entries_deferred_ = is_deferred; }
 
   LogIndex get_executed_index() const { return pipeline_.get_collected_index(); }
   // The newest entry that the application has made final.
@@ -57,7 +55,6 @@ class LogExecutor {
   ProxyTable& proxies_;
   std::optional<MonotonicTime> blocked_since_;
   std::optional<StoredEntryReader> stored_reader_;
-  bool are_stored_entries_deferred_ = false;
   uint64_t wait_progress_ = 0;
   std::optional<MonotonicTime> stalled_since_;
   // The executed index, the final index and the wait progress at `stalled_since_`.

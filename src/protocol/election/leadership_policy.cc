@@ -1,10 +1,8 @@
 #include "protocol/election/leadership_policy.h"
 
-#include <functional>
-
 #include "base/coverage.h"
 #include "base/logging.h"
-#include "protocol/tracker/execution_throttle.h"
+#include "protocol/tracker/lag_tracker.h"
 #include "protocol/types/link_quality.h"
 
 namespace cidrel {
@@ -20,16 +18,14 @@ constexpr int kMinStallRatio = 3;
 // A checkpoint or a new segment takes up to about this many flushes in sequence. A follower with
 // slow flushes will stall for that long too, even if it has not done so yet.
 constexpr int kMaxFlushesPerStall = 16;
-// A smaller gain is not worth the pause of a view change.
-constexpr Duration kMinRoundTripGain = 1ms;
+// Credit changes this much faster for a follower that is much faster, or no faster.
+constexpr int kUrgentCreditFactor = 4;
 // A successor may trail the best follower by this much, which it can fetch in a view change.
 constexpr uint64_t kMaxMissingEntries = 4096;
 // A leader whose execution backlog ends within this time keeps its view.
 constexpr Duration kExecutionBacklogTimeout = 200ms;
-// A replica executes this much log in about 100 ms.
-constexpr uint64_t kMaxUnexecutedBytes = 8 << 20;
 // A pause of this replica is one observation, however long it was.
-constexpr Duration kMaxCreditStep = 20ms;
+constexpr Duration kMaxCreditStep = 100ms;
 
 // Replicas that share a disk stall together, and would otherwise resign in turn.
 bool avoids_outage(const MachineDelays& follower, Duration outage_duration) {
@@ -37,49 +33,10 @@ bool avoids_outage(const MachineDelays& follower, Duration outage_duration) {
          follower.flush_time < outage_duration / kMaxFlushesPerStall;
 }
 
-// A leader has more work than a follower, so long round trips alone would move the leadership of
-// an overloaded cluster in circles. Flushes are the same work on every replica.
-bool is_much_faster(const MachineDelays& follower, const MachineDelays& leader) {
-  return follower.flush_time * 3 / 2 < leader.flush_time && follower.majority_round_trip > 0ns &&
-         follower.majority_round_trip * 4 / 3 + kMinRoundTripGain < leader.majority_round_trip;
-}
-
 // Whether a replica with `position` and `execution` would answer much later than the `other`.
 bool has_executed_much_less(Position position, const ExecutionProgress& execution,
                             Position other_position, const ExecutionProgress& other) {
-  return other_position > position + kMaxUnexecutedWrites ||
-         (other.final_index > execution.final_index &&
-          execution.unexecuted_bytes > other.unexecuted_bytes + kMaxUnexecutedBytes);
-}
-
-// The participants whose link with `replica` has no heavy loss in either direction.
-ReplicaMask find_reliable_links(const ReplicaContext& context, ReplicaIndex replica) {
-  const auto get_reliable_senders = [&](ReplicaIndex receiver) {
-    return receiver == context.self ? context.peers.get_reliable_senders(context.now.monotonic)
-                                    : context.peers[receiver].heartbeat.reliable_senders;
-  };
-  const ReplicaMask participants =
-      context.peers.select(std::mem_fn(&Peer::is_participating)) | get_mask(context.self);
-  ReplicaMask links = 0;
-  for_each_replica(get_reliable_senders(replica) & participants, [&](ReplicaIndex other) {
-    if (contains_replica(get_reliable_senders(other), replica)) links |= get_mask(other);
-  });
-  return links;
-}
-
-// The round trip of `replica` to its nearest majority over reliable links, or 0 if it has none.
-Duration get_reliable_round_trip(const ReplicaContext& context, ReplicaIndex replica) {
-  PerReplica<Duration> round_trips;
-  round_trips.fill(Duration::max());
-  for_each_replica(find_reliable_links(context, replica), [&](ReplicaIndex other) {
-    round_trips[other] = replica == context.self
-                             ? context.peers[other].round_trip.get_low_quantile()
-                             : context.peers[replica].heartbeat.round_trips_us[other] * 1us;
-  });
-  std::ranges::sort(round_trips);
-  const uint32_t link_count = context.quorums.get_fault_limit();
-  const Duration round_trip = link_count == 0 ? 0ns : round_trips[link_count - 1];
-  return round_trip == Duration::max() ? 0ns : round_trip;
+  return estimate_extra_backlog(position, execution, other_position, other) > kMaxTakeoverBacklog;
 }
 
 }  // namespace
@@ -89,17 +46,23 @@ LeadershipPolicy::LeadershipPolicy(const ReplicaContext& context)
 
 void LeadershipPolicy::record_role_end() {
   leader_timer_.restart();
-  last_commit_time_ = context_.now.monotonic;
+  role_start_time_ = last_commit_time_ = context_.now.monotonic;
   majority_since_.reset();
   execution_backlog_since_.reset();
   role_start_index_ = context_.log.get_sync_point();
   suspects_leader_ = false;
+  credits_ = {};
+}
+
+void LeadershipPolicy::record_own_stall(Duration lateness) {
+  leader_timer_.record_own_stall(lateness);
+  delay_meter_.record_own_stall(lateness);
 }
 
 std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   stall_meter_.update(activity.execution_blocked_duration);
   execution_ = activity.execution;
-  update_handover_backoff(activity.is_leading);
+  delay_meter_.update(activity.is_under_load);
   const bool is_normal = activity.is_leading || activity.is_following;
   if (!is_normal && !activity.view_change_idle_duration) return std::nullopt;
 
@@ -107,7 +70,6 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   leader_timer_.update();
   update_backoff(is_normal);
   has_current_log_ = has_current_log();
-  update_link_timer();
   const bool was_suspecting = suspects_leader_;
   suspects_leader_ =
       context_.get_leader() == context_.self ? should_resign(activity) : has_lost_leader();
@@ -117,15 +79,16 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   }
   if (const std::optional<View> view = run_election(activity.is_lagging)) return view;
   if (const std::optional<View> view = hand_over_if_backlogged(activity.is_leading)) return view;
-  if (activity.needs_new_quorum) {
-    CIDREL_PROBE("protocol.designated_quorum_replaced");
-    return get_next_view_of(context_.self);
+  // A new leader's queues hold the backlog of its view change, which another one would renew.
+  if (!activity.is_under_load) role_start_time_ = MonotonicTime::min();
+  const Duration slow_leader_timeout = context_.options.slow_leader_timeout;
+  if (activity.is_leading && slow_leader_timeout > 0ns &&
+      context_.now.monotonic - slow_leader_timeout > role_start_time_) {
+    if (const std::optional<View> view = hand_over_if_slow()) return view;
   }
-  if (activity.is_leading && activity.is_under_load && context_.options.slow_leader_timeout > 0ns) {
-    return hand_over_if_slow();
-  }
-  credits_ = {};
-  return std::nullopt;
+  if (!activity.needs_new_quorum) return std::nullopt;
+  CIDREL_PROBE("protocol.designated_quorum_replaced");
+  return get_next_view_of(context_.self);
 }
 
 // ---- Who succeeds
@@ -146,14 +109,14 @@ bool LeadershipPolicy::is_behind(ReplicaState state, bool is_lagging, LogIndex s
   return (better_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0;
 }
 
-bool LeadershipPolicy::is_distant(Duration majority_round_trip) const {
-  const auto is_much_nearer = [&](Duration other) {
-    return other > 0ns && add_round_trip_tolerance(other) < majority_round_trip;
+bool LeadershipPolicy::is_slow(Duration service_delay) const {
+  const auto is_much_faster = [&](Duration other) {
+    return other > 0ns && is_much_slower(service_delay, other);
   };
-  const ReplicaMask nearer_peers = context_.peers.select(
-      [&](const Peer& peer) { return is_much_nearer(peer.heartbeat.delays.majority_round_trip); });
-  return (nearer_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0 ||
-         is_much_nearer(get_own_delays().majority_round_trip);
+  const ReplicaMask faster_peers = context_.peers.select(
+      [&](const Peer& peer) { return is_much_faster(peer.heartbeat.delays.service_delay); });
+  return (faster_peers & get_ready_peers() & ~get_mask(context_.get_leader())) != 0 ||
+         is_much_faster(delay_meter_.get_expected_delay());
 }
 
 // After a restart of all replicas, each executes the log since its own checkpoint.
@@ -178,7 +141,7 @@ LeadershipPolicy::Rank LeadershipPolicy::get_rank(ReplicaIndex peer_index) const
           is_behind(peer.heartbeat.state, peer.heartbeat.is_lagging, peer.heartbeat.sync_point),
       .has_execution_backlog =
           has_execution_backlog(peer.heartbeat.commit_position, peer.heartbeat.execution),
-      .is_distant = is_distant(peer.heartbeat.delays.majority_round_trip),
+      .is_slow = is_slow(peer.heartbeat.delays.service_delay),
       .next_view = get_next_view_of(peer_index)};
 }
 
@@ -222,14 +185,14 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
       .is_behind = is_behind(context_.state, is_lagging, context_.log.get_sync_point()),
       .has_execution_backlog =
           has_execution_backlog(context_.execution.get_commit_position(), execution_),
-      .is_distant = is_distant(get_own_delays().majority_round_trip),
+      .is_slow = is_slow(delay_meter_.get_expected_delay()),
       .next_view = get_next_view_of(context_.self)};
   // A stalled replica is the last resort: a full log gets no capacity until some replica leads.
   Duration delay = own_rank.is_stalled ? context_.options.disk_stall_timeout : 0ns;
   // The suspicion of a better candidate may be only microseconds behind those of a majority.
   const ReplicaMask other_candidates =
       suspecting_peers | (get_connected_peers() & ~get_mask(context_.get_leader()));
-  const Duration max_round_trip = add_round_trip_tolerance(get_own_delays().majority_round_trip);
+  const Duration max_round_trip = 4 * get_own_delays().majority_round_trip + kIdleHeartbeatInterval;
   for_each_replica(other_candidates, [&](ReplicaIndex replica) {
     const Rank rank = get_rank(replica);
     if (rank < own_rank || (!suspects_leader_ && !rank.is_stalled)) {
@@ -247,7 +210,8 @@ std::optional<View> LeadershipPolicy::run_election(bool is_lagging) {
 MachineDelays LeadershipPolicy::get_own_delays() const {
   return {context_.peers.get_nearest_round_trip(context_.now.monotonic,
                                                 context_.quorums.get_fault_limit()),
-          context_.wal.get_flush_time(), stall_meter_.get_recent_stall()};
+          context_.wal.get_flush_time(), stall_meter_.get_recent_stall(),
+          delay_meter_.get_expected_delay()};
 }
 
 // The round trip may not have been measured yet, and does not show a slow disk. So the timeouts
@@ -293,44 +257,13 @@ LogIndex LeadershipPolicy::find_required_commit_point() const {
   return index;
 }
 
-bool LeadershipPolicy::has_reliable_majority(ReplicaIndex replica) const {
-  return count_replicas(find_reliable_links(context_, replica)) >=
-         context_.quorums.get_fault_limit();
-}
-
-// A leader whose links lose most packets, or whose delay grows gradually, is never silent for a
-// timeout. But its batches rarely arrive, or commit only after their clients' timeouts.
-void LeadershipPolicy::update_link_timer() {
-  const bool is_lossy = !has_reliable_majority(context_.self);
-  const Duration round_trip = std::max(get_own_delays().majority_round_trip,
-                                       get_reliable_round_trip(context_, context_.self));
-  if (!is_lossy && round_trip <= kPoorRoundTrip) return degraded_links_since_.reset();
-  bool has_better_peer = false;
-  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
-    const Duration other = std::max(context_.peers[replica].heartbeat.delays.majority_round_trip,
-                                    get_reliable_round_trip(context_, replica));
-    has_better_peer |= has_reliable_majority(replica) &&
-                       (is_lossy || (other > 0ns && add_round_trip_tolerance(other) < round_trip));
-  });
-  if (has_better_peer) {
-    degraded_links_since_ = degraded_links_since_.value_or(context_.now.monotonic);
-  } else {
-    degraded_links_since_.reset();
-  }
-}
-
-bool LeadershipPolicy::has_degraded_links() const {
-  return degraded_links_since_ &&
-         context_.now.monotonic - *degraded_links_since_ > kDegradedLinkTimeout;
-}
-
 bool LeadershipPolicy::should_resign(const Activity& activity) {
   // A majority is to the leader what the leader is to a follower, with the same timeouts.
   if (count_replicas(get_connected_peers()) >= context_.quorums.get_fault_limit()) {
     leader_timer_.record_message();
   }
   // A leader that has restarted follows its own view.
-  if (activity.is_following || !has_current_log_ || has_degraded_links()) return true;
+  if (activity.is_following || !has_current_log_) return true;
   if (context_.adopted_view == context_.get_view()) return true;
 
   const Duration timeout = leader_timer_.get_timeout();
@@ -430,47 +363,41 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
   return get_next_view_of(*successor);
 }
 
-// The backoff is for a leadership that returns to a replica that is still slow.
-void LeadershipPolicy::update_handover_backoff(bool is_leading) {
-  const MonotonicTime now = context_.now.monotonic;
-  const Duration timeout = context_.options.slow_leader_timeout;
-  if (!is_leading) healthy_since_ = now;
-  if (now - healthy_since_ > timeout ||
-      now - last_handover_time_ > timeout * (2 << kMaxTimeoutDoublings)) {
-    handover_doublings_ = 0;
-  }
-}
-
-// Every commit waits for the leader, while a majority can leave a slow follower out.
+// Every commit waits for the leader, while a majority can leave a slow follower out. A leader with
+// a lossy link or a CPU quota is never silent for a timeout, so only this comparison replaces it.
 std::optional<View> LeadershipPolicy::hand_over_if_slow() {
   const MonotonicTime now = context_.now.monotonic;
   const Duration step = std::min(now - std::exchange(last_credit_time_, now), kMaxCreditStep);
-  const MachineDelays own = get_own_delays();
+  const Duration timeout = context_.options.slow_leader_timeout;
+  const Duration own_delay = delay_meter_.get_current_delay();
   ReplicaMask faster_peers = 0;
-  for_each_replica(get_ready_peers(), [&](ReplicaIndex replica) {
-    const bool is_faster = is_much_faster(context_.peers[replica].heartbeat.delays, own);
-    if (is_faster) healthy_since_ = now;
-    credits_[replica] = std::max(credits_[replica] + (is_faster ? step : -step), 0ns);
-    if (is_faster &&
-        credits_[replica] >= context_.options.slow_leader_timeout * (1 << handover_doublings_)) {
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
+    const Duration delay = heartbeat.delays.service_delay;
+    const bool is_faster = delay > 0ns && compute_excess_delay(own_delay, delay) > 0ns;
+    const int factor = !is_faster                         ? -kUrgentCreditFactor
+                       : is_much_slower(own_delay, delay) ? kUrgentCreditFactor
+                                                          : 1;
+    credits_[replica] = std::clamp(credits_[replica] + factor * step, 0ns, timeout);
+    // This leader's own delay makes each follower appear to trail.
+    const Duration backlog =
+        estimate_extra_backlog(heartbeat.commit_position, heartbeat.execution,
+                               context_.execution.get_commit_position(), execution_);
+    if (is_faster && credits_[replica] == timeout && backlog <= kMaxTakeoverBacklog + 2 * own_delay)
       faster_peers |= get_mask(replica);
-    }
   });
   const std::optional<ReplicaIndex> successor = choose_successor(faster_peers);
-  if (!successor) return std::nullopt;
-  const Rank rank = get_rank(*successor);
-  if (rank.is_behind || rank.has_execution_backlog) return std::nullopt;
+  if (!successor || get_rank(*successor).is_behind) return std::nullopt;
 
   CIDREL_PROBE("leadership.slow_leader_replaced");
-  const MachineDelays other = context_.peers[*successor].heartbeat.delays;
   log_event(LogLevel::kWarning, "leader_slow",
-            "handing over to replica {}, whose round trip to a majority is {} us instead of {} and "
-            "whose flush takes {} us instead of {}",
-            *successor, other.majority_round_trip / 1us, own.majority_round_trip / 1us,
-            other.flush_time / 1us, own.flush_time / 1us);
-  // In case the choice was wrong, and the leadership returns.
-  last_handover_time_ = now;
-  handover_doublings_ = std::min(handover_doublings_ + 1, kMaxTimeoutDoublings);
+            "handing over to replica {}, whose service delay is {} us; this replica needs {} us to "
+            "reach a majority, {} us to get a processor and {} us to flush",
+            *successor, context_.peers[*successor].heartbeat.delays.service_delay / 1us,
+            delay_meter_.get_delivery_time() / 1us, delay_meter_.get_processor_wait() / 1us,
+            delay_meter_.get_flush_time() / 1us);
+  delay_meter_.record_handover();
+  credits_ = {};
   return get_next_view_of(*successor);
 }
 

@@ -3,12 +3,10 @@
 #include <optional>
 
 #include "protocol/election/leader_timer.h"
+#include "protocol/election/service_delay_meter.h"
 #include "protocol/election/stall_meter.h"
 
 namespace cidrel {
-
-// A replica executes this many writes in under 100 ms.
-inline constexpr uint64_t kMaxUnexecutedWrites = 50'000;
 
 // Decides when the leader changes, and who succeeds it. Only liveness and latency depend on it; see
 // journal/leadership-policy.md.
@@ -35,6 +33,8 @@ class LeadershipPolicy {
   explicit LeadershipPolicy(const ReplicaContext& context);
 
   void record_role_end();
+  // This replica ran `lateness` later than it asked to.
+  void record_own_stall(Duration lateness);
   LeaderTimer& get_leader_timer() { return leader_timer_; }
 
   // Call every few milliseconds. Returns the view to change to now.
@@ -47,9 +47,7 @@ class LeadershipPolicy {
 
   // For heartbeats.
   bool suspects_leader() const { return suspects_leader_; }
-  bool can_lead() const {
-    return has_current_log_ && stall_meter_.get_outage_duration() == 0ns && !has_degraded_links();
-  }
+  bool can_lead() const { return has_current_log_ && stall_meter_.get_outage_duration() == 0ns; }
   MachineDelays get_own_delays() const;
 
  private:
@@ -59,13 +57,13 @@ class LeadershipPolicy {
     bool is_silent = false;  // It may just have failed.
     bool is_behind = false;  // It would have to catch up before its view could start.
     bool has_execution_backlog = false;
-    bool is_distant = false;  // Its round trip to a majority far exceeds another candidate's.
+    bool is_slow = false;  // Its service delay far exceeds another candidate's.
     View next_view;
     auto operator<=>(const Rank&) const = default;
   };
 
   bool is_behind(ReplicaState state, bool is_lagging, LogIndex sync_point) const;
-  bool is_distant(Duration majority_round_trip) const;
+  bool is_slow(Duration service_delay) const;
   bool has_execution_backlog(Position commit_position, const ExecutionProgress& execution) const;
   Rank get_rank(ReplicaIndex peer_index) const;
   View get_next_view_of(ReplicaIndex replica) const;
@@ -76,37 +74,29 @@ class LeadershipPolicy {
   Duration extend_view_change_timeout(Duration timeout) const;
 
   bool has_current_log() const;
-  void update_link_timer();
-  bool has_degraded_links() const;
-  // Whether `replica` has links without heavy loss to enough replicas for a majority.
-  bool has_reliable_majority(ReplicaIndex replica) const;
   bool should_resign(const Activity& activity);
   bool has_lost_leader();
   bool is_leader_unable_to_commit();
   std::optional<View> run_election(bool is_lagging);
-  void update_handover_backoff(bool is_leading);
   std::optional<View> hand_over_if_slow();
   std::optional<View> hand_over_if_backlogged(bool is_leading);
 
   const ReplicaContext& context_;
   LeaderTimer leader_timer_;
   StallMeter stall_meter_;
+  ServiceDelayMeter delay_meter_{context_};
   bool suspects_leader_ = false;
   bool has_current_log_ = false;
   ExecutionProgress execution_;
   LogIndex role_start_index_;  // The sync point when the current role began.
+  MonotonicTime role_start_time_;
   LogIndex last_commit_point_;
   MonotonicTime last_commit_time_;
   std::optional<MonotonicTime> majority_since_;
-  // Since then another replica has had much better links to a majority.
-  std::optional<MonotonicTime> degraded_links_since_;
   std::optional<MonotonicTime> execution_backlog_since_;
   std::optional<View> overdue_view_;
   int view_change_doublings_ = 0;
-  int handover_doublings_ = 0;
-  MonotonicTime last_handover_time_;
-  MonotonicTime healthy_since_;  // Since then this replica has led without a much faster follower.
-  // For each follower, the time for which it was much faster minus the time for which it was not.
+  // For each follower, the weighted time for which it was faster, minus that for which it was not.
   PerReplica<Duration> credits_{};
   MonotonicTime last_credit_time_;
 };

@@ -85,8 +85,24 @@ DiskMarks::DiskClassification DiskMarks::classify_own_disk() {
 // every peer, or peers that have already run. A recovering peer may have forgotten the mark.
 ReplicaMask DiskMarks::get_witnesses() const {
   const bool is_new = context_.metadata.get().is_newly_formatted();
-  return get_answered_peers(context_) & context_.peers.select([&](const Peer& peer) {
-    return is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering;
+  const ReplicaMask direct_witnesses = context_.peers.select([&](const Peer& peer) {
+    return peer.has_answered &&
+           (is_new ? peer.is_participating() : peer.heartbeat.state != ReplicaState::kRecovering);
+  });
+  ReplicaMask witnesses = direct_witnesses;
+  for_each_replica(is_new ? 0 : direct_witnesses, [&](ReplicaIndex replica) {
+    witnesses |= context_.peers[replica].heartbeat.relayed_witnesses & context_.peers.get_all();
+  });
+  if (witnesses != direct_witnesses) CIDREL_PROBE("protocol.disk_witness_relayed");
+  return witnesses;
+}
+
+ReplicaMask DiskMarks::find_witnesses_for(ReplicaIndex restarted_peer) const {
+  const Peer& restarted = context_.peers[restarted_peer];
+  if (restarted.heartbeat.state != ReplicaState::kRestarting) return 0;
+  return ~get_mask(restarted_peer) & context_.peers.select([&](const Peer& peer) {
+    return peer.has_answered_since(restarted.first_receive_time) &&
+           peer.heartbeat.state != ReplicaState::kRecovering;
   });
 }
 

@@ -27,6 +27,9 @@ class DiskMarks {
   void record_peer_mark(ReplicaIndex peer, DiskMark mark);
   // Takes a proxy's record of this replica's mark, which matters only until the disk is classified.
   void record_proxy_mark(DiskMark mark) { proxy_mark_ = std::max(proxy_mark_, mark); }
+  // The witnesses that have answered this replica since `restarted_peer` started. This replica's
+  // heartbeats include their marks and incarnations, and so stand for their answers to that peer.
+  ReplicaMask find_witnesses_for(ReplicaIndex restarted_peer) const;
   // Call every few milliseconds once the disk has been classified.
   void update();
 
@@ -47,7 +50,7 @@ class DiskMarks {
   };
 
   ReplicaMask get_live_peers() const;
-  // The peers whose answers confirm this disk.
+  // The peers whose answers, direct or relayed, confirm this disk.
   ReplicaMask get_witnesses() const;
   DiskClassification classify_copy() const;
 

@@ -74,22 +74,17 @@ LogIndex CatchUp::choose_end_index(bool is_required) {
   return end_index_;
 }
 
-void CatchUp::count_processed_bytes() {
-  const std::array step_bytes{context_.execution.get_transferred_bytes(),
-                              context_.counters.streamed_bytes,
-                              context_.execution.get_executed_bytes()};
-  const size_t step = needs_checkpoint_ ? 0 : is_active() ? 1 : 2;
-  processed_bytes_ += step_bytes[step] - step_bytes_[step];
+void CatchUp::track_transfer_progress() {
   const MonotonicTime now = context_.now.monotonic;
-  if (!needs_checkpoint_ ||
-      (step_bytes[step] != step_bytes_[step] && now < one_way_exclusion_end_time_)) {
+  const uint64_t byte_count = context_.execution.get_transferred_bytes();
+  const bool has_advanced = std::exchange(transferred_bytes_, byte_count) != byte_count;
+  if (!needs_checkpoint_ || (has_advanced && now < one_way_exclusion_end_time_)) {
     one_way_exclusion_end_time_ = now + kTransferStallTimeout;
   }
-  step_bytes_ = step_bytes;
 }
 
 std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_committed_entries) {
-  count_processed_bytes();
+  track_transfer_progress();
   const LogIndex commit_point = context_.log.get_commit_point();
   const bool is_required = commit_point < context_.catch_up_index;
   if (!stream_) {
@@ -102,10 +97,8 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     log_id_ = context_.get_log_id();
     start_index_ = commit_point;
     start_time_ = progress_time_ = context_.now.monotonic;
-    deferral_end_time_ = start_time_ + kMaxPageInterval;
     start_bytes_ = context_.counters.streamed_bytes;
   }
-  if (context_.wal.is_at_size_limit()) deferral_end_time_ = MonotonicTime::min();
   context_.is_streaming = context_.now.monotonic < progress_time_ + kMaxPageInterval;
   const LogIndex end_index = choose_end_index(is_required);
   const bool is_stuck = stream_->is_unavailable();
@@ -149,7 +142,6 @@ std::optional<LogPage> CatchUp::take_next_page() {
   if (has_contradiction_) return std::nullopt;
   CIDREL_PROBE("protocol.log_page_streamed");
   progress_time_ = context_.now.monotonic;
-  if (should_defer_execution()) deferral_end_time_ = context_.now.monotonic + kMaxPageInterval;
   context_.counters.streamed_bytes += page->entries.size();
   return page;
 }
@@ -166,7 +158,6 @@ void CatchUp::handle_role_change(ReplicaState next_state) {
 
 void CatchUp::cancel() {
   stream_.reset();
-  deferral_end_time_ = MonotonicTime::min();
   context_.wal.set_bulk_mode(false);
   subscription_time_ = kNever;
   context_.is_streaming = false;

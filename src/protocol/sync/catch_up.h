@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "protocol/sync/log_stream.h"
 
 namespace cidrel {
@@ -31,18 +29,12 @@ class CatchUp {
   bool is_active() const { return stream_.has_value(); }
   // New batches would only take bandwidth from the stream.
   bool is_far_behind() const { return is_active() && subscription_time_ == kNever; }
-  // Execution would take half of the disk, and no vote needs it. It resumes for good once the
-  // log is at its size limit or the pages stop, since the log may be waiting for a checkpoint.
-  bool should_defer_execution() const { return context_.now.monotonic < deferral_end_time_; }
   bool needs_checkpoint() const { return needs_checkpoint_; }
   // The peers' committed entries do not continue this replica's.
   bool has_contradiction() const { return has_contradiction_; }
-  // Counts the bytes of the step that the replica is at: a state transfer, the stream, or
-  // execution. It catches up only if the log grows more slowly than this count.
-  uint64_t get_processed_bytes() const { return processed_bytes_; }
 
  private:
-  void count_processed_bytes();
+  void track_transfer_progress();
   LogIndex find_stored_end() const;
   LogIndex choose_end_index(bool is_required);
   std::optional<LogPage> take_next_page();
@@ -58,10 +50,8 @@ class CatchUp {
   MonotonicTime one_way_exclusion_end_time_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
-  MonotonicTime deferral_end_time_ = MonotonicTime::min();
   uint64_t start_bytes_ = 0;
-  uint64_t processed_bytes_ = 0;
-  std::array<uint64_t, 3> step_bytes_{};  // The counter of each step at the last poll.
+  uint64_t transferred_bytes_ = 0;  // At the last poll.
   bool has_contradiction_ = false;
   bool needs_checkpoint_ = false;
 };

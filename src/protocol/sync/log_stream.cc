@@ -8,7 +8,11 @@
 namespace cidrel {
 namespace {
 
-constexpr size_t kMaxActiveSlots = 12;
+// Pages are stored in order, so the window must cover the slowest read of a round.
+constexpr size_t kMinSlotCount = 12;
+constexpr size_t kMaxSlotCount = 32;
+// The own disk serves the execution unless a peer's page would arrive this much sooner.
+constexpr Duration kRemoteReadPenalty = 400ms;
 constexpr uint64_t kMinPageBytes = 4 << 10;
 // Each page costs a call, a search and a flush, so a small `log_memory_bytes` must not reduce it to
 // a single entry.
@@ -25,8 +29,13 @@ constexpr uint32_t kMaxTransientRounds = 10;
 uint64_t LogStream::choose_page_bytes(uint64_t entry_bytes) const {
   const uint64_t min_bytes =
       std::clamp(kMinEntriesPerPage * entry_bytes, kMinPageBytes, kMaxRaisedPageBytes);
-  return std::clamp(context_.options.log_memory_bytes / kMaxActiveSlots, min_bytes,
-                    kMaxLogPageBytes);
+  return std::clamp(context_.options.log_memory_bytes / kMinSlotCount, min_bytes, kMaxLogPageBytes);
+}
+
+// A slot holds its page twice, as entries and as a frame.
+size_t LogStream::get_max_slot_count() const {
+  return std::clamp<size_t>(context_.options.log_memory_bytes / 2 / page_bytes_, kMinSlotCount,
+                            kMaxSlotCount);
 }
 
 ReplicaMask LogStream::find_holders(LogIndex index) const {
@@ -40,14 +49,14 @@ ReplicaMask LogStream::find_holders(LogIndex index) const {
 void LogStream::poll(LogIndex last_index) {
   for (size_t index = 0; index < slots_.size(); ++index) collect_read(index);
   abandon_overtaken_read();
-  while (slots_.size() < kMaxActiveSlots && end_index_ <= last_index) {
+  while (slots_.size() < get_max_slot_count() && end_index_ <= last_index) {
     const uint64_t entry_count = std::min(entries_per_page_, last_index + 1 - end_index_);
     // A short page costs its source nearly as many reads as a full one.
     if (entry_count < entries_per_page_ && !slots_.empty()) break;
     slots_.push_back({end_index_, end_index_ + entry_count - 1});
     end_index_ = end_index_ + entry_count;
   }
-  for (size_t index = 0; index < std::min(slots_.size(), kMaxActiveSlots); ++index) {
+  for (size_t index = 0; index < std::min(slots_.size(), get_max_slot_count()); ++index) {
     // The estimate may have fallen since the slot was added.
     if (!slots_[index].page && !slots_[index].outcome &&
         slots_[index].last_index - slots_[index].first_index > 2 * entries_per_page_) {
@@ -77,13 +86,13 @@ void LogStream::collect_read(size_t slot_index) {
     const int error_number = page ? ENOENT : page.get_error().error_number;
     if (error_number == ETIMEDOUT) {
       slot.has_timeout = true;
-      *unresponsive_sources_ |= get_mask(slot.source);
+      health_->record_missing_answer(slot.source);
       // Otherwise each unresponsive holder would add a call timeout to each round.
       if (is_refused_by_responsive_holders(slot)) slot.failed_round_count += kMaxTransientRounds;
     } else if (error_number != ENOENT && error_number != EBADMSG) {
       slot.has_transient_failure = true;
       if (!is_local && !context_.peers[slot.source].is_alive(context_.now.monotonic))
-        *unresponsive_sources_ |= get_mask(slot.source);
+        health_->record_missing_answer(slot.source);
     } else {
       slot.refusing_sources |= get_mask(slot.source);
     }
@@ -97,7 +106,9 @@ void LogStream::collect_read(size_t slot_index) {
   }
   successful_sources_ |= get_mask(slot.source);
   const LogRange range = page->range;
-  read_duration_ = std::max(context_.now.monotonic - slot.read_time, read_duration_ * 7 / 8);
+  const Duration duration = context_.now.monotonic - slot.read_time;
+  health_->record_duration(context_.now.monotonic, slot.source, duration);
+  read_duration_ = std::max(duration, read_duration_ * 7 / 8);
   page_bytes_ = choose_page_bytes(page->entries.size() / (range.last.index - range.previous.index));
   // A page should end at its last index, and not at its size, which takes another read.
   entries_per_page_ = std::max<uint64_t>(
@@ -108,7 +119,7 @@ void LogStream::collect_read(size_t slot_index) {
 
 bool LogStream::is_refused_by_responsive_holders(const Slot& slot) const {
   const ReplicaMask responsive_holders =
-      find_holders(slot.first_index) & ~*unresponsive_sources_ & ~get_mask(context_.self);
+      find_holders(slot.first_index) & ~get_unresponsive_sources() & ~get_mask(context_.self);
   return responsive_holders != 0 && (responsive_holders & ~slot.failed_sources) == 0 &&
          !slot.has_transient_failure;
 }
@@ -122,8 +133,8 @@ void LogStream::abandon_overdue_read(Slot& slot) {
                        4 * std::max(read_duration_, peer.round_trip.get_median()))) {
     return;
   }
-  *unresponsive_sources_ |= get_mask(slot.source);
-  if ((find_holders(slot.first_index) & ~slot.failed_sources & ~*unresponsive_sources_) != 0) {
+  health_->record_missing_answer(slot.source);
+  if ((find_holders(slot.first_index) & ~slot.failed_sources & ~get_unresponsive_sources()) != 0) {
     slot.outcome.reset();
   }
 }
@@ -136,9 +147,9 @@ void LogStream::abandon_overtaken_read() {
   if (!slot.outcome || slot.source == context_.self || slot.slow_sources != 0) return;
   const auto overtaking_count = std::ranges::count_if(
       slots_, [&](const Slot& later) { return later.page && later.source != slot.source; });
-  if (std::cmp_less(overtaking_count, kMaxActiveSlots - kMaxPageReadsPerReplica)) return;
+  if (std::cmp_less(overtaking_count, get_max_slot_count() - kMaxPageReadsPerReplica)) return;
   slot.slow_sources = get_mask(slot.source);
-  *unresponsive_sources_ |= get_mask(slot.source);
+  health_->record_missing_answer(slot.source);
   slot.outcome.reset();
 }
 
@@ -149,6 +160,26 @@ void LogStream::split_slot(size_t slot_index, LogIndex last_index) {
   slots_.insert(slots_.begin() + static_cast<ptrdiff_t>(slot_index) + 1, remainder);
 }
 
+std::optional<ReplicaIndex> LogStream::choose_source(ReplicaMask sources) const {
+  std::optional<ReplicaIndex> source;
+  Duration shortest_wait = Duration::max();
+  Duration busy_disk_wait = Duration::max();
+  for_each_replica(sources, [&](ReplicaIndex replica) {
+    const size_t pending_count = context_.page_source.count_pending_reads(replica);
+    const bool is_detour = replica != context_.self && contains_replica(sources, context_.self);
+    const Duration wait = static_cast<int64_t>(pending_count + 1) *
+                              (health_->get_duration(context_.now.monotonic, replica) + 1ms) +
+                          (is_detour ? kRemoteReadPenalty : 0ns);
+    if (pending_count >= kMaxPageReadsPerReplica) {
+      if (replica == context_.self) busy_disk_wait = wait;
+    } else if (wait < shortest_wait) {
+      shortest_wait = wait;
+      source = replica;
+    }
+  });
+  return shortest_wait < busy_disk_wait ? source : std::nullopt;
+}
+
 void LogStream::start_read(Slot& slot) {
   const ReplicaMask holders = find_holders(slot.first_index);
   ReplicaMask sources = holders & ~slot.failed_sources;
@@ -156,8 +187,8 @@ void LogStream::start_read(Slot& slot) {
   // instead of an unresponsive source: abandon_overdue_read() counts them as alternatives.
   const ReplicaMask one_way_peers = context_.peers.find_one_way_peers(holders, context_.self);
   if (slot.failed_round_count < kMaxTransientRounds &&
-      (sources & ~one_way_peers & *unresponsive_sources_) == 0) {
-    sources &= ~one_way_peers | (successful_sources_ & ~*unresponsive_sources_);
+      (sources & ~one_way_peers & get_unresponsive_sources()) == 0) {
+    sources &= ~one_way_peers | (successful_sources_ & ~get_unresponsive_sources());
   }
   // is_absent_from_all_peers() needs a call to each peer whose heartbeats do not arrive.
   if (sources == 0 && slot.failed_round_count >= kMaxTransientRounds) {
@@ -177,8 +208,10 @@ void LogStream::start_read(Slot& slot) {
   const auto prefer_sources = [&](ReplicaMask preferred) {
     if ((sources & preferred) != 0) sources &= preferred;
   };
-  prefer_sources(get_mask(context_.self));
-  prefer_sources(~*unresponsive_sources_);
+  const ReplicaMask own_disk = sources & get_mask(context_.self);
+  sources &= ~own_disk;
+  if (own_disk != 0) sources &= ~get_unresponsive_sources();
+  prefer_sources(~get_unresponsive_sources());
   prefer_sources(~slot.slow_sources);
   // A replica that lags has a busy or a slow disk.
   prefer_sources(
@@ -187,21 +220,15 @@ void LogStream::start_read(Slot& slot) {
   if (count_replicas(sources) > context_.quorums.get_majority())
     prefer_sources(~get_mask(context_.get_leader()));
 
-  size_t least_pending_count = kMaxPageReadsPerReplica;
-  for_each_replica(sources, [&](ReplicaIndex replica) {
-    const size_t pending_count = context_.page_source.count_pending_reads(replica);
-    if (pending_count >= least_pending_count) return;
-    least_pending_count = pending_count;
-    slot.source = replica;
-  });
-  if (least_pending_count == kMaxPageReadsPerReplica) return;
+  const std::optional<ReplicaIndex> source = choose_source(sources | own_disk);
+  if (!source) return;
+  slot.source = *source;
   slot.outcome = std::make_shared<std::optional<Result<LogPage>>>();
   slot.read_time = context_.now.monotonic;
   context_.page_source.read_page(
       slot.source, {slot.first_index, slot.last_index, page_bytes_},
-      [outcome = slot.outcome, unresponsive_sources = unresponsive_sources_,
-       source = slot.source](Result<LogPage> page) {
-        if (page) *unresponsive_sources &= ~get_mask(source);
+      [outcome = slot.outcome, health = health_, source = slot.source](Result<LogPage> page) {
+        if (page) health->record_answer(source);
         *outcome = std::move(page);
       });
 }
@@ -224,7 +251,7 @@ bool LogStream::is_absent_from_all_peers() const {
   const ReplicaMask undecided_peers =
       possible_holders & context_.peers.get_all() & ~slot.refusing_sources;
   // An unreachable minority must not block a transfer that the majority needs to commit.
-  return (undecided_peers & ~*unresponsive_sources_) == 0 &&
+  return (undecided_peers & ~get_unresponsive_sources()) == 0 &&
          count_replicas(undecided_peers) < context_.quorums.get_majority();
 }
 

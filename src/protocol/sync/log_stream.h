@@ -3,12 +3,13 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/tracker/call_health.h"
 #include "protocol/tracker/replica_context.h"
 
 namespace cidrel {
 
 // Reads consecutive pages of committed entries from the disks of several replicas at once. It asks
-// this replica's disk if that has the range, otherwise the followers, and the leader last.
+// this replica's disk unless that is much slower, otherwise the followers, and the leader last.
 class LogStream {
  public:
   LogStream(ReplicaContext& context, LogIndex first_index)
@@ -22,7 +23,7 @@ class LogStream {
   bool is_unavailable() const;
   // Whether every peer is known to lack the next page, by its answer or by a current heartbeat.
   bool is_absent_from_all_peers() const;
-  ReplicaMask get_unresponsive_sources() const { return *unresponsive_sources_; }
+  ReplicaMask get_unresponsive_sources() const { return health_->get_unresponsive_sources(); }
   // An estimate, from the pages so far.
   uint64_t get_entries_per_page() const { return entries_per_page_; }
   uint64_t estimate_entry_count(uint64_t byte_count) const {
@@ -48,6 +49,7 @@ class LogStream {
   };
 
   uint64_t choose_page_bytes(uint64_t entry_bytes) const;
+  size_t get_max_slot_count() const;
   ReplicaMask find_holders(LogIndex index) const;
   void collect_read(size_t slot_index);
   // Whether a peer has answered that it lacks the page, and every other holder is unresponsive.
@@ -56,6 +58,8 @@ class LogStream {
   void abandon_overtaken_read();
   // Moves the entries after `last_index`, if any, to a new slot.
   void split_slot(size_t slot_index, LogIndex last_index);
+  // Returns nothing if it is better to wait for a source that is busy.
+  std::optional<ReplicaIndex> choose_source(ReplicaMask sources) const;
   void start_read(Slot& slot);
 
   ReplicaContext& context_;
@@ -63,9 +67,8 @@ class LogStream {
   LogIndex end_index_;  // After the last slot.
   uint64_t page_bytes_;
   uint64_t entries_per_page_ = 256;
-  // A peer is among them from an overdue or timed-out read until one that succeeds, and is asked
-  // last. The completion of a read may outlive the stream.
-  std::shared_ptr<ReplicaMask> unresponsive_sources_ = std::make_shared<ReplicaMask>();
+  // The completion of a read may outlive the stream.
+  std::shared_ptr<CallHealth> health_ = std::make_shared<CallHealth>();
   // They have provided a page.
   ReplicaMask successful_sources_ = 0;
   Duration read_duration_{};  // A decaying maximum over the successful reads.

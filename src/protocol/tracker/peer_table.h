@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "clock/delay_estimator.h"
+#include "protocol/types/link_quality.h"
 #include "protocol/types/messages.h"
 #include "protocol/types/retry_timer.h"
 
@@ -16,6 +17,7 @@ inline constexpr Duration kPeerTimeout = 6 * kIdleHeartbeatInterval;
 struct Peer {
   Heartbeat heartbeat;  // The newest one.
   std::optional<MonotonicTime> last_receive_time;
+  MonotonicTime first_receive_time;  // Of a heartbeat of the peer's current process.
   // The heartbeat echoes this replica's boot nonce, so it is not a stray from the past.
   bool has_answered = false;
   // A heartbeat of the peer's current process arrived while this replica was newly formatted.
@@ -23,6 +25,8 @@ struct Peer {
   // Its disk is empty, incomplete or of an unrelated log, so it will send no log to a view change.
   bool lacks_log = false;
   DelayEstimator round_trip;
+  StandingDelay standing_round_trip;
+  MonotonicTime last_echo_time;       // When a heartbeat last echoed a newer one of this replica.
   uint64_t sent_heartbeat_count = 0;  // To the peer.
   double loss_share = 0;              // A moving average over the peer's heartbeats.
 
@@ -30,9 +34,8 @@ struct Peer {
   void update_loss_share(uint64_t sequence) {
     constexpr double kWeight = 1.0 / 32;
     constexpr uint64_t kMaxLostCount = 8;  // A longer gap is an outage, which has ended.
-    if (sequence <= heartbeat.sequence) return;
-    for (uint64_t count = std::min(sequence - heartbeat.sequence - 1, kMaxLostCount); count > 0;
-         --count) {
+    if (sequence <= heartbeat.sequence || sequence > heartbeat.sequence + kMaxLostCount + 1) return;
+    for (uint64_t count = sequence - heartbeat.sequence - 1; count > 0; --count) {
       loss_share += (1 - loss_share) * kWeight;
     }
     loss_share -= loss_share * kWeight;
@@ -52,6 +55,17 @@ struct Peer {
   bool is_voting(MonotonicTime now, View view) const {
     return is_alive(now) && heartbeat.state == ReplicaState::kNormal && heartbeat.view == view &&
            !heartbeat.suspects_leader;
+  }
+  // The expected time for a request and its answer, resends included. It is 0 unless messages have
+  // recently passed in both directions.
+  Duration get_delivery_time(MonotonicTime now) const {
+    // A loss also halves a proxy's window, and delays the entries behind it.
+    constexpr Duration kLossCost = 25ms;
+    const Duration delay = standing_round_trip.get_delay();
+    if (delay == 0ns || now - last_echo_time > 4 * kPeerTimeout) return 0ns;
+    const double success_share =
+        std::max((1 - loss_share) * (1 - heartbeat.loss_percent / 100.0), 0.01);
+    return delay + std::chrono::duration_cast<Duration>(kLossCost * (1 / success_share - 1));
   }
   // How long to wait for an answer from the peer before asking again.
   Duration get_retry_timeout() const {
@@ -88,29 +102,33 @@ class PeerTable {
     return receivers == 0 ? 0 : candidates & mask_ & ~receivers;
   }
 
-  // The live peers of whose heartbeats few are lost.
-  ReplicaMask get_reliable_senders(MonotonicTime now) const {
-    constexpr double kMaxLossShare = 0.35;
-    return select(
-        [&](const Peer& peer) { return peer.is_alive(now) && peer.loss_share < kMaxLossShare; });
-  }
-
   // The round trip within which the nearest `peer_count` live peers answer, or 0 if fewer have
   // a measured one.
   Duration get_nearest_round_trip(MonotonicTime now, uint32_t peer_count) const {
-    PerReplica<Duration> round_trips;
-    round_trips.fill(Duration::max());
-    for_each_replica(mask_, [&](ReplicaIndex replica) {
-      const Peer& peer = peers_[replica];
-      const Duration round_trip = peer.round_trip.get_median();
-      if (peer.is_alive(now) && round_trip > 0ns) round_trips[replica] = round_trip;
+    return find_nearest(peer_count, [&](const Peer& peer) {
+      return peer.is_alive(now) ? peer.round_trip.get_median() : 0ns;
     });
-    std::ranges::sort(round_trips);
-    const Duration round_trip = peer_count == 0 ? 0ns : round_trips[peer_count - 1];
-    return round_trip == Duration::max() ? 0ns : round_trip;
+  }
+  // The same for the delivery times to the peers that take part.
+  Duration get_nearest_delivery_time(MonotonicTime now, uint32_t peer_count) const {
+    return find_nearest(peer_count, [&](const Peer& peer) {
+      return peer.is_participating() ? peer.get_delivery_time(now) : 0ns;
+    });
   }
 
  private:
+  template <typename Function>
+  Duration find_nearest(uint32_t peer_count, Function get_delay) const {
+    PerReplica<Duration> delays;
+    delays.fill(Duration::max());
+    for_each_replica(mask_, [&](ReplicaIndex replica) {
+      if (const Duration delay = get_delay(peers_[replica]); delay > 0ns) delays[replica] = delay;
+    });
+    std::ranges::sort(delays);
+    const Duration delay = peer_count == 0 ? 0ns : delays[peer_count - 1];
+    return delay == Duration::max() ? 0ns : delay;
+  }
+
   ReplicaMask mask_;
   PerReplica<Peer> peers_;
 };

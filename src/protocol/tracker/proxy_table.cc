@@ -18,6 +18,14 @@ std::optional<uint64_t> find_log_hash(const ReplicaLog& log, LogIndex index) {
   return log.get_point(index).hash.low;
 }
 
+uint16_t get_leader_delivery_ms(const ReplicaContext& context) {
+  if (context.get_leader() == context.self) return 0;
+  const Duration time =
+      context.peers[context.get_leader()].get_delivery_time(context.now.monotonic);
+  return time == 0ns ? UINT16_MAX
+                     : static_cast<uint16_t>(std::min<int64_t>(time / 1ms, UINT16_MAX));
+}
+
 }  // namespace
 
 void ProxyTable::record_message(const ProxyHeader& header, std::optional<PeerId> source) {
@@ -179,6 +187,7 @@ void ProxyTable::send_reply(Session& session) {
   reply.commit_position = context_.execution.get_commit_position();
   reply.disk_mark = {context_.metadata.get_incarnation(), context_.wal.get_flushed_sequence()};
   reply.is_far_behind = is_far_behind_;
+  reply.leader_delivery_ms = get_leader_delivery_ms(context_);
   reply.first_buffered_sequence.reset();
   if (!session.buffered_sequences.empty())
     reply.first_buffered_sequence = *session.buffered_sequences.begin();

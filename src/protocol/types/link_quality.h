@@ -1,26 +1,55 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
-// When replicas and proxies avoid a slow link.
+// How replicas and proxies compare a leader or a route with its alternatives. See
+// journal/peer-health.md.
 
 namespace cidrel {
 
-// Queues and scheduling explain a round trip that exceeds the others by less than this.
-inline constexpr Duration kRoundTripTolerance = 50ms;
-// A burst that overflows a socket buffer is shorter.
-inline constexpr Duration kDegradedLinkTimeout = 1s;
-// The queues of an overloaded leader are shorter.
-inline constexpr Duration kPoorRoundTrip = 100ms;
-
-// The longest round trip that is comparable to `round_trip`.
-constexpr Duration add_round_trip_tolerance(Duration round_trip) {
-  return 4 * round_trip + kRoundTripTolerance;
+// Positive if `delay` is worse than `alternative` by more than zones and healthy disks differ.
+constexpr Duration compute_excess_delay(Duration delay, Duration alternative) {
+  return delay - 2 * alternative - 3ms;
 }
 
 // Whether two round trips differ as those within a zone and between zones do.
 inline bool is_much_nearer(Duration round_trip, Duration other_round_trip) {
   return round_trip < std::min(other_round_trip * 2 / 3, other_round_trip - 150us);
 }
+
+constexpr bool is_much_slower(Duration delay, Duration alternative) {
+  return compute_excess_delay(delay, alternative) > 10ms;
+}
+
+// The least sample of the last 150 to 300 ms, or of the last 3 to 6 samples if they are rare. A
+// busy host adds spikes, which leave it unchanged, while a bad link or disk delays every sample.
+class StandingDelay {
+ public:
+  void add_sample(MonotonicTime now, Duration delay) {
+    if (sample_count_ >= kMinSampleCount && now - start_time_ >= kWindow) {
+      previous_minimum_ = minimum_;
+      sample_count_ = 0;
+    }
+    if (sample_count_++ == 0) {
+      start_time_ = now;
+      minimum_ = delay;
+    }
+    minimum_ = std::min(minimum_, delay);
+  }
+
+  // 0 before the first sample.
+  Duration get_delay() const { return std::min(minimum_, previous_minimum_); }
+
+ private:
+  static constexpr Duration kWindow = 150ms;
+  static constexpr uint32_t kMinSampleCount = 3;
+
+  MonotonicTime start_time_;
+  Duration minimum_{};
+  Duration previous_minimum_ = Duration::max();
+  uint32_t sample_count_ = 0;
+};
 
 }  // namespace cidrel

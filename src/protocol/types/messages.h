@@ -161,10 +161,13 @@ struct Reply {
   std::optional<LogEvidence> log_evidence;
   bool can_relay = false;  // The sender is normal, and has a good link to the leader.
   bool has_many_proxies = false;
+  // The sender's Peer::get_delivery_time() to its leader: 0 on the leader, and the maximum if
+  // unknown.
+  uint16_t leader_delivery_ms = 0;
   CIDREL_FIELDS(proxy_incarnation, replica, state, view, durable_sync_point, commit_point,
                 commit_position, oldest_position, has_space, is_far_behind, first_buffered_sequence,
                 newest_sent, echo, policy, votes, results, disk_mark, leader_start, commit_hash,
-                log_evidence, can_relay, has_many_proxies)
+                log_evidence, can_relay, has_many_proxies, leader_delivery_ms)
 };
 
 // ---- Replica to replica
@@ -173,8 +176,9 @@ struct Reply {
 struct MachineDelays {
   Duration majority_round_trip{};  // To the farthest replica of its nearest majority, or 0.
   Duration flush_time{};
-  Duration recent_stall{};  // See StallMeter::get_recent_stall().
-  CIDREL_FIELDS(majority_round_trip, flush_time, recent_stall)
+  Duration recent_stall{};   // See StallMeter::get_recent_stall().
+  Duration service_delay{};  // See ServiceDelayMeter::get_expected_delay().
+  CIDREL_FIELDS(majority_round_trip, flush_time, recent_stall, service_delay)
 };
 
 // How much of the committed log a replica has executed.
@@ -202,7 +206,6 @@ struct Heartbeat {
   bool is_far_behind = false;  // As in Reply.
   bool needs_heartbeat = false;
   ReplicaMask reachable_replicas = 0;
-  ReplicaMask reliable_senders = 0;  // See PeerTable::get_reliable_senders().
   PerReplica<uint32_t> round_trips_us{};
   LogIndex base_index;  // Entries through this index are no longer in memory.
   Hash128 base_hash;
@@ -211,7 +214,6 @@ struct Heartbeat {
   LogIndex stored_index;  // The end of the committed entries on the sender's disk.
   Position commit_position;
   ExecutionProgress execution;
-  uint64_t processed_bytes = 0;  // See CatchUp::get_processed_bytes().
   LogIndex sync_point;
   LogIndex last_index;
   LogIndex view_start_index;  // From the leader: the end of the log that the view began with.
@@ -234,15 +236,16 @@ struct Heartbeat {
   uint64_t token = 0;                           // See PeerTokens.
   std::optional<uint64_t> revoked_token;        // The receiver must replace it, if it still has it.
   bool knew_receiver_before_bootstrap = false;  // See Peer::was_known_before_bootstrap.
+  uint8_t loss_percent = 0;                     // Of its heartbeats to the sender.
+  ReplicaMask relayed_witnesses = 0;            // See DiskMarks::find_witnesses_for().
   CIDREL_FIELDS(control_fingerprint, boot_nonce, sent, state, view, last_normal_view, lineage,
                 disk_state, is_leading, suspects_leader, can_lead, is_lagging, needs_heartbeat,
-                is_far_behind, round_trips_us, reachable_replicas, reliable_senders, base_index,
-                base_hash, commit_view, checkpoint_index, stored_index, commit_position, execution,
-                processed_bytes, sync_point, last_index, view_start_index, policy, delays,
-                incarnations, digest, own_mark, is_role_durable, recorded_marks,
-                view_start_checksum, sequence, echoed_boot_nonce, echo, comparison_point,
-                id_loss_count, peer_id_loss_count, token, revoked_token,
-                knew_receiver_before_bootstrap)
+                is_far_behind, round_trips_us, reachable_replicas, base_index, base_hash,
+                commit_view, checkpoint_index, stored_index, commit_position, execution, sync_point,
+                last_index, view_start_index, policy, delays, incarnations, digest, own_mark,
+                is_role_durable, recorded_marks, view_start_checksum, sequence, echoed_boot_nonce,
+                echo, comparison_point, id_loss_count, peer_id_loss_count, token, revoked_token,
+                knew_receiver_before_bootstrap, loss_percent, relayed_witnesses)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

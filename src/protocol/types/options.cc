@@ -39,11 +39,11 @@ void ProtocolOptions::visit_options(OptionVisitor& visitor) {
                           "Least silence after which a follower with waiting batches suspects the "
                           "leader. It grows by itself on a machine that stalls."},
                          leader_timeout, 1ms, 1h);
-  visitor.visit_duration(
-      {"protocol.slow_leader_timeout_ms",
-       "Time under load after which a leader hands over to a follower whose round trips and "
-       "flushes are both much shorter than its own. 0 turns that off."},
-      slow_leader_timeout, 0ms, 1h);
+  visitor.visit_duration({"protocol.slow_leader_timeout_ms",
+                          "Time after which a leader hands over to a follower whose links, "
+                          "processor and disk are over twice as fast as its own. A large "
+                          "difference needs a quarter of it. 0 turns that off."},
+                         slow_leader_timeout, 0ms, 1h);
   visitor.visit_duration({"protocol.disk_stall_timeout_ms",
                           "Time without a completed flush after which a leader steps down."},
                          disk_stall_timeout, 1ms, 1h);

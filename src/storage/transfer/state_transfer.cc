@@ -87,6 +87,11 @@ void StateTransfer::abandon_round() {
   }
 }
 
+bool StateTransfer::is_history_deferred() const {
+  return request_->allows_history_gap && request_->minimum_index == LogIndex{1} &&
+         history_.get_last_position() == Position();
+}
+
 bool StateTransfer::has_busy_worker() const {
   return std::ranges::any_of(workers_, &Worker::is_busy);
 }
@@ -169,8 +174,11 @@ void StateTransfer::start_round() {
 
 MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
   history_.set_live_peers(request_->sources);
-  Result<bool> has_history = history_.stage_through(
-      plan_->manifest->summary.position, get_epoch(plan_->manifest->view), plan_->source);
+  Result<bool> has_history =
+      is_history_deferred()
+          ? true
+          : history_.stage_through(plan_->manifest->summary.position,
+                                   get_epoch(plan_->manifest->view), plan_->source);
   if (!request_->allows_history_gap && history_.has_staging_gap()) {
     has_history = make_error("the peers lack entries that this replica's own log may hold");
   }
@@ -283,7 +291,8 @@ void StateTransfer::finish_round(MonotonicTime now) {
       [this, &worker,
        fetched = FetchedCheckpoint{.manifest = plan_->manifest,
                                    .new_files = plan_->new_files,
-                                   .has_history_gap = history_.has_skipped_entries()},
+                                   .has_history_gap =
+                                       is_history_deferred() || history_.has_skipped_entries()},
        round_number = round_number_](const Status& status) {
         worker.is_busy = false;
         const bool is_current = round_number == round_number_;

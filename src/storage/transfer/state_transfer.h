@@ -81,6 +81,9 @@ class StateTransfer {
     std::unique_ptr<TaskRunner> runner;
   };
 
+  // A replica with an empty log gives up no copy by adopting a checkpoint. So it votes first, and
+  // the History fetches the older entries afterwards.
+  bool is_history_deferred() const;
   bool has_busy_worker() const;
   // Runs `work` on `worker`. A failure ends the round, and success is passed to `completion`.
   template <typename Work, typename Completion>

@@ -136,7 +136,10 @@ TEST_P(CatchUpScenario, EmptyReplicaOutpacesHistoryOfTinySegments) {
   EXPECT_TRUE(get_subject().is_normal());
   // The load was neither stopped nor slowed down.
   EXPECT_GT(get_replica(0).get_status().commit_position.value, sent_count - 50);
-  EXPECT_GT(count_probe_hits("transfer.round_repeated"), 0);
+  const History& history = get_subject().get_node()->get_history();
+  while (history.get_missing_count() > 0 && sent_count < 4000) send_append();
+  EXPECT_EQ(history.get_missing_count(), 0u);
+  EXPECT_GT(count_probe_hits("history.parallel_backfill"), 0);
 }
 
 }  // namespace

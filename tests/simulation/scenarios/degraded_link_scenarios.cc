@@ -1,6 +1,4 @@
-// Links that are slow and lossy at once.
-
-#include <gtest/gtest-spi.h>
+// Leaders and routes that are degraded, but never silent for a timeout.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -28,6 +26,27 @@ class DegradedLinkScenario : public Scenario {
     }
     get_network().add_rule(
         {.sources = sources, .destinations = get_replica_mask(0), .probability = 0.15});
+  }
+
+  // Each period of 100 ms, the replicas for which `is_limited` holds run for only 30 ms.
+  void run_with_cpu_quota(Duration duration, const std::function<bool(ReplicaHost&)>& is_limited) {
+    for (int period = 0; period < duration / 100ms; ++period) {
+      for (ReplicaHost& replica : cluster_->get_replicas()) {
+        if (is_limited(replica)) replica.pause_for(70ms);
+      }
+      world_.run_for(100ms);
+    }
+  }
+  // The failure detector has adapted to the pauses, as it does after a few false alarms.
+  void start_loaded_cluster() {
+    options_.replica.protocol.leader_timeout = 200ms;
+    start_cluster();
+    start_load_without_log_reads(2);
+  }
+  void expect_one_handover_within(Duration timeout) {
+    wait_until("a new leader", [&] { return cluster_->get_view_count() > 1; }, timeout);
+    EXPECT_LT(workload_->measure_longest_gap(2s), 50ms);
+    EXPECT_EQ(cluster_->get_view_count(), 2u);
   }
 
   // Returns the time that 20 commits take, one after the other.
@@ -88,12 +107,72 @@ TEST_P(DegradedLinkScenario, LinkWithModerateDelayAndLossIsAvoided) {
   EXPECT_LT(measure_commits(0), 500ms);
 }
 
-// An expected failure: see journal/bugs/congested_leader_keeps_view.md.
-TEST_P(DegradedLinkScenario, KnownIssueLinkBelowBothLimitsIsNotAvoided) {
+TEST_P(DegradedLinkScenario, LinkWithShortDelayAndLittleLossIsAvoided) {
   start_cluster_with_degraded_link(80ms);
   commit_credits(0, "alice", 40);
-  const Duration duration = measure_commits(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration, 500ms), "duration");
+  EXPECT_LT(measure_commits(0), 500ms);
+}
+
+TEST_P(DegradedLinkScenario, LeaderBehindAFullQueueHandsOverWithinASecond) {
+  start_loaded_cluster();
+  add_delay(kAllHosts, get_replica_mask(0), 20ms);
+  expect_one_handover_within(1s);
+}
+
+TEST_P(DegradedLinkScenario, LeaderWithModerateLossHandsOver) {
+  start_loaded_cluster();
+  get_network().add_rule({.destinations = get_replica_mask(0), .probability = 0.3});
+  expect_one_handover_within(3s);
+}
+
+TEST_P(DegradedLinkScenario, LeaderWithSlowFlushesHandsOver) {
+  start_loaded_cluster();
+  get_replica(0).get_disk().set_latency(20ms, 100us);
+  expect_one_handover_within(1500ms);
+}
+
+TEST_P(DegradedLinkScenario, LeaderWithACpuQuotaHandsOver) {
+  start_loaded_cluster();
+  run_with_cpu_quota(1200ms, [](ReplicaHost& replica) { return replica.get_index() == 0; });
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+}
+
+TEST_P(DegradedLinkScenario, LeadershipStopsMovingIfEveryLeaderReachesItsQuota) {
+  start_loaded_cluster();
+  run_with_cpu_quota(20s, [](ReplicaHost& replica) { return replica.get_status().is_leader; });
+  EXPECT_EQ(cluster_->get_view_count(), 5u);
+}
+
+TEST_P(DegradedLinkScenario, NoiseThatAffectsAllReplicasKeepsTheLeader) {
+  options_.network.jitter = 4ms;
+  options_.network.loss_probability = 0.1;
+  start_loaded_cluster();
+  for (int step = 0; step < 400; ++step) {
+    Random& random = world_.get_random();
+    random.draw_element(cluster_->get_replicas()).pause_for(random.draw_log_uniform(1ms, 50ms));
+    world_.run_for(50ms);
+  }
+  EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(DegradedLinkScenario, RestartedFollowerThatReachesOnlyTheLeaderVotes) {
+  start_cluster();
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
+  get_network().partition_hosts(get_replica_mask(1), get_replica_mask(2));
+  world_.run_for(1s);
+  commit_credits(0, "alice", 5);
+  get_replica(1).stop_cleanly();
+  get_replica(1).start();
+  EXPECT_LT(measure_commits(0), 500ms);
+}
+
+TEST_P(DegradedLinkScenario, AnswerFromBeforeARestartDoesNotConfirmTheDisk) {
+  start_cluster();
+  commit_credits(0, "alice", 5);
+  for (const ReplicaIndex index : {1, 2, 3, 4}) get_replica(index).crash();
+  get_replica(1).start();
+  world_.run_for(1s);
+  EXPECT_EQ(get_replica(1).get_status().state, ReplicaState::kRestarting);
 }
 
 }  // namespace

@@ -78,6 +78,7 @@ TEST_P(PartialFailureScenario, OnlyReplicaWithAStalledExecutionThreadIsNotReady)
 }
 
 TEST_P(PartialFailureScenario, ProxyKeepsARelayThatIsFarFromTheLeader) {
+  options_.replica.protocol.slow_leader_timeout = 0s;  // Otherwise the relay takes over.
   start_cluster();
   get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
   for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
@@ -195,7 +196,7 @@ TEST_P(PartialFailureScenario, HandoverDelayIsTheSameInSeparateIncidents) {
   start_load_without_log_reads(2);
   for (int count = 0; count < 4; ++count) {
     const View view = get_replica(0).get_status().view;
-    const RuleId rule = delay_links(get_replica_mask(0), kAllHosts, 3ms, false);
+    const RuleId rule = delay_links(get_replica_mask(0), kAllHosts, 4ms, false);
     wait_until("a handover", [&] { return get_replica(0).get_status().view > view; }, 700ms);
     get_network().remove_rule(rule);
     world_.run_for(200ms);
