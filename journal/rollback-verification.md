@@ -80,3 +80,11 @@ With logs of equal length, the holder did not notice anything within 1 s (`Holde
 Heartbeats already carry a checksum of the view's start, so a restarted replica compares it before it takes a role. The same
 checksum in every reply and acknowledgement would also cover a holder that returns from a partition, but costs bytes on the commit
 path for a case that needs a false confirmation. Such a holder stops only when the logs contradict each other.
+
+## Two expectations of the simulator that were too strong
+
+- A planned reboot beside down replicas had to end without an operator. But a stray `RecoveryRequest` of an earlier process
+  revokes the sender's token, as the safety rule demands. That phase now begins after the last such copy has arrived. Ignoring
+  requests of an earlier process would remove the wait, and needs the sender's boot nonce in the request.
+- After `accept-loss`, every history had to become whole, even if the surviving disk had skipped a gap in a state transfer and the
+  simulator had wiped the other copies. Such a disk no longer counts as a survivor.

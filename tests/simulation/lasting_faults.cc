@@ -56,6 +56,9 @@ void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
+  // A stray request of an earlier process revokes the sender's token (docs/known-issues.md).
+  world.run_for(
+      std::max<Duration>(cluster.get_network().get_stray_recovery_time() - world.get_time(), 0ns));
   disk_operator.set_healthy_replicas(0);
   std::vector<ReplicaHost*> running;
   for (ReplicaHost& replica : cluster.get_replicas()) running.push_back(&replica);

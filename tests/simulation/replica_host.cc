@@ -175,6 +175,7 @@ MonotonicTime ReplicaHost::poll_process() {
       get_epoch(get_status().view) == environment_.epoch) {
     recovery_end_sequence_ = node_->get_wal().get_last_sequence();
   }
+  has_history_gap_ = node_->get_history().get_missing_count() > 0;
   for (const auto& observer : poll_observers_) observer();
   if (is_rebooted_ || is_rolled_back()) {
     const ReplicaStatus status = get_status();

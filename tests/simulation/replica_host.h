@@ -78,6 +78,8 @@ class ReplicaHost final : public Host {
   void record_loss();
   // True from a fault that may have destroyed stored data until the replica has repaired all of it.
   bool may_be_incomplete();
+  // As of the last poll. A state transfer can leave a gap without any fault of this replica.
+  bool has_history_gap() const { return has_history_gap_; }
   // The number of faults that may have destroyed stored data.
   uint64_t get_loss_count() const { return loss_count_; }
   // Whether confirm_disk() or accept_loss() was called since the last reboot.
@@ -118,6 +120,7 @@ class ReplicaHost final : public Host {
   SimulatedFileSystem disk_;
   std::unique_ptr<ReplicaNode> node_;
   std::vector<std::function<void()>> poll_observers_;
+  bool has_history_gap_ = false;
 
   std::array<MonotonicTime, 2> queue_resume_times_{};  // By StorageQueue.
   bool has_storage_events_ = false;

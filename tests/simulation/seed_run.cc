@@ -159,7 +159,7 @@ ReplicaMask accept_random_loss(Cluster& cluster, ReplicaMask candidates) {
       if (random.draw_chance(0.5)) replica.crash();
       replica.record_loss();
     } else if (is_intact && complete_count < quorums.get_fault_limit() &&
-               random.draw_chance(survival_probability)) {
+               random.draw_chance(survival_probability) && !replica.has_history_gap()) {
       ++complete_count;
     } else {
       replica.wipe_disk();
