@@ -119,7 +119,7 @@ Status run_expiry(const ExpiryArguments& arguments) {
     // A round delays the commands behind it, so it is the smallest that sustains the rate.
     const MonotonicTime now = read_monotonic_time();
     paced_time = std::clamp(paced_time, now - max_round_duration, now);
-    const Status status = expirer.run_round(
+    Status status = expirer.run_round(
         tick, std::max<size_t>((now - paced_time) / time_per_hold, HoldExpirer::kHoldsPerCommand));
     if (!status && (status.get_error().error_number != EAGAIN || arguments.exits_when_idle))
       return status;
