@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures live LOG.READ consumers on proxy-0, beside a load. Other options go to `cidrel bench`."""
+"""Measures live LOG.READ consumers beside a load. Other options go to `cidrel bench`."""
 
 import argparse
 import functools

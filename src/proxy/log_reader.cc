@@ -188,16 +188,9 @@ MonotonicTime LogReader::poll(MonotonicTime now, const Submitter& submitter) {
   MonotonicTime next_time = block_end_times_.empty() ? kNever : block_end_times_.begin()->first;
   if (!has_quorum && has_blocked_readers()) next_time = std::max(now, quorum_deadline);
   if (!timeout_times_.empty()) next_time = std::min(next_time, timeout_times_.begin()->first);
-  while (!scheduled_groups_.empty()) {
-    Worker* worker = find_idle_worker();
-    if (worker == nullptr) break;
-    if (scheduled_groups_.begin()->first > now) {
-      next_time = std::min(next_time, scheduled_groups_.begin()->first);
-      break;
-    }
-    start_fetch(now, scheduled_groups_.extract(scheduled_groups_.begin()).mapped(), *worker,
-                submitter);
-  }
+  next_time = std::min(
+      {next_time, start_due_fetches(now, scheduled_feed_groups_, workers_.size(), submitter),
+       start_due_fetches(now, scheduled_groups_, kMaxActiveFetchCount, submitter)});
   if (active_fetch_count_ > 0) next_time = std::min(next_time, now + kStalledFetchAge);
   return fetched_groups_.empty() ? next_time : now;
 }
@@ -295,7 +288,7 @@ LogReader::GroupPointer LogReader::find_or_create_group(MonotonicTime now, const
   if (!group) {
     group = std::make_shared<Group>();
     group->range = range;
-    scheduled_groups_.emplace(now, group);
+    schedule_group(now, group);
   }
   return group;
 }
@@ -365,7 +358,7 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
                                       .is_feed = group->is_feed});
     replace_feed_group(group, replacement);
     for (const ClientId client_id : replacement->readers) reads_.at(client_id).group = replacement;
-    scheduled_groups_.emplace(now, replacement);
+    schedule_group(now, replacement);
   }
 }
 
@@ -404,10 +397,19 @@ void LogReader::detach_group(Worker& worker) {
   if (std::exchange(worker.group, nullptr)) --active_fetch_count_;
 }
 
-LogReader::Worker* LogReader::find_idle_worker() {
-  if (active_fetch_count_ == kMaxActiveFetchCount) return nullptr;
-  const auto worker = std::ranges::find(workers_, false, &Worker::is_busy);
-  return worker == workers_.end() ? nullptr : &*worker;
+void LogReader::schedule_group(MonotonicTime time, const GroupPointer& group) {
+  (group->is_feed ? scheduled_feed_groups_ : scheduled_groups_).emplace(time, group);
+}
+
+MonotonicTime LogReader::start_due_fetches(MonotonicTime now, GroupSchedule& schedule,
+                                           size_t max_active_count, const Submitter& submitter) {
+  while (!schedule.empty() && active_fetch_count_ < max_active_count) {
+    const auto worker = std::ranges::find(workers_, false, &Worker::is_busy);
+    if (worker == workers_.end()) break;
+    if (schedule.begin()->first > now) return schedule.begin()->first;
+    start_fetch(now, schedule.extract(schedule.begin()).mapped(), *worker, submitter);
+  }
+  return kNever;
 }
 
 // A replica that has begun a download is polled until that ends, since another one would start
@@ -455,15 +457,17 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     return;
   }
   const ReplicaIndex source = choose_source(now, *group, std::move(sources));
-  if (!worker.runner) {
-    worker.runner = runner_factory_.create_runner("log-read", TaskPriority::kBackground);
+  std::unique_ptr<TaskRunner>& runner = group->is_feed ? worker.feed_runner : worker.runner;
+  if (!runner) {
+    runner = runner_factory_.create_runner(
+        "log-read", group->is_feed ? TaskPriority::kLookup : TaskPriority::kBackground);
   }
   worker.is_busy = true;
   worker.group = group;
   worker.source = group->source = source;
   worker.start_time = group->start_time = now;
   ++active_fetch_count_;
-  worker.runner->submit(
+  runner->submit(
       [this, group, source] {
         group->outcome = group->fetch->fetch_page(rpc_client_, source, commands_);
       },
@@ -540,7 +544,7 @@ void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
         std::min(attempt_count - 1, is_loading && attempt_count < kPromptLoadingAttempts
                                         ? kPromptLoadingDoublings
                                         : kMaxRetryDoublings);
-    scheduled_groups_.emplace(now + kFirstRetryDelay * (1 << doublings), group);
+    schedule_group(now + kFirstRetryDelay * (1 << doublings), group);
     return;
   }
   if (group->is_feed) extend_feed(group);

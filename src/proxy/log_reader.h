@@ -71,6 +71,7 @@ class LogReader {
     EncodedEntries::Reply reply;
   };
   using GroupPointer = std::shared_ptr<Group>;
+  using GroupSchedule = std::multimap<MonotonicTime, GroupPointer>;  // By the next attempt.
   struct Read {
     Connection* connection = nullptr;
     LogRange range;
@@ -101,6 +102,7 @@ class LogReader {
     ReplicaIndex source = 0;
     MonotonicTime start_time;
     std::unique_ptr<TaskRunner> runner;
+    std::unique_ptr<TaskRunner> feed_runner;  // At a higher priority.
   };
 
   void unblock_read(ClientId client_id, Read& read);
@@ -129,7 +131,10 @@ class LogReader {
   void limit_unresponsive_calls(MonotonicTime now, const Submitter& submitter,
                                 std::vector<ReplicaIndex>& sources);
   void detach_group(Worker& worker);
-  Worker* find_idle_worker();
+  void schedule_group(MonotonicTime time, const GroupPointer& group);
+  // Returns when the next one is due, unless it waits for a worker.
+  MonotonicTime start_due_fetches(MonotonicTime now, GroupSchedule& schedule,
+                                  size_t max_active_count, const Submitter& submitter);
   static ReplicaIndex choose_source(MonotonicTime now, const Group& group,
                                     std::vector<ReplicaIndex> sources);
   void start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
@@ -152,9 +157,10 @@ class LogReader {
   std::set<std::pair<Position, ClientId>> blocked_positions_;
   std::set<std::pair<MonotonicTime, ClientId>> block_end_times_;
   std::set<std::pair<MonotonicTime, ClientId>> timeout_times_;
-  std::map<LogRange, GroupPointer> open_groups_;                 // Those that a reader may join.
-  std::vector<GroupPointer> prefetches_;                         // The oldest first.
-  std::multimap<MonotonicTime, GroupPointer> scheduled_groups_;  // By their next attempt.
+  std::map<LogRange, GroupPointer> open_groups_;  // Those that a reader may join.
+  std::vector<GroupPointer> prefetches_;          // The oldest first.
+  GroupSchedule scheduled_groups_;
+  GroupSchedule scheduled_feed_groups_;  // They do not wait for consumers that are catching up.
   std::vector<GroupPointer> fetched_groups_;
   std::deque<GroupPointer> answered_groups_;
   // The maximum bytes of the next page from each position, after a read has timed out in a call.

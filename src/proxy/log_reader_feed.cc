@@ -55,7 +55,7 @@ bool LogReader::join_feed(MonotonicTime now, ClientId client_id, Read& read) {
     feed.group = std::make_shared<Group>();
     feed.group->range = {next_position, kMaxEntryCount, range.has_time, range.format};
     feed.group->is_feed = true;
-    scheduled_groups_.emplace(std::max(now, feed.next_fetch_time), feed.group);
+    schedule_group(std::max(now, feed.next_fetch_time), feed.group);
   }
   add_reader(feed.group, client_id, read);
   return true;

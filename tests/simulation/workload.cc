@@ -3,6 +3,22 @@
 #include "check/resp.h"
 
 namespace cidrel::simulation {
+namespace {
+
+// Reads a few more pages on the same connection, as a consumer does.
+void continue_log_read(const Attempt& attempt, std::deque<Bytes>& commands) {
+  check::RespReader reader(attempt.command);
+  reader.read_array_header();
+  if (reader.read_bulk_string() != "LOG.READ") return;
+  const int64_t from = std::stoll(Bytes(reader.read_bulk_string()));
+  const int64_t count = std::stoll(Bytes(reader.read_bulk_string()));
+  const int64_t entry_count = check::RespReader(attempt.reply).read_array_header();
+  if (entry_count == 0 || count == 1) return;
+  commands.push_back(check::encode_command(
+      {"LOG.READ", std::to_string(from + entry_count), std::to_string(count / 2)}));
+}
+
+}  // namespace
 
 Workload::Workload(Cluster& cluster, const WorkloadOptions& options)
     : cluster_(cluster),
@@ -104,6 +120,7 @@ void Workload::handle_finish(Client& client, const Attempt& attempt) {
     client.prefers_other_proxy = world_.get_random().draw_chance(0.5);
     return schedule_send(client, error_code.empty() ? 0ms : 1ms);
   }
+  continue_log_read(attempt, client.retries);
   ++acknowledged_count_;
   longest_gap_ = std::max(longest_gap_, attempt.receive_time - last_acknowledgement_time_);
   last_acknowledgement_time_ = attempt.receive_time;

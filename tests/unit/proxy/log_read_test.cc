@@ -441,6 +441,18 @@ TEST_F(LiveFeedTest, OtherFormatsShareNoEntries) {
   EXPECT_EQ(receive_bytes(consumers_[2]), format_entries(3, 5));
 }
 
+TEST_F(LiveFeedTest, DoesNotWaitForSlowReadsOfOlderEntries) {
+  append_entries(4995);
+  send_command(reader_, {"LOG.READ", "4999", "1"});
+  ASSERT_EQ(receive_bytes(reader_), format_entries(4999, 4999));
+  transfer_time_per_byte_ = 5us;  // The whole log takes about 0.5 s.
+  for (int from = 1; from <= 10; ++from)
+    send_command(connect_client(), {"LOG.READ", std::to_string(from), "10000"});
+  scheduler_.run_for(20ms);
+  send_command(reader_, {"LOG.READ", "5000", "1"});
+  EXPECT_EQ(receive_bytes(reader_, 20ms), format_entries(5000, 5000));
+}
+
 TEST_F(LiveFeedTest, ContinuesBesideSilentReplicas) {
   append_entry();
   silent_replicas_ = get_mask(1) | get_mask(2);
