@@ -48,6 +48,22 @@ mtype role[REPLICAS];
 byte view[REPLICAS], last_normal_view[REPLICAS], vector[REPLICAS];
 byte log[REPLICAS], synced[REPLICAS], disk_log[REPLICAS], disk_synced[REPLICAS];
 
+#ifdef GAPS
+/* A replica may acknowledge `gap_log`, the log of `gap_view`, although it stores only the entries
+ * after the committed prefix `gap_anchor`. Its own log stays as it is until the gap is filled. */
+byte gap_view[REPLICAS], gap_anchor[REPLICAS], gap_log[REPLICAS];
+#define GAP_ACKNOWLEDGES(r, v, key) (gap_view[r] == (v) && HAS(gap_log[r] & ~gap_anchor[r], key))
+#define CLEAR_GAP(r) gap_view[r] = 0; gap_anchor[r] = 0; gap_log[r] = 0
+#else
+#define GAP_ACKNOWLEDGES(r, v, key) 0
+#define CLEAR_GAP(r) skip
+#endif
+#if defined(GAPS) && !defined(BUG_LOG_SENT_WITH_GAP)
+#define WITHHOLDS_LOG(r) (gap_log[r] != 0)
+#else
+#define WITHHOLDS_LOG(r) 0
+#endif
+
 /* Messages stay here forever, so each can arrive at any later time, repeatedly, or never. */
 byte started_views;
 byte start_log[LAST_VIEW + 1], leader_log[LAST_VIEW + 1];
@@ -310,7 +326,8 @@ end:
     for (k : 0 .. KEY_COUNT - 1) {
       count = 0;
       for (i : 0 .. REPLICAS - 1) {
-        count = count + (role[i] != RECOVERING && last_normal_view[i] == view[r] &&
+        count = count + (GAP_ACKNOWLEDGES(i, view[r], k) ||
+                         role[i] != RECOVERING && last_normal_view[i] == view[r] &&
                          (disk_synced[i] & start_log[view[r]]) == start_log[view[r]] &&
                          HAS(disk_synced[i] & log[r], k))
       }
@@ -332,7 +349,7 @@ end:
       view[r] = choice;
       role[r] = CHANGING_VIEW;
       if
-      :: HAS(started_views, choice) -> flush(r)
+      :: HAS(started_views, choice) || WITHHOLDS_LOG(r) -> flush(r)
       :: else -> send_log(r)
       fi;
       /* Nothing reads this log again. Clearing it merges equivalent states. */
@@ -379,6 +396,86 @@ end:
     install(r, start_log[view[r]]);
     role[r] = FOLLOWING
   }
+#ifdef GAPS
+  /* Store and acknowledge the leader's entries after a committed prefix. */
+  :: atomic {
+    role[r] != RECOVERING && LEADER(view[r]) != r && HAS(started_views, view[r]) &&
+    view[r] < LAST_VIEW && (gap_log[r] == 0 || gap_view[r] == view[r]) ->
+    select (choice : 0 .. KEY_COUNT - 1);
+    d_step {
+      chosen = THROUGH(leader_log[view[r]], choice);
+#ifndef BUG_GAP_ANCHOR_MOVES
+      if
+      :: gap_log[r] != 0 -> merged = gap_anchor[r]
+      :: else -> merged = commit_prefix
+      fi;
+#else
+      merged = commit_prefix;
+#endif
+      if
+      :: chosen > gap_log[r] && chosen > merged && (chosen & merged) == merged &&
+         chosen >= start_log[view[r]] &&
+         (synced[r] & merged) != merged ->
+        gap_view[r] = view[r];
+        gap_anchor[r] = merged;
+        gap_log[r] = chosen;
+#ifdef BUG_GAP_DROPS_OWN_LOG
+        log[r] = 0;
+        synced[r] = 0;
+#endif
+        flush(r);
+        acknowledgers = acknowledgers | (GAP_ACKNOWLEDGES(r, TARGET_VIEW, target) << r);
+        check_commit()
+      :: else
+      fi;
+      choice = 0
+    }
+  }
+  /* The gap is filled. Join the entries, as an installation and a sync would have. */
+  :: d_step {
+    gap_log[r] != 0 && (synced[r] & gap_anchor[r]) == gap_anchor[r] ->
+#ifdef PROBE_GAP_JOINED_IN_LATER_VIEW
+    assert(view[r] == gap_view[r] || last_normal_view[r] >= gap_view[r]);
+#endif
+    if
+    :: last_normal_view[r] < gap_view[r] ->
+      log[r] = gap_log[r];
+      synced[r] = gap_log[r];
+#ifndef BUG_GAP_JOIN_KEEPS_VIEW
+#ifndef BUG_GAP_JOIN_THEN_INSTALL
+      role[r] = (view[r] == gap_view[r] -> FOLLOWING : role[r]);
+#endif
+      last_normal_view[r] = gap_view[r]
+#endif
+    :: last_normal_view[r] == gap_view[r] && (synced[r] & ~gap_log[r]) == 0 ->
+      for (k : 0 .. KEY_COUNT - 1) {
+        if
+        :: HAS(gap_log[r], k) && BIT(k) > synced[r] -> sync_through(r, gap_log[r], k)
+        :: else
+        fi
+      }
+    :: else
+    fi;
+    CLEAR_GAP(r);
+    if
+    :: role[r] == CHANGING_VIEW && !HAS(started_views, view[r]) -> send_log(r)
+    :: else -> flush(r)
+    fi
+  }
+  /* Every majority stores each committed entry, so it can fill every gap. */
+  :: d_step {
+    r == 0 ->
+    for (k : 0 .. KEY_COUNT - 1) {
+      count = 0;
+      for (i : 0 .. REPLICAS - 1) {
+        count = count + (role[i] != RECOVERING &&
+                         !HAS(disk_log[i] | (gap_log[i] & ~gap_anchor[i]), k))
+      }
+      assert(!HAS(commit_prefix, k) || count < MAJORITY)
+    }
+    skip
+  }
+#endif
   /* Crash, and restart with a complete disk. */
   :: d_step {
     crash_count < CRASHES && role[r] != RECOVERING ->
@@ -401,6 +498,7 @@ end:
     role[r] = RECOVERING;
     view[r] = 0;
     vector[r] = BIT(r);
+    CLEAR_GAP(r);
     install_empty_log(r)
   }
   /* Record a recovering replica's incarnation, and answer it. */

@@ -1,4 +1,4 @@
-# A link with moderate delay and moderate loss is not avoided (open)
+# A link with moderate delay and moderate loss is not avoided
 
 - **Found by:** A tester model.
 - **Symptom:** With 200 ms of delay and 25% loss towards the leader, it keeps its view, and pipelined and large writes time
@@ -9,10 +9,9 @@
   [at full load](overload_outlasts_its_cause.md#at-full-load) had no view change beyond those of their faults and of
   handovers from a slow leader.
 - **Cost:** A leader that is over 100 ms from a majority resigns even without loss, if a follower is much nearer.
-- **Why it is open:** Shorter links still fail. With pipelines of 200 KB, 25% loss gave errors for 45 to 48% of the writes at
+- **What remained:** Shorter links still failed. With pipelines of 200 KB, 25% loss gave errors for 45 to 48% of the writes at
   200 ms, 9 to 20% at 95 ms, 4 to 7% at 45 ms, and none at 20 ms. An overloaded leader also has such round trips and loses
   datagrams, and a relay doubles its input. A limit on the product must therefore tell its socket's drops from the
   link's, which was not tried.
-- **Tests:** `PoorLinkScenario.LinkWithModerateDelayAndLossIsAvoided` was the expected failure at 200 ms.
-  `KnownIssueLinkBelowBothLimitsIsNotAvoided` expects it at 80 ms, for a proxy's link and for all links. It shows that
-  commits keep using the link, not the timeouts.
+- **Fix:** One relative comparison replaces both limits; see [peer health](../peer-health.md).
+- **Tests:** `DegradedLinkScenario.LinkWithModerateDelayAndLossIsAvoided` and `LinkWithShortDelayAndLittleLossIsAvoided`.

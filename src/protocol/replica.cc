@@ -73,6 +73,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   deliver_own_messages();
   poll_role();
   poll_catch_up();
+  if (is_participating()) poll_gap();
   if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
   incarnation_recorder_.poll(leader_.has_value());
   if (context_.state != ReplicaState::kDiverged) {
@@ -200,7 +201,8 @@ void Replica::update_buffers() {
   context_.late_buffer.set_backlog_bytes(is_behind ? context_.options.log_memory_bytes : 0);
   context_.late_buffer.drop_unneeded(context_.now.monotonic);
   context_.fetched_buffer.drop_unneeded(context_.now.monotonic);
-  proxies_.set_far_behind(catch_up_.is_far_behind() || context_.late_buffer.is_backlog_full());
+  proxies_.set_far_behind((catch_up_.is_far_behind() && !gap_voter_.is_voting()) ||
+                          context_.late_buffer.is_backlog_full());
 }
 
 void Replica::update_leadership() {
@@ -253,6 +255,7 @@ void Replica::end_role(ReplicaState next_state) {
       context_.state != ReplicaState::kDiverged && next_state != ReplicaState::kRestarting,
       "state {} after state {}", static_cast<int>(next_state), static_cast<int>(context_.state));
   catch_up_.handle_role_change(next_state);
+  gap_voter_.stop();
   leader_.reset();
   follower_.reset();
   view_change_.reset();
@@ -336,6 +339,8 @@ void Replica::start_recovery(std::string_view reason) {
   log_event(LogLevel::kWarning, "recovering", "{}; recovering from the other replicas", reason);
   end_role(ReplicaState::kRecovering);
   recovery_.emplace(context_, ++recovery_count_);
+  // The next incarnation voids its acknowledgements.
+  context_.gap_suffix.clear();
 }
 
 // Adopting a checkpoint skips entries, which the history must then fetch from peers. If every
@@ -345,6 +350,8 @@ void Replica::adopt_trimmed_prefixes() {
     for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
       const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
       commit_if_held(heartbeat.base_index, heartbeat.base_hash, heartbeat.commit_view);
+      if (const auto& anchor = heartbeat.gap_anchor)
+        commit_if_held(anchor->index, anchor->hash, anchor->view);
     });
     const CheckpointPoint published = context_.execution.get_summary().checkpoint;
     commit_if_held(published.point.index, published.point.hash, published.view);
@@ -400,7 +407,8 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
 void Replica::poll_catch_up() {
   std::optional<LogPage> page;
   if (!catch_up_.has_contradiction())
-    page = catch_up_.poll(follower_ && follower_->get_fetcher().lacks_many_payloads(),
+    page = catch_up_.poll((follower_ && follower_->get_fetcher().lacks_many_payloads()) ||
+                              (view_change_ && view_change_->lacks_many_payloads()),
                           is_executing_committed_entries());
   if (catch_up_.has_contradiction()) return discard_abandoned_state();
   if (!page) return;
@@ -416,6 +424,18 @@ void Replica::poll_catch_up() {
   if (follower_) follower_.emplace(context_, proxies_);
   if (view_change_) view_change_.emplace(context_);
   if (recovery_) recovery_->restart_copy();
+}
+
+void Replica::poll_gap() {
+  gap_voter_.poll(!leader_ && context_.is_streaming && !catch_up_.needs_checkpoint());
+  const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor();
+  if (!anchor) return;
+  if (is_gap_suffix_obsolete(context_)) return context_.gap_suffix.clear();
+  if (is_gap_filled(context_))
+    return restart_role(anchor->view, [&] { join_gap_suffix(context_); });
+  // No role asks for the gap while a view change waits for this replica's log.
+  context_.catch_up_index =
+      std::max(context_.catch_up_index, std::min(anchor->index, catch_up_.find_stored_end()));
 }
 
 void Replica::restart_role(View commit_view, const std::function<void()>& change_log) {

@@ -20,6 +20,7 @@
 #include "protocol/recovery/recovery.h"
 #include "protocol/recovery/registration.h"
 #include "protocol/sync/catch_up.h"
+#include "protocol/sync/gap_voter.h"
 #include "protocol/tracker/lag_tracker.h"
 
 namespace cidrel {
@@ -58,6 +59,7 @@ class Replica {
   ReplicaStatus get_status() const;
   void report_metrics(MetricSink& sink) const;
   const ReplicaLog& get_log() const { return context_.log; }
+  const GapSuffix& get_gap_suffix() const { return context_.gap_suffix; }
   LogId get_log_id() const { return context_.get_log_id(); }
   const LogLineage& get_lineage() const { return context_.metadata.get_lineage(); }
   // The log that the committed entries are known to belong to, or 0. Only nodes of that log may
@@ -157,6 +159,7 @@ class Replica {
   void commit_if_held(LogIndex index, Hash128 hash, View commit_view);
   void adopt_checkpoint(const CheckpointPoint& checkpoint);
   void poll_catch_up();
+  void poll_gap();
   // Ends the role, lets `change_log` advance the commit point, and resumes.
   void restart_role(View commit_view, const std::function<void()>& change_log);
   void discard_abandoned_state();
@@ -171,6 +174,7 @@ class Replica {
   LogExecutor executor_;
   LogCompactor compactor_;
   CatchUp catch_up_{context_};
+  GapVoter gap_voter_{context_};
   LagTracker lag_tracker_{context_};
   DiskMarks disk_marks_;
   LeadershipPolicy leadership_;

@@ -306,6 +306,7 @@ void Replica::send_heartbeats(ReplicaMask destinations, bool needs_answer) {
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     heartbeat.round_trips_us[replica] = context_.peers[replica].round_trip.get_low_quantile() / 1us;
   });
+  heartbeat.gap_anchor = context_.gap_suffix.get_anchor();
   heartbeat.peer_id_loss_count = find_highest_count(context_.peers, &Heartbeat::id_loss_count);
   for_each_replica(destinations, [&](ReplicaIndex replica) {
     const Peer& peer = context_.peers[replica];
@@ -334,6 +335,7 @@ void Replica::handle_from_replica(ReplicaIndex source, const Sync& sync) {
   if (source != context_.get_leader()) return;
   leader_timer_.record_message();
   if (follower_) follower_->handle_sync(sync);
+  gap_voter_.handle_sync(sync);
   if (recovery_ && recovery_->get_installer()) recovery_->get_installer()->handle_sync(sync);
 }
 
@@ -379,6 +381,7 @@ void Replica::handle_from_replica(ReplicaIndex, const PayloadReply& reply) {
   if (!reply.is_last) return;
   if (follower_) follower_->get_fetcher().record_last_payload_reply();
   if (view_change_) view_change_->record_last_payload_reply();
+  gap_voter_.record_last_payload_reply();
   if (recovery_ && recovery_->get_installer()) {
     recovery_->get_installer()->get_fetcher().record_last_payload_reply();
   }

@@ -52,6 +52,41 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
   cluster.heal();
 }
 
+void fail_during_catch_up(Cluster& cluster, Workload& workload) {
+  World& world = cluster.get_world();
+  Random& random = world.get_random();
+  const uint32_t fault_limit = Quorums(cluster.get_options().replica_count).get_fault_limit();
+  const auto crash_replicas_except = [&](ReplicaMask spared) {
+    ReplicaMask crashed = 0;
+    while (count_replicas(crashed) < fault_limit) {
+      crashed |= random.draw_element(cluster.get_replicas()).get_host_mask() & ~spared;
+    }
+    for_each_replica(crashed, [&](ReplicaIndex index) { cluster.get_replica(index).crash(); });
+    return crashed;
+  };
+  const ReplicaMask lagging_replicas = crash_replicas_except(0);
+  workload.require_progress(300);
+  for (ReplicaHost& replica : cluster.get_replicas()) {
+    if (!contains_replica(lagging_replicas, replica.get_index()))
+      replica.get_disk().set_read_time_per_byte(random.draw_log_uniform(1us, 10us));
+  }
+  for_each_replica(lagging_replicas,
+                   [&](ReplicaIndex index) { cluster.get_replica(index).start(); });
+  world.run_for(random.draw_log_uniform(100us, 20ms));
+  crash_replicas_except(lagging_replicas);
+  world.wait_until(
+      [&] {
+        return std::ranges::any_of(cluster.get_replicas(), [](const ReplicaHost& replica) {
+          return replica.get_node() &&
+                 replica.get_node()->get_replica().get_gap_suffix().get_anchor();
+        });
+      },
+      500ms);
+  world.run_for(random.draw_log_uniform(100us, 30ms));
+  for (ReplicaHost& replica : cluster.get_replicas()) replica.get_disk().set_read_time_per_byte({});
+  cluster.start_all();
+}
+
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();

@@ -12,6 +12,9 @@ namespace cidrel::simulation {
 void change_view_on_slow_links(Cluster& cluster, Workload& workload);
 // Cuts the replicas from each other but not from the proxies, and may crash some of them.
 void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload);
+// Up to f replicas miss a part of the log. While they fetch it from slow disks, others crash, so
+// that commits need them. The caller's random faults then meet their gaps.
+void fail_during_catch_up(Cluster& cluster, Workload& workload);
 // With f replicas down, others stop cleanly and reboot in turn. Each must return without an
 // operator.
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload, DiskOperator& disk_operator);

@@ -366,6 +366,15 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.1)) {
     reboot_beside_down_replicas(cluster, workload, disk_operator);
   }
+  if (!world.get_violation() && options.replica_count > 1 &&
+      options.replica.wal.catch_up_bytes > 0 &&
+      options.replica.protocol.log_memory_bytes < 256 << 10 && random.draw_chance(0.7)) {
+    require_normal_replicas(cluster);
+    fail_during_catch_up(cluster, workload);
+    run_with_faults(cluster, faults, 50);
+    if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
+    if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
+  }
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
   // A repair from peers would hide that the write-ahead log has dropped referenced commands.

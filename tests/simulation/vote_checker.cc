@@ -57,7 +57,10 @@ void VoteChecker::check_replica(const ReplicaHost& host, const ReplicaStatus& st
     return;
   }
   const ReplicaLog& log = host.get_node()->get_replica().get_log();
-  if (status.last_normal_view < view || status.sync_point < sync_point) {
+  const GapSuffix& suffix = host.get_node()->get_replica().get_gap_suffix();
+  const bool is_in_suffix = suffix.get_anchor() && suffix.get_anchor()->view == view &&
+                            suffix.get_last_index() >= sync_point;
+  if (!is_in_suffix && (status.last_normal_view < view || status.sync_point < sync_point)) {
     world_.report_violation("{} has lost its acknowledgement of index {} in view {}",
                             host.get_name(), sync_point, view);
   } else if (voted_point.index > log.get_base_index() &&

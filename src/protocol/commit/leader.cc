@@ -255,7 +255,9 @@ void Leader::tick() {
                      is_fast_quorum((followers & ~lagging_followers) | get_mask(context_.self)),
                      context_.wal.is_flush_awaited() ? context_.wal.get_flush_time() : 0ns);
   const ReplicaMask voters = context_.peers.select([&](const Peer& peer) {
-    return peer.is_voting(now, context_.get_view()) &&
+    const std::optional<GapAnchor>& anchor = peer.heartbeat.gap_anchor;
+    return (peer.is_voting(now, context_.get_view()) ||
+            (anchor && anchor->view == context_.get_view())) &&
            peer.has_answered_since(now - kMaxVoterEchoAge);
   });
   SubmitPolicy policy = get_policy();

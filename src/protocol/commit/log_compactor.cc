@@ -70,7 +70,8 @@ void LogCompactor::release_wal(bool has_new_checkpoint, LogIndex final_index) {
     context_.execution.request_checkpoint();
   }
   context_.log.index_committed_entries(context_.get_commit_view());
-  const WalSequence floor = context_.log.raise_wal_floor(checkpoint_index_);
+  const WalSequence floor =
+      context_.log.raise_wal_floor(checkpoint_index_, context_.gap_suffix.get_first_sequence());
   if (!has_new_checkpoint && floor <= released_floor_ + 1) return;
 
   // The newest metadata record must survive the release.

@@ -65,6 +65,10 @@ ViewChangeLog ViewChange::describe_log() const {
 
 bool ViewChange::is_log_durable() const { return context_.wal.get_durable_sequence() >= barrier_; }
 
+bool ViewChange::can_describe_log() const {
+  return is_log_durable() && !context_.gap_suffix.get_anchor();
+}
+
 bool ViewChange::is_in_epoch() const {
   return get_epoch(context_.metadata.get().last_normal_view) == get_epoch(context_.get_view());
 }
@@ -112,7 +116,7 @@ ViewChange::Progress ViewChange::poll_follower() {
     installer_.emplace(context_, leader, heartbeat.view_start_index);
   }
   if (!installer_) {
-    if (is_log_durable() && context_.is_due(log_timer_.get_due_time())) {
+    if (can_describe_log() && context_.is_due(log_timer_.get_due_time())) {
       context_.outbox.send(PeerId{leader}, describe_log());
       log_timer_.record_attempt(context_.now.monotonic, kLogResendInterval);
     }
@@ -140,7 +144,7 @@ ViewChange::Progress ViewChange::poll_candidate() {
   // A log from before an accepted loss counts toward the majority, since its replica has voted
   // for nothing in this epoch. It is never chosen, because the candidate's last normal view is
   // higher.
-  if (!is_installed_ && !rebuild_ && is_log_durable() && is_in_epoch()) select_logs();
+  if (!is_installed_ && !rebuild_ && can_describe_log() && is_in_epoch()) select_logs();
   if (rebuild_) {
     const bool has_suffix_keys = fetch_suffix_keys();
     if (!rebuild_->has_chosen_suffix) {

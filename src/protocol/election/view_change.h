@@ -35,6 +35,10 @@ class ViewChange {
   void handle_sync(ReplicaIndex source, const Sync& sync);
   void record_last_payload_reply();
   Progress poll();
+  // See LogFetcher::lacks_many_payloads().
+  bool lacks_many_payloads() {
+    return installer_ && installer_->get_fetcher().lacks_many_payloads();
+  }
 
   // For how long the candidate has not advanced.
   Duration get_idle_duration() const { return context_.now.monotonic - last_progress_time_; }
@@ -70,6 +74,8 @@ class ViewChange {
 
   ViewChangeLog describe_log() const;
   bool is_log_durable() const;
+  // False while the log lacks acknowledged entries; see GapVoter.
+  bool can_describe_log() const;
   // Whether the replica has been normal since the last accepted loss.
   bool is_in_epoch() const;
   Progress poll_follower();

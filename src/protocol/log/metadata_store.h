@@ -43,6 +43,13 @@ class MetadataStore {
     if (is_leader || metadata_.disk_state != DiskState::kRegistered)
       set_disk_state(DiskState::kConfirmed);
   }
+  // Makes `view`, in which the replica has acknowledged a GapSuffix, the last normal one.
+  void install_acknowledged_view(View view, uint8_t designated_quorum) {
+    CIDREL_ASSERT(view > metadata_.last_normal_view && view <= metadata_.view,
+                  "view {}, last normal view {}", view, metadata_.last_normal_view);
+    modify().last_normal_view = view;
+    modify().designated_quorum = designated_quorum;
+  }
   void set_disk_state(DiskState disk_state) {
     CIDREL_ASSERT(disk_state != DiskState::kCopied && disk_state != DiskState::kNewlyFormatted,
                   "disk state {}", static_cast<int>(disk_state));

@@ -375,9 +375,9 @@ void ReplicaLog::trim_first_entry() {
   synced_.pop_front();
 }
 
-WalSequence ReplicaLog::raise_wal_floor(LogIndex index) {
+WalSequence ReplicaLog::raise_wal_floor(LogIndex index, WalSequence max_floor) {
   chunks_.drop_through(std::min(index, get_stored_index()));
-  WalSequence floor = chunks_.find_floor(index, wal_.get_last_sequence() + 1);
+  WalSequence floor = chunks_.find_floor(index, std::min(max_floor, wal_.get_last_sequence() + 1));
   for (LogIndex next = get_indexed_index() + 1; next <= get_last_index(); ++next) {
     floor = std::min(floor, get_keyed_batch(next).first_sequence);
   }

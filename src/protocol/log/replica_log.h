@@ -156,7 +156,7 @@ class ReplicaLog {
   void trim_first_entry();
   // Returns the oldest record that the entries after `index` and the staged entries need. From now
   // on, a payload in an older record is written again when it is needed.
-  WalSequence raise_wal_floor(LogIndex index);
+  WalSequence raise_wal_floor(LogIndex index, WalSequence max_floor = {UINT64_MAX});
 
  private:
   struct UnsyncedEntry : KeyedBatch {

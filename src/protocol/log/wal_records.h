@@ -6,6 +6,7 @@
 #include "protocol/log/log_page.h"
 #include "protocol/log/write_ahead_log.h"
 #include "protocol/types/disk_state.h"
+#include "protocol/types/gap_anchor.h"
 #include "protocol/types/quorum.h"
 #include "protocol/types/tagged_variant.h"
 #include "protocol/types/view_history.h"
@@ -112,10 +113,17 @@ struct ShutdownRecord {
   CIDREL_FIELDS(named_peers, tokens)
 };
 
+// Extends the GapSuffix, or repeats a part of it. Without keys, it ends the suffix.
+struct GapSuffixRecord {
+  GapAnchor anchor;
+  KeyRange range;
+  CIDREL_FIELDS(anchor, range)
+};
+
 // The order of the alternatives is part of the disk format.
 using WalRecord =
     std::variant<Metadata, PayloadRecord, AcceptRecord, SyncRecord, StageRecord, InstallRecord,
-                 IndexRecord, PageRecord, ViewHistoryRecord, ShutdownRecord>;
+                 IndexRecord, PageRecord, ViewHistoryRecord, ShutdownRecord, GapSuffixRecord>;
 
 // Names an entry by the record with its payload, usually in one byte.
 struct EntryReference {

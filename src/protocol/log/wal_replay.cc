@@ -40,6 +40,7 @@ void WalReplay::handle_gap() {
 
 void WalReplay::set_metadata(const Metadata& metadata) {
   metadata_ = metadata;
+  if (!metadata.is_complete()) gap_suffix_ = {};
   if (!is_known_disk_state(metadata.disk_state) || metadata.disk_state == DiskState::kCopied) {
     error_ = make_error("write-ahead log record {} has the unknown disk state {}", sequence_,
                         static_cast<int>(metadata.disk_state));
@@ -109,6 +110,21 @@ void WalReplay::apply(const InstallRecord& record) {
   // Only this record makes the lost ones irrelevant. A plain Metadata record after a gap may have
   // been written before the damage.
   has_gap_ = false;
+}
+
+// A record whose predecessors or payloads have been released precedes a rewrite or the suffix's
+// end.
+void WalReplay::apply(const GapSuffixRecord& record) {
+  if (gap_suffix_.anchor != record.anchor) gap_suffix_ = {};
+  std::deque<KeyedBatch>& entries = gap_suffix_.entries;
+  size_t offset = record.range.first_index - (record.anchor.index + 1);
+  for (const OrderKey& key : record.range.keys) {
+    KeyedBatch entry = resolve_key(key);
+    if (offset > entries.size() || !entry.batch) return;
+    // A rewrite may have been interrupted, so the earlier records stay needed.
+    if (offset++ == entries.size()) entries.push_back(std::move(entry));
+    gap_suffix_.anchor = record.anchor;
+  }
 }
 
 KeyedBatch WalReplay::resolve_key(const OrderKey& key) const {
@@ -240,6 +256,7 @@ Result<RestoredReplica> WalReplay::finish() {
     }
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
+  if (!metadata_.is_complete()) gap_suffix_ = {};
   metadata_.view = std::max(metadata_.view, stored_.view);
   const View commit_view =
       std::max(stored_.view, metadata_.is_complete() ? metadata_.last_normal_view : View{});
@@ -247,9 +264,10 @@ Result<RestoredReplica> WalReplay::finish() {
   staged_.clear();
   accepted_.clear();
   accepted_at_gaps_.clear();
-  return RestoredReplica{std::move(pool_), std::move(log),       metadata_,  commit_view,
-                         lineage_,         std::move(fragments), held_index, checkpoint_epoch_,
-                         view_history_,    shutdown_record_};
+  return RestoredReplica{
+      std::move(pool_),      std::move(log), metadata_,         commit_view,   lineage_,
+      std::move(fragments),  held_index,     checkpoint_epoch_, view_history_, shutdown_record_,
+      std::move(gap_suffix_)};
 }
 
 }  // namespace cidrel

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "protocol/log/gap_suffix.h"
 #include "protocol/log/log_fragments.h"
 #include "protocol/log/replica_log.h"
 #include "protocol/log/wal_records.h"
@@ -31,6 +32,7 @@ struct RestoredReplica {
   uint64_t checkpoint_epoch = 0;  // The highest among the recorded keys that the checkpoint covers.
   ViewHistory view_history;
   ShutdownRecord shutdown_record;
+  RestoredGapSuffix gap_suffix;
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
@@ -59,6 +61,7 @@ class WalReplay : public WalReplayHandler {
   void apply(const InstallRecord& record);
   void apply(const IndexRecord& record);
   void apply(const PageRecord& record);
+  void apply(const GapSuffixRecord& record);
   // The entries of a page after damage become holes, whose payloads are among the fragments.
   void keep_detached_page(const LogPage& page);
   void accept_chunk(const LogRange& range, WalSequence first_sequence);
@@ -89,6 +92,7 @@ class WalReplay : public WalReplayHandler {
   std::optional<LogLineage> lineage_ = LogLineage{};
   ViewHistory view_history_;
   ShutdownRecord shutdown_record_;
+  RestoredGapSuffix gap_suffix_;
   // Both start after the base. An entry without a batch is a hole: its records have been
   // released, which is legitimate if a later record replaces it.
   std::vector<KeyedBatch> synced_;

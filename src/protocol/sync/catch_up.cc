@@ -45,7 +45,9 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   }
   if (sources.empty()) return;
   CIDREL_PROBE("protocol.state_transfer_requested");
-  context.execution.request_state_transfer(minimum_index, sources, allows_history_gap);
+  // The GapSuffix may hold the last copy of an entry that the peers have lost.
+  context.execution.request_state_transfer(minimum_index, sources,
+                                           allows_history_gap && !context.gap_suffix.get_anchor());
 }
 
 LogIndex CatchUp::find_stored_end() const {

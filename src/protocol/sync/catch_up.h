@@ -26,6 +26,8 @@ class CatchUp {
   void handle_role_change(ReplicaState next_state);
   void cancel();
 
+  // The end of the committed entries on the disks of the live peers.
+  LogIndex find_stored_end() const;
   bool is_active() const { return stream_.has_value(); }
   // New batches would only take bandwidth from the stream.
   bool is_far_behind() const { return is_active() && subscription_time_ == kNever; }
@@ -35,7 +37,6 @@ class CatchUp {
 
  private:
   void track_transfer_progress();
-  LogIndex find_stored_end() const;
   LogIndex choose_end_index(bool is_required);
   std::optional<LogPage> take_next_page();
 

@@ -132,7 +132,7 @@ void LogFetcher::poll() {
     finish_round();
   const bool needs_keys = !previous_hash_ || get_first_missing_index() <= target_index_;
   // The stream's next page would replace whatever is fetched here.
-  if (!needs_keys || context_.is_streaming) return;
+  if (!needs_keys || (yields_to_stream_ && context_.is_streaming)) return;
   const uint64_t burst_count = choose_fetch_window(context_, source_).burst_count;
   if (keys_.size() + burst_count * kMaxKeysPerRequest <= burst_count * kQueuedKeysPerBurst &&
       context_.is_due(timer_.get_due_time())) {

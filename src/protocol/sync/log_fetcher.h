@@ -22,6 +22,8 @@ class LogFetcher {
 
   // Asks for the keys through `index`.
   void extend_target(LogIndex index) { target_index_ = std::max(target_index_, index); }
+  // For entries that the pages of a CatchUp will not reach soon.
+  void keep_fetching_beside_stream() { yields_to_stream_ = false; }
   void handle_sync(const Sync& sync);
   void record_last_payload_reply() { payload_fetcher_.record_last_reply(); }
   // Asks for missing keys. When the source has trimmed them, starts a CatchUp.
@@ -72,6 +74,7 @@ class LogFetcher {
   std::optional<std::pair<LogIndex, MonotonicTime>> lag_sample_;
   bool was_last_sample_slow_ = false;
   bool is_lagging_ = false;
+  bool yields_to_stream_ = true;
   bool was_last_batch_forwarded_ = true;  // It predicts the kind of a missing one.
   std::optional<MonotonicTime> payload_wait_start_;
   PayloadFetcher payload_fetcher_;

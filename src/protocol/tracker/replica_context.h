@@ -87,6 +87,7 @@ struct ReplicaContext {
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
         fetched_buffer(late_buffer),
         log(wal, std::move(restored.log)),
+        gap_suffix(wal, std::move(restored.gap_suffix)),
         metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{}),
                  std::move(restored.view_history), restored.shutdown_record),
         peer_tokens(replica_identity.shared_tokens, boot_nonce),
@@ -166,6 +167,7 @@ struct ReplicaContext {
 
   // The current role, or Replica between roles. LogCompactor trims, and DiskMarks adds marks.
   ReplicaLog log;
+  GapSuffix gap_suffix;
   MetadataStore metadata;
   ClusterClock clock;
   PeerTokens peer_tokens;  // Replica and IncarnationRecorder.

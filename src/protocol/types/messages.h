@@ -7,6 +7,7 @@
 #include "base/log_point.h"
 #include "base/message_sender.h"
 #include "clock/cluster_clock.h"
+#include "protocol/types/gap_anchor.h"
 #include "protocol/types/quorum.h"
 #include "protocol/types/replica_status.h"
 #include "protocol/types/tagged_variant.h"
@@ -228,6 +229,8 @@ struct Heartbeat {
   // Passed on, so that a replica that has lost its disk relearns the mark of one that is down.
   PerReplica<DiskMark> recorded_marks{};
   uint64_t view_start_checksum = 0;  // The leader answers a different one with its ViewHistory.
+  // A peer that holds this prefix learns that it is committed, and can then serve it.
+  std::optional<GapAnchor> gap_anchor;
   // The following fields are about the receiver.
   uint64_t sequence = 0;  // Counts the heartbeats to it, from 1.
   uint64_t echoed_boot_nonce = 0;
@@ -245,7 +248,7 @@ struct Heartbeat {
                 last_index, view_start_index, policy, delays, incarnations, digest, own_mark,
                 is_role_durable, recorded_marks, view_start_checksum, sequence, echoed_boot_nonce,
                 echo, comparison_point, id_loss_count, peer_id_loss_count, token, revoked_token,
-                knew_receiver_before_bootstrap, loss_percent, relayed_witnesses)
+                knew_receiver_before_bootstrap, loss_percent, relayed_witnesses, gap_anchor)
 };
 
 // A range of the sender's log. The leader sends it unasked; it also answers a KeyRequest.

@@ -1,7 +1,5 @@
 // A replica with an intact disk catches up from the logs on its peers' disks.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -36,10 +34,13 @@ class LogStreamScenario : public Scenario {
     }
   }
   // The log's buffers hold about as long a time of that load as the defaults do of 60 MB/s.
-  void start_cluster_for_appends(uint64_t log_memory_bytes = 2 << 20) {
+  void start_cluster_for_appends(uint64_t log_memory_bytes = 2 << 20,
+                                 uint64_t max_wal_bytes = WalOptions().max_bytes) {
     options_.replica.protocol.log_memory_bytes = log_memory_bytes;
-    options_.replica.wal = {
-        .buffer_bytes = 512 << 10, .segment_bytes = 256 << 10, .flush_bytes = 16 << 10};
+    options_.replica.wal = {.max_bytes = max_wal_bytes,
+                            .buffer_bytes = 512 << 10,
+                            .segment_bytes = 256 << 10,
+                            .flush_bytes = 16 << 10};
     options_.replica.storage.checkpoint_interval_bytes = 1 << 20;
     options_.replica.storage.transfer.scrub_interval = 1h;
     options_.replica.dedup = {};
@@ -57,6 +58,28 @@ class LogStreamScenario : public Scenario {
   uint64_t count_uncommitted_entries(ReplicaIndex index) {
     return entry_count_ - get_replica(index).get_status().commit_position.value;
   }
+
+  bool has_gap(ReplicaIndex index) {
+    return get_replica(index).get_node()->get_replica().get_gap_suffix().get_anchor().has_value();
+  }
+  void set_read_time_per_byte(Duration duration) {
+    for (ReplicaHost& replica : cluster_->get_replicas())
+      replica.get_disk().set_read_time_per_byte(duration);
+  }
+  // Of three replicas, the leader and replica 2 commit five credits before the latter's gap is
+  // filled.
+  void commit_credits_after_a_gap() {
+    get_replica(2).crash();
+    append_entries_for(2s);
+    get_replica(0).get_disk().set_read_time_per_byte(300ns);
+    get_replica(1).crash();
+    get_replica(2).start();
+    const MonotonicTime start_time = world_.get_time();
+    commit_credits(0, "alice", 5);
+    EXPECT_LT(world_.get_time() - start_time, 200ms);
+    EXPECT_TRUE(has_gap(2));
+  }
+  int64_t read_balance() { return call_command(0, {"LEDGER.BALANCE", "alice"}).balance; }
 
   // The new view needs replicas 3 and 4.
   void expect_prompt_failover_without_checkpoint() {
@@ -236,20 +259,63 @@ TEST_P(LogStreamScenario, SmallestLogMemoryStillYieldsPagesOfManyEntries) {
   EXPECT_LT(count_probe_hits("protocol.log_page_streamed"), 200);
 }
 
-// An expected failure: journal/bugs/majority_with_lagging_replica_stops_commits.md is open.
-TEST_P(LogStreamScenario, KnownIssueMajorityThatNeedsALaggingReplicaCommitsOnlyAfterItsFetch) {
+TEST_P(LogStreamScenario, MajorityThatNeedsALaggingReplicaCommitsDuringItsFetch) {
   options_.replica_count = 3;
   start_cluster_for_appends();
+  commit_credits_after_a_gap();
+  while (has_gap(2)) {
+    append_entries_for(10ms);
+    ASSERT_LT(entry_count_ + 5 - get_replica(0).get_status().commit_position.value, 20);
+  }
+  set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, EntriesAfterAGapSurviveARestartAndTheLossOfTheLeadersDisk) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  commit_credits_after_a_gap();
+  get_replica(0).wipe_disk();
   get_replica(2).crash();
-  append_entries_for(2s);
-  get_replica(0).get_disk().set_read_time_per_byte(300ns);
-  get_replica(1).crash();
+  for (const ReplicaIndex index : {1, 2}) get_replica(index).start();
+  ASSERT_TRUE(has_gap(2));
+  EXPECT_EQ(read_balance(), 5);
+  set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, EntriesAfterAGapDoNotPinTheWriteAheadLog) {
+  options_.replica_count = 3;
+  start_cluster_for_appends(2 << 20, 1 << 20);
+  commit_credits_after_a_gap();
+  wait_until("a rewrite", [&] { return count_probe_hits("protocol.gap_suffix_rewritten") > 0; });
+  world_.run_for(50ms);
+  get_replica(2).crash();
   get_replica(2).start();
+  ASSERT_TRUE(has_gap(2));
+  wait_until("the end of the gap", [&] {
+    EXPECT_LE(get_replica(2).get_node()->get_wal().get_retained_bytes(), 1u << 20);
+    return !has_gap(2) || HasFailure();
+  });
+  set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, FailoverWhileAZoneCatchesUpIsPrompt) {
+  start_cluster_for_appends();
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
+  append_entries_for(3s);
+  set_read_time_per_byte(1us);
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).start();
+  append_entries_for(300ms);
+  EXPECT_EQ(count_probe_hits("protocol.gap_vote_started"), 0);
+  get_replica(0).wipe_disk();
   const MonotonicTime start_time = world_.get_time();
-  commit_credits(0, "alice", 1);
-  const Duration commit_latency = world_.get_time() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 500ms), "commit_latency");
-  get_replica(0).get_disk().set_read_time_per_byte({});
+  commit_credits(0, "alice", 5);
+  EXPECT_LT(world_.get_time() - start_time, 100ms);
+  ASSERT_TRUE(has_gap(3) || has_gap(4));
+
+  // One replica is left with the prefix, and the next view needs the other two.
+  cluster_->find_leader()->wipe_disk();
+  set_read_time_per_byte({});
+  EXPECT_EQ(read_balance(), 5);
 }
 
 TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {

@@ -1,0 +1,67 @@
+#include "protocol/log/gap_suffix.h"
+
+#include "base/assert.h"
+
+namespace cidrel {
+
+GapSuffix::GapSuffix(WriteAheadLog& wal, RestoredGapSuffix restored)
+    : writer_(wal), anchor_(restored.anchor), entries_(std::move(restored.entries)) {
+  for (const KeyedBatch& entry : entries_) {
+    memory_bytes_ += entry.batch->get_memory_bytes();
+    first_sequence_ = std::min(first_sequence_, entry.first_sequence);
+  }
+}
+
+bool GapSuffix::continues(const LogPoint& point) const {
+  if (point.index < anchor_->index || point.index > get_last_index()) return false;
+  Hash128 hash = anchor_->hash;
+  for (size_t offset = 0; offset < point.index - anchor_->index; ++offset) {
+    hash = hash + compute_key_hash(entries_[offset].key);
+  }
+  return hash == point.hash;
+}
+
+WalSequence GapSuffix::append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries) {
+  CIDREL_ASSERT(anchor_.value_or(anchor) == anchor && !entries.empty(), "view {}, index {}",
+                anchor.view, anchor.index);
+  anchor_ = anchor;
+  const size_t first_offset = entries_.size();
+  for (KeyedBatch& entry : entries) {
+    entry.batch->was_synced = true;
+    memory_bytes_ += entry.batch->get_memory_bytes();
+    entries_.push_back(std::move(entry));
+  }
+  return write_records(first_offset);
+}
+
+void GapSuffix::rewrite_records() {
+  first_sequence_ = kNoSequence;
+  write_records(0);
+}
+
+WalSequence GapSuffix::write_records(size_t first_offset) {
+  constexpr size_t kMaxKeyCount = 4096;
+  WalSequence sequence;
+  for (size_t offset = first_offset; offset < entries_.size();) {
+    GapSuffixRecord record{*anchor_, {anchor_->index + offset + 1, {}}};
+    for (; offset < entries_.size() && record.range.keys.size() < kMaxKeyCount; ++offset) {
+      const KeyedBatch& entry = entries_[offset];
+      Batch& batch = *entry.batch;
+      batch.payload_sequence = writer_.append(PayloadRecord{entry.key}, *batch.payload);
+      first_sequence_ = std::min(first_sequence_, batch.payload_sequence);
+      record.range.keys.push_back(entry.key);
+    }
+    sequence = writer_.append(record);
+  }
+  return sequence;
+}
+
+void GapSuffix::clear() {
+  if (!std::exchange(anchor_, std::nullopt)) return;
+  entries_.clear();
+  memory_bytes_ = 0;
+  first_sequence_ = kNoSequence;
+  writer_.append(GapSuffixRecord{});
+}
+
+}  // namespace cidrel

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "protocol/log/replica_log.h"
+
+namespace cidrel {
+
+// What a replay of the write-ahead log yields.
+struct RestoredGapSuffix {
+  std::optional<GapAnchor> anchor;
+  std::deque<KeyedBatch> entries;
+};
+
+// The entries of one view's log that follow a committed prefix which this replica still lacks. The
+// replica may have acknowledged them, so they stay beside its log, unchanged, until they join it.
+// See journal/gap-votes.md.
+class GapSuffix {
+ public:
+  GapSuffix(WriteAheadLog& wal, RestoredGapSuffix restored);
+
+  // Set while the suffix has entries.
+  const std::optional<GapAnchor>& get_anchor() const { return anchor_; }
+  const std::deque<KeyedBatch>& get_entries() const { return entries_; }
+  LogIndex get_last_index() const {
+    return anchor_ ? anchor_->index + entries_.size() : LogIndex();
+  }
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
+  // The oldest record that a replay needs for the suffix.
+  WalSequence get_first_sequence() const { return first_sequence_; }
+  // Whether the suffix continues a log that ends at `point`.
+  bool continues(const LogPoint& point) const;
+
+  // Returns the record that an acknowledgement must wait for. `anchor` is that of any earlier call.
+  WalSequence append_entries(const GapAnchor& anchor, std::vector<KeyedBatch> entries);
+  // Stores the suffix again, so that the pages after its first record can be released.
+  void rewrite_records();
+  void clear();
+
+ private:
+  static constexpr WalSequence kNoSequence{UINT64_MAX};
+
+  WalSequence write_records(size_t first_offset);
+
+  WalRecordWriter writer_;
+  std::optional<GapAnchor> anchor_;
+  std::deque<KeyedBatch> entries_;
+  uint64_t memory_bytes_ = 0;
+  WalSequence first_sequence_ = kNoSequence;
+};
+
+}  // namespace cidrel

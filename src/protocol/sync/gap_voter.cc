@@ -1,0 +1,178 @@
+#include "protocol/sync/gap_voter.h"
+
+#include "base/coverage.h"
+#include "base/logging.h"
+
+namespace cidrel {
+namespace {
+
+// A busy replica sends three heartbeats in this time.
+constexpr Duration kVoterTimeout = 30ms;
+constexpr Duration kGapAckResendInterval = 2ms;
+
+}  // namespace
+
+void GapVoter::handle_sync(const Sync& sync) {
+  if (sync.commit_point > leader_commit_point_ || leader_last_index_ <= leader_commit_point_)
+    commit_time_ = context_.now.monotonic;
+  leader_commit_point_ = std::max(leader_commit_point_, sync.commit_point);
+  leader_last_index_ = std::max(leader_last_index_, sync.last_index);
+  designated_quorum_ = sync.designated_quorum;
+  if (!fetcher_) return;
+  fetcher_->extend_target(sync.last_index);
+  fetcher_->handle_sync(sync);
+}
+
+void GapVoter::record_last_payload_reply() {
+  if (fetcher_) fetcher_->record_last_payload_reply();
+}
+
+void GapVoter::stop() {
+  fetcher_.reset();
+  pending_indexes_.clear();
+  leader_commit_point_ = leader_last_index_ = durable_index_ = reported_index_ = {};
+}
+
+bool GapVoter::is_needed() {
+  const MonotonicTime now = context_.now.monotonic;
+  const Metadata& metadata = context_.metadata.get();
+  const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
+  if (leader_last_index_ <= leader_commit_point_ || !leader.is_leading ||
+      leader.view != metadata.view || metadata.disk_state != DiskState::kConfirmed ||
+      get_epoch(metadata.last_normal_view) != get_epoch(metadata.view) ||
+      context_.metadata.get_lineage().is_renewal_pending()) {
+    return false;
+  }
+  // A later anchor would drop entries of which this replica may hold one of the last copies.
+  if (const auto& anchor = context_.gap_suffix.get_anchor())
+    return anchor->view == metadata.view &&
+           context_.gap_suffix.get_last_index() >= leader.base_index;
+  const ReplicaMask voters = context_.peers.select([&](const Peer& peer) {
+    return peer.is_voting(now, metadata.view) && peer.heartbeat.sync_point >= leader.stored_index &&
+           peer.last_receive_time > now - kVoterTimeout;
+  });
+  return leader.stored_index > context_.log.get_last_index() &&
+         count_replicas(voters | get_mask(context_.get_leader())) <
+             context_.quorums.get_majority() &&
+         context_.is_due(commit_time_ + kVoterTimeout / 3);
+}
+
+void GapVoter::start_fetcher() {
+  const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
+  const GapSuffix& suffix = context_.gap_suffix;
+  anchor_ = suffix.get_anchor().value_or(GapAnchor{.view = context_.get_view(),
+                                                   .index = leader_commit_point_,
+                                                   .view_start_index = leader.view_start_index,
+                                                   .designated_quorum = designated_quorum_});
+  const LogIndex last_index = std::max(anchor_.index, suffix.get_last_index());
+  fetcher_.emplace(context_, context_.get_leader(), last_index + 1);
+  fetcher_->keep_fetching_beside_stream();
+  fetcher_->extend_target(leader_last_index_);
+  if (suffix.get_anchor())
+    pending_indexes_.emplace_back(context_.wal.get_last_sequence(), last_index);
+}
+
+void GapVoter::poll(bool may_start) {
+  GapSuffix& suffix = context_.gap_suffix;
+  const uint64_t streamed_bytes = context_.counters.streamed_bytes;
+  if (!suffix.get_anchor()) {
+    streamed_bytes_at_rewrite_ = streamed_bytes;
+  } else if (context_.wal.is_at_size_limit() &&
+             streamed_bytes - streamed_bytes_at_rewrite_ > 2 * suffix.get_memory_bytes()) {
+    CIDREL_PROBE("protocol.gap_suffix_rewritten");
+    streamed_bytes_at_rewrite_ = streamed_bytes;
+    suffix.rewrite_records();
+  }
+
+  if (!fetcher_ && may_start && is_needed()) start_fetcher();
+  if (!fetcher_) return;
+  // The leader has trimmed the next entry, so a majority commits without this replica.
+  if (fetcher_->get_next_index() <= context_.peers[context_.get_leader()].heartbeat.base_index)
+    return stop();
+  // While the log is streamed, this memory holds nothing else.
+  if (suffix.get_memory_bytes() <
+          context_.options.log_memory_bytes + context_.options.max_uncommitted_bytes ||
+      suffix.get_last_index() < anchor_.view_start_index) {
+    store_entries();
+    fetcher_->poll();
+  }
+  send_acknowledgement();
+}
+
+void GapVoter::store_entries() {
+  GapSuffix& suffix = context_.gap_suffix;
+  if (!fetcher_->get_previous_hash()) return;
+  std::vector<KeyedBatch> entries = fetcher_->pop_entries(
+      suffix.get_anchor() ? suffix.get_entries().back().key : OrderKey{}, leader_last_index_);
+  if (entries.empty()) return;
+  if (!suffix.get_anchor()) {
+    CIDREL_PROBE("protocol.gap_vote_started");
+    log_event(LogLevel::kInfo, "gap_vote_started",
+              "acknowledging the entries after index {}, while the log ends at index {}",
+              anchor_.index, context_.log.get_commit_point());
+    anchor_.hash = *fetcher_->get_previous_hash();
+  }
+  const WalSequence sequence = suffix.append_entries(anchor_, std::move(entries));
+  pending_indexes_.emplace_back(sequence, suffix.get_last_index());
+  context_.wake_at(context_.now.monotonic);
+}
+
+void GapVoter::send_acknowledgement() {
+  for (; !pending_indexes_.empty() &&
+         pending_indexes_.front().first <= context_.wal.get_durable_sequence();
+       pending_indexes_.pop_front()) {
+    durable_index_ = pending_indexes_.front().second;
+  }
+  // A replica counts in a view only once it has the view's whole first log.
+  if (durable_index_ < anchor_.view_start_index || durable_index_ <= leader_commit_point_ ||
+      (durable_index_ == reported_index_ &&
+       !context_.is_due(last_ack_time_ + kGapAckResendInterval))) {
+    return;
+  }
+  reported_index_ = durable_index_;
+  last_ack_time_ = context_.now.monotonic;
+  context_.outbox.multicast(context_.peers.select([&](const Peer& peer) {
+    return peer.is_voting(context_.now.monotonic, anchor_.view);
+  }) | get_mask(context_.get_leader()),
+                            SyncAck{anchor_.view, durable_index_});
+}
+
+bool is_gap_filled(const ReplicaContext& context) {
+  return context.log.get_commit_point() >= context.gap_suffix.get_anchor()->index;
+}
+
+bool is_gap_suffix_obsolete(const ReplicaContext& context) {
+  const View view = context.gap_suffix.get_anchor()->view;
+  return context.metadata.get().last_normal_view > view ||
+         get_epoch(context.get_view()) != get_epoch(view);
+}
+
+void join_gap_suffix(ReplicaContext& context) {
+  CIDREL_PROBE("protocol.gap_suffix_joined");
+  GapSuffix& suffix = context.gap_suffix;
+  ReplicaLog& log = context.log;
+  const GapAnchor anchor = *suffix.get_anchor();
+  // If the suffix does not continue the log, that is longer or has a later view's committed
+  // entries.
+  const auto for_each_entry_after = [&](LogIndex index, const auto& function) {
+    if (!suffix.continues(log.get_point(index))) return;
+    for (size_t offset = index - anchor.index; offset < suffix.get_entries().size(); ++offset) {
+      function(suffix.get_entries()[offset]);
+    }
+  };
+  if (context.metadata.get().last_normal_view == anchor.view) {
+    for_each_entry_after(log.get_sync_point(), [&](const KeyedBatch& entry) {
+      log.append_synced(entry.key, entry.batch);
+    });
+    log.write_sync_marker();
+  } else if (suffix.get_last_index() >= anchor.view_start_index) {
+    log.discard_staged();
+    for_each_entry_after(log.get_commit_point(),
+                         [&](const KeyedBatch& entry) { log.stage(entry.key, entry.batch); });
+    context.metadata.install_acknowledged_view(anchor.view, anchor.designated_quorum);
+    log.install_staged(context.metadata.get());
+  }
+  suffix.clear();
+}
+
+}  // namespace cidrel
