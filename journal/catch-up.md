@@ -46,3 +46,6 @@ The cases that had needed the first limit got their own fixes, and pass in the s
 **Not built: a checkpoint instead of a long log.** Runs of request IDs differ between replicas, so that copies the whole
 index, and the history of the gap as well. It can gain at most the ratio of the fetch rate to the execution rate. Beyond
 `wal.catch_up_bytes` it happens anyway.
+
+**Open.** In one of 1,900 simulator seeds, a replacement that restarted during its backfill stayed `recovering`, after its
+peers had trimmed the missing range into the archive. The cause was not found.

@@ -1,4 +1,4 @@
-# The leader hardly waits for a replica behind a slow link (open)
+# The leader hardly waits for a replica behind a slow link
 
 - **Found by:** A tester model.
 - **Symptom:** One of three replicas received 6 MB/s under a load of 11 MB/s. [The limit](rebuilt_replica_never_catches_up.md)
@@ -8,5 +8,5 @@
   page in the first 13 s, whose cause was not examined.
 - **Tried without success:** A stall bound of 4 s. The limit then started, but the lag still grew from 239 to 295 MB in
   25 s. Probably a rate from 4 s of such bursts is often below the minimum of 4 MB/s.
-- **Test:** `CatchUpThrottleScenario.KnownIssueReplicaThatAdvancesInBurstsIsNotWaitedFor` expects the failure. Pauses of
-  the replica's storage take the place of the link.
+- **Outcome:** [The limit is gone](../catch-up.md). A replica whose link is slower than the compressed log stays behind.
+- **Test:** `LaggingReplicaScenario.ReplicaThatAdvancesInBurstsCatchesUpInEach`.
