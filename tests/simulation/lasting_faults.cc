@@ -52,6 +52,17 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload) {
   cluster.heal();
 }
 
+void slow_down_all_commits(Cluster& cluster, Workload& workload) {
+  Random& random = cluster.get_world().get_random();
+  const RuleId rule =
+      cluster.get_network().add_rule({.sources = kAllProxies,
+                                      .action = LinkRule::Action::kDelay,
+                                      .delay = random.draw_log_uniform(30ms, 90ms)});
+  cluster.get_world().run_for(2s);
+  cluster.get_network().remove_rule(rule);
+  workload.require_progress(100);
+}
+
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();

@@ -12,6 +12,8 @@ namespace cidrel::simulation {
 void change_view_on_slow_links(Cluster& cluster, Workload& workload);
 // Cuts the replicas from each other but not from the proxies, and may crash some of them.
 void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload);
+// Commits take longer than the proxies' target delay. Their flow control must recover afterwards.
+void slow_down_all_commits(Cluster& cluster, Workload& workload);
 // With f replicas down, others stop cleanly and reboot in turn. Each must return without an
 // operator.
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload, DiskOperator& disk_operator);

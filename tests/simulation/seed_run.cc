@@ -366,6 +366,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
   if (!world.get_violation() && options.replica_count > 1 && random.draw_chance(0.1)) {
     reboot_beside_down_replicas(cluster, workload, disk_operator);
   }
+  if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
   workload.stop();
   if (cluster.wait_for_convergence()) cluster.verify_history();
   // A repair from peers would hide that the write-ahead log has dropped referenced commands.
