@@ -30,6 +30,7 @@ std::map<pid_t, std::vector<int>> pinned_cores;
 std::atomic<bool> has_pinned_thread = false;
 std::vector<int> last_shared_cores;
 StarvationDetector starvation_detector;
+Descriptor starvation_socket;  // Holds one of the names of kStarvedName.
 
 // Unreserved cores are scarce if they are at most one in this many. Pooled cores are unreserved.
 constexpr size_t kScarcityRatio = 8;
@@ -37,6 +38,13 @@ constexpr size_t kScarcityRatio = 8;
 constexpr std::string_view kReservedName = "core";
 // Several members hold one each, so that a core stays pooled while they come and go.
 constexpr std::array<std::string_view, 3> kPooledNames{"pool-a", "pool-b", "pool-c"};
+
+// A process with a starved thread holds one index of this name, and the pool gives up a core for
+// it.
+constexpr std::string_view kStarvedName = "starved";
+constexpr std::array kStarvedIndexes{0, 1, 2, 3, 4};
+// A pool that is this full is short of cores itself, and gives up none.
+constexpr size_t kMembersPerBusyCore = 3;
 
 // `call` is bind() or connect().
 bool call_with_core_name(const Descriptor& socket, std::string_view name, int core,
@@ -81,9 +89,16 @@ std::optional<int> choose_pooled_core(const CorePool& pool) {
       cores.size() +
       remove_named_cores(kReservedName, {list_usable_cores().front(), list_usable_cores().back()})
           .size();
-  const size_t core_count = std::min(
+  size_t core_count = std::min(
       cores.size(), unreserved_count - std::min(unreserved_count, pool.background_core_count));
   if (pool.member_count > core_count * kMaxMembersPerPooledCore) return std::nullopt;
+  if (const size_t min_core_count = pool.member_count / kMembersPerBusyCore + 1;
+      core_count > min_core_count) {
+    const size_t starved_count =
+        kStarvedIndexes.size() -
+        remove_named_cores(kStarvedName, {kStarvedIndexes.begin(), kStarvedIndexes.end()}).size();
+    core_count -= std::min(starved_count, core_count - min_core_count);
+  }
   return cores[pool.member_index % core_count];
 }
 
@@ -121,12 +136,15 @@ std::vector<pid_t> list_threads() {
   return threads;
 }
 
-// Each cluster on a host reserves cores as if it were alone, so together they can take nearly all.
-bool detect_starvation(size_t unreserved_core_count) {
-  if (unreserved_core_count * kScarcityRatio > list_usable_cores().size()) {
-    starvation_detector = {};
-    return false;
+void announce_starvation(bool is_starved) {
+  if (!is_starved) starvation_socket = {};
+  for (const int index : kStarvedIndexes) {
+    if (is_starved && !starvation_socket.is_open())
+      starvation_socket = bind_core_name(kStarvedName, index);
   }
+}
+
+bool detect_starvation() {
   RunQueueTimes times;
   for (const pid_t thread : list_threads()) {
     if (get_pinned_cores(thread).empty()) times[thread] = read_run_queue_time(thread);
@@ -181,12 +199,17 @@ void call_with_full_affinity(const std::function<void()>& function) {
 
 void avoid_reserved_cores() {
   std::vector<int> shared_cores = remove_named_cores(kReservedName, list_usable_cores());
-  if (detect_starvation(shared_cores.size())) {
-    shared_cores = list_usable_cores();
-  } else {
-    for (const std::string_view name : kPooledNames)
-      shared_cores = remove_named_cores(name, shared_cores);
-  }
+  const size_t unreserved_count = shared_cores.size();
+  for (const std::string_view name : kPooledNames)
+    shared_cores = remove_named_cores(name, shared_cores);
+  // Each cluster on a host reserves cores as if it were alone, so together they can take nearly
+  // all.
+  const bool are_cores_scarce = unreserved_count * kScarcityRatio <= list_usable_cores().size();
+  const bool is_restricted = are_cores_scarce || shared_cores.size() < unreserved_count;
+  if (!is_restricted) starvation_detector = {};
+  const bool is_starved = is_restricted && detect_starvation();
+  announce_starvation(is_starved);
+  if (is_starved && are_cores_scarce) shared_cores = list_usable_cores();
   // Processes with other affinities can have taken all of them.
   if (shared_cores.empty()) return;
   // A new thread inherits the affinity of its creator, which may be pinned.

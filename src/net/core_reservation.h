@@ -51,8 +51,8 @@ class CoreReservation {
 };
 
 // Restricts this process's threads without a reservation to the cores on which no process polls.
-// If those are so few that a thread starves, it lifts the restriction instead.
-// It takes about 100 us, and should be called a few times a second.
+// If a thread starves there, the pool gives up a core, or, with few cores left, the restriction
+// ends. It takes about 100 us, and should be called a few times a second.
 void avoid_reserved_cores();
 
 // Calls `function` with every usable core in the thread's affinity, for a new process to inherit.

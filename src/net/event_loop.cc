@@ -123,7 +123,8 @@ int EventLoop::wait_for_events(MonotonicTime wake_time) {
   if (std::exchange(is_marked_busy_, false)) poll_policy_.record_activity(start_time);
   MonotonicTime now = start_time;
   if (const MonotonicTime end_time = std::min(deferral_end_time_, wake_time);
-      end_time > now + kMinDeferral && !poll_policy_.has_reserved_core()) {
+      end_time > now + kMinDeferral &&
+      !(poll_policy_.has_reserved_core() && poll_policy_.has_spare_cores(now))) {
     sleep_for_urgent_event(std::min(end_time - now, kMaxDeferral));
     now = read_monotonic_time();
   }

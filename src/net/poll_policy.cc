@@ -54,14 +54,16 @@ Duration PollPolicy::compute_sleep_duration(MonotonicTime now, MonotonicTime wak
 
 void PollPolicy::prepare_to_sleep(MonotonicTime now) {
   last_yield_end_time_ = kNever;
-  if (!has_spare_cores(now) || now - last_activity_time_ > kReservationIdleTimeout)
+  // A pool's members need more time than the shared cores have, so they sleep on their own cores.
+  if ((!pool_ && !has_spare_cores(now)) || now - last_activity_time_ > kReservationIdleTimeout)
     reservation_.reset();
 }
 
 // A saturated thread never waits, and needs a core most of all.
 void PollPolicy::record_activity(MonotonicTime now) {
   last_activity_time_ = now;
-  if (mode_ != PollMode::kShared && now >= next_reservation_time_ && has_spare_cores(now))
+  if (mode_ != PollMode::kShared && now >= next_reservation_time_ &&
+      (has_spare_cores(now) || (pool_ && reservation_)))
     update_reservation(now);
 }
 

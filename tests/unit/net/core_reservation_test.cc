@@ -8,6 +8,7 @@
 #include <list>
 #include <thread>
 
+#include "net/poll_policy.h"
 #include "os/threads.h"
 
 namespace cidrel {
@@ -116,6 +117,40 @@ TEST_F(CoreReservationTest, StarvedThreadsMayUseReservedCores) {
     avoid_reserved_cores();
   }
   EXPECT_EQ(list_thread_cores(), list_usable_cores());
+}
+
+TEST_F(CoreReservationTest, APoolGivesUpACoreForAStarvedThread) {
+  if (list_usable_cores().size() < 16) GTEST_SKIP() << "needs 16 cores";
+  const CorePool pool{.member_index = 1,
+                      .member_count = 2,
+                      .background_core_count = list_usable_cores().size() - 2};
+  const auto member = CoreReservation::join_pool(pool);
+  ASSERT_TRUE(member->renew(pool));
+
+  std::list<std::jthread> busy_threads;
+  while (busy_threads.size() < 4) {
+    busy_threads.emplace_back([](const std::stop_token& token) {
+      cpu_set_t set{};
+      CPU_SET(list_usable_cores().front(), &set);
+      while (!token.stop_requested()) sched_setaffinity(0, sizeof(set), &set);
+    });
+  }
+  for (int attempt = 0; attempt < 200 && member->renew(pool); ++attempt) {
+    std::this_thread::sleep_for(100ms);
+    avoid_reserved_cores();
+  }
+  EXPECT_FALSE(member->renew(pool));
+}
+
+TEST_F(CoreReservationTest, APoolMemberThatBacksOffSleepsOnItsCore) {
+  PollPolicy policy(PollMode::kAuto, kPool);
+  const MonotonicTime now(1h);
+  if (!policy.has_spare_cores(now)) GTEST_SKIP() << "needs 3 cores";
+  policy.record_activity(now);
+  policy.record_yield(now, now + 100ms);
+  ASSERT_FALSE(policy.has_spare_cores(now + 100ms));
+  policy.prepare_to_sleep(now + 100ms);
+  EXPECT_THAT(list_thread_cores(), testing::ElementsAre(get_first_reserved_core()));
 }
 
 TEST_F(CoreReservationTest, TheInterruptCoreHasOneOwnerAndOtherThreadsAvoidIt) {
