@@ -36,6 +36,7 @@ class Host : protected MessageSender {
   ClockReading read_clock() const;
   // These two are for a host that has been started.
   void inject_message(PeerId destination, ByteView message) { gate_->send(destination, message); }
+  PeerId get_peer_id() const { return peer_id_; }
   std::vector<std::string> list_mismatches() const {
     return gate_->list_mismatches(read_clock().monotonic, true);
   }

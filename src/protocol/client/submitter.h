@@ -90,7 +90,8 @@ class Submitter {
     return monitor_.is_reachable(now_.monotonic, replica);
   }
   bool reaches_leader_directly() const {
-    return has_leader() && !relay_ && is_reachable(get_leader());
+    return has_leader() && is_reachable(get_leader()) &&
+           !monitor_.is_distant(now_.monotonic, get_leader());
   }
   void report_metrics(MetricSink& sink) const;
 

@@ -12,6 +12,8 @@ namespace {
 constexpr double kMinMarginMicroseconds = 5;
 constexpr double kMaxMarginMicroseconds = kMaxMargin / 1us;
 constexpr double kTolerableMissShare = 0.005;
+// A relay's groups are few, so a miss spoils the hashes of few others.
+constexpr double kTolerableGroupMissShare = 0.05;
 constexpr double kMarginGainPerMiss = 0.03;
 
 constexpr Duration kLoadPeriod = 10ms;
@@ -42,7 +44,8 @@ void OrderingController::record_batch(const Submit& submit) {
   for_each_batch(submit.payload, [this](ByteView) { ++datagram_count_; });
   datagram_count_ += submit.payload.size() / kBytesPerDatagram;
   if (!submit.deadline) return;
-  ++margin_batch_count_;
+  tolerable_miss_count_ +=
+      is_batch_group(submit.payload) ? kTolerableGroupMissShare : kTolerableMissShare;
   ++deadline_batch_count_;
   slow_commit_count_ += submit.follows_slow_commit;
 }
@@ -70,11 +73,10 @@ void OrderingController::update(MonotonicTime now, bool has_fast_quorum,
   policy_.uses_zone_relays = is_load_high && policy_.uses_deadlines;
 }
 
-// The margin is stable when kTolerableMissShare of the batches miss.
+// The margin is stable when the tolerable share of the batches miss.
 void OrderingController::update_margin(Duration awaited_flush_time) {
   const double excess_count =
-      static_cast<double>(std::exchange(miss_count_, 0)) -
-      kTolerableMissShare * static_cast<double>(std::exchange(margin_batch_count_, 0));
+      static_cast<double>(std::exchange(miss_count_, 0)) - std::exchange(tolerable_miss_count_, 0);
   margin_us_ =
       std::clamp(margin_us_ * std::exp(std::clamp(kMarginGainPerMiss * excess_count, -0.1, 0.1)),
                  kMinMarginMicroseconds, kMaxMarginMicroseconds);

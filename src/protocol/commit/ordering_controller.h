@@ -32,7 +32,7 @@ class OrderingController {
   SubmitPolicy policy_;
 
   double margin_us_;
-  uint64_t margin_batch_count_ = 0;
+  double tolerable_miss_count_ = 0;
   uint64_t miss_count_ = 0;
 
   MonotonicTime period_start_;

@@ -125,7 +125,10 @@ TEST_P(ZoneRelayScenario, ProxyLeavesARelayThatReachesNoOtherReplica) {
   world_.run_for(100ms);
   get_network().partition_hosts(get_replica_mask(1), get_replica_mask(0, 2, 3, 4));
   EXPECT_LT(workload_->measure_longest_gap(200ms), 60ms);
-  EXPECT_LT(workload_->measure_longest_gap(2s), 10ms);
+  routes_ = {};
+  EXPECT_LT(workload_->measure_longest_gap(500ms), 10ms);
+  world_.run_for(1500ms);
+  EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(4));
   EXPECT_EQ(cluster_->get_view_count(), 1u);
 }
 
@@ -166,6 +169,63 @@ TEST_P(ZoneRelayScenario, RelayAnswersNothingThatOnlyItAndTheLeaderHold) {
   world_.run_for(2ms);
   get_network().remove_rule(loss);
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 20);
+}
+
+TEST(BatchGroupTest, OmitsOnlyTheResultsThatAreTooLargeForOneMessage) {
+  const Bytes results = encode_values(Bytes("first"), Bytes(kMaxResultBytes, 'x'), Bytes("last"));
+  EXPECT_EQ(omit_large_results(results), encode_values(Bytes("first"), Bytes(), Bytes("last")));
+}
+
+TEST_P(ZoneRelayScenario, ProxySubmitsABatchItselfIfTheGroupOmitsItsResults) {
+  start_relays();
+  workload_->stop();
+  world_.run_for(20ms);
+  const auto reply = std::make_shared<Reply>();
+  get_network().add_rule({.sources = get_replica_mask(1),
+                          .destinations = get_proxy_mask(0),
+                          .types = kMessageTypes<Reply>,
+                          .predicate = [reply](const Message& message) {
+                            if (std::get<Reply>(message).results.empty()) return false;
+                            *reply = std::get<Reply>(message);
+                            reply->results.front().results = {};
+                            return true;
+                          }});
+  const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
+  wait_until("the relay's answer", [&] { return !reply->results.empty(); });
+  routes_ = {};
+  Bytes buffer;
+  get_replica(1).inject_message(
+      cluster_->get_proxy(0).get_peer_id(),
+      encode_message(*reply, get_replica(1).get_status().lineage.id, buffer));
+  EXPECT_EQ(parse_reply(wait_for_reply(attempt)).balance, 100);
+  EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(0, 1, 2, 3, 4));
+}
+
+TEST_P(ZoneRelayScenario, IdleProxyAmongManyProbesRarelyAndStaysReady) {
+  start_cluster();
+  Bytes buffer;
+  for (ReplicaHost& replica : cluster_->get_replicas()) {
+    for (Probe probe; ++probe.header.incarnation <= 200;) {
+      cluster_->get_proxy(1).inject_message(
+          PeerId{replica.get_index()},
+          encode_message(probe, replica.get_status().lineage.id, buffer));
+    }
+  }
+  world_.run_for(1s);
+  int probe_count = 0;
+  get_network().add_rule({.sources = get_proxy_mask(0),
+                          .destinations = get_replica_mask(0),
+                          .types = kMessageTypes<Probe>,
+                          .predicate = [&](const Message&) { return ++probe_count == 0; }});
+  for (int step = 0; step < 70; ++step) {
+    world_.run_for(100ms);
+    EXPECT_TRUE(cluster_->get_proxy(0).get_status().is_ready) << step;
+  }
+  get_network().remove_all_rules();
+  EXPECT_EQ(probe_count, 4);
+  const Attempt attempt = wait_for_reply(send_command(0, {"LEDGER.CREDIT", "x", "alice", "1"}));
+  EXPECT_EQ(parse_reply(attempt).balance, 1);
+  EXPECT_LT(attempt.receive_time - attempt.send_time, 5ms);
 }
 
 TEST_P(ZoneRelayScenario, CopiedGroupsEnterEachZoneOnceUntilTheCopierCrashes) {
