@@ -116,6 +116,9 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
         hash_dedup_records(file_system, directory, manifest, get_unexpired_range(manifest)));
     manifest.summary.point.hash = manifest.summary.point.hash + digest.hash;
   }
+  // Nor does one cover which of them are ordered.
+  if (const IdHorizon& horizon = manifest.summary.id_horizon; horizon.has_ordered_records())
+    manifest.summary.point.hash = manifest.summary.point.hash + compute_hash128(encode_values(horizon));
   manifest.summary.log_bytes = 0;
   CIDREL_RETURN_IF_ERROR(write_manifest(file_system, directory, manifest));
   return manifest.summary;

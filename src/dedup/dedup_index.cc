@@ -19,9 +19,9 @@ constexpr uint64_t kRunsPerWindow = 4;
 struct Candidates {
   std::vector<std::shared_ptr<const Run>> runs;
   bool may_hold_key = false;
-  // The newest colliding record is between these.
-  Position first_position;
-  Position last_position;
+  // The newest colliding records are between these.
+  CollisionPositions first_positions;
+  CollisionPositions last_positions;
 };
 
 }  // namespace
@@ -46,6 +46,7 @@ class DedupIndex::Implementation {
   void open_files() {
     if (unopened_files.empty()) {
       runs.move_loaded_runs();
+      runs.set_unfiltered_position(get_unfiltered_position(runs.get_last_position(), context.get_options().id_period_size));
       load_resident_records();
       runs.start_filter_updates();
       return handle_filter_update();
@@ -120,12 +121,31 @@ class DedupIndex::Implementation {
     recent.release_through(position);
   }
 
+  // Returns the times of the keys for which the filters alone are not conclusive.
+  IdTimeRange get_old_times(const DeferralRule& rule) const {
+    IdTimeRange times = runs.get_unfiltered_times();
+    times.add_range(rule.old_times);
+    return times;
+  }
+
+  void add_unfiltered_matches(const DeferralRule& rule) {
+    const IdTimeRange old_times = get_old_times(rule);
+    const auto filtered_count = static_cast<ptrdiff_t>(matches.size());
+    for (size_t key_index = 0; key_index < rule.id_times.size(); ++key_index) {
+      if (!old_times.contains(rule.id_times[key_index])) continue;
+      matches.push_back({key_index, 0, false});
+      runs.find_unfiltered_matches(key_index, rule.id_times[key_index], matches);
+    }
+    std::ranges::inplace_merge(matches, matches.begin() + filtered_count, {}, &FilterMatch::key_index);
+  }
+
   // Returns the last key that must wait for a search. A prefetch leaves out the deferrable keys.
   std::optional<DedupKey> resolve_matches(std::span<const DedupKey> keys, const DeferralRule& rule,
                                           bool is_required) {
     recent.prefetch(keys);
     matches.clear();
     runs.get_filters()->find_matches(keys, matches);
+    add_unfiltered_matches(rule);
     std::optional<DedupKey> unresolved_key;
     for (auto match = matches.begin(); match != matches.end();) {
       const size_t key_index = match->key_index;
@@ -137,16 +157,23 @@ class DedupIndex::Implementation {
       const bool is_deferrable = !rule.is_deferrable.empty() && rule.is_deferrable[key_index] != 0;
       if (!is_required && (is_deferrable || !lookups.has_prefetch_capacity())) continue;
       const std::optional<DedupRecord> recent_record = recent.find(key);
-      if (recent_record && (!is_deferrable || recent_record->position > rule.threshold)) continue;
-      Candidates candidates = collect_candidates(key_matches);
-      const VerifiedKey* verified = find_verified_key(rule.verified_keys, key_index);
-      if (candidates.last_position <= (verified != nullptr ? verified->known_position : rule.floor))
+      if (recent_record && !is_deferrable) continue;
+      if (recent_record && recent_record->position > rule.threshold) {
+        disk_collisions[key] = Collision::kResolved;
         continue;
-      candidates.may_hold_key &= !recent_record;
-      if (auto outcome = candidates.may_hold_key ? recent.search_released(key) : std::nullopt) {
-        lookups.store_outcome(key, *std::move(outcome));
       }
-      const bool is_resolved = is_deferrable ? resolve_collision(key, std::move(candidates), rule)
+      Candidates candidates = collect_candidates(key_matches);
+      const bool is_old = is_deferrable && !rule.id_times.empty() && rule.old_times.contains(rule.id_times[key_index]);
+      const VerifiedKey* verified = find_verified_key(rule.verified_keys, key_index);
+      const Position ignored_position = verified != nullptr ? verified->known_position : rule.floor;
+      CollisionPositions ignored{ignored_position, ignored_position};
+      if (is_deferrable && !is_old) ignored.add_position(rule.unfiltered_position, true);
+      candidates.may_hold_key &= !recent_record && candidates.last_positions.exceeds_thresholds(ignored);
+      if (candidates.may_hold_key && lookups.find_outcome(key) == nullptr) {
+        if (const std::optional<DedupRecord> record = recent.find_released(key))
+          lookups.store_outcome(key, {copy_record(*record)});
+      }
+      const bool is_resolved = is_deferrable ? resolve_collision(key, is_old, std::move(candidates), rule)
                                              : !candidates.may_hold_key ||
                                                    lookups.resolve(key, std::move(candidates.runs));
       if (!is_resolved) unresolved_key = key;
@@ -157,21 +184,21 @@ class DedupIndex::Implementation {
   Candidates collect_candidates(std::span<const FilterMatch> key_matches) const {
     Candidates candidates;
     for (const FilterMatch& match : key_matches) {
-      std::shared_ptr<const Run> run = runs.find_run(match.run_id);
+      std::shared_ptr<const Run> run = runs.find_run(match.run_id & ~kOrderedPart);
       if (run == nullptr) continue;
       candidates.may_hold_key |= match.may_hold_key;
-      candidates.first_position =
-          std::max(candidates.first_position, run->get_summary().first_position);
-      candidates.last_position =
-          std::max(candidates.last_position, run->get_summary().last_position);
+      const bool is_ordered = (match.run_id & kOrderedPart) != 0;
+      candidates.first_positions.add_position(run->get_summary().first_position, is_ordered);
+      candidates.last_positions.add_position(run->get_summary().last_position, is_ordered);
       if (std::ranges::count(candidates.runs, run) == 0) candidates.runs.push_back(std::move(run));
     }
     return candidates;
   }
 
   // Records the key's collision on disk, if it has one. Returns false if that takes a search.
-  bool resolve_collision(const DedupKey& key, Candidates candidates, const DeferralRule& rule) {
-    if (candidates.first_position > rule.threshold) {
+  bool resolve_collision(const DedupKey& key, bool is_old, Candidates candidates, const DeferralRule& rule) {
+    const CollisionPositions thresholds = rule.get_thresholds();
+    if (is_old || candidates.first_positions.exceeds_thresholds(thresholds)) {
       const bool is_resolved = !candidates.may_hold_key || lookups.claim_outcome(key);
       disk_collisions[key] = is_resolved ? Collision::kResolved : Collision::kPending;
       if (!is_resolved && rule.needs_records) {
@@ -179,10 +206,13 @@ class DedupIndex::Implementation {
       }
       return true;
     }
-    if (!candidates.may_hold_key && candidates.last_position <= rule.threshold) return true;
+    if (!candidates.last_positions.exceeds_thresholds(thresholds))
+      return !candidates.may_hold_key || lookups.resolve(key, std::move(candidates.runs));
     CIDREL_PROBE("dedup.collision_near_threshold");
-    if (!lookups.resolve(key, std::move(candidates.runs))) return false;
-    if (lookups.find_outcome(key)->collision_position > rule.threshold) {
+    const std::optional<DedupRecord> record = lookups.find(key);
+    const bool has_record = record && record->position > rule.threshold;
+    if (!has_record && !lookups.resolve_collisions(key, std::move(candidates.runs))) return false;
+    if (has_record || lookups.find_outcome(key)->collisions->exceeds_thresholds(thresholds)) {
       disk_collisions[key] = Collision::kResolved;
     }
     return true;
@@ -206,6 +236,7 @@ class DedupIndex::Implementation {
   std::vector<FilterMatch> matches;  // Of the last prefetch() or prepare_lookups().
   // Of the last prepare_lookups().
   boost::unordered_flat_map<DedupKey, Collision, DedupKeyHasher> disk_collisions;
+  CollisionPositions collision_thresholds;
 };
 
 DedupIndex::DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
@@ -265,13 +296,11 @@ std::function<PrefetchOutcome(std::span<const DedupKey>)> DedupIndex::create_pro
   };
 }
 
-PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
-                                     std::span<const uint8_t> is_deferrable,
-                                     std::span<const VerifiedKey> verified_keys) {
+PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys, const DeferralRule& rule) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return {};
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.evict_outcomes();
-  self.resolve_matches(keys, {.is_deferrable = is_deferrable, .verified_keys = verified_keys},
+  self.resolve_matches(keys, rule,
                        false);
   return {self.matches.empty() ? self.lookups.get_generation() : 0};
 }
@@ -281,8 +310,11 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   Implementation& self = *implementation_;
   if (!self.is_loaded) return false;
   if (!self.disk_collisions.empty()) self.disk_collisions.clear();
+  self.collision_thresholds = rule.get_thresholds();
+  const IdTimeRange old_times = self.get_old_times(rule);
+  const bool has_old_key = !old_times.is_empty() && std::ranges::any_of(rule.id_times, [&](IdTime time) { return old_times.contains(time); });
   // A key that was in no run is in `recent` or nowhere, until a table is released.
-  if (outcome.miss_generation == self.lookups.get_generation()) {
+  if (outcome.miss_generation == self.lookups.get_generation() && !has_old_key) {
     self.matches.clear();
     self.awaited_key.reset();
     return true;
@@ -312,13 +344,17 @@ uint64_t DedupIndex::get_resident_position_count() const {
   return implementation_->context.get_options().resident_position_count;
 }
 
-Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) const {
+uint64_t DedupIndex::get_id_period_size() const {
+  return implementation_->context.get_options().id_period_size;
+}
+
+Collision DedupIndex::find_collision(const DedupKey& key) const {
   const Implementation& self = *implementation_;
   if (!self.disk_collisions.empty()) {
     const auto entry = self.disk_collisions.find(key);
     if (entry != self.disk_collisions.end()) return entry->second;
   }
-  return self.recent.has_collision(key, threshold) ? Collision::kResolved : Collision::kNone;
+  return self.recent.has_collision(key, self.collision_thresholds) ? Collision::kResolved : Collision::kNone;
 }
 
 bool DedupIndex::has_capacity() const {
@@ -364,6 +400,7 @@ void DedupIndex::seal(Position position, SealCallback callback, Position floor) 
                      self.written_position = position;
                      if (run != nullptr) self.runs.add_sealed_run(std::move(run));
                      self.runs.remove_runs_through(floor);
+ self.runs.set_unfiltered_position(get_unfiltered_position(position, self.context.get_options().id_period_size));
                      self.merges.allow_failed_merges();
                      self.merges.start_merges();
                      callback(self.runs.list_files());

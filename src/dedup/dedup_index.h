@@ -46,10 +46,8 @@ class DedupIndex {
   double get_load_progress() const;
 
   // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,
-  // except for deferrable keys. The last two arguments are those of DeferralRule.
-  PrefetchOutcome prefetch(std::span<const DedupKey> keys,
-                           std::span<const uint8_t> is_deferrable = {},
-                           std::span<const VerifiedKey> verified_keys = {});
+  // except for deferrable keys. 
+  PrefetchOutcome prefetch(std::span<const DedupKey> keys, const DeferralRule& rule = {});
   // Returns a function that any thread may call. Its result is that of a prefetch() at the time of
   // this call, but it starts no read.
   std::function<PrefetchOutcome(std::span<const DedupKey>)> create_prober();
@@ -65,6 +63,7 @@ class DedupIndex {
   std::optional<DedupRecord> find(const DedupKey& key) const;
   // find() has each record among this many of the newest positions, for a deferrable key too.
   uint64_t get_resident_position_count() const;
+  uint64_t get_id_period_size() const;
   // A quick test, under the same conditions. If it is false, the index holds no record of `key` or
   // of a colliding key, and find() and find_collision() may be skipped.
   bool may_collide(const DedupKey& key) const;
@@ -76,7 +75,7 @@ class DedupIndex {
   // `collision_prefix_bits`. The filters decide that without a read, and it depends on the inserted
   // records alone. So all replicas can leave the command without effect, and none has to wait to
   // learn whether it is a retry. kResolved and kPending differ between replicas.
-  Collision find_collision(const DedupKey& key, Position threshold) const;
+  Collision find_collision(const DedupKey& key) const;
   // The record that is read for a deferred key stays in memory until that key is looked up again.
   // Call this several times a second, to release those whose commands have not returned.
   void expire_reservations(MonotonicTime now);
@@ -102,7 +101,7 @@ class DedupIndex {
   // count of retained commands, or 0 without a limit. With a limit, a merged run holds at most a
   // quarter of the window or of the unexpired records, whichever is more.
   void expire_through(Position position, uint64_t window_size);
-  // No further run gets records on both sides of a multiple of `step`, unless that is 0. So no
+  // No further run gets records on both sides of a multiple of `step`, which is a power of two or 0. So no
   // lookup waits for a read to compare a collision with such a threshold.
   void set_run_alignment(uint64_t step);
 

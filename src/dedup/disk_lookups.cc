@@ -16,7 +16,7 @@ DiskLookups::SearchResult DiskLookups::search_runs(const DedupKey& key, uint32_t
                                                    RunList& runs) {
   std::ranges::stable_sort(runs, std::greater<>(),
                            [](const auto& run) { return run->get_summary().last_position; });
-  SearchResult result;
+  SearchResult result{.matches = {.collisions = CollisionPositions()}};
   for (const auto& run : runs) {
     // The positions of merged runs may interleave, so the first record found need not be the
     // newest.
@@ -33,6 +33,12 @@ bool DiskLookups::resolve(const DedupKey& key, RunList runs) {
   Lookup& lookup = lookups_[key];
   if (lookup.state == State::kQueued) start_search(key, lookup, std::move(runs), false);
   return lookup.state == State::kFinished;
+}
+
+bool DiskLookups::resolve_collisions(const DedupKey& key, RunList runs) {
+  if (Lookup& lookup = lookups_[key]; lookup.state == State::kFinished && !lookup.matches.collisions)
+    lookup.state = State::kQueued;
+  return resolve(key, std::move(runs));
 }
 
 void DiskLookups::reserve_outcome(const DedupKey& key, RunList runs) {

@@ -30,6 +30,8 @@ class DiskLookups {
 
   // Returns whether the outcome for `key` is known. Starts a search of `runs` if there is none.
   bool resolve(const DedupKey& key, RunList runs);
+  // The same for an outcome with RunMatches::collisions.
+  bool resolve_collisions(const DedupKey& key, RunList runs);
   // Queues a search of `runs` and reserves its outcome, unless all reservations are in use.
   void reserve_outcome(const DedupKey& key, RunList runs);
   // Returns whether the outcome for `key` is known, and in that case ends its reservation.

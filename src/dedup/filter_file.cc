@@ -7,6 +7,11 @@ namespace {
 
 constexpr BlockFormat kFilterFormat{"filter", 1};
 
+BlockFileDigest get_part_digest(const IdentifiedRun& part) {
+  const BlockFileDigest& digest = part.run->get_file().digest;
+  return {digest.size, digest.checksum ^ (part.id & kOrderedPart)};
+}
+
 }  // namespace
 
 struct FilterShard::FileMetadata {
@@ -28,7 +33,7 @@ Status FilterShard::write_file(FileSystem& file_system, const std::string& path,
                 "the shard for {} has other runs", path);
   FileMetadata metadata{range,    tag_bits_, entry_bits_, group_bucket_count_, first_entry_bit_,
                         overflow_};
-  for (const auto& [id, run] : runs) metadata.run_digests.push_back(run->get_file().digest);
+  for (const IdentifiedRun& part : runs) metadata.run_digests.push_back(get_part_digest(part));
   CIDREL_ASSIGN_OR_RETURN(auto output, BlockFileWriter::create(file_system, path, kFilterFormat));
   const ByteView image(reinterpret_cast<const char*>(storage_.data()), storage_.size());
   for (size_t offset = 0; offset < image.size(); offset += kChunkBytes)
@@ -53,7 +58,7 @@ Result<std::shared_ptr<FilterShard>> FilterShard::read_file(
   shard->overflow_ = std::move(metadata->overflow);
   for (const BlockFileDigest& digest : metadata->run_digests) {
     const auto match = std::ranges::find(
-        runs, digest, [](const IdentifiedRun& entry) { return entry.run->get_file().digest; });
+        runs, digest, get_part_digest);
     shard->run_ids_.push_back(match == runs.end() ? 0 : match->id);
   }
   shard->storage_.reserve(reader.get_data_end());

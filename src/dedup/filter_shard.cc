@@ -17,22 +17,20 @@ class FilterShard::Builder {
         output_(output),
         dropped_bits_(kMaxPrefixBits - range.prefix_bits),
         first_prefix_(range.shard_index << (kMaxPrefixBits - range.shard_bits)) {
-    uint64_t record_count = 0;
     if (previous != nullptr) new_tags_.assign(previous->run_ids_.size(), kRemovedTag);
     for (const auto& [id, run] : runs) {
       const uint64_t tag = output_.run_ids_.size();
       output_.run_ids_.push_back(id);
-      record_count += run->get_summary().record_count;
       const size_t previous_tag = previous == nullptr ? 0
                                                       : std::ranges::find(previous->run_ids_, id) -
                                                             previous->run_ids_.begin();
       if (previous_tag < new_tags_.size()) {
         new_tags_[previous_tag] = tag;
       } else {
-        added_runs_.push_back({run.get(), tag, PrefixCursor(*run, first_prefix_)});
+        added_runs_.push_back({run.get(), tag, PrefixCursor(*run, first_prefix_, (id & kOrderedPart) != 0)});
       }
     }
-    choose_geometry(range, record_count >> range.shard_bits);
+    choose_geometry(range, count_part_records(runs) >> range.shard_bits);
   }
 
   std::optional<ReadFailure> build() {

@@ -12,13 +12,27 @@
 
 namespace cidrel {
 
-// Names a run within one process.
+// Names a run within one process, by an even number. In a filter that stands for its unordered
+// records, and the same with kOrderedPart for the others.
 using RunId = uint64_t;
+inline constexpr RunId kOrderedPart = 1;
 
 struct IdentifiedRun {
   RunId id = 0;
   std::shared_ptr<const Run> run;
+
+  bool is_ordered() const { return (id & kOrderedPart) != 0; }
+  uint64_t count_part_records() const {
+    const RunSummary& summary = run->get_summary();
+    return is_ordered() ? summary.ordered_count : summary.record_count - summary.ordered_count;
+  }
 };
+
+inline uint64_t count_part_records(const std::vector<IdentifiedRun>& parts) {
+  uint64_t record_count = 0;
+  for (const IdentifiedRun& part : parts) record_count += part.count_part_records();
+  return record_count;
+}
 
 // Selects the keys of a shard: those whose first `shard_bits` bits equal `shard_index`.
 struct ShardRange {

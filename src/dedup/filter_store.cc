@@ -11,12 +11,6 @@ namespace {
 // A filter of 2.7 bytes for each ID is therefore written about five times while its tier grows.
 constexpr uint64_t kMaxSupplementDivisor = 5;
 
-uint64_t count_run_records(const std::vector<IdentifiedRun>& runs) {
-  uint64_t record_count = 0;
-  for (const auto& [id, run] : runs) record_count += run->get_summary().record_count;
-  return record_count;
-}
-
 std::vector<IdentifiedRun> list_unstored_runs(std::vector<IdentifiedRun> runs,
                                               const std::vector<RunId>& stored_ids) {
   std::erase_if(runs, [&](const auto& run) { return std::ranges::count(stored_ids, run.id) > 0; });
@@ -25,8 +19,8 @@ std::vector<IdentifiedRun> list_unstored_runs(std::vector<IdentifiedRun> runs,
 
 bool is_file_outdated(const std::vector<IdentifiedRun>& runs,
                       const std::vector<RunId>& stored_ids) {
-  return count_run_records(list_unstored_runs(runs, stored_ids)) >
-         count_run_records(runs) / kMaxSupplementDivisor;
+  return count_part_records(list_unstored_runs(runs, stored_ids)) >
+         count_part_records(runs) / kMaxSupplementDivisor;
 }
 
 }  // namespace

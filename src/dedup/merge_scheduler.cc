@@ -71,6 +71,7 @@ MergeScheduler::MergeScheduler(BackgroundContext& context, RunSet& runs,
                                TaskRunnerFactory& runner_factory)
     : context_(context),
       runs_(runs),
+      run_alignment_(context.get_options().id_period_size),
       backlog_(context.get_file_system().get_io_scheduler(), TaskPriority::kMerge),
       runner_(runner_factory.create_runner("dedup-merge", TaskPriority::kMerge)) {}
 
@@ -112,8 +113,12 @@ void MergeScheduler::allow_failed_merges() {
   for (TierState& state : tiers_) state.awaits_seal = false;
 }
 
+void MergeScheduler::set_run_alignment(uint64_t step) {
+  const uint64_t period_size = context_.get_options().id_period_size;
+  run_alignment_ = step == 0 ? period_size : std::min(step, period_size);
+}
+
 Position MergeScheduler::get_run_boundary(Position position) const {
-  if (run_alignment_ == 0) return {UINT64_MAX};
   return {(position.value + run_alignment_ - 1) / run_alignment_ * run_alignment_};
 }
 

@@ -27,7 +27,7 @@ class MergeScheduler {
   // No merge produces a run of more than `record_count` records.
   void set_size_limit(uint64_t record_count) { size_limit_ = record_count; }
   // See DedupIndex::set_run_alignment().
-  void set_run_alignment(uint64_t step) { run_alignment_ = step; }
+  void set_run_alignment(uint64_t step) ;
   // Returns the last position that a run with a record at `position` may have.
   Position get_run_boundary(Position position) const;
   // The context's tasks have been cancelled.
@@ -66,7 +66,7 @@ class MergeScheduler {
   RunSet& runs_;
   std::array<TierState, kTierCount - 1> tiers_;
   uint64_t size_limit_ = UINT64_MAX;
-  uint64_t run_alignment_ = 0;
+  uint64_t run_alignment_;
   uint64_t merged_bytes_ = 0;
   uint64_t step_count_ = 0;
   IoBacklog backlog_;

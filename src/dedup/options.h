@@ -4,7 +4,7 @@
 
 namespace cidrel {
 
-// Sizes that only tests change. Replicas may differ in every value except `resident_position_count`
+// Sizes that only tests change. Replicas may differ in every value except `resident_position_count`, `id_period_size`
 // and `collision_prefix_bits`.
 struct DedupOptions {
   uint32_t table_record_count = 1 << 18;  // Capacity of one table of recent records.
@@ -12,6 +12,8 @@ struct DedupOptions {
   // The records of this many of the newest positions are always in memory, also after a restart. A
   // change needs a new batch format version.
   uint32_t resident_position_count = 1 << 17;
+  // A power of two. See get_unfiltered_position(). A change needs a new batch format version.
+  uint64_t id_period_size = 1 << 30;
   uint32_t max_unsearchable_seals = 8;  // See DedupIndex::has_capacity().
   uint32_t merge_fan_in = 16;
   uint32_t first_tier_size_bits = 21;  // Runs of the first tier have under 2^this records.

@@ -21,7 +21,7 @@ Status read_records_after(const std::shared_ptr<const Run>& run, Position positi
     CIDREL_ASSIGN_OR_RETURN(const bool has_record, cursor.advance());
     if (!has_record) return {};
     if (const auto& [key, record] = cursor.get_entry(); record.position > position)
-      records.push_back({key, {record.position, record.fingerprint, Bytes(record.reply)}});
+      records.emplace_back(key, copy_record(record));
   }
 }
 
@@ -141,15 +141,11 @@ void RecentRecords::release_through(Position position) {
   }
 }
 
-std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key) const {
-  Position collision_position;
+std::optional<DedupRecord> RecentRecords::find_released(const DedupKey& key) const {
   for (auto table = released_tables_.rbegin(); table != released_tables_.rend(); ++table) {
-    collision_position = std::max(collision_position, (*table)->find_collision(key));
-    if (const std::optional<DedupRecord> record = (*table)->find(key)) {
+    if (std::optional<DedupRecord> record = (*table)->find(key)) {
       CIDREL_PROBE("dedup.found_in_released_table");
-      return RunMatches{
-          OwnedDedupRecord{record->position, record->fingerprint, Bytes(record->reply)},
-          collision_position};
+      return record;
     }
   }
   return std::nullopt;

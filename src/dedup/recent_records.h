@@ -48,13 +48,13 @@ class RecentRecords {
     }
     return std::nullopt;
   }
-  bool has_collision(const DedupKey& key, Position threshold) const {
-    return std::ranges::any_of(tables_, [&](const Table& table) {
-      return table.records->find_collision(key) > threshold;
-    });
+  bool has_collision(const DedupKey& key, const CollisionPositions& thresholds) const {
+    CollisionPositions positions;
+    for (const Table& table : tables_) table.records->find_collisions(key, positions);
+    return positions.exceeds_thresholds(thresholds);
   }
-  // Searches the last released tables. If they have `key`, a search of the runs has this outcome.
-  std::optional<RunMatches> search_released(const DedupKey& key) const;
+  // Searches the last released tables. If they have `key`, no run has a newer record.
+  std::optional<DedupRecord> find_released(const DedupKey& key) const;
   void insert(const DedupKey& key, const DedupRecord& record) {
     if (!tables_.back().records->has_capacity(record.reply.size())) [[unlikely]] {
       add_table(record.reply.size());

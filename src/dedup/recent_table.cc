@@ -29,7 +29,7 @@ uint64_t RecentTable::get_memory_bytes() const {
 }
 
 std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key,
-                                                       bool accepts_collision) const {
+                                                       CollisionPositions* collisions) const {
   const uint16_t tag = get_tag(key);
   std::optional<DedupRecord> newest;
   // A later record of a colliding key lies further along the probe sequence.
@@ -40,19 +40,19 @@ std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key,
       if (slot_tag != tag) continue;
       const uint32_t offset = offsets_[bucket * kBucketSlots + slot];
       const Header header = load_header(offset);
-      if (accepts_collision
-              ? get_key_prefix(header.key, collision_bits_) == get_key_prefix(key, collision_bits_)
-              : header.key == key) {
-        newest = make_record(header, offset);
+      if (header.key == key) newest = make_record(header, offset);
+      if (collisions != nullptr &&
+          get_key_prefix(header.key, collision_bits_) == get_key_prefix(key, collision_bits_)) {
+        collisions->add_position(header.position, header.id_time != 0);
       }
     }
   }
 }
 
 void RecentTable::insert(const DedupKey& key, const DedupRecord& record) {
-  CIDREL_ASSERT(has_capacity(record.reply.size()));
+  CIDREL_ASSERT(has_capacity(record.reply.size()) && record.reply.size() >> kReplySizeBits == 0);
   const Header header{key, record.position, record.fingerprint,
-                      static_cast<uint32_t>(record.reply.size()), last_offset_};
+                      static_cast<uint32_t>(record.reply.size()), end_offset_ - last_offset_, record.id_time};
   char* destination = reinterpret_cast<char*>(&log_[end_offset_]);
   std::memcpy(destination, &header, sizeof(header));
   copy_short_bytes(record.reply, destination + sizeof(header));
@@ -83,7 +83,7 @@ void RecentTable::remove_last() {
     }
   }
   end_offset_ = last_offset_;
-  last_offset_ = header.previous_offset;
+  last_offset_ -= header.previous_words;
   --record_count_;
 }
 
@@ -93,7 +93,7 @@ uint32_t RecentTable::find_offset_after(Position position) const {
     const Header header = load_header(previous_offset);
     if (header.position <= position) break;
     offset = previous_offset;
-    previous_offset = header.previous_offset;
+    previous_offset -= header.previous_words;
   }
   return offset;
 }

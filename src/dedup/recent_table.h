@@ -46,12 +46,11 @@ class RecentTable {
     return (words[0] | words[1] | tags.values.back()) != 0;
   }
   std::optional<DedupRecord> find(const DedupKey& key) const {
-    return may_collide(key) ? search_buckets(key, false) : std::nullopt;
+    return may_collide(key) ? search_buckets(key, nullptr) : std::nullopt;
   }
-  // Returns the position of the newest record whose key collides with `key` or equals it, or 0.
-  Position find_collision(const DedupKey& key) const {
-    return may_collide(key) ? search_buckets(key, true).value_or(DedupRecord()).position
-                            : Position{};
+  // Adds the records whose keys collide with `key` or equal it.
+  void find_collisions(const DedupKey& key, CollisionPositions& positions) const {
+    if (may_collide(key)) search_buckets(key, &positions);
   }
   void insert(const DedupKey& key, const DedupRecord& record);
   void remove_last();
@@ -79,6 +78,7 @@ class RecentTable {
 
  private:
   static constexpr size_t kBucketSlots = 16;
+  static constexpr uint32_t kReplySizeBits = 19;
 
   // A bucket fills from its first slot, and overflows into the next bucket. Tag 0 is a free slot.
   // The offsets are apart from the tags, because a miss reads only the tags.
@@ -89,8 +89,9 @@ class RecentTable {
     DedupKey key;
     Position position;
     uint64_t fingerprint;
-    uint32_t reply_bytes;
-    uint32_t previous_offset;
+    uint64_t reply_bytes : kReplySizeBits;
+    uint64_t previous_words : 64 - kReplySizeBits - kIdTimeBits;  // Of the previous record.
+    uint64_t id_time : kIdTimeBits;
   };
 
   static size_t count_words(size_t reply_bytes) { return (sizeof(Header) + reply_bytes + 7) / 8; }
@@ -116,9 +117,9 @@ class RecentTable {
   DedupRecord make_record(const Header& header, uint32_t offset) const {
     return {header.position,
             header.fingerprint,
-            {reinterpret_cast<const char*>(&log_[offset]) + sizeof(Header), header.reply_bytes}};
+            {reinterpret_cast<const char*>(&log_[offset]) + sizeof(Header), static_cast<size_t>(header.reply_bytes)}, static_cast<IdTime>(header.id_time)};
   }
-  std::optional<DedupRecord> search_buckets(const DedupKey& key, bool accepts_collision) const;
+  std::optional<DedupRecord> search_buckets(const DedupKey& key, CollisionPositions* collisions) const;
 
   uint32_t record_capacity_;
   uint32_t collision_bits_;

@@ -19,11 +19,37 @@ inline uint64_t get_key_prefix(const DedupKey& key, uint32_t bit_count) {
   return key.low >> (64 - bit_count);
 }
 
+// The creation time in a time-ordered request ID, in units of 65,536 ms. 0 stands for none.
+using IdTime = uint32_t;
+inline constexpr uint32_t kIdTimeBits = 28;
+
+struct IdTimeRange {
+  IdTime first = UINT32_MAX;
+  IdTime last = 0;
+  CIDREL_FIELDS(first, last)
+  bool operator==(const IdTimeRange&) const = default;
+
+  bool is_empty() const { return first > last; }
+  bool contains(IdTime time) const { return time >= first && time <= last; }
+  void add_range(IdTimeRange other) {
+    first = std::min(first, other.first);
+    last = std::max(last, other.last);
+  }
+};
+
+// Returns the end of the last period of `period_size` positions that is two or more periods before
+// that of `tail`. The ordered records through it need no filter.
+inline Position get_unfiltered_position(Position tail, uint64_t period_size) {
+  return {tail.value <= 2 * period_size ? 0 : ((tail.value - 1) / period_size - 1) * period_size};
+}
+
 // What is remembered of a request. `reply` is not owned.
 struct DedupRecord {
   Position position;
   uint64_t fingerprint = 0;  // Of the command.
   ByteView reply;            // Stored as is, so its size counts once per request ID.
+  // Unless it is 0, the record is *ordered*, and each lookup of its key supplies the same time.
+  IdTime id_time = 0;
   bool operator==(const DedupRecord&) const = default;
 };
 
@@ -31,8 +57,27 @@ struct OwnedDedupRecord {
   Position position;
   uint64_t fingerprint = 0;
   Bytes reply;
+  IdTime id_time = 0;
 
-  DedupRecord get_view() const { return {position, fingerprint, reply}; }
+  DedupRecord get_view() const { return {position, fingerprint, reply, id_time}; }
+};
+
+inline OwnedDedupRecord copy_record(const DedupRecord& record) {
+  return {record.position, record.fingerprint, Bytes(record.reply), record.id_time};
+}
+
+// The newest positions among some colliding records, or the thresholds for those.
+struct CollisionPositions {
+  Position unordered;
+  Position ordered;
+
+  void add_position(Position position, bool is_ordered) {
+    Position& newest = is_ordered ? ordered : unordered;
+    newest = std::max(newest, position);
+  }
+  bool exceeds_thresholds(const CollisionPositions& thresholds) const {
+    return unordered > thresholds.unordered || ordered > thresholds.ordered;
+  }
 };
 
 // What a prefetch has learned about its keys.
@@ -61,6 +106,15 @@ struct DeferralRule {
   bool needs_records = false;  // Whether to read the records of deferred keys in the background.
   Position floor;              // The caller ignores the records through it.
   std::span<const VerifiedKey> verified_keys;  // None is deferrable.
+  std::span<const IdTime> id_times;  // By key. Empty if no key has one.
+  // The ordered records through this position collide with no key. Instead, each key whose time is
+  // in `old_times`, which includes theirs, has a collision.
+  Position unfiltered_position;
+  IdTimeRange old_times;
+
+  CollisionPositions get_thresholds() const {
+    return {threshold, std::max(threshold, unfiltered_position)};
+  }
 };
 
 enum class Collision : uint8_t {

@@ -32,6 +32,11 @@ std::optional<RunSummary> decode_run_summary(ByteView metadata) {
   input.read(summary.tier, summary.record_count, summary.first_position, summary.last_position);
   summary.record_blocks = read_block_index(input);
   summary.prefix_blocks = read_block_index(input);
+  if (!input.get_remainder().empty()) {
+    input.read(summary.ordered_count, summary.id_times);
+    summary.ordered_prefix_blocks = read_block_index(input);
+  }
+  if (summary.ordered_count > summary.record_count) return std::nullopt;
   if (!input.is_ok() || !input.get_remainder().empty()) return std::nullopt;
   return summary;
 }
@@ -41,6 +46,11 @@ std::optional<RunSummary> decode_run_summary(ByteView metadata) {
 bool decode_record(ByteReader& block, KeyedRecord& entry) {
   block.read(entry.key);
   entry.record.position = Position{block.read_varint()};
+  entry.record.id_time = 0;
+  if (entry.record.position == Position()) {
+    entry.record.id_time = static_cast<IdTime>(block.read_varint());
+    entry.record.position = Position{block.read_varint()};
+  }
   return block.read(entry.record.fingerprint, entry.record.reply);
 }
 
@@ -52,6 +62,10 @@ Bytes encode_run_summary(const RunSummary& summary) {
   output.write(summary.tier, summary.record_count, summary.first_position, summary.last_position);
   write_block_index(output, summary.record_blocks);
   write_block_index(output, summary.prefix_blocks);
+  if (summary.ordered_count > 0) {
+    output.write(summary.ordered_count, summary.id_times);
+    write_block_index(output, summary.ordered_prefix_blocks);
+  }
   return metadata;
 }
 
@@ -78,10 +92,11 @@ Run::Run(FileSystem& file_system, std::string path, DedupFile file, BlockFileRea
       reader_(std::move(reader)) {
   summary_.record_blocks.shrink_to_fit();
   summary_.prefix_blocks.shrink_to_fit();
+  summary_.ordered_prefix_blocks.shrink_to_fit();
 }
 
 uint64_t Run::get_memory_bytes() const {
-  return (summary_.record_blocks.size() + summary_.prefix_blocks.size()) * sizeof(RunBlock);
+  return (summary_.record_blocks.size() + summary_.prefix_blocks.size() + summary_.ordered_prefix_blocks.size()) * sizeof(RunBlock);
 }
 
 BlockFileReader Run::get_reader() const {
@@ -105,6 +120,7 @@ Result<Bytes> Run::read_block(const RunBlock& block) const {
 
 Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const {
   const BlockIndex& blocks = summary_.record_blocks;
+  if (!matches.collisions) matches.collisions.emplace();
   const uint64_t ignored_mask = UINT64_MAX >> collision_bits;
   const uint64_t first_word = key.low & ~ignored_mask;
   const uint64_t last_word = key.low | ignored_mask;
@@ -118,9 +134,9 @@ Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& mat
       if (entry.key.low < first_word) continue;
       if (entry.key.low > last_word) return {};
       const DedupRecord& record = entry.record;
-      matches.collision_position = std::max(matches.collision_position, record.position);
+      matches.collisions->add_position(record.position, record.id_time != 0);
       if (entry.key == key && (!matches.record || record.position > matches.record->position)) {
-        matches.record = {record.position, record.fingerprint, Bytes(record.reply)};
+        matches.record = copy_record(record);
       }
     }
   }
@@ -145,33 +161,42 @@ RunWriter::RunWriter(FileSystem& file_system, std::string directory, std::string
       output_(std::move(output)) {}
 
 Status RunWriter::append(const KeyedRecord& entry) {
-  if (summary_.record_count > 0 && entry.key == last_key_) {
+  const IdTime id_time = entry.record.id_time;
+  const bool is_ordered = id_time != 0;
+  if (summary_.record_count > 0 && entry.key == last_key_ && (is_ordered || !is_last_ordered_)) {
     CIDREL_PROBE("dedup.superseded_record_dropped");
     return {};
   }
   const auto index_prefix = static_cast<uint32_t>(get_key_prefix(entry.key, kIndexPrefixBits));
-  uint64_t prefix_difference = get_key_prefix(entry.key, kMaxPrefixBits);
-  if (prefixes_.payload.get_size() == 0) {
-    prefixes_.first_prefix = index_prefix;
-  } else {
-    prefix_difference -= get_key_prefix(last_key_, kMaxPrefixBits);
+  OpenBlock& prefixes = is_ordered ? ordered_prefixes_ : prefixes_;
+  if (prefixes.payload.get_size() == 0) {
+    prefixes.first_prefix = index_prefix;
+    prefixes.last_prefix = 0;
   }
-  prefixes_.payload.append_varint(prefix_difference);
+  const uint64_t prefix = get_key_prefix(entry.key, kMaxPrefixBits);
+  prefixes.payload.append_varint(prefix - std::exchange(prefixes.last_prefix, prefix));
 
   if (records_.payload.get_size() == 0) records_.first_prefix = index_prefix;
   records_.payload.append_value(entry.key.low);
   records_.payload.append_value(entry.key.high);
+  if (is_ordered) {
+    records_.payload.append_varint(0);
+    records_.payload.append_varint(id_time);
+    ++summary_.ordered_count;
+    summary_.id_times.add_range({id_time, id_time});
+  }
   records_.payload.append_varint(entry.record.position.value);
   records_.payload.append_value(entry.record.fingerprint);
   records_.payload.append_with_length(entry.record.reply);
 
   last_key_ = entry.key;
+  is_last_ordered_ = is_ordered;
   if (++summary_.record_count == 1 || entry.record.position < summary_.first_position) {
     summary_.first_position = entry.record.position;
   }
   summary_.last_position = std::max(summary_.last_position, entry.record.position);
-  if (prefixes_.payload.get_size() >= block_bytes_ * kPrefixBlockFactor) {
-    CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));
+  if (prefixes.payload.get_size() >= block_bytes_ * kPrefixBlockFactor) {
+    CIDREL_RETURN_IF_ERROR(flush_block(prefixes, is_ordered ? summary_.ordered_prefix_blocks : summary_.prefix_blocks));
   }
   if (records_.payload.get_size() >= block_bytes_)
     return flush_block(records_, summary_.record_blocks);
@@ -189,6 +214,7 @@ Status RunWriter::flush_block(OpenBlock& block, BlockIndex& block_index) {
 
 Result<std::shared_ptr<const Run>> RunWriter::finish(uint32_t tier) {
   summary_.tier = tier;
+  CIDREL_RETURN_IF_ERROR(flush_block(ordered_prefixes_, summary_.ordered_prefix_blocks));
   CIDREL_RETURN_IF_ERROR(flush_block(prefixes_, summary_.prefix_blocks));
   CIDREL_RETURN_IF_ERROR(flush_block(records_, summary_.record_blocks));
   CIDREL_ASSIGN_OR_RETURN(const BlockFileDigest digest,
@@ -218,10 +244,10 @@ Result<bool> RecordCursor::advance() {
   return true;
 }
 
-PrefixCursor::PrefixCursor(const Run& run, uint64_t first_prefix)
-    : run_(&run),
+PrefixCursor::PrefixCursor(const Run& run, uint64_t first_prefix, bool is_ordered)
+    : run_(&run), blocks_(is_ordered ? &run.get_summary().ordered_prefix_blocks : &run.get_summary().prefix_blocks),
       first_prefix_(first_prefix),
-      next_block_index_(find_first_block(run.get_summary().prefix_blocks,
+      next_block_index_(find_first_block(*blocks_,
                                          first_prefix >> (kMaxPrefixBits - kIndexPrefixBits))) {}
 
 // A filter is built with a cursor for each run, and the heap would keep the memory of their blocks
@@ -230,7 +256,7 @@ Status PrefixCursor::decode_prefixes() {
   constexpr size_t kMaxDecodedCount = 1024;
   if (block_offset_ == block_.size()) {
     CIDREL_ASSIGN_OR_RETURN(
-        block_, run_->read_block(run_->get_summary().prefix_blocks[next_block_index_++]));
+        block_, run_->read_block((*blocks_)[next_block_index_++]));
     block_offset_ = 0;
     if (block_.empty()) return make_format_error(*run_);
   }
@@ -255,7 +281,7 @@ Status PrefixCursor::decode_prefixes() {
 Result<std::span<const uint64_t>> PrefixCursor::read_below(uint64_t end_prefix) {
   while (next_prefix_index_ == prefixes_.size() &&
          (block_offset_ < block_.size() ||
-          next_block_index_ < run_->get_summary().prefix_blocks.size())) {
+          next_block_index_ < blocks_->size())) {
     CIDREL_RETURN_IF_ERROR(decode_prefixes());
   }
   const auto remainder = std::span<const uint64_t>(prefixes_).subspan(next_prefix_index_);

@@ -11,14 +11,14 @@
 #include "dedup/record.h"
 #include "disk/block_file.h"
 
-// A run is an immutable block file of records with distinct keys, in key order. Its blocks are:
+// A run is an immutable block file of records in key order. Its blocks are:
 //
-//   record block = (key:u128 position:varint fingerprint:u64 reply:string)*
+//   record block = (key:u128 [0 id_time:varint] position:varint fingerprint:u64 reply:string)*
 //   prefix block = (difference of a key's prefix from the previous one in the block:varint)*
 //   metadata     = RunSummary
 //
 // The prefix blocks repeat the first kMaxPrefixBits of each key, so that a filter is built from a
-// tenth of the file. All calls block.
+// tenth of the file. Ordered records have prefix blocks of their own, so that a filter can omit them. All calls block.
 
 namespace cidrel {
 
@@ -32,6 +32,10 @@ struct RunSummary {
   Position last_position;
   BlockIndex record_blocks;
   BlockIndex prefix_blocks;
+  // The file has these only if it has an ordered record.
+  uint64_t ordered_count = 0;
+  IdTimeRange id_times;
+  BlockIndex ordered_prefix_blocks;
 };
 
 Bytes encode_run_summary(const RunSummary& summary);
@@ -53,7 +57,8 @@ inline bool precedes_in_run(const KeyedRecord& left, const KeyedRecord& right) {
 // What some runs hold for a key.
 struct RunMatches {
   std::optional<OwnedDedupRecord> record;  // The newest one.
-  Position collision_position;  // Of the newest record of a colliding key or of the key itself.
+  // Of colliding keys and of the key itself. They are known only from a search of the runs.
+  std::optional<CollisionPositions> collisions;
 };
 
 // A failed read, with the file to repair.
@@ -99,7 +104,7 @@ class RunWriter {
                                   const std::string& name, uint32_t block_bytes,
                                   const std::string& reused_path = {});
 
-  // Entries arrive in the order of precedes_in_run(). Only the first of each key is written.
+  // Entries arrive in the order of precedes_in_run(). Only the first of each key is written, and its first unordered one, which collides for longer.
   Status append(const KeyedRecord& entry);
   uint64_t get_size() const { return output_.get_size(); }
   Result<std::shared_ptr<const Run>> finish(uint32_t tier);
@@ -108,6 +113,7 @@ class RunWriter {
   struct OpenBlock {
     AppendBuffer payload;
     uint32_t first_prefix = 0;
+    uint64_t last_prefix = 0;  // Of a prefix block, with kMaxPrefixBits bits.
   };
 
   RunWriter(FileSystem& file_system, std::string directory, std::string name, uint32_t block_bytes,
@@ -122,7 +128,9 @@ class RunWriter {
   RunSummary summary_;
   OpenBlock records_;
   OpenBlock prefixes_;
+  OpenBlock ordered_prefixes_;
   DedupKey last_key_;
+  bool is_last_ordered_ = false;
 };
 
 // Reads all records of a run in key order.
@@ -144,11 +152,11 @@ class RecordCursor {
   KeyedRecord entry_;
 };
 
-// Reads the key prefixes of a run in ascending order, from `first_prefix`. Prefixes have
+// Reads the key prefixes of the ordered or of the unordered records of a run in ascending order, from `first_prefix`. Prefixes have
 // kMaxPrefixBits bits.
 class PrefixCursor {
  public:
-  PrefixCursor(const Run& run, uint64_t first_prefix);
+  PrefixCursor(const Run& run, uint64_t first_prefix, bool is_ordered);
 
   // Returns the next prefixes below `end_prefix`: some of them, or none if there are no more. The
   // span is valid until the next call.
@@ -158,6 +166,7 @@ class PrefixCursor {
   Status decode_prefixes();
 
   const Run* run_;
+  const BlockIndex* blocks_;
   uint64_t first_prefix_;
   size_t next_block_index_;
   Bytes block_;

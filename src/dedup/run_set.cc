@@ -44,6 +44,32 @@ const std::shared_ptr<const FilterSnapshot>& RunSet::get_filters() {
   return filters_;
 }
 
+void RunSet::set_unfiltered_position(Position position) {
+  const Position old_position = std::exchange(unfiltered_position_, position);
+  unfiltered_times_ = {};
+  for (Tier& tier : tiers_) {
+    for (Member& member : tier.members) {
+      if (member.get_summary().ordered_count == 0) continue;
+      const bool is_unfiltered = member.get_last_position() <= position;
+      if (is_unfiltered) unfiltered_times_.add_range(member.get_summary().id_times);
+      if (is_unfiltered == (member.get_last_position() <= old_position)) continue;
+      const uint64_t version = tier.filter.advance_version();
+      if (!is_unfiltered) member.filter_version = version;
+    }
+  }
+}
+
+void RunSet::find_unfiltered_matches(size_t key_index, IdTime id_time, std::vector<FilterMatch>& matches) const {
+  for (const Tier& tier : tiers_) {
+    for (const Member& member : tier.members) {
+      if (member.get_last_position() > unfiltered_position_) break;
+      if (!member.get_summary().id_times.contains(id_time)) continue;
+      CIDREL_PROBE("dedup.unfiltered_run_matched");
+      matches.push_back({key_index, member.identified.id | kOrderedPart, true});
+    }
+  }
+}
+
 const RunSet::Member* RunSet::find_member(RunId id) const {
   for (const Tier& tier : tiers_) {
     for (const Member& member : tier.members) {
@@ -65,10 +91,11 @@ bool RunSet::is_replacing_inputs(RunId id) const {
 
 RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run, uint32_t min_tier) {
   Tier& tier = tiers_[std::clamp(run->get_summary().tier, min_tier, kTierCount - 1)];
+  if (run->get_summary().last_position <= unfiltered_position_) unfiltered_times_.add_range(run->get_summary().id_times);
   const auto successor = std::ranges::upper_bound(tier.members, run->get_summary().last_position,
                                                   {}, &Member::get_last_position);
   return *tier.members.insert(successor,
-                              {{++last_run_id_, std::move(run)}, tier.filter.advance_version()});
+                              {{last_run_id_ += 2, std::move(run)}, tier.filter.advance_version()});
 }
 
 RunId RunSet::add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids) {
@@ -207,8 +234,11 @@ void RunSet::store_filters() {
 
 std::vector<IdentifiedRun> RunSet::list_tier_runs(uint32_t tier) const {
   std::vector<IdentifiedRun> runs;
-  runs.reserve(tiers_[tier].members.size());
-  for (const Member& entry : tiers_[tier].members) runs.push_back(entry.identified);
+  for (const Member& member : tiers_[tier].members) {
+    if (member.identified.count_part_records() > 0) runs.push_back(member.identified);
+    if (member.get_summary().ordered_count > 0 && member.get_last_position() > unfiltered_position_)
+      runs.push_back({member.identified.id | kOrderedPart, member.identified.run});
+  }
   return runs;
 }
 
@@ -304,9 +334,9 @@ bool RunSet::are_all_searchable() const {
 double RunSet::get_filter_coverage() const {
   uint64_t record_count = 0;
   uint64_t covered_count = 0;
-  for (const Tier& tier : tiers_) {
-    uint64_t tier_count = 0;
-    for (const Member& member : tier.members) tier_count += member.get_summary().record_count;
+  for (uint32_t index = 0; index < kTierCount; ++index) {
+    const Tier& tier = tiers_[index];
+    const uint64_t tier_count = count_part_records(list_tier_runs(index));
     record_count += tier_count;
     covered_count +=
         tier_count * tier.filter.count_current_shards() / tier.filter.get_shard_count();
@@ -343,13 +373,10 @@ std::vector<DedupFile> RunSet::list_files() const {
 
 uint64_t RunSet::count_free_records() const {
   uint64_t min_free_count = UINT64_MAX;
-  for (const Tier& tier : tiers_) {
-    uint64_t free_count = tier.filter.get_shard_count()
-                          << context_.get_options().filter_shard_capacity_bits;
-    for (const Member& member : tier.members) {
-      free_count -= std::min(free_count, member.get_summary().record_count);
-    }
-    min_free_count = std::min(min_free_count, free_count);
+  for (uint32_t tier = 0; tier < kTierCount; ++tier) {
+    const uint64_t capacity = tiers_[tier].filter.get_shard_count() << context_.get_options().filter_shard_capacity_bits;
+    const uint64_t record_count = count_part_records(list_tier_runs(tier));
+    min_free_count = std::min(min_free_count, capacity - std::min(capacity, record_count));
   }
   return min_free_count;
 }

@@ -35,6 +35,12 @@ class RunSet {
 
   // It covers every searchable run.
   const std::shared_ptr<const FilterSnapshot>& get_filters();
+  // The filters omit the ordered records of the runs through `position`, from their next update.
+  void set_unfiltered_position(Position position);
+  // It includes the times of those records.
+  IdTimeRange get_unfiltered_times() const { return unfiltered_times_; }
+  // Appends the runs in which such a record may have `id_time`.
+  void find_unfiltered_matches(size_t key_index, IdTime id_time, std::vector<FilterMatch>& matches) const;
   // Returns null for a removed run.
   std::shared_ptr<const Run> find_run(RunId id) const;
   // Whether the run is a merge's output whose inputs remain.
@@ -101,6 +107,7 @@ class RunSet {
   Member& insert_member(std::shared_ptr<const Run> run, uint32_t min_tier = 0);
   std::span<FilterRunner> choose_runners();
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
+  // Returns the parts of the runs that belong in the filter.
   std::vector<IdentifiedRun> list_tier_runs(uint32_t tier) const;
   void store_filters();
   void remove_replaced_runs(uint32_t tier);
@@ -113,6 +120,8 @@ class RunSet {
   std::vector<Tier> tiers_;
   std::shared_ptr<const FilterSnapshot> filters_;  // Null after a change.
   FilterStore store_;
+  Position unfiltered_position_;
+  IdTimeRange unfiltered_times_;
   RunId last_run_id_ = 0;
   bool is_loading_ = false;
   std::array<FilterRunner, kMaxFilterRunnerCount> filter_runners_;

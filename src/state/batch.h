@@ -98,7 +98,7 @@ struct BatchHeader {
   // A recent committed position. IDs are classified against the deduplication window that ends
   // there.
   Position known_position;
-  // The proxy's wall clock in Unix microseconds, for LOG.READ WITHTIME. It affects no result.
+  // The proxy's wall clock in Unix microseconds, for LOG.READ WITHTIME. It affects no reply.
   int64_t wall_time_us = 0;
   CIDREL_FIELDS(version, kind, known_position, wall_time_us)
 };

@@ -26,7 +26,7 @@ void prefetch_arrays(const PreparedBatch& batch) {
     (prefetch_elements(std::span(arrays), BatchQueue::kGroupCommands / 2), ...);
   };
   prefetch_starts(batch.members, batch.commands, batch.segments, batch.request_keys,
-                  batch.is_deferrable, batch.fingerprints, batch.keys, batch.key_hashes,
+                  batch.is_deferrable, batch.id_times, batch.fingerprints, batch.keys, batch.key_hashes,
                   batch.pin_ids, batch.pin_keys, batch.pin_key_offsets);
 }
 
@@ -106,8 +106,7 @@ void BatchQueue::push_payload(const SharedBytes& payload) {
       index_.prefetch_recent(key);
     return;
   }
-  entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.is_deferrable,
-                                           entry.batch.verified_keys);
+  entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.make_deferral_rule());
 }
 
 BatchQueue::Entry& BatchQueue::advance_to(const SharedBytes& payload) {

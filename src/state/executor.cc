@@ -40,7 +40,7 @@ Executor::Executor(const CommandTable& commands, const KeyHasher& hasher, DedupI
       index_(index),
       get_log_extent_(std::move(get_log_extent)),
       queue_(commands, hasher, table_, index),
-      transaction_(hasher, table_, index) {}
+      transaction_(hasher, table_, index, executed_.id_horizon) {}
 
 std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
                                             const StateSummary& summary) {
@@ -121,19 +121,20 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   BatchQueue::Entry& queued = queue_.advance_to(payload);
   const PreparedBatch& batch = queued.batch;
   for (const auto& prepared : batch.segments) streams_.prefetch_slot(prepared.segment.stream_id);
-  const Position collision_threshold = get_collision_threshold(batch);
-  if (!index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
-                              {batch.is_deferrable, collision_threshold, results != nullptr,
-                               executed_.dedup_floor, batch.verified_keys})) {
-    return false;
-  }
+  DeferralRule rule = batch.make_deferral_rule();
+  rule.threshold = get_collision_threshold(batch);
+  rule.needs_records = results != nullptr;
+  rule.floor = executed_.dedup_floor;
+  rule.unfiltered_position = get_unfiltered_position(executed_.position, id_period_size_);
+  rule.old_times = executed_.id_horizon.old_times;
+  if (!index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome, rule)) return false;
 
   for (const auto& prepared : batch.segments) {
     const StreamSegment& segment = prepared.segment;
     streams_.prefetch_record(segment.stream_id);
     read_replies_.prefetch_bucket({segment.stream_id, segment.first_sequence});
   }
-  transaction_.begin_entry(collision_threshold);
+  transaction_.begin_entry();
   write_locations_.clear();
   write_replies_.clear();
   const bool is_group = is_batch_group(*payload);
@@ -174,6 +175,7 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
                                       source_window_.get_threshold(member_->header.known_position));
   const bool is_legacy = member_->header.version <= kLastBatchVersionWithoutTrailer;
   transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids(), is_legacy);
+  transaction_.set_wall_time(member_->has_pipelined_deferral() ? std::optional(member_->header.wall_time_us) : std::nullopt);
   transaction_.set_kept_records(window_.get_kept_records(executed_.dedup_floor));
   queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
@@ -477,7 +479,9 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   const DedupKey& key = batch.request_keys[command.begin.requests];
   const uint64_t fingerprint = batch.fingerprints[command.begin.requests];
   ReplyWriter reply(results_);
+  if ((executed_.position.value & (id_period_size_ - 1)) == 0) executed_.id_horizon.begin_period();
   reply.begin_array(++executed_.position);
+  if (!member_->has_pipelined_deferral()) executed_.id_horizon.legacy_position = executed_.position;
   has_legacy_hash_ = member_->header.version <= kLastBatchVersionWithoutTrailer;
   const size_t elements_offset = results_.get_size();
   if (spec.opcode >= kFirstApplicationOpcode) {

@@ -165,6 +165,8 @@ class Executor {
 
   const CommandTable& commands_;
   DedupIndex& index_;
+  const uint64_t id_period_size_ = index_.get_id_period_size();
+  StateSummary executed_;
   std::function<LogExtent()> get_log_extent_;
   std::unique_ptr<StateTable> table_ = std::make_unique<StateTable>();
   BatchQueue queue_;
@@ -178,7 +180,6 @@ class Executor {
   StreamTable streams_;
   ReadReplyCache read_replies_;
 
-  StateSummary executed_;
   StateSummary committed_;
   std::deque<SpeculativeEntry> speculative_entries_;
   uint64_t speculative_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include "protocol/types/batch_group.h"
 #include "protocol/types/leader_payload.h"
 #include "protocol/types/options.h"
+#include "state/id_horizon.h"
 
 namespace cidrel {
 namespace {
@@ -125,6 +126,7 @@ HintCounts BatchPreparer::count_hints(const PreparedBatch& batch) const {
 
 void BatchPreparer::truncate_hints(HintCounts counts, PreparedBatch& batch) {
   batch.is_deferrable.resize(counts.requests);
+  batch.id_times.resize(counts.requests);
   std::erase_if(batch.verified_keys,
                 [&](const VerifiedKey& key) { return key.key_index >= counts.requests; });
   request_ids_.resize(counts.requests);
@@ -229,6 +231,7 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
       const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
       reader.read_raw(is_deferrable ? sizeof(kDeferrableMarker) : 0);
       batch.is_deferrable.push_back(is_deferrable ? 1 : 0);
+      batch.id_times.push_back(parse_id_time(command.parsed.request_id));
       request_ids_.emplace_back(command.parsed.request_id.data(), command.parsed.request_id.size());
       request_commands_.emplace_back(canonical.data(), canonical.size());
     }

@@ -69,6 +69,7 @@ struct PreparedBatch {
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;
   std::vector<uint8_t> is_deferrable;
+  std::vector<IdTime> id_times;
   // 0 for REQUEST.GET and REQUEST.CANCEL, which match every command.
   std::vector<uint64_t> fingerprints;
   // One element for each NewIdProof, in order.
@@ -82,6 +83,11 @@ struct PreparedBatch {
   std::vector<std::optional<uint8_t>> pin_key_offsets;  // See prefetch_pinned_and_key().
 
   std::vector<PreparedCommand> command_storage;  // Never shrinks, so it is initialized only once.
+
+  // Returns the part of the rule that does not depend on the state.
+  DeferralRule make_deferral_rule() const {
+    return {.is_deferrable = is_deferrable, .verified_keys = verified_keys, .id_times = id_times};
+  }
 };
 
 // Tells whether `payload`, which is one batch, is malformed for a reason that depends on the

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/log_point.h"
+#include "state/id_horizon.h"
 
 namespace cidrel {
 
@@ -15,6 +16,7 @@ struct StateSummary {
   uint64_t dedup_window_commands = 0;
   CIDREL_FIELDS(point, position, table_hash, request_hash, log_bytes, dedup_floor,
                 dedup_window_commands)
+  IdHorizon id_horizon;  // A manifest encodes it after its own fields.
   bool operator==(const StateSummary&) const = default;
 
   // Equal on replicas whose states are equal.

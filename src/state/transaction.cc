@@ -17,8 +17,7 @@ void check_value_size(size_t size) {
 
 }  // namespace
 
-void Transaction::begin_entry(Position collision_threshold) {
-  collision_threshold_ = collision_threshold;
+void Transaction::begin_entry() {
   redo_log_.clear();
   undo_log_.clear();
   compaction_bytes_ = kMinCompactionBytes;
@@ -73,9 +72,16 @@ bool Transaction::is_read_pending(const DedupKey& key) const {
          find_collision(key) == Collision::kPending;
 }
 
+void Transaction::insert_record(const DedupKey& key, IdTime id_time, const RequestRecord& request) {
+  DedupRecord record = encode_index_record(request, position_, scratch_);
+  if (id_time != 0 && wall_time_us_) record.id_time = choose_record_time(id_time, *wall_time_us_);
+  if (record.id_time != 0) horizon_.current_times.add_range({id_time, id_time});
+  index_.insert(key, record);
+}
+
 void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   record.superseded_position = superseded_position_;
-  index_.insert(key, encode_index_record(record, position_, scratch_));
+  insert_record(key, batch_->id_times[command_->begin.requests], record);
   if (!has_pinned_value_) return;
   apply_mutation(make_pinned_key(key),
                  encode_pinned_record(record, pinned_value_.get_view(), scratch_));
@@ -153,7 +159,7 @@ void Transaction::unpin(ByteView request_id) {
   // and the second copy find nothing and execute.
   const RequestRecord request = decode_pinned_record(*pinned).request;
   if (may_expire_ids_) {
-    index_.insert(key, encode_index_record(request, position_, scratch_));
+    insert_record(key, parse_id_time(request_id), request);
   } else {
     closed_pins_.add_request(key, request, position_);
   }

@@ -5,6 +5,7 @@
 
 #include "dedup/dedup_index.h"
 #include "state/closed_pins.h"
+#include "state/id_horizon.h"
 #include "state/prepared_batch.h"
 #include "state/request_record.h"
 #include "state/state_table.h"
@@ -16,15 +17,17 @@ namespace cidrel {
 class Transaction final : public StateWriter {
  public:
   // The table may be replaced between batches.
-  Transaction(const KeyHasher& hasher, const std::unique_ptr<StateTable>& table, DedupIndex& index)
-      : hasher_(hasher), table_(table), index_(index) {}
+  Transaction(const KeyHasher& hasher, const std::unique_ptr<StateTable>& table, DedupIndex& index, IdHorizon& horizon)
+      : hasher_(hasher), table_(table), index_(index), horizon_(horizon) {}
 
-  // Clears both logs. `collision_threshold` is that of the entry's DeferralRule.
-  void begin_entry(Position collision_threshold);
-  // The batch sees the request IDs after `threshold`, which is at most the collision threshold. The
+  // Clears both logs.
+  void begin_entry();
+  // The batch sees the request IDs after `threshold`. The
   // index of every replica has those after `floor`. It also sees pinned IDs, unless `is_legacy`
   // and `threshold` is 0.
   void begin_batch(Position threshold, Position floor, bool may_expire_ids, bool is_legacy);
+  // For the current batch. Without a time, none of its records is ordered.
+  void set_wall_time(std::optional<int64_t> wall_time_us) { wall_time_us_ = wall_time_us; }
   // For the current batch. See DedupWindow::get_kept_records().
   void set_kept_records(std::span<const UnpinnedRecord> records) { kept_records_ = records; }
   ByteView get_redo_log() const { return redo_log_.get_view(); }
@@ -48,7 +51,7 @@ class Transaction final : public StateWriter {
   std::optional<RequestRecord> find_request(const DedupKey& key);
   // Follows the command's find_request(), with the same `key`.
   Collision find_collision(const DedupKey& key) const {
-    return may_collide_ ? index_.find_collision(key, collision_threshold_) : Collision::kNone;
+    return may_collide_ ? index_.find_collision(key) : Collision::kNone;
   }
   // Whether the command's find_request() has returned a record that every replica has in memory.
   bool has_found_resident_record() const { return has_found_resident_record_; }
@@ -81,6 +84,7 @@ class Transaction final : public StateWriter {
   Position get_position() const override { return position_; }
 
  private:
+  void insert_record(const DedupKey& key, IdTime id_time, const RequestRecord& request);
   bool is_read_pending(const DedupKey& key) const;
   TableKey make_key(ByteView key, KeySpace space = KeySpace::kApplication);
   DedupKey hash_request_id(ByteView request_id) const;
@@ -88,8 +92,9 @@ class Transaction final : public StateWriter {
   const KeyHasher& hasher_;
   const std::unique_ptr<StateTable>& table_;
   DedupIndex& index_;
+  IdHorizon& horizon_;
 
-  Position collision_threshold_;
+  std::optional<int64_t> wall_time_us_;
   Position threshold_;
   Position floor_;
   bool may_expire_ids_ = false;

@@ -26,10 +26,11 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   parameters.storage_options.dedup_retention = {};
   parameters.history_options.retention_bytes = 4 * parameters.history_options.segment_bytes;
   // The replay of an earlier release's writes advances the floor without steps.
-  const uint64_t min_floor_step = manifest.branches.find_branch({1}).log_tag == 0
+  const uint64_t min_floor_step = expected.id_horizon.legacy_position != Position()
                                       ? UINT64_MAX
                                       : parameters.dedup_options.resident_position_count;
   OfflineStorage storage;
+  storage.set_legacy_position(expected.id_horizon.legacy_position);
   CIDREL_RETURN_IF_ERROR(storage.open(std::move(parameters)));
 
   // With a window in force, an unpinned ID enters the index again.
@@ -210,6 +211,7 @@ Status OfflineStorage::replay_through(const HistorySource& history, Position las
 
 BatchHeader OfflineStorage::make_header(Position position, const HistoryEntry& entry) const {
   BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
+  if (position <= legacy_position_) header.version = kOldestBranchingBatchVersion;
   // An earlier release has written the positions before the first branch.
   if (storage_->get_history().get_branches({position, position}).find_branch(position).log_tag == 0)
     header.version = kLastBatchVersionWithoutTrailer;

@@ -28,6 +28,8 @@ class OfflineStorage {
   Status open_for_log(Parameters parameters);
   const StorageEngine& get_storage() const { return *storage_; }
 
+  // See IdHorizon::legacy_position.
+  void set_legacy_position(Position position) { legacy_position_ = position; }
   Status set_dedup_retention(const DedupRetention& retention, FirstExpiry first_expiry);
   // Executes the writes through `last_position`, and fails unless each gets its recorded reply.
   Status replay_through(const HistorySource& history, Position last_position);
@@ -48,6 +50,7 @@ class OfflineStorage {
   MonotonicTime now_;
   Duration time_step_{};
   LogIndex index_;
+  Position legacy_position_;
   uint64_t unpolled_count_ = 0;  // Entries and writes since the last poll.
   Bytes results_;
 };

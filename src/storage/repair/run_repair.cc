@@ -44,6 +44,7 @@ class RunRepairer {
         history_(history),
         checkpoint_position_(manifest.summary.position),
         dedup_floor_(manifest.summary.dedup_floor),
+        legacy_position_(manifest.summary.id_horizon.legacy_position),
         id_loss_count_(manifest.id_loss_count),
         positions_(positions),
         is_history_sufficient_(is_history_sufficient(history, manifest, positions)),
@@ -108,7 +109,8 @@ class RunRepairer {
     reply.read_varint();
     const DedupRecord record = encode_index_record(
         {position, batch_.fingerprints[0], reply.get_remainder()}, position, buffer_);
-    records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply)});
+    const IdTime id_time = position <= legacy_position_ ? 0 : choose_record_time(batch_.id_times[0], entry.wall_time_us);
+    records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply), id_time});
     has_history_records_ = true;
     return {};
   }
@@ -119,6 +121,7 @@ class RunRepairer {
   const HistorySource& history_;
   const Position checkpoint_position_;
   const Position dedup_floor_;
+  const Position legacy_position_;
   const uint32_t id_loss_count_;
   const PositionRange positions_;
   const bool is_history_sufficient_;
@@ -202,12 +205,16 @@ Status rebuild_all_blocks(uint64_t file_bytes, RunRepairer& repairer) {
 // Returns the prefixes, of kMaxPrefixBits bits, of the keys of `run` in `range`.
 Result<std::vector<uint64_t>> read_prefixes(const Run& run, PrefixRange range) {
   constexpr uint32_t kShift = kMaxPrefixBits - 32;
-  PrefixCursor cursor(run, range.first << kShift);
-  for (std::vector<uint64_t> prefixes;;) {
-    CIDREL_ASSIGN_OR_RETURN(const auto part, cursor.read_below((range.last + 1) << kShift));
-    if (part.empty()) return prefixes;
-    prefixes.insert(prefixes.end(), part.begin(), part.end());
+  std::vector<uint64_t> prefixes;
+  for (const bool is_ordered : {false, true}) {
+    for (PrefixCursor cursor(run, range.first << kShift, is_ordered);;) {
+      CIDREL_ASSIGN_OR_RETURN(const auto part, cursor.read_below((range.last + 1) << kShift));
+      if (part.empty()) break;
+      prefixes.insert(prefixes.end(), part.begin(), part.end());
+    }
   }
+  std::ranges::sort(prefixes);
+  return prefixes;
 }
 
 // `ranges` are those of the unreadable record blocks of `damaged`.
