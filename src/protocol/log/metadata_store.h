@@ -43,6 +43,8 @@ class MetadataStore {
     if (is_leader || metadata_.disk_state != DiskState::kRegistered)
       set_disk_state(DiskState::kConfirmed);
   }
+  // For a learner, whose log is known to belong to the epoch of its view.
+  void install_learner_view() { modify().last_normal_view = metadata_.view; }
   void set_disk_state(DiskState disk_state) {
     CIDREL_ASSERT(disk_state != DiskState::kCopied && disk_state != DiskState::kNewlyFormatted,
                   "disk state {}", static_cast<int>(disk_state));

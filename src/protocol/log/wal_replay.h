@@ -31,6 +31,7 @@ struct RestoredReplica {
   uint64_t checkpoint_epoch = 0;  // The highest among the recorded keys that the checkpoint covers.
   ViewHistory view_history;
   ShutdownRecord shutdown_record;
+  std::unique_ptr<ReplicaLog> open_log;  // Replaces `log` between two generations.
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then
