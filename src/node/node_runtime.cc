@@ -331,8 +331,13 @@ class NodeRuntime::Implementation {
           RpcClient client(key_ring);
           client.limit_packet_size(transport_->get_probed_size());
           std::unique_lock lock(reload_mutex_);
-          const Config config = reloaded_config_;
+          Config config = reloaded_config_;
           lock.unlock();
+          // The file may list only the voters of a lost region.
+          for (const Member& member : copy_membership().list_members()) {
+            if (!config.find_replica_index(member.name))
+              config.replicas.push_back(find_member_config(config, member));
+          }
           *discovered = discover_membership(client, config);
         },
         [this, discovered] {
