@@ -105,7 +105,7 @@ void BatchQueue::collect_linked_keys(const PreparedBatch& batch, HintCounts begi
     if (!offset) continue;
     if (const auto pinned = table_->find(make_pinned_key(batch.pin_keys[index]))) {
       const ByteView value = decode_pinned_record(*pinned).value;
-      linked_keys_.push_back(state_machine_.extract_linked_key(value, *offset));
+      state_machine_.append_linked_keys(value, *offset, linked_keys_);
     }
   }
 }
