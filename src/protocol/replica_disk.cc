@@ -184,8 +184,14 @@ ReplicaMask Replica::find_awaited_shutdown_peers() const {
 void Replica::report_disk_state(ReplicaStatus& status) const {
   const Quorums& quorums = context_.quorums;
   const bool is_complete = is_participating() || registration_;
-  const ReplicaMask members =
-      find_complete_peers(context_) | (is_complete ? get_mask(context_.self) : 0);
+  // These reach too few replicas to record an incarnation, so they will send no log.
+  const ReplicaMask isolated_peers = context_.peers.select([&](const Peer& peer) {
+    return peer.heartbeat.disk_state == DiskState::kUnregistered &&
+           count_replicas(peer.heartbeat.reachable_replicas) < quorums.get_majority();
+  });
+  ReplicaMask members = find_complete_peers(context_) | (is_complete ? get_mask(context_.self) : 0);
+  if (count_replicas(members & ~isolated_peers) >= quorums.get_majority())
+    members &= ~isolated_peers;
   const ReplicaMask unconfirmed = context_.find_unconfirmed_replicas();
   status.disk_state = context_.get_disk_state();
   if (status.disk_state == DiskState::kConfirmed)

@@ -345,7 +345,9 @@ bool Submitter::detect_zone_relay_failure(ReplicaIndex zone_relay) {
   std::optional<MonotonicTime>& suspicion_time = suspicion_times_[zone_relay];
   if (suspicion_time <= relay_time) suspicion_time.reset();
   if (!suspicion_time && leader_time > relay_time) suspicion_time = now_.monotonic;
-  if (!suspicion_time || leader_time < *suspicion_time + get_resend_timeout()) return false;
+  // The leader answers a probe at once, but a relay answers a batch only after its commit.
+  const Duration timeout = get_resend_timeout() + commit_latency_.get_median();
+  if (!suspicion_time || leader_time < *suspicion_time + timeout) return false;
   CIDREL_PROBE("protocol.zone_relay_failed");
   monitor_.record_missing_answer(now_.monotonic, zone_relay, kNever);
   choose_routes();

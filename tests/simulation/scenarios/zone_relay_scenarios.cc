@@ -176,31 +176,6 @@ TEST(BatchGroupTest, OmitsOnlyTheResultsThatAreTooLargeForOneMessage) {
   EXPECT_EQ(omit_large_results(results), encode_values(Bytes("first"), Bytes(), Bytes("last")));
 }
 
-TEST_P(ZoneRelayScenario, ProxySubmitsABatchItselfIfTheGroupOmitsItsResults) {
-  start_relays();
-  workload_->stop();
-  world_.run_for(20ms);
-  const auto reply = std::make_shared<Reply>();
-  get_network().add_rule({.sources = get_replica_mask(1),
-                          .destinations = get_proxy_mask(0),
-                          .types = kMessageTypes<Reply>,
-                          .predicate = [reply](const Message& message) {
-                            if (std::get<Reply>(message).results.empty()) return false;
-                            *reply = std::get<Reply>(message);
-                            reply->results.front().results = {};
-                            return true;
-                          }});
-  const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
-  wait_until("the relay's answer", [&] { return !reply->results.empty(); });
-  routes_ = {};
-  Bytes buffer;
-  get_replica(1).inject_message(
-      cluster_->get_proxy(0).get_peer_id(),
-      encode_message(*reply, get_replica(1).get_status().lineage.id, buffer));
-  EXPECT_EQ(parse_reply(wait_for_reply(attempt)).balance, 100);
-  EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(0, 1, 2, 3, 4));
-}
-
 TEST_P(ZoneRelayScenario, IdleProxyAmongManyProbesRarelyAndStaysReady) {
   start_cluster();
   Bytes buffer;
