@@ -342,7 +342,9 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
                                   : transaction_.find_collision(batch.request_keys[request_index]);
   if (collision == Collision::kPending) {
     write_deferral(collision);
-  } else if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
+    return false;
+  }
+  if (deduplication == Deduplication::kEnabled && may_be_forgotten(command.parsed)) {
     ReplyWriter(results_).write_error(
         fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
                     "expired or been discarded, and SINCE is {}",
