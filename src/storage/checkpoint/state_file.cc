@@ -4,6 +4,7 @@
 #include <bit>
 #include <future>
 
+#include "state/ordered_key.h"
 #include "storage/checkpoint/state_file_format.h"
 
 namespace cidrel {
@@ -121,9 +122,14 @@ class StateFileGroup {
 
   // In hash order, the table is filled one segment at a time, within the cache.
   Status apply_range(KeyHash begin_hash, uint64_t end_hash, StateTable& table) const {
-    return visit_newest(begin_hash, end_hash, [&table](Mutation mutation) {
+    return visit_newest(begin_hash, end_hash, [&table](Mutation mutation) -> Status {
+      const TableKey key = mutation.get_key();
+      if (key.space == KeySpace::kOrdered && key.bytes.size() != sizeof(OrderedKey)) {
+        return make_system_error(EBADMSG, "a state file has an ordered key of {} bytes, not {}",
+                                 key.bytes.size(), sizeof(OrderedKey));
+      }
       table.apply(mutation, nullptr);
-      return Status();
+      return {};
     });
   }
 

@@ -96,6 +96,19 @@ TEST(StateFileTest, LoadInPartsJoinsFilesOfBothVersionsIntoAUsableTable) {
   }
 }
 
+TEST(StateFileTest, OrderedKeyOfAnotherSizeIsReportedAsDamage) {
+  simulation::Scheduler scheduler;
+  simulation::SimulatedFileSystem file_system(scheduler);
+  AppendBuffer encoded;
+  Mutation::append(encoded, {1, KeySpace::kOrdered, "short"}, "value");
+  auto writer = *BlockFileWriter::create(file_system, "/state", {"state", 1});
+  ASSERT_TRUE(writer.append_block(encoded.get_view()));
+  const Manifest manifest{.state_files = {{"state", *writer.finish({})}}};
+  const auto table = load_state_table(file_system, "/", manifest);
+  ASSERT_FALSE(table);
+  EXPECT_TRUE(indicates_damage(table.get_error()));
+}
+
 TEST(MergePlanTest, BoundsTheFileCountAndTheWriteAmplification) {
   constexpr uint64_t kFileCount = 20'000;
   std::vector<CheckpointFile> files;
