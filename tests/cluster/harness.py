@@ -224,11 +224,18 @@ class Cluster:
 
     def wait_until_ready(self, *names):
         """The default is every node."""
+        unready_statuses = []
+
         def are_nodes_ready():
             statuses = self.get_status()
-            return all(statuses[name].get("ready") for name in names or statuses)
+            unready_statuses[:] = [statuses[name] for name in names or statuses
+                                   if not statuses[name].get("ready")]
+            return not unready_statuses
 
-        wait_until(are_nodes_ready)
+        try:
+            wait_until(are_nodes_ready)
+        except AssertionError as error:
+            raise AssertionError(f"these nodes are not ready: {unready_statuses}") from error
 
     def wait_for_leader(self):
         """Returns the name of the normal leader with the highest view."""
