@@ -1,6 +1,5 @@
 #include "net/datagram_format.h"
 
-#include <openssl/evp.h>
 #include <sodium.h>
 
 #include <algorithm>
@@ -12,6 +11,18 @@
 #include "os/entropy.h"
 
 namespace cidrel {
+namespace {
+
+std::array<uint8_t, AesGcm::kNonceBytes> build_nonce(const DatagramHeader& header,
+                                                     const char* salt) {
+  std::array<uint8_t, AesGcm::kNonceBytes> nonce{};
+  std::memcpy(nonce.data(), &header.sequence, sizeof(header.sequence));
+  // The salt replaces the upper bits of the sequence, which select the key.
+  if (header.version != 1) std::memcpy(&nonce[sizeof(uint32_t)], salt, kDatagramSaltBytes);
+  return nonce;
+}
+
+}  // namespace
 
 NodeId compute_proxy_node_id(std::string_view name) {
   return static_cast<uint32_t>(compute_checksum(name)) | kProxyBit;
@@ -33,54 +44,29 @@ DerivedKey derive_session_key(const ClusterKey& cluster_key, const DatagramHeade
 }
 
 DatagramCipher::DatagramCipher(const DerivedKey& key)
-    : key_(key), context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  CIDREL_ASSERT(
-      EVP_CipherInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr, 1) == 1);
-}
-
-void DatagramCipher::transform_frames(const DatagramHeader& header, std::span<char> frames,
-                                      bool is_encrypting) {
-  auto* bytes = reinterpret_cast<uint8_t*>(frames.data());
-  std::array<uint8_t, sizeof(uint32_t) + kDatagramSaltBytes> nonce{};
-  std::memcpy(nonce.data(), &header.sequence, sizeof(header.sequence));
-  // The salt replaces the upper bits of the sequence, which select the key.
-  if (header.version != 1) {
-    std::memcpy(&nonce[sizeof(uint32_t)], bytes + frames.size(), kDatagramSaltBytes);
-  }
-  EVP_CIPHER_CTX* context = context_.get();
-  int size = 0;
-  CIDREL_ASSERT(
-      EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), is_encrypting) == 1 &&
-      EVP_CipherUpdate(context, nullptr, &size, reinterpret_cast<const uint8_t*>(&header),
-                       sizeof(header)) == 1 &&
-      EVP_CipherUpdate(context, bytes, &size, bytes, static_cast<int>(frames.size())) == 1);
-}
+    : key_(key), cipher_(std::span(key).first<AesGcm::kKeyBytes>()) {}
 
 void DatagramCipher::encrypt_datagram(const DatagramHeader& header, ByteView frames, char* output) {
   std::memcpy(output, &header, sizeof(header));
   std::ranges::copy(frames, output + sizeof(header));
-  auto* datagram = reinterpret_cast<uint8_t*>(output);
+  auto* bytes = reinterpret_cast<uint8_t*>(output);
   const size_t salt_offset = sizeof(header) + frames.size();
   // AES-128 takes the first half of `key_`, and SipHash the second.
   static_assert(crypto_shorthash_BYTES == kDatagramSaltBytes &&
                 2 * size_t{crypto_shorthash_KEYBYTES} == sizeof(DerivedKey));
-  crypto_shorthash(datagram + salt_offset, datagram, salt_offset, &key_[crypto_shorthash_KEYBYTES]);
-  transform_frames(header, {output + sizeof(header), frames.size()}, true);
-  uint8_t* tag = datagram + frames.size() + get_overhead_bytes(header) - kDatagramTagBytes;
-  int size = 0;
-  CIDREL_ASSERT(EVP_CipherFinal_ex(context_.get(), tag, &size) == 1 &&
-                EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_GCM_GET_TAG, kDatagramTagBytes, tag) ==
-                    1);
+  crypto_shorthash(bytes + salt_offset, bytes, salt_offset, &key_[crypto_shorthash_KEYBYTES]);
+  const std::span datagram(output, frames.size() + get_overhead_bytes(header));
+  cipher_.encrypt_text(build_nonce(header, output + salt_offset), {output, sizeof(header)},
+                       datagram.subspan(sizeof(header), frames.size()),
+                       datagram.last<kDatagramTagBytes>());
 }
 
 bool DatagramCipher::decrypt_datagram(const DatagramHeader& header, std::span<char> datagram) {
-  transform_frames(header,
-                   datagram.subspan(sizeof(header), datagram.size() - get_overhead_bytes(header)),
-                   false);
-  auto* tag = reinterpret_cast<uint8_t*>(datagram.last(kDatagramTagBytes).data());
-  int size = 0;
-  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_GCM_SET_TAG, kDatagramTagBytes, tag) == 1 &&
-         EVP_CipherFinal_ex(context_.get(), tag, &size) == 1;
+  const std::span frames =
+      datagram.subspan(sizeof(header), datagram.size() - get_overhead_bytes(header));
+  return cipher_.decrypt_text(build_nonce(header, frames.data() + frames.size()),
+                              {datagram.data(), sizeof(header)}, frames,
+                              datagram.last<kDatagramTagBytes>());
 }
 
 }  // namespace cidrel

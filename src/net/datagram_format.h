@@ -2,14 +2,12 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string_view>
 
 #include "base/bytes.h"
+#include "net/aes_gcm.h"
 #include "net/key_ring.h"
-
-struct evp_cipher_ctx_st;
 
 // A datagram is a DatagramHeader, then frames (net/framing.h) encrypted with AES-128-GCM, then a
 // salt for the nonce, then the tag. The header is the additional authenticated data. See
@@ -52,7 +50,7 @@ struct DatagramHeader {
 };
 static_assert(sizeof(DatagramHeader) == 40);
 
-inline constexpr size_t kDatagramTagBytes = 16;
+inline constexpr size_t kDatagramTagBytes = AesGcm::kTagBytes;
 inline constexpr size_t kDatagramSaltBytes = 8;
 inline constexpr size_t kDatagramOverheadBytes =
     sizeof(DatagramHeader) + kDatagramSaltBytes + kDatagramTagBytes;
@@ -84,11 +82,8 @@ class DatagramCipher {
   bool decrypt_datagram(const DatagramHeader& header, std::span<char> datagram);
 
  private:
-  // In place. The salt follows `frames`.
-  void transform_frames(const DatagramHeader& header, std::span<char> frames, bool is_encrypting);
-
   DerivedKey key_;
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  AesGcm cipher_;
 };
 
 }  // namespace cidrel
