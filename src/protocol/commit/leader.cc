@@ -164,7 +164,8 @@ void Leader::poll() {
   const bool has_sent_sync = sync_sender_.poll();
   if (has_sent_sync && uses_deadlines) acknowledge_sync_point();
   grouper_.collect_results(executor_.get_executed_index());
-  // An open group's sync is about to leave, and these messages can share its packets.
+  grouper_.send_results();
+  // An open group's sync is about to leave, and the acknowledgement can share its packets.
   if (has_sent_sync || !grouper_.has_open_group()) inform_responders();
   grouper_.answer_committed_batches();
 }
@@ -197,7 +198,6 @@ void Leader::release_batches() {
 }
 
 void Leader::inform_responders() {
-  grouper_.send_results();
   if (reported_sync_point_ >= std::min(voter_.get_durable_sync_point(), last_group_index_)) return;
   reported_sync_point_ = voter_.get_durable_sync_point();
   context_.outbox.multicast(
