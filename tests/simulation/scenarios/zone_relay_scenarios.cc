@@ -176,6 +176,35 @@ TEST(BatchGroupTest, OmitsOnlyTheResultsThatAreTooLargeForOneMessage) {
   EXPECT_EQ(omit_large_results(results), encode_values(Bytes("first"), Bytes(), Bytes("last")));
 }
 
+TEST_P(ZoneRelayScenario, ProxySubmitsABatchItselfIfTheGroupOmitsItsResults) {
+  start_relays();
+  workload_->stop();
+  world_.run_for(20ms);
+  // The rule drops the relay's answers, and passes their copy without results.
+  const auto reduced_reply = std::make_shared<Reply>();
+  const auto has_results = [reduced_reply](const Message& message) {
+    const auto& reply = std::get<Reply>(message);
+    if (reply.results.empty() || reply.results.front().results.empty()) return false;
+    *reduced_reply = reply;
+    reduced_reply->results.front().results = {};
+    return true;
+  };
+  get_network().add_rule({.sources = get_replica_mask(1),
+                          .destinations = get_proxy_mask(0),
+                          .types = kMessageTypes<Reply>,
+                          .predicate = has_results});
+  const Attempt& attempt = send_command(0, {"LEDGER.CREDIT", "x", "alice", "100"});
+  wait_until("the relay's answer", [&] { return !reduced_reply->results.empty(); });
+  routes_ = {};
+  Bytes buffer;
+  get_replica(1).inject_message(
+      cluster_->get_proxy(0).get_peer_id(),
+      encode_message(*reduced_reply, get_replica(1).get_status().lineage.id, buffer));
+  EXPECT_EQ(parse_reply(wait_for_reply(attempt)).balance, 100);
+  EXPECT_EQ(routes_[kMaxReplicas], get_replica_mask(0, 1, 2, 3, 4));
+  EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 100);
+}
+
 TEST_P(ZoneRelayScenario, IdleProxyAmongManyProbesRarelyAndStaysReady) {
   start_cluster();
   Bytes buffer;
