@@ -62,7 +62,7 @@ Arena::Reference Arena::allocate(size_t size) {
     merge_free_blocks();
     if (const std::optional<uint64_t> block = free_units_.take_units(units, alignment)) {
       free_unit_count_ -= units;
-      return static_cast<Reference>(*block);
+      return *block;
     }
   }
   next_unit_ = (next_unit_ + alignment - 1) & ~(alignment - 1);
@@ -74,13 +74,15 @@ Arena::Reference Arena::allocate(size_t size) {
     is_chunk_touched_ = spare_chunk_ != nullptr;
     chunks_.push_back(spare_chunk_ ? std::move(spare_chunk_) : std::make_shared<MemoryChunk>());
     chunk_addresses_.push_back(chunks_.back()->get_data());
+    // A slot whose low 32 bits are 0 is free, and adopt_blocks() may move any chunk there.
+    next_unit_ += kCacheLineBytes / kUnitBytes;
   }
   // Later blocks are written soon, and a store that misses the cache holds up those after it.
   constexpr size_t kPrefetchDistanceBytes = 512;
   if (next_unit_ % kUnitsPerChunk * kUnitBytes + kPrefetchDistanceBytes < MemoryChunk::kBytes) {
-    prefetch_line(resolve(static_cast<Reference>(next_unit_)) + kPrefetchDistanceBytes);
+    prefetch_line(resolve(next_unit_) + kPrefetchDistanceBytes);
   }
-  return static_cast<Reference>(std::exchange(next_unit_, next_unit_ + units));
+  return std::exchange(next_unit_, next_unit_ + units);
 }
 
 Arena::Reference Arena::pop_free_block(size_t size_class) {
@@ -120,7 +122,7 @@ Arena::Reference Arena::adopt_blocks(const Arena& other) {
   next_unit_ = end_unit + other.next_unit_;
   is_chunk_touched_ = other.is_chunk_touched_;
   live_bytes_ += other.live_bytes_;
-  return static_cast<Reference>(end_unit);
+  return end_unit;
 }
 
 bool Arena::needs_spare_chunk() const {

@@ -28,14 +28,15 @@ class MemoryChunk {
   char* data_;
 };
 
-// Allocates blocks that 32 bits address, which halves the size of the state table's slots. Freed
+// Allocates blocks that 35 bits address, so that a slot of the state table takes 8 bytes. Freed
 // blocks are reused within their size class. Once a sixteenth is free, they are also merged and
 // split for other sizes. Memory returns to the system only on destruction.
 class Arena {
  public:
-  using Reference = uint32_t;  // Never 0.
+  using Reference = uint64_t;  // Its low 32 bits are never 0.
+  static constexpr uint32_t kReferenceBits = 35;
   static constexpr size_t kUnitBytes = 16;
-  static constexpr uint64_t kCapacityBytes = kUnitBytes << 32;
+  static constexpr uint64_t kCapacityBytes = kUnitBytes << kReferenceBits;
   static constexpr size_t kMaxBlockBytes = size_t{1} << 19;
 
   // A block of more than 1 KiB starts at a cache line.

@@ -46,10 +46,13 @@ StateTable::StateTable(std::vector<std::unique_ptr<StateTable>> parts)
     const StateTable& part = *parts[index];
     const Arena::Reference offset = index == 0 ? 0 : arena_.adopt_blocks(part.arena_);
     while (directory_.size() >> (depth_ - part_bits) == index) {
-      const DirectoryEntry& segment =
-          part.get_segment(static_cast<KeyHash>(uint64_t{directory_.size()} << (32 - depth_)));
+      const auto first_hash = static_cast<KeyHash>(uint64_t{directory_.size()} << (32 - depth_));
+      const DirectoryEntry& segment = part.get_segment(first_hash);
       for (Bucket& bucket : std::span(segment.buckets, kBucketCount)) {
-        for (Arena::Reference& record : bucket.records) record += record == 0 ? 0 : offset;
+        for (size_t slot = 0, count = bucket.count_records(); slot < count; ++slot) {
+          const KeyHash hash = part.load_hash(bucket, slot, first_hash);
+          store_reference(bucket, slot, hash, load_reference(bucket, slot, hash) + offset);
+        }
       }
       const SegmentHeader& header = headers_.emplace_back(part.headers_[segment.header_index]);
       directory_.insert(directory_.end(), size_t{1} << (depth_ - header.depth),
@@ -98,16 +101,17 @@ void StateTable::apply(const TableKey& key, Mutation mutation, AppendBuffer* und
     }
     hash_ = hash_ - compute_hash128(old_encoding);
     superseded_hash_ = superseded_hash_ - hash_superseded_position(Record(slot.record));
-    Arena::Reference& record = slot.bucket->records[slot.index];
+    Arena::Reference record = load_reference(*slot.bucket, slot.index, key.hash);
     if (is_erasure) {
       if (key.space == KeySpace::kOrdered) ordered_index_->erase_key(key);
       arena_.free(record, old_encoding.size());
-      clear_slot(slot);
+      clear_slot(slot, key.hash);
       return;
     }
     if (old_encoding.size() != encoding.size()) {
       arena_.free(record, old_encoding.size());
       record = arena_.allocate(encoding.size());
+      store_reference(*slot.bucket, slot.index, key.hash, record);
       slot.record = arena_.resolve(record);
     }
   }
@@ -128,10 +132,21 @@ void StateTable::apply_all(std::span<const Mutation> mutations) {
   }
 }
 
+void StateTable::store_reference(Bucket& bucket, size_t index, KeyHash hash,
+                                 Arena::Reference record) {
+  const auto extra_bits = static_cast<uint32_t>(record >> 32);
+  if (extra_bits != 0 && hash_mask_ == ~0U) [[unlikely]] {
+    // So large an arena has held 250,000 records, and a keyed hash spreads them over all segments.
+    const uint32_t min_depth = std::ranges::min(headers_, {}, &SegmentHeader::depth).depth;
+    CIDREL_ASSERT(min_depth >= kExtraReferenceBits, "a segment has the depth {}", min_depth);
+    hash_mask_ >>= kExtraReferenceBits;
+  }
+  bucket.hashes[index] = hash ^ extra_bits << kExtraReferenceShift;
+  bucket.records[index] = static_cast<uint32_t>(record);
+}
+
 void StateTable::insert_record(Bucket& bucket, KeyHash hash, Arena::Reference record) {
-  const size_t index = bucket.count_records();
-  bucket.hashes[index] = hash;
-  bucket.records[index] = record;
+  store_reference(bucket, bucket.count_records(), hash, record);
   ++record_count_;
   ++headers_[get_segment(hash).header_index].record_count;
   while (headers_[get_segment(hash).header_index].record_count > kMaxSegmentRecords) {
@@ -140,8 +155,8 @@ void StateTable::insert_record(Bucket& bucket, KeyHash hash, Arena::Reference re
 }
 
 // Moves overflowed records back, so that no probe sequence is broken and no tombstone accumulates.
-void StateTable::clear_slot(Slot slot) {
-  const DirectoryEntry& segment = get_segment(slot.bucket->hashes[slot.index]);
+void StateTable::clear_slot(Slot slot, KeyHash hash) {
+  const DirectoryEntry& segment = get_segment(hash);
   const auto fill_hole_from = [&slot](Bucket& bucket, size_t index) {
     slot.bucket->hashes[slot.index] = bucket.hashes[index];
     slot.bucket->records[slot.index] = bucket.records[index];
@@ -175,10 +190,13 @@ void StateTable::visit_segments(const std::function<bool(ByteView)>& visit) cons
   for (const DirectoryEntry& segment : directory_) {
     if (std::exchange(previous, segment.buckets) == segment.buckets) continue;
     mutations.clear();
+    const auto first_hash = static_cast<KeyHash>((&segment - directory_.data()) << (32 - depth_));
     for (const Bucket& bucket : std::span(segment.buckets, kBucketCount)) {
       for (size_t index = 0; index < bucket.count_records(); ++index) {
-        mutations.append_value(bucket.hashes[index]);
-        mutations.append(Record(arena_.resolve(bucket.records[index])).get_encoding());
+        const KeyHash hash = load_hash(bucket, index, first_hash);
+        mutations.append_value(hash);
+        mutations.append(
+            Record(arena_.resolve(load_reference(bucket, index, hash))).get_encoding());
       }
     }
     if (!visit(mutations.get_view())) return;

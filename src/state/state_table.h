@@ -56,10 +56,11 @@ class StateTable {
     const Bucket& home = buckets[hash % kBucketCount];
     const Bucket& next = buckets[(hash + 1) % kBucketCount];
     // No branch depends on the buckets. Without a match, another record is prefetched.
-    const uint32_t matches = match_values(home.hashes, hash) | match_values(next.hashes, hash) << 8;
+    const uint32_t matches = match_hashes(home, hash) | match_hashes(next, hash) << 8;
     const uint32_t index = std::countr_zero(matches | 1U << 16);
-    const Arena::Reference reference = (index < 8 ? &home : &next)->records[index % 8];
-    const char* record = arena_.resolve(reference & (index / 16 - 1));
+    const Arena::Reference reference =
+        load_reference(*(index < 8 ? &home : &next), index % 8, hash);
+    const char* record = arena_.resolve(reference & (uint64_t{index} / 16 - 1));
     prefetch_line(record);
     prefetch_line(record + byte_count - 1);
   }
@@ -81,13 +82,17 @@ class StateTable {
   static constexpr size_t kBucketSlots = 8;
   static constexpr size_t kBucketCount = 512;
   static constexpr size_t kMaxSegmentRecords = kBucketCount * kBucketSlots * 3 / 4;
-  static constexpr uint32_t kMaxDepth = 20;
+  static constexpr uint32_t kMaxDepth = 23;
+  // The bits of a reference above 32 are XORed into the leading bits of the slot's hash. An arena
+  // grows that large only when those leading bits are equal throughout each segment.
+  static constexpr uint32_t kExtraReferenceBits = Arena::kReferenceBits - 32;
+  static constexpr uint32_t kExtraReferenceShift = 32 - kExtraReferenceBits;
 
   using BucketValues = std::array<uint32_t, kBucketSlots>;
   // It fills from its first slot. Both values of a free slot are 0.
   struct alignas(kCacheLineBytes) Bucket {
     BucketValues hashes{};
-    BucketValues records{};  // Arena references.
+    BucketValues records{};  // The low bits of arena references.
 
     bool is_full() const { return records.back() != 0; }
     size_t count_records() const { return std::countr_zero(match_values(records, 0) | 1U << 8); }
@@ -108,14 +113,27 @@ class StateTable {
     size_t header_index = 0;
   };
 
-  // Returns a bit for each element of `values` that equals `value`.
-  static uint32_t match_values(const BucketValues& values, uint32_t value) {
+  // Returns a bit for each element of `values` that equals `value` in the bits of `mask`.
+  static uint32_t match_values(const BucketValues& values, uint32_t value, uint32_t mask = ~0U) {
     using Vector = uint32_t __attribute__((vector_size(16)));
     const auto halves = std::bit_cast<std::array<Vector, 2>>(values);
-    Vector bits = (Vector(halves[0] == value) & Vector{1, 2, 4, 8}) |
-                  (Vector(halves[1] == value) & Vector{16, 32, 64, 128});
+    Vector bits = (Vector(((halves[0] ^ value) & mask) == 0) & Vector{1, 2, 4, 8}) |
+                  (Vector(((halves[1] ^ value) & mask) == 0) & Vector{16, 32, 64, 128});
     bits |= __builtin_shufflevector(bits, bits, 2, 3, 0, 1);
     return (bits | __builtin_shufflevector(bits, bits, 1, 0, 3, 2))[0];
+  }
+  uint32_t match_hashes(const Bucket& bucket, KeyHash hash) const {
+    return match_values(bucket.hashes, hash, hash_mask_);
+  }
+  // `hash` is that of the slot's key.
+  static Arena::Reference load_reference(const Bucket& bucket, size_t index, KeyHash hash) {
+    return uint64_t{(bucket.hashes[index] ^ hash) >> kExtraReferenceShift} << 32 |
+           bucket.records[index];
+  }
+  void store_reference(Bucket& bucket, size_t index, KeyHash hash, Arena::Reference record);
+  // `segment_hash` is any hash that belongs to the bucket's segment.
+  KeyHash load_hash(const Bucket& bucket, size_t index, KeyHash segment_hash) const {
+    return (bucket.hashes[index] & hash_mask_) | (segment_hash & ~hash_mask_);
   }
   size_t get_directory_index(KeyHash hash) const { return uint64_t{hash} >> (32 - depth_); }
   const DirectoryEntry& get_segment(KeyHash hash) const {
@@ -126,11 +144,11 @@ class StateTable {
     Bucket* buckets = get_segment(key.hash).buckets;
     for (size_t bucket_index = key.hash;; ++bucket_index) {
       Bucket& bucket = buckets[bucket_index % kBucketCount];
-      for (uint32_t matches = match_values(bucket.hashes, key.hash); matches != 0;
+      for (uint32_t matches = match_hashes(bucket, key.hash); matches != 0;
            matches &= matches - 1) {
         const size_t index = std::countr_zero(matches);
         if (bucket.records[index] == 0) break;
-        char* data = arena_.resolve(bucket.records[index]);
+        char* data = arena_.resolve(load_reference(bucket, index, key.hash));
         if (const Record record(data);
             record.get_space() == key.space && are_short_bytes_equal(record.get_key(), key.bytes)) {
           return {&bucket, index, data};
@@ -140,12 +158,13 @@ class StateTable {
     }
   }
   void insert_record(Bucket& bucket, KeyHash hash, Arena::Reference record);
-  void clear_slot(Slot slot);
+  void clear_slot(Slot slot, KeyHash hash);
   DirectoryEntry create_segment(uint16_t depth);
   void split_segment(KeyHash hash);
 
   Arena arena_;
   uint32_t depth_ = 0;
+  uint32_t hash_mask_ = ~0U;  // The bits of a slot's hash that no reference has changed.
   std::vector<DirectoryEntry> directory_;
   std::vector<SegmentHeader> headers_;
   Hash128 hash_;

@@ -25,6 +25,37 @@ class StateTableTest : public testing::TestWithParam<KeyHash> {
   }
 };
 
+using LargeStateTableTest = StateTableTest;
+
+TEST_F(LargeStateTableTest, RecordsBeyond64GibibytesAreFoundChangedAndVisited) {
+  constexpr uint64_t kKeyCount = 120'000;
+  StateTable table;
+  StateTable expected;
+  const auto set_both = [&](uint64_t number, std::optional<ByteView> value) {
+    for (StateTable* target : {&table, &expected})
+      set_value(*target, std::to_string(number), value);
+  };
+  for (uint64_t number = 0; number < kKeyCount / 4; ++number) set_both(number, "low");
+  // These blocks are never touched, so they take no memory.
+  while (table.get_arena().allocate(Arena::kMaxBlockBytes) >> 32 == 0) {
+  }
+  for (uint64_t number = kKeyCount / 8; number < kKeyCount; ++number)
+    set_both(number, "a value of another size class");
+  for (uint64_t number = 0; number < kKeyCount; number += 3) set_both(number, std::nullopt);
+
+  StateTable copy;
+  table.visit_segments([&](ByteView mutations) {
+    while (const auto mutation = Mutation::take_first(mutations)) copy.apply(*mutation, nullptr);
+    return true;
+  });
+  EXPECT_EQ(table.get_hash(), expected.get_hash());
+  for (uint64_t number = 0; number < kKeyCount; ++number) {
+    const Bytes key = std::to_string(number);
+    ASSERT_EQ(table.find(make_key(key)), expected.find(make_key(key)));
+    ASSERT_EQ(copy.find(make_key(key)), expected.find(make_key(key)));
+  }
+}
+
 TEST_P(StateTableTest, MatchesAMapThroughSplitsAndUndoesEveryMutation) {
   constexpr uint64_t kKeyCount = 20'000;
   Random random(GetParam());
