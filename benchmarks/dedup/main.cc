@@ -109,11 +109,15 @@ class Benchmark {
         (get_written_bytes("seal") + get_written_bytes("merge")) / count);
   }
 
-  void restart() {
+  void restart(bool keeps_filters) {
     index_.reset();
+    if (!keeps_filters) std::filesystem::remove_all(get_filter_directory());
     const Clock::time_point start = Clock::now();
+    const std::clock_t cpu_start = std::clock();
     open_index();
-    fmt::print("restart: {:.2f} s\n", convert_to_seconds(Clock::now() - start));
+    fmt::print("restart {} stored filters: {:.2f} s, {:.2f} s of CPU time\n",
+               keeps_filters ? "with" : "without", convert_to_seconds(Clock::now() - start),
+               static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC);
   }
 
   // Retries of the oldest IDs, in batches of 64 that wait for their reads. Checks every reply.
@@ -145,6 +149,8 @@ class Benchmark {
   }
 
  private:
+  std::string get_filter_directory() const { return join_path(directory_, "filters"); }
+
   DedupKey make_key(uint64_t number) const {
     return compute_hash128({reinterpret_cast<const char*>(&number), sizeof(number)}, seed_);
   }
@@ -188,7 +194,7 @@ class Benchmark {
 
   void open_index() {
     index_ = std::make_unique<DedupIndex>(DedupOptions(), *file_system_, directory_, runners_,
-                                          random_());
+                                          random_(), nullptr, get_filter_directory());
     index_->reset(files_);
     run_until([this] { return index_->is_loaded(); });
   }
@@ -229,7 +235,7 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count,
     benchmark.insert_records(200'000, 8);  // Before the first seal, as the baseline.
     for (int part = 0; part < 5; ++part) benchmark.insert_records(record_count / 5, 64);
     benchmark.report_sizes();
-    benchmark.restart();
+    for (const bool keeps_filters : {true, true, false, false}) benchmark.restart(keeps_filters);
     for (const size_t batch_size : {64, 8, 1}) benchmark.insert_records(2'000'000, batch_size);
     benchmark.report_sizes();
     benchmark.retry_oldest_records(100'000);

@@ -25,7 +25,8 @@ OfflineStorage::Parameters make_parameters(FileSystem& file_system, const Restor
           target.unique_seed,
           target.options.storage,
           target.options.dedup,
-          history_options};
+          history_options,
+          target.runner_factory};
 }
 
 bool is_same_prefix(const LogPoint& left, const LogPoint& right) {
@@ -216,6 +217,7 @@ Status replay_history(FileSystem& file_system, const HistorySource& history, Pos
   bool has_source_failed = false;
   Status status = storage.replay_through(
       [&](const HistoryReadRequest& request) -> Result<HistoryPage> {
+        if (target.report_progress) target.report_progress({request.from, last_position});
         Result<HistoryPage> page = history(request);
         has_source_failed = !page;
         if (!page) return page;

@@ -29,13 +29,18 @@ struct RestoreSource {
   std::function<void(Position, ByteView request_id)> report_unconfirmed_write;
 };
 
+class OfflineRunnerFactory;
+
 struct RestoreTarget {
   std::string directory;  // Empty or missing.
   DirectoryIdentity identity;
   const StateMachine& state_machine;
   Bytes request_id_key;
   ReplicaNodeOptions options;
-  uint64_t unique_seed = 0;  // Random.
+  uint64_t unique_seed = 0;                        // Random.
+  OfflineRunnerFactory* runner_factory = nullptr;  // Without one, no thread is started.
+  // Is called often during each replay of the history, with the positions that remain.
+  std::function<void(PositionRange)> report_progress;
 };
 
 // Makes `target` a founding member of a new cluster that starts with the source's state, request

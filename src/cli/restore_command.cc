@@ -1,7 +1,9 @@
+#include "backup/offline_threads.h"
 #include "backup/restore.h"
 #include "base/logging.h"
 #include "cli/backup_key_file.h"
 #include "cli/backup_sources.h"
+#include "clock/software_clock.h"
 #include "disk/posix_file_system.h"
 #include "os/entropy.h"
 #include "replica/replica_config.h"
@@ -9,6 +11,28 @@
 
 namespace cidrel {
 namespace {
+
+class ProgressPrinter {
+ public:
+  void operator()(PositionRange remainder) {
+    constexpr Duration kInterval = 5s;
+    const MonotonicTime now = read_monotonic_time();
+    if (last_position_ && remainder.first > *last_position_) {
+      if (now < last_time_ + kInterval) return;
+      const double rate = static_cast<double>(remainder.first - *last_position_) /
+                          convert_to_seconds(now - last_time_);
+      fmt::print(stderr, "replaying position {} of {}, at {:.0f} writes/s; about {:.0f} s remain\n",
+                 remainder.first, remainder.last, rate,
+                 static_cast<double>(remainder.get_count()) / rate);
+    }
+    last_position_ = remainder.first;
+    last_time_ = now;
+  }
+
+ private:
+  std::optional<Position> last_position_;
+  MonotonicTime last_time_;
+};
 
 struct RestoreArguments {
   std::string config_path;
@@ -51,11 +75,13 @@ Status run_restore(const RestoreArguments& arguments, const StateMachine& state_
     CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(name));
     const std::string& directory = config.replicas[index].data_directory;
     CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+    CIDREL_ASSIGN_OR_RETURN(const auto threads, create_offline_threads());
     CIDREL_ASSIGN_OR_RETURN(
         const StateSummary summary,
         restore_data_directory(*file_system, source,
                                {directory, make_directory_identity(config, index), state_machine,
-                                key, extract_replica_options(config), generate_random_integer()}));
+                                key, extract_replica_options(config), generate_random_integer(),
+                                threads.get(), ProgressPrinter()}));
     fmt::print("restored {} through position {}, with state hash {}\n", name, summary.position,
                format_state_hash(summary));
     source.report_unconfirmed_write = nullptr;  // They are the same for every replica.

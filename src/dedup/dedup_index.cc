@@ -32,11 +32,12 @@ class DedupIndex::Implementation {
  public:
   Implementation(const DedupOptions& options, FileSystem& file_system, std::string directory,
                  TaskRunnerFactory& runner_factory, uint64_t unique_seed,
-                 SpareFilePool* spare_files)
+                 SpareFilePool* spare_files, std::string filter_directory)
       : context(options, file_system, std::move(directory), runner_factory, unique_seed,
                 spare_files),
         recent(context),
-        runs(context, runner_factory, [this] { handle_filter_update(); }),
+        runs(context, runner_factory, std::move(filter_directory),
+             [this] { handle_filter_update(); }),
         lookups(context),
         merges(context, runs, runner_factory),
         sealer(context, runner_factory) {}
@@ -124,11 +125,11 @@ class DedupIndex::Implementation {
                                           bool is_required) {
     recent.prefetch(keys);
     matches.clear();
-    runs.find_matches(keys, matches);
+    runs.get_filters()->find_matches(keys, matches);
     std::optional<DedupKey> unresolved_key;
     for (auto match = matches.begin(); match != matches.end();) {
       const size_t key_index = match->key_index;
-      const auto end = std::find_if(match, matches.end(), [key_index](const RunSet::Match& next) {
+      const auto end = std::find_if(match, matches.end(), [key_index](const FilterMatch& next) {
         return next.key_index != key_index;
       });
       const std::span key_matches(std::exchange(match, end), end);
@@ -153,9 +154,9 @@ class DedupIndex::Implementation {
     return unresolved_key;
   }
 
-  Candidates collect_candidates(std::span<const RunSet::Match> key_matches) const {
+  Candidates collect_candidates(std::span<const FilterMatch> key_matches) const {
     Candidates candidates;
-    for (const RunSet::Match& match : key_matches) {
+    for (const FilterMatch& match : key_matches) {
       std::shared_ptr<const Run> run = runs.find_run(match.run_id);
       if (run == nullptr) continue;
       candidates.may_hold_key |= match.may_hold_key;
@@ -202,16 +203,17 @@ class DedupIndex::Implementation {
   Position written_position;            // Of the last completed seal.
   Position expired_position;
   uint64_t filter_update_count = 0;
-  std::vector<RunSet::Match> matches;  // Of the last prefetch() or prepare_lookups().
+  std::vector<FilterMatch> matches;  // Of the last prefetch() or prepare_lookups().
   // Of the last prepare_lookups().
   boost::unordered_flat_map<DedupKey, Collision, DedupKeyHasher> disk_collisions;
 };
 
 DedupIndex::DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
                        TaskRunnerFactory& runner_factory, uint64_t unique_seed,
-                       SpareFilePool* spare_files)
+                       SpareFilePool* spare_files, std::string filter_directory)
     : implementation_(std::make_unique<Implementation>(options, file_system, std::move(directory),
-                                                       runner_factory, unique_seed, spare_files)) {}
+                                                       runner_factory, unique_seed, spare_files,
+                                                       std::move(filter_directory))) {}
 
 DedupIndex::~DedupIndex() = default;
 
@@ -248,6 +250,20 @@ void DedupIndex::open_runs_now() {
 }
 
 bool DedupIndex::is_loaded() const { return implementation_->is_loaded; }
+
+double DedupIndex::get_load_progress() const {
+  return is_loaded() ? 1 : implementation_->runs.get_filter_coverage();
+}
+
+std::function<PrefetchOutcome(std::span<const DedupKey>)> DedupIndex::create_prober() {
+  Implementation& self = *implementation_;
+  return [filters = self.runs.get_filters(),
+          generation = self.is_loaded ? self.lookups.get_generation() : 0](auto keys) {
+    std::vector<FilterMatch> matches;
+    filters->find_matches(keys, matches);
+    return PrefetchOutcome{matches.empty() ? generation : 0};
+  };
+}
 
 PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
                                      std::span<const uint8_t> is_deferrable,
@@ -431,6 +447,8 @@ void DedupIndex::report_metrics(MetricSink& sink) const {
       record_count += member.get_summary().record_count;
     }
   }
+  sink.add_gauge({"dedup_load_ratio", "Fraction of the request ID filters that is loaded."},
+                 get_load_progress());
   sink.add_gauge({"dedup_runs", "Runs of the deduplication index."}, run_count);
   sink.add_gauge({"dedup_disk_records", "Request IDs in runs on disk."}, record_count);
   sink.add_gauge({"dedup_disk_bytes", "Size of the deduplication runs."}, get_disk_bytes());

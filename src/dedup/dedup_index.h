@@ -28,10 +28,10 @@ class DedupIndex {
  public:
   // Starts empty. `directory` exists, and may be shared. New files are named "dedup-*", and
   // `unique_seed`, which is random per process start, makes those names unique. They overwrite
-  // files of `spare_files`, if that is set.
+  // files of `spare_files`, if that is set. See FilterStore for `filter_directory`.
   DedupIndex(const DedupOptions& options, FileSystem& file_system, std::string directory,
              TaskRunnerFactory& runner_factory, uint64_t unique_seed,
-             SpareFilePool* spare_files = nullptr);
+             SpareFilePool* spare_files = nullptr, std::string filter_directory = {});
   ~DedupIndex();
 
   // Replaces the content by `files`, the result of a seal() on any replica, or none. They load in
@@ -42,12 +42,17 @@ class DedupIndex {
   // other work, before it delivers any completion.
   void open_runs_now();
   bool is_loaded() const;
+  // From 0 to 1.
+  double get_load_progress() const;
 
   // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,
   // except for deferrable keys. The last two arguments are those of DeferralRule.
   PrefetchOutcome prefetch(std::span<const DedupKey> keys,
                            std::span<const uint8_t> is_deferrable = {},
                            std::span<const VerifiedKey> verified_keys = {});
+  // Returns a function that any thread may call. Its result is that of a prefetch() at the time of
+  // this call, but it starts no read.
+  std::function<PrefetchOutcome(std::span<const DedupKey>)> create_prober();
   // Returns whether find() can answer for all of `keys`; otherwise disk reads are under way. A key
   // in a damaged block stays unresolved until the file is repaired or reset() is called.
   // `outcome` may come from a prefetch() of the same keys, and saves probing the filters again.

@@ -81,19 +81,15 @@ class FilterShard::Builder {
   }
 
   void choose_geometry(const ShardRange& range, uint64_t expected_count) {
-    output_.shard_bits_ = range.shard_bits;
-    output_.local_prefix_bits_ = range.prefix_bits - range.shard_bits;
-    output_.tag_bits_ = std::bit_width(std::max<size_t>(output_.run_ids_.size(), 1) - 1);
-    const uint32_t value_bits = output_.local_prefix_bits_ + output_.tag_bits_;
-    CIDREL_ASSERT(output_.local_prefix_bits_ > 0 && value_bits < 64, "value_bits={}", value_bits);
+    const uint32_t tag_bits = std::bit_width(std::max<size_t>(output_.run_ids_.size(), 1) - 1);
+    const uint32_t value_bits = range.prefix_bits - range.shard_bits + tag_bits;
+    CIDREL_ASSERT(value_bits > tag_bits && value_bits < 64, "value_bits={}", value_bits);
     // 0.55 to 1.1 entries per bucket minimize the sum of the groups' and the entries' bits.
     uint32_t bucket_bits = std::bit_width(expected_count * 10 / 11);
     bucket_bits = std::max(bucket_bits, std::max(value_bits, kMaxEntryBits) - kMaxEntryBits);
     // Colliding keys share a bucket.
     bucket_bits = std::min(bucket_bits, range.collision_bits - range.shard_bits);
-    output_.ignored_bits_ = output_.tag_bits_ + range.prefix_bits - range.collision_bits;
-    output_.entry_bits_ = value_bits - bucket_bits;
-    output_.entry_mask_ = (uint64_t{1} << output_.entry_bits_) - 1;
+    output_.set_bit_counts(range, tag_bits, value_bits - bucket_bits);
     CIDREL_ASSERT(bucket_bits <= 32, "bucket_bits={}", bucket_bits);
     const uint64_t bucket_count = uint64_t{1} << bucket_bits;
     output_.group_bucket_count_ = choose_group_bucket_count(static_cast<double>(expected_count) /
@@ -236,8 +232,18 @@ std::shared_ptr<const FilterShard> FilterShard::build(const ShardRange& range,
   return failure ? nullptr : shard;
 }
 
+void FilterShard::set_bit_counts(const ShardRange& range, uint32_t tag_bits, uint32_t entry_bits) {
+  shard_bits_ = range.shard_bits;
+  local_prefix_bits_ = range.prefix_bits - range.shard_bits;
+  tag_bits_ = tag_bits;
+  ignored_bits_ = tag_bits + range.prefix_bits - range.collision_bits;
+  entry_bits_ = entry_bits;
+  entry_mask_ = (uint64_t{1} << entry_bits) - 1;
+}
+
 uint64_t FilterShard::get_memory_bytes() const {
-  return storage_.size() + overflow_.capacity() * sizeof(uint64_t);
+  return storage_.size() + overflow_.capacity() * sizeof(uint64_t) +
+         (supplement_ ? supplement_->get_memory_bytes() : 0);
 }
 
 }  // namespace cidrel

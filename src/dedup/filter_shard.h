@@ -26,6 +26,8 @@ struct ShardRange {
   uint32_t collision_bits = 0;  // A lookup compares this many.
   uint32_t shard_bits = 0;
   uint64_t shard_index = 0;
+  CIDREL_FIELDS(prefix_bits, collision_bits, shard_bits, shard_index)
+  bool operator==(const ShardRange&) const = default;
 };
 
 // An immutable multimap from key prefixes to runs, which never omits the run of a key. With N keys
@@ -50,6 +52,21 @@ class FilterShard {
                                                   const std::vector<IdentifiedRun>& runs,
                                                   const FilterShard* previous,
                                                   std::optional<ReadFailure>& failure);
+
+  // `runs` are those of build(). The file names them by their digests.
+  Status write_file(FileSystem& file_system, const std::string& path, const ShardRange& range,
+                    const std::vector<IdentifiedRun>& runs) const;
+  // The entries of a run that is not among `runs` get the RunId 0, which no run has.
+  static Result<std::shared_ptr<FilterShard>> read_file(FileSystem& file_system,
+                                                        const std::string& path,
+                                                        const ShardRange& range,
+                                                        const std::vector<IdentifiedRun>& runs);
+  // They exclude those of the supplement.
+  const std::vector<RunId>& get_run_ids() const { return run_ids_; }
+  // The filter of the runs that were added since the shard was written, or null. A lookup must
+  // search both.
+  const FilterShard* get_supplement() const { return supplement_.get(); }
+  void set_supplement(std::shared_ptr<const FilterShard> shard) { supplement_ = std::move(shard); }
 
   // A lookup has three steps, so that a caller can overlap the cache misses of many.
   Bucket locate_group(const DedupKey& key) const {
@@ -93,10 +110,12 @@ class FilterShard {
 
  private:
   class Builder;
+  struct FileMetadata;
 
   // After the last entry. A lookup rarely reads more than this from the start of its bucket.
   static constexpr size_t kPaddingBytes = 16;
 
+  void set_bit_counts(const ShardRange& range, uint32_t tag_bits, uint32_t entry_bits);
   const BucketGroup& get_group(uint64_t index) const {
     return reinterpret_cast<const BucketGroup*>(storage_.data())[index];
   }
@@ -126,6 +145,7 @@ class FilterShard {
   uint64_t entry_mask_ = 0;
   uint32_t group_bucket_count_ = 0;
   uint64_t first_entry_bit_ = 0;
+  std::shared_ptr<const FilterShard> supplement_;
   // The groups and then the entries. Each further block would waste part of a huge page.
   HugePageVector<uint8_t> storage_;
   std::vector<uint64_t> overflow_;  // Sorted values that did not fit in their group.

@@ -7,21 +7,20 @@
 namespace cidrel {
 namespace {
 
-// Enough lookups in flight to use the CPU's line fill buffers, and few enough to stay in its cache.
-constexpr size_t kPipelinedKeyCount = 32;
-
 struct ShardResult {
   std::shared_ptr<const FilterShard> filter;
   std::optional<ReadFailure> failure;
+  std::optional<std::vector<RunId>> stored_ids;  // Of FilterFiles::load_shard().
 };
 
 }  // namespace
 
 RunSet::RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
-               std::function<void()> handle_filter_update)
+               std::string filter_directory, std::function<void()> handle_filter_update)
     : context_(context),
       handle_filter_update_(std::move(handle_filter_update)),
-      backlog_(context.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint) {
+      backlog_(context.get_file_system().get_io_scheduler(), TaskPriority::kCheckpoint),
+      store_(context, runner_factory, std::move(filter_directory)) {
   for (uint32_t tier = 0; tier < kTierCount; ++tier) {
     tiers_.push_back({TierFilter(context_.get_options(), tier)});
   }
@@ -36,36 +35,13 @@ RunSet::RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
   }
 }
 
-void RunSet::find_matches(std::span<const DedupKey> keys, std::vector<Match>& matches) const {
-  struct Probe {
-    const FilterShard* shard;
-    size_t key_index;
-    FilterShard::Bucket bucket;
-  };
-  std::array<const TierFilter*, kTierCount> filters{};
-  size_t filter_count = 0;
-  for (const Tier& tier : tiers_) {
-    if (!tier.members.empty()) filters[filter_count++] = &tier.filter;
+const std::shared_ptr<const FilterSnapshot>& RunSet::get_filters() {
+  if (filters_ == nullptr) {
+    auto filters = std::make_shared<FilterSnapshot>();
+    for (const Tier& tier : tiers_) filters->add_tier(tier.filter);
+    filters_ = std::move(filters);
   }
-  std::array<Probe, kPipelinedKeyCount * kTierCount> storage;
-  for (size_t begin = 0; begin < keys.size(); begin += kPipelinedKeyCount) {
-    const size_t end = std::min(begin + kPipelinedKeyCount, keys.size());
-    size_t probe_count = 0;
-    for (size_t key_index = begin; key_index < end; ++key_index) {
-      for (const TierFilter* filter : std::span(filters.data(), filter_count)) {
-        const FilterShard* shard = filter->get_shard(keys[key_index]);
-        if (shard == nullptr) continue;
-        storage[probe_count++] = {shard, key_index, shard->locate_group(keys[key_index])};
-      }
-    }
-    const std::span probes(storage.data(), probe_count);
-    for (Probe& probe : probes) probe.shard->locate_entries(probe.bucket);
-    for (const Probe& probe : probes) {
-      probe.shard->visit_matches(probe.bucket, [&](RunId id, bool may_hold_key) {
-        matches.push_back({probe.key_index, id, may_hold_key});
-      });
-    }
-  }
+  return filters_;
 }
 
 const RunSet::Member* RunSet::find_member(RunId id) const {
@@ -179,13 +155,15 @@ std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
     if (tier.members.empty()) {
       const auto tier_index = static_cast<uint32_t>(&tier - tiers_.data());
       context_.destroy_in_background(
-          std::exchange(tier.filter, TierFilter(context_.get_options(), tier_index)));
+          std::pair(std::exchange(tier.filter, TierFilter(context_.get_options(), tier_index)),
+                    std::exchange(filters_, nullptr)));
     }
     tier.filter.abandon_all_updates();
     tier.failed_version = 0;
     for (Member& member : tier.members) member.is_from_seal = false;
   }
   for (FilterRunner& runner : filter_runners_) runner.is_busy = false;
+  store_.clear();
   is_loading_ = true;
   return files;
 }
@@ -216,20 +194,37 @@ void RunSet::start_filter_updates() {
       }
     }
   }
+  store_filters();
+}
+
+void RunSet::store_filters() {
+  if (is_loading_ || !context_.get_fatal_status()) return;
+  for (uint32_t tier = FilterStore::kFirstStoredTier; tier < kTierCount; ++tier) {
+    if (const TierFilter& filter = tiers_[tier].filter; store_.needs_update(tier, filter))
+      store_.update_files(tier, filter, list_tier_runs(tier), [this] { store_filters(); });
+  }
+}
+
+std::vector<IdentifiedRun> RunSet::list_tier_runs(uint32_t tier) const {
+  std::vector<IdentifiedRun> runs;
+  runs.reserve(tiers_[tier].members.size());
+  for (const Member& entry : tiers_[tier].members) runs.push_back(entry.identified);
+  return runs;
 }
 
 void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update) {
-  std::vector<IdentifiedRun> runs;
-  for (const Member& member : tiers_[tier].members) runs.push_back(member.identified);
   const ShardRange range = update.range;
   runner.is_busy = true;
   context_.submit(
       *runner.runner,
-      [task_runner = runner.runner, range, runs = std::move(runs),
-       previous = std::move(update.previous)] {
+      [task_runner = runner.runner, tier, range, files = store_.get_files(),
+       runs = list_tier_runs(tier), previous = std::move(update.previous)] {
         ShardResult result;
         if (runs.empty()) return result;
-        result.filter = FilterShard::build(range, runs, previous.get(), result.failure);
+        result.filter =
+            previous == nullptr && tier >= FilterStore::kFirstStoredTier
+                ? files.load_shard(tier, range, runs, result.stored_ids.emplace(), result.failure)
+                : FilterShard::build(range, runs, previous.get(), result.failure);
         if (result.failure) task_runner->pause_for(BackgroundContext::kRetryDelay);
         return result;
       },
@@ -249,7 +244,10 @@ void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter
           });
         } else {
           context_.destroy_in_background(
-              filter.finish_update(range, version, std::move(result.filter)));
+              std::pair(filter.finish_update(range, version, std::move(result.filter)),
+                        std::exchange(filters_, nullptr)));
+          if (result.stored_ids)
+            store_.set_stored_ids(tier, range.shard_index, *std::move(result.stored_ids));
           remove_replaced_runs(tier);
           handle_filter_update_();
         }
@@ -303,8 +301,22 @@ bool RunSet::are_all_searchable() const {
   });
 }
 
+double RunSet::get_filter_coverage() const {
+  uint64_t record_count = 0;
+  uint64_t covered_count = 0;
+  for (const Tier& tier : tiers_) {
+    uint64_t tier_count = 0;
+    for (const Member& member : tier.members) tier_count += member.get_summary().record_count;
+    record_count += tier_count;
+    covered_count +=
+        tier_count * tier.filter.count_current_shards() / tier.filter.get_shard_count();
+  }
+  return static_cast<double>(covered_count) /
+         static_cast<double>(std::max<uint64_t>(record_count, 1));
+}
+
 bool RunSet::is_updating_filters() const {
-  return std::ranges::any_of(filter_runners_, &FilterRunner::is_busy);
+  return store_.is_writing() || std::ranges::any_of(filter_runners_, &FilterRunner::is_busy);
 }
 
 bool RunSet::has_failed_filter_update() const {

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "dedup/background_context.h"
-#include "dedup/tier_filter.h"
+#include "dedup/filter_snapshot.h"
+#include "dedup/filter_store.h"
 
 namespace cidrel {
 
@@ -27,19 +28,13 @@ class RunSet {
     const RunSummary& get_summary() const { return identified.run->get_summary(); }
     Position get_last_position() const { return get_summary().last_position; }
   };
-  struct Match {
-    size_t key_index;
-    RunId run_id;
-    bool may_hold_key;  // Otherwise the run has only a colliding key.
-  };
 
   // `handle_filter_update` is called after each update of a shard.
   RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
-         std::function<void()> handle_filter_update);
+         std::string filter_directory, std::function<void()> handle_filter_update);
 
-  // Appends the runs that hold a key which collides with each of `keys`, in the order of the keys.
-  // The ID of a removed run may be among them.
-  void find_matches(std::span<const DedupKey> keys, std::vector<Match>& matches) const;
+  // It covers every searchable run.
+  const std::shared_ptr<const FilterSnapshot>& get_filters();
   // Returns null for a removed run.
   std::shared_ptr<const Run> find_run(RunId id) const;
   // Whether the run is a merge's output whose inputs remain.
@@ -73,6 +68,8 @@ class RunSet {
   // Counts the runs of add_sealed_run() that are not searchable.
   size_t count_unsearchable_seals() const;
   bool are_all_searchable() const;
+  // The fraction of the records that the filters cover.
+  double get_filter_coverage() const;
   bool is_updating_filters() const;
   // Whether a damaged run has kept some filter from becoming complete.
   bool has_failed_filter_update() const;
@@ -104,6 +101,8 @@ class RunSet {
   Member& insert_member(std::shared_ptr<const Run> run, uint32_t min_tier = 0);
   std::span<FilterRunner> choose_runners();
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
+  std::vector<IdentifiedRun> list_tier_runs(uint32_t tier) const;
+  void store_filters();
   void remove_replaced_runs(uint32_t tier);
   void remove_runs_if(const std::function<bool(const Member&)>& predicate, bool is_expiry = false);
   bool contains_run(const Run& run) const;
@@ -112,6 +111,8 @@ class RunSet {
   std::function<void()> handle_filter_update_;
   IoBacklog backlog_;
   std::vector<Tier> tiers_;
+  std::shared_ptr<const FilterSnapshot> filters_;  // Null after a change.
+  FilterStore store_;
   RunId last_run_id_ = 0;
   bool is_loading_ = false;
   std::array<FilterRunner, kMaxFilterRunnerCount> filter_runners_;

@@ -24,7 +24,7 @@ std::optional<TierFilter::Update> TierFilter::begin_update() {
   if (shard->is_updating || shard->version == version_) return std::nullopt;
   shard->is_updating = true;
   const auto shard_index = static_cast<uint64_t>(shard - shards_.begin());
-  return Update{{prefix_bits_, collision_bits_, shard_bits_, shard_index}, version_, shard->filter};
+  return Update{get_range(shard_index), version_, shard->filter};
 }
 
 std::shared_ptr<const FilterShard> TierFilter::finish_update(

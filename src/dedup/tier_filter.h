@@ -27,8 +27,11 @@ class TierFilter {
   TierFilter(const DedupOptions& options, uint32_t tier);
 
   // Returns null for a shard without runs.
-  const FilterShard* get_shard(const DedupKey& key) const {
-    return shards_[key.low >> 1 >> (63 - shard_bits_)].filter.get();
+  const std::shared_ptr<const FilterShard>& get_shard(uint64_t index) const {
+    return shards_[index].filter;
+  }
+  ShardRange get_range(uint64_t index) const {
+    return {prefix_bits_, collision_bits_, shard_bits_, index};
   }
 
   // Declares that the set of runs has changed, and returns the new version.
@@ -47,6 +50,9 @@ class TierFilter {
     for (Shard& shard : shards_) shard.is_updating = false;
   }
 
+  uint64_t count_current_shards() const {
+    return std::ranges::count(shards_, version_, &Shard::version);
+  }
   uint64_t get_shard_count() const { return shards_.size(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }
 

@@ -66,6 +66,7 @@ void StorageStatusSource::add_status_fields(nlohmann::json& status) const {
       status["checkpoint_lacks"] = failure->lacks_only_request_ids ? "request_ids" : "state";
   }
   if (const uint32_t count = storage.get_id_loss_count()) status["id_loss_count"] = count;
+  if (!storage.describe_load().empty()) status["loading"] = storage.describe_load();
   status["has_space"] = storage.has_space();
   if (std::string shortage = storage.describe_shortage(); !shortage.empty())
     status[storage.has_space() ? "space_warning" : "space_shortage"] = std::move(shortage);
@@ -82,7 +83,9 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   }
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {
-    return "the replica votes, but is still loading its state or its deduplication index";
+    const std::string& progress = node_.get_application().describe_load();
+    return "the replica votes, but is still loading its state or its deduplication index" +
+           (progress.empty() ? "" : ": " + progress);
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "state/batch_queue.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "state/request_record.h"
 
@@ -13,12 +14,80 @@ constexpr size_t kMaxRecycledCommands = 2048;
 constexpr size_t kKeyedRecordBytes = 48;
 constexpr size_t kPinnedRecordBytes = 80;
 
+template <typename Element>
+void prefetch_elements(std::span<const Element> elements, size_t max_count) {
+  prefetch_bytes({reinterpret_cast<const char*>(elements.data()),
+                  std::min(elements.size(), max_count) * sizeof(Element)});
+}
+
+// Another core has written them.
+void prefetch_arrays(const PreparedBatch& batch) {
+  const auto prefetch_starts = [](const auto&... arrays) {
+    (prefetch_elements(std::span(arrays), BatchQueue::kGroupCommands / 2), ...);
+  };
+  prefetch_starts(batch.members, batch.commands, batch.segments, batch.request_keys,
+                  batch.is_deferrable, batch.fingerprints, batch.keys, batch.key_hashes,
+                  batch.pin_ids, batch.pin_keys, batch.pin_key_offsets);
+}
+
 }  // namespace
 
-BatchQueue::StagedEntry& BatchQueue::append_entry(const SharedBytes& payload) {
-  if (free_entries_.empty()) free_entries_.push_back(std::make_unique<StagedEntry>());
-  StagedEntry& entry = *entries_.emplace_back(std::move(free_entries_.back()));
+struct BatchQueue::PreparationTask {
+  std::vector<SharedBytes> payloads;
+  // By payload. The runner owns those from `finished_count` on.
+  std::vector<std::unique_ptr<StagedEntry>> entries;
+  std::atomic<size_t> finished_count = 0;
+  std::atomic<size_t> pushed_count = 0;  // The runner skips those.
+};
+
+void BatchQueue::prepare_in_background(std::vector<SharedBytes> payloads, TaskRunner& runner) {
+  const auto task = tasks_.emplace_back(std::make_shared<PreparationTask>());
+  task->payloads = std::move(payloads);
+  task->entries.resize(task->payloads.size());
+  for (auto& entry : task->entries) entry = take_free_entry();
+  runner.submit(
+      [task, &commands = commands_, &hasher = hasher_, probe_filters = index_.create_prober()] {
+        BatchPreparer preparer(commands, hasher);
+        for (size_t index = 0; index < task->payloads.size(); ++index) {
+          if (index < task->pushed_count.load(std::memory_order_relaxed)) continue;
+          StagedEntry& entry = *task->entries[index];
+          preparer.prepare_batch(task->payloads[index], entry.batch);
+          entry.prefetch_outcome = probe_filters(entry.batch.request_keys);
+          entry.group_counts = {};
+          task->finished_count.store(index + 1, std::memory_order_release);
+        }
+      },
+      {});
+}
+
+std::unique_ptr<BatchQueue::StagedEntry> BatchQueue::take_prepared_entry(
+    const SharedBytes& payload) {
+  if (tasks_.empty()) return nullptr;
+  PreparationTask& task = *tasks_.front();
+  const size_t index = task.pushed_count.load(std::memory_order_relaxed);
+  if (task.payloads[index] != payload) return nullptr;
+  std::unique_ptr<StagedEntry> entry;
+  if (index < task.finished_count.load(std::memory_order_acquire))
+    entry = std::move(task.entries[index]);
+  task.pushed_count.store(index + 1, std::memory_order_relaxed);
+  if (index + 1 == task.payloads.size()) tasks_.pop_front();
+  return entry;
+}
+
+std::unique_ptr<BatchQueue::StagedEntry> BatchQueue::take_free_entry() {
+  if (free_entries_.empty()) return std::make_unique<StagedEntry>();
+  std::unique_ptr<StagedEntry> entry = std::move(free_entries_.back());
   free_entries_.pop_back();
+  return entry;
+}
+
+BatchQueue::StagedEntry& BatchQueue::append_entry(const SharedBytes& payload) {
+  if (std::unique_ptr<StagedEntry> prepared = take_prepared_entry(payload)) {
+    ++background_entry_count_;
+    prefetch_arrays(prepared->batch);
+    return *entries_.emplace_back(std::move(prepared));
+  }
+  StagedEntry& entry = *entries_.emplace_back(take_free_entry());
   preparer_.prepare_batch(payload, entry.batch);
   entry.prefetch_outcome = {};
   entry.group_counts = {};
@@ -30,6 +99,13 @@ void BatchQueue::push_payload(const SharedBytes& payload) {
   StagedEntry& entry = append_entry(payload);
   // The buckets load while the index waits for its filters.
   if (entries_.size() == 1) advance_stage(kBuckets, kStageCount);
+  if (entry.prefetch_outcome.miss_generation != 0) {
+    // The executor prefetches for the later keys.
+    const std::span keys(entry.batch.request_keys);
+    for (const DedupKey& key : keys.first(std::min(keys.size(), kRequestPrefetchDistance)))
+      index_.prefetch_recent(key);
+    return;
+  }
   entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.is_deferrable,
                                            entry.batch.verified_keys);
 }
@@ -43,7 +119,10 @@ BatchQueue::Entry& BatchQueue::advance_to(const SharedBytes& payload) {
 void BatchQueue::pop_entry() {
   PreparedBatch& batch = entries_.front()->batch;
   batch.payload.reset();
-  if (batch.command_storage.size() <= kMaxRecycledCommands) {
+  // A backlog has many entries, so none may keep the memory of a much larger batch.
+  const size_t max_command_count =
+      tasks_.empty() ? kMaxRecycledCommands : 4 * (batch.commands.size() + kGroupCommands);
+  if (batch.command_storage.size() <= max_command_count) {
     free_entries_.push_back(std::move(entries_.front()));
   }
   entries_.erase(entries_.begin());
@@ -82,6 +161,10 @@ void BatchQueue::run_stage(Stage stage, const PreparedBatch& batch, HintCounts b
   const auto key_hashes = std::span(batch.key_hashes).first(end.keys).subspan(begin.keys);
   const auto pin_keys = std::span(batch.pin_keys).first(end.pins).subspan(begin.pins);
   if (stage == kBuckets) {
+    // For the next group.
+    prefetch_elements(std::span(batch.key_hashes).subspan(end.keys), 2 * kGroupCommands);
+    prefetch_elements(std::span(batch.pin_keys).subspan(end.pins), kGroupCommands);
+    prefetch_elements(std::span(batch.request_keys).subspan(end.requests), kGroupCommands + 1);
     for (const uint64_t hash : key_hashes) table.prefetch_bucket(static_cast<KeyHash>(hash));
     for (const DedupKey& key : pin_keys) table.prefetch_bucket(make_pinned_key(key).hash);
     for (size_t index = begin.requests; may_requests_be_pinned_ && index < end.requests; ++index) {
@@ -105,7 +188,7 @@ void BatchQueue::collect_linked_keys(const PreparedBatch& batch, HintCounts begi
     if (!offset) continue;
     if (const auto pinned = table_->find(make_pinned_key(batch.pin_keys[index]))) {
       const ByteView value = decode_pinned_record(*pinned).value;
-      linked_keys_.push_back(state_machine_.extract_linked_key(value, *offset));
+      linked_keys_.push_back(commands_.get_state_machine().extract_linked_key(value, *offset));
     }
   }
 }

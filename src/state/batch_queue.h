@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -19,6 +20,7 @@ namespace cidrel {
 class BatchQueue {
  public:
   static constexpr size_t kGroupCommands = 16;
+  static constexpr size_t kRequestPrefetchDistance = 4;  // See DedupIndex::prefetch_recent().
 
   struct Entry {
     PreparedBatch batch;
@@ -28,7 +30,7 @@ class BatchQueue {
   // The table may be replaced between calls.
   BatchQueue(const CommandTable& commands, const KeyHasher& hasher,
              const std::unique_ptr<StateTable>& table, DedupIndex& index)
-      : state_machine_(commands.get_state_machine()),
+      : commands_(commands),
         hasher_(hasher),
         table_(table),
         index_(index),
@@ -37,6 +39,12 @@ class BatchQueue {
   // Whether every new request ID is also looked up among the pinned values.
   void set_requests_may_be_pinned(bool may_be_pinned) { may_requests_be_pinned_ = may_be_pinned; }
 
+  // Decodes, hashes and probes `payloads` on `runner`, which is destroyed before this object. No
+  // call waits for that: push_payload() repeats what is unfinished.
+  void prepare_in_background(std::vector<SharedBytes> payloads, TaskRunner& runner);
+  uint64_t get_background_entry_count() const { return background_entry_count_; }
+  // The payloads of the earlier calls will not be pushed next.
+  void cancel_preparation() { tasks_.clear(); }
   // Drops the oldest entry if the queue is full.
   void push_payload(const SharedBytes& payload);
   // Makes the entry of `payload` the first one, and returns it. It is valid until it is removed.
@@ -53,6 +61,11 @@ class BatchQueue {
     std::array<size_t, kStageCount> group_counts{};  // The groups that have passed each stage.
   };
 
+  struct PreparationTask;
+
+  std::unique_ptr<StagedEntry> take_free_entry();
+  // Returns null unless a task has prepared `payload`.
+  std::unique_ptr<StagedEntry> take_prepared_entry(const SharedBytes& payload);
   StagedEntry& append_entry(const SharedBytes& payload);
   // Applies `stage` to the groups before `group_end`, which counts from the first entry.
   void advance_stage(Stage stage, size_t group_end);
@@ -60,7 +73,7 @@ class BatchQueue {
   void collect_linked_keys(const PreparedBatch& batch, HintCounts begin, HintCounts end);
   void prefetch_linked_records();
 
-  const StateMachine& state_machine_;
+  const CommandTable& commands_;
   const KeyHasher& hasher_;
   const std::unique_ptr<StateTable>& table_;
   DedupIndex& index_;
@@ -68,6 +81,8 @@ class BatchQueue {
   bool may_requests_be_pinned_ = false;
   std::vector<std::unique_ptr<StagedEntry>> entries_;
   std::vector<std::unique_ptr<StagedEntry>> free_entries_;  // The last one is the most cached.
+  std::deque<std::shared_ptr<PreparationTask>> tasks_;
+  uint64_t background_entry_count_ = 0;
   std::vector<ByteView> linked_keys_;
   std::vector<uint64_t> linked_hashes_;
 };

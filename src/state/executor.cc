@@ -289,9 +289,14 @@ bool Executor::execute_command(const PreparedBatch& batch, size_t index,
     queue_.prefetch_from(index / BatchQueue::kGroupCommands);
   }
   const PreparedCommand& command = batch.commands[index];
-  // Later batches were prepared since this one, and have displaced it from the first-level cache.
-  const auto& later = batch.commands[std::min(index + 2, batch.commands.size() - 1)];
-  prefetch_bytes({reinterpret_cast<const char*>(&later), 3 * kCacheLineBytes});
+  // Another core has prepared the batch, or later batches have displaced it from the cache.
+  const size_t last_index = batch.commands.size() - 1;
+  prefetch_bytes({reinterpret_cast<const char*>(&batch.commands[std::min(index + 6, last_index)]),
+                  3 * kCacheLineBytes});
+  const PreparedCommand& later = batch.commands[std::min(index + 3, last_index)];
+  prefetch_line(batch.fingerprints.data() + later.begin.requests);
+  prefetch_line(batch.keys.data() + later.end.keys);
+  prefetch_line(batch.pin_ids.data() + later.end.pins);
   prefetch_bytes({later.canonical.data(), std::min(later.canonical.size(), 2 * kCacheLineBytes)});
   transaction_.begin_command(batch, command, executed_.position + 1);
   begin_reply();
@@ -325,7 +330,8 @@ void Executor::check_reply_size(const CommandSpec& spec) const {
 bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand& command,
                                Deduplication deduplication) {
   const size_t request_index = command.begin.requests;
-  if (constexpr size_t kDistance = 4; request_index + kDistance < batch.request_keys.size()) {
+  if (constexpr size_t kDistance = BatchQueue::kRequestPrefetchDistance;
+      request_index + kDistance < batch.request_keys.size()) {
     index_.prefetch_recent(batch.request_keys[request_index + kDistance]);
   }
   // The lookup also notes the expired record that the write supersedes.
@@ -482,14 +488,17 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
     reply.add_status(spec.opcode == kRequestCancelOpcode ? kStatusCancelled : kStatusOk);
   }
   check_reply_size(spec);
-  transaction_.finish_write(
-      key, {executed_.position, fingerprint, results_.get_view().substr(elements_offset)});
-  executed_.request_hash = executed_.request_hash + hash_write(key, fingerprint, get_reply());
-  write_locations_.append_value(
+  RequestRecord record{executed_.position, fingerprint,
+                       results_.get_view().substr(elements_offset)};
+  transaction_.finish_write(key, record);
+  const Hash128 request_hash = executed_.request_hash + hash_write(key, fingerprint, get_reply());
+  executed_.request_hash = request_hash;
+  // A copy would load words in pairs just after their stores, and wait for all earlier stores.
+  new (write_locations_.extend(sizeof(WriteLocation)))
       WriteLocation{member_->header.wall_time_us,
                     static_cast<uint32_t>(command.canonical.data() - batch.payload->data()),
                     static_cast<uint32_t>(command.canonical.size()),
-                    static_cast<uint32_t>(write_replies_.get_size()), executed_.request_hash});
+                    static_cast<uint32_t>(write_replies_.get_size()), request_hash};
   write_replies_.append_with_length(get_reply());
 }
 
@@ -614,6 +623,9 @@ std::optional<Bytes> Executor::propose_forced_expiry() const {
 }
 
 void Executor::report_metrics(MetricSink& sink) const {
+  sink.add_counter({"execution_prepared_entries_total",
+                    "Entries of a backlog that another thread has decoded and hashed."},
+                   queue_.get_background_entry_count());
   sink.add_counter({"state_reads_total", "Reads executed."}, read_count_);
   sink.add_counter({"state_retries_total", "Writes answered with their original reply."},
                    retry_count_);

@@ -57,6 +57,10 @@ class Executor {
   std::unique_ptr<StateTable> reset(std::unique_ptr<StateTable> table, const StateSummary& summary);
 
   void prefetch(const SharedBytes& payload) { queue_.push_payload(payload); }
+  void prepare_in_background(std::vector<SharedBytes> payloads, TaskRunner& runner) {
+    queue_.prepare_in_background(std::move(payloads), runner);
+  }
+  void cancel_preparation() { queue_.cancel_preparation(); }
   // Returns false, with no effect, while the index reads the disk.
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results,
                Deduplication deduplication = Deduplication::kEnabled);

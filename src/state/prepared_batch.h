@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "state/batch.h"
 #include "state/command_table.h"
 #include "state/dedup_window.h"
@@ -22,7 +23,7 @@ struct HintCounts {
   uint32_t pins = 0;
 };
 
-struct PreparedCommand {
+struct alignas(kCacheLineBytes) PreparedCommand {
   ByteView canonical;
   HintCounts begin;  // The command's elements of each array are [begin, end).
   HintCounts end;

@@ -11,10 +11,8 @@ namespace {
 // Few entries have larger undo and redo logs.
 constexpr size_t kMinCompactionBytes = size_t{8} << 20;
 
-std::optional<ByteView> check_value_size(std::optional<ByteView> value) {
-  const size_t size = value ? value->size() : 0;
+void check_value_size(size_t size) {
   CIDREL_ASSERT(size <= kMaxValueBytes, "a state machine put {} bytes", size);
-  return value;
 }
 
 }  // namespace
@@ -75,7 +73,7 @@ bool Transaction::is_read_pending(const DedupKey& key) const {
          find_collision(key) == Collision::kPending;
 }
 
-void Transaction::finish_write(const DedupKey& key, RequestRecord record) {
+void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   record.superseded_position = superseded_position_;
   index_.insert(key, encode_index_record(record, position_, scratch_));
   if (!has_pinned_value_) return;
@@ -83,7 +81,7 @@ void Transaction::finish_write(const DedupKey& key, RequestRecord record) {
                  encode_pinned_record(record, pinned_value_.get_view(), scratch_));
 }
 
-void Transaction::apply_mutation(const TableKey& key, std::optional<ByteView> value) {
+void Transaction::apply_mutation(const TableKey& key, const std::optional<ByteView>& value) {
   table_->apply(key, Mutation::append(redo_log_, key, value), &undo_log_);
   if (redo_log_.get_size() + undo_log_.get_size() <= compaction_bytes_) return;
   // Each command of an entry may rewrite the same large value.
@@ -125,7 +123,8 @@ std::optional<ByteView> Transaction::find_pinned(ByteView request_id) {
 }
 
 void Transaction::put(ByteView key, ByteView value) {
-  apply_mutation(make_key(key), check_value_size(value));
+  check_value_size(value.size());
+  apply_mutation(make_key(key), value);
 }
 
 void Transaction::erase(ByteView key) { apply_mutation(make_key(key), std::nullopt); }
@@ -181,11 +180,13 @@ std::vector<ByteView> Transaction::list_ordered(uint64_t max_rank, size_t max_co
 }
 
 void Transaction::set_auxiliary(ByteView key, std::optional<ByteView> value) {
-  apply_mutation(make_key(key, KeySpace::kAuxiliary), check_value_size(value));
+  if (value) check_value_size(value->size());
+  apply_mutation(make_key(key, KeySpace::kAuxiliary), value);
 }
 
 void Transaction::set_ordered(const OrderedKey& key, std::optional<ByteView> value) {
-  apply_mutation(make_key(key.get_bytes(), KeySpace::kOrdered), check_value_size(value));
+  if (value) check_value_size(value->size());
+  apply_mutation(make_key(key.get_bytes(), KeySpace::kOrdered), value);
 }
 
 }  // namespace cidrel

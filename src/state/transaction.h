@@ -59,10 +59,10 @@ class Transaction final : public StateWriter {
     return record.superseded_position > threshold_;
   }
   // Sets `record.superseded_position` from the command's find_request().
-  void finish_write(const DedupKey& key, RequestRecord record);
+  void finish_write(const DedupKey& key, RequestRecord& record);
 
   // Sets `key` to `value`, or erases it.
-  void apply_mutation(const TableKey& key, std::optional<ByteView> value);
+  void apply_mutation(const TableKey& key, const std::optional<ByteView>& value);
 
   std::optional<ByteView> find(ByteView key) override;
   std::optional<ByteView> find_pinned(ByteView request_id) override;

@@ -2,13 +2,15 @@
 
 #include "disk/data_layout.h"
 #include "history/history_tools.h"
+#include "protocol/types/batch_group.h"
 #include "storage/repair/legacy_state_search.h"
 
 namespace cidrel {
 namespace {
 
 constexpr Duration kNoScrub = 24h * 365 * 100;
-constexpr uint64_t kEntriesPerPoll = 1024;
+constexpr uint64_t kMaxUnpolledCount = 2048;
+constexpr size_t kGroupBytes = 16 << 10;
 constexpr uint64_t kStepsPerDiskCheck = 200;
 constexpr uint64_t kMaxStepsWithoutProgress = 1000;
 
@@ -162,10 +164,11 @@ Status OfflineStorage::open_for_log(Parameters parameters) {
   parameters.history_options.archive = {};
   parameters.history_options.scrub_interval = kNoScrub;
   parameters.storage_options.transfer.scrub_interval = kNoScrub;
+  if (parameters.runner_factory != nullptr) runner_factory_ = parameters.runner_factory;
   time_step_ = parameters.storage_options.maintenance_interval;
   CIDREL_ASSIGN_OR_RETURN(storage_,
                           StorageEngine::open({.file_system = parameters.file_system,
-                                               .runner_factory = runner_factory_,
+                                               .runner_factory = *runner_factory_,
                                                .peers = peers_,
                                                .state_machine = parameters.state_machine,
                                                .directory = parameters.directory,
@@ -195,26 +198,62 @@ Status OfflineStorage::set_dedup_retention(const DedupRetention& retention,
 }
 
 Status OfflineStorage::replay_through(const HistorySource& history, Position last_position) {
-  const auto replay_entry = [this](Position position, const HistoryEntry& entry) -> Status {
-    BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
-    // An earlier release has written the positions before the first branch.
-    if (storage_->get_history().get_branches({position, position}).find_branch(position).log_tag ==
-        0) {
-      header.version = kLastBatchVersionWithoutTrailer;
+  while (storage_->get_commit_position() < last_position) {
+    CIDREL_ASSIGN_OR_RETURN(
+        const HistoryPage page,
+        read_next_entries(history, {storage_->get_commit_position() + 1, last_position}));
+    storage_->get_history().append_branches(page.branches);
+    CIDREL_RETURN_IF_ERROR(replay_page(page));
+  }
+  return {};
+}
+
+BatchHeader OfflineStorage::make_header(Position position, const HistoryEntry& entry) const {
+  BatchHeader header{.known_position = position - 1, .wall_time_us = entry.wall_time_us};
+  // An earlier release has written the positions before the first branch.
+  if (storage_->get_history().get_branches({position, position}).find_branch(position).log_tag == 0)
+    header.version = kLastBatchVersionWithoutTrailer;
+  return header;
+}
+
+Status OfflineStorage::replay_page(const HistoryPage& page) {
+  const Position first_position = storage_->get_commit_position() + 1;
+  std::vector<SharedBytes> groups;  // Each write is a batch.
+  std::vector<ByteView> replies;
+  ByteReader entries(page.entries);
+  for (Bytes batch; entries.is_ok() && !entries.get_remainder().empty();) {
+    Bytes group(1, kBatchGroupMarker);
+    group.reserve(kGroupBytes);
+    HistoryEntry entry;
+    for (size_t count = 0;
+         count < kMaxGroupMembers && group.size() < kGroupBytes && entries.read(entry); ++count) {
+      batch.clear();
+      ByteWriter(batch).write(make_header(first_position + replies.size(), entry), entry.command);
+      ByteWriter(group).write(ByteView(batch));
+      replies.push_back(entry.reply);
     }
-    CIDREL_RETURN_IF_ERROR(commit_payload(encode_values(header, entry.command)));
-    if (results_ == encode_values(BatchOutcome::kExecuted, entry.reply)) return {};
-    return make_error(
-        "the write at position {} does not get its recorded reply: the history "
-        "belongs to another state or another state machine",
-        position);
-  };
-  const HistorySource source = [&](const HistoryReadRequest& request) {
-    Result<HistoryPage> page = history(request);
-    if (page) storage_->get_history().append_branches(page->branches);
-    return page;
-  };
-  return visit_history(source, {storage_->get_commit_position() + 1, last_position}, replay_entry);
+    groups.push_back(std::make_shared<const Bytes>(std::move(group)));
+  }
+  if (replies.empty()) return make_error("the entry at position {} is malformed", first_position);
+  storage_->prepare_in_background(groups);
+  size_t reply_index = 0;
+  Bytes expected;
+  storage_->prefetch(groups.front());
+  for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
+    if (group_index + 1 < groups.size()) storage_->prefetch(groups[group_index + 1]);
+    CIDREL_RETURN_IF_ERROR(commit_entry({index_ + 1}, groups[group_index], {}));
+    ByteReader results(results_);
+    for (ByteView actual; results.read(actual); ++reply_index) {
+      expected.clear();
+      ByteWriter(expected).write(BatchOutcome::kExecuted, replies[reply_index]);
+      if (actual == expected) continue;
+      return make_error(
+          "the write at position {} does not get its recorded reply: the history "
+          "belongs to another state or another state machine",
+          first_position + reply_index);
+    }
+  }
+  return {};
 }
 
 Status OfflineStorage::publish_checkpoint() {
@@ -231,13 +270,13 @@ Status OfflineStorage::commit_payload(Bytes payload) {
 Status OfflineStorage::commit_entry(const LogPoint& point, const SharedBytes& payload, View view) {
   results_.clear();
   CIDREL_RETURN_IF_ERROR(run_until([&] { return storage_->execute(point, payload, &results_); }));
+  const Position previous_position = storage_->get_commit_position();
   storage_->commit(++index_, view);
-  return index_.value % kEntriesPerPoll == 0 ? run_background_work() : Status();
-}
-
-Status OfflineStorage::run_background_work() {
+  unpolled_count_ += 1 + (storage_->get_commit_position() - previous_position);
+  if (unpolled_count_ < kMaxUnpolledCount) return {};
+  unpolled_count_ = 0;
   CIDREL_RETURN_IF_ERROR(storage_->poll(now_ += time_step_));
-  runner_factory_.run_tasks();
+  runner_factory_->poll_tasks();
   return {};
 }
 
@@ -255,7 +294,8 @@ Status OfflineStorage::run_until(const std::function<bool()>& condition) {
                           storage_->has_space() ? "the disk fails" : storage_->describe_shortage());
       }
     }
-    CIDREL_RETURN_IF_ERROR(run_background_work());
+    CIDREL_RETURN_IF_ERROR(storage_->poll(now_ += time_step_));
+    runner_factory_->run_tasks();
   }
   return {};
 }

@@ -6,8 +6,8 @@
 
 namespace cidrel {
 
-// Executes the writes of a history again, without the protocol and without threads, in simulated
-// time. Every call blocks.
+// Executes the writes of a history again, without the protocol, in simulated time.
+// Every call blocks.
 class OfflineStorage {
  public:
   struct Parameters {
@@ -19,7 +19,8 @@ class OfflineStorage {
     uint64_t unique_seed = 0;
     StorageOptions storage_options;
     DedupOptions dedup_options;
-    HistoryOptions history_options;  // Its archive is ignored.
+    HistoryOptions history_options;                  // Its archive is ignored.
+    OfflineRunnerFactory* runner_factory = nullptr;  // Without one, no thread is started.
   };
 
   Status open(Parameters parameters);
@@ -35,16 +36,19 @@ class OfflineStorage {
   Status publish_checkpoint();
 
  private:
+  Status replay_page(const HistoryPage& page);
+  BatchHeader make_header(Position position, const HistoryEntry& entry) const;
   Status commit_payload(Bytes payload);
-  Status run_background_work();
   Status run_until(const std::function<bool()>& condition);
 
-  QueuedTaskRunnerFactory runner_factory_;
+  QueuedTaskRunnerFactory queued_runner_factory_;
+  OfflineRunnerFactory* runner_factory_ = &queued_runner_factory_;
   OfflinePeers peers_;
   std::unique_ptr<StorageEngine> storage_;
   MonotonicTime now_;
   Duration time_step_{};
   LogIndex index_;
+  uint64_t unpolled_count_ = 0;  // Entries and writes since the last poll.
   Bytes results_;
 };
 

@@ -20,6 +20,8 @@ namespace {
 constexpr uint64_t kDedupBytesCheckedAtOpen = uint64_t{32} << 20;
 
 constexpr int kRetryDelaysPerRebuild = 100;
+constexpr Duration kLoadReportInterval = 5s;
+constexpr std::string_view kFilterDirectoryName = "filters";
 
 // Returns null for the empty state.
 Result<CheckpointPin> find_stored_checkpoint(const StorageEnvironment& environment,
@@ -191,7 +193,8 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
       store_(std::move(store)),
       history_(std::move(history)),
       dedup_index_(dedup_options, environment.file_system, store_->get_directory(),
-                   environment.runner_factory, environment.boot_nonce, &store_->get_spare_files()),
+                   environment.runner_factory, environment.boot_nonce, &store_->get_spare_files(),
+                   join_path(environment.directory, kFilterDirectoryName)),
       executor_(commands_, hasher_, dedup_index_, [this] { return get_log_extent(*history_); }),
       state_files_(options_, *store_, environment.runner_factory,
                    [this](const Error& error) { handle_merge_error(error); }),
@@ -219,6 +222,8 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                                                                         TaskPriority::kBackground)),
       long_task_runner_(
           environment.runner_factory.get().create_runner("storage-long", TaskPriority::kCatchUp)),
+      preparation_runner_(environment.runner_factory.get().create_runner(
+          "preparation", TaskPriority::kLatencySensitive)),
       removal_runner_(
           environment.runner_factory.get().create_runner("storage-remove", TaskPriority::kMerge)),
       space_monitor_(options_, environment.file_system, environment.directory,
@@ -294,6 +299,10 @@ std::optional<BlockCause> StorageEngine::find_block_cause() const {
 }
 
 void StorageEngine::prefetch(const SharedBytes& payload) { executor_.prefetch(payload); }
+
+void StorageEngine::prepare_in_background(std::vector<SharedBytes> payloads) {
+  executor_.prepare_in_background(std::move(payloads), *preparation_runner_);
+}
 
 bool StorageEngine::execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) {
   // The protocol confirms an execution that stays blocked. Without damage, the block ends, so the
@@ -629,7 +638,26 @@ Result<MonotonicTime> StorageEngine::poll(MonotonicTime now) {
       {history_time, checkpoint_time, exchange_time, hash_log_time, next_maintenance_time_});
 }
 
+void StorageEngine::report_load_progress(MonotonicTime now) {
+  if (dedup_index_.is_loaded()) {
+    load_start_time_ = kNever;
+    return load_description_.clear();
+  }
+  load_start_time_ = std::min(load_start_time_, now);
+  const double progress = dedup_index_.get_load_progress();
+  load_description_ = fmt::format("{:.0f}% of the request ID filters are loaded", 100 * progress);
+  if (progress > 0) {
+    load_description_ +=
+        fmt::format(", and about {:.0f} s remain",
+                    convert_to_seconds(now - load_start_time_) * (1 - progress) / progress);
+  }
+  if (now < std::max(load_start_time_, load_report_time_) + kLoadReportInterval) return;
+  load_report_time_ = now;
+  log_event(LogLevel::kInfo, "filters_loading", "{}", load_description_);
+}
+
 void StorageEngine::run_maintenance(MonotonicTime now) {
+  report_load_progress(now);
   report_damaged_dedup_files();
   dedup_index_.expire_reservations(now);
   if (exchange_.get_scrubber().list_damaged_names().empty()) state_files_.resume_merges();

@@ -42,6 +42,8 @@ class StorageEngine final : public Application, private CommitObserver {
   void register_methods(RpcRegistry& registry);
   Result<MonotonicTime> poll(MonotonicTime now) override;
   void prefetch(const SharedBytes& payload) override;
+  void prepare_in_background(std::vector<SharedBytes> payloads) override;
+  void cancel_preparation() override { executor_.cancel_preparation(); }
   bool execute(const LogPoint& point, const SharedBytes& payload, Bytes* results) override;
   bool accepts_payload(ByteView payload) const override;
   uint64_t get_wait_progress() const override;
@@ -89,6 +91,8 @@ class StorageEngine final : public Application, private CommitObserver {
   uint64_t get_disk_reserve_bytes() const { return space_monitor_.get_disk_reserve_bytes(); }
   std::string describe_shortage() const { return space_monitor_.describe_shortage(); }
   std::string describe_transfer() const { return exchange_.describe_transfer(); }
+  // Returns one line about the progress of a load of the filters, or nothing.
+  const std::string& describe_load() const { return load_description_; }
   // Returns one line about the damaged checkpoint files, or nothing.
   std::string describe_damage() const;
   CheckpointRebuilder& get_rebuilder() { return rebuilder_; }
@@ -131,6 +135,7 @@ class StorageEngine final : public Application, private CommitObserver {
   void advance_repair(MonotonicTime now);
   void rewrite_state_files();
   void handle_rebuild(const std::optional<FetchedCheckpoint>& replacement);
+  void report_load_progress(MonotonicTime now);
   void run_maintenance(MonotonicTime now);
   void supply_spare_chunk();
 
@@ -179,12 +184,16 @@ class StorageEngine final : public Application, private CommitObserver {
   bool is_writing_table_ = false;
   MonotonicTime next_maintenance_time_;
   MonotonicTime next_rewrite_time_;
+  MonotonicTime load_start_time_ = kNever;
+  MonotonicTime load_report_time_;
+  std::string load_description_;
   MonotonicTime log_unverified_since_ = kNever;
   Status fatal_status_;
 
   // The runners are destroyed first, because their tasks use the members above.
   std::unique_ptr<TaskRunner> short_task_runner_;  // Measures space and touches memory.
   std::unique_ptr<TaskRunner> long_task_runner_;   // Loads and frees tables.
+  std::unique_ptr<TaskRunner> preparation_runner_;
   std::unique_ptr<TaskRunner> removal_runner_;
   SpaceMonitor space_monitor_;
 };

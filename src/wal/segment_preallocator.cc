@@ -74,9 +74,18 @@ bool SegmentPreallocator::has_capacity(BlockNumber append_block) const {
          (append_block + blocks_per_segment_ < get_end_block() || is_creation_deferred_);
 }
 
+void SegmentPreallocator::extend_size_limit(bool is_needed, BlockNumber append_block) {
+  const bool was_extended = std::exchange(extra_segment_count_, 0) > 0;
+  if (has_ample_space_ && (is_needed || (was_extended && is_at_size_limit(append_block)))) {
+    extra_segment_count_ = std::max(limits_.catch_up_bytes / (blocks_per_segment_ * kWalBlockBytes),
+                                    max_segment_count_) -
+                           max_segment_count_;
+  }
+}
+
 bool SegmentPreallocator::is_at_size_limit(BlockNumber append_block) const {
   const BlockNumber reserve_end = append_block + blocks_per_segment_;
-  return reserve_end >= (first_segment_ + max_segment_count_) * blocks_per_segment_;
+  return reserve_end >= (first_segment_ + get_segment_limit()) * blocks_per_segment_;
 }
 
 bool SegmentPreallocator::awaits_content(BlockNumber block) const {
@@ -128,7 +137,7 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
   }
   const bool needs_segment =
       append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block() &&
-      get_end_block() < (first_segment_ + max_segment_count_) * blocks_per_segment_ &&
+      get_end_block() < (first_segment_ + get_segment_limit()) * blocks_per_segment_ &&
       content_.empty();
   const bool is_oldest_released =
       oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index();
@@ -153,7 +162,7 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
   if (append_block + spare_target <= end_block || (is_bulk_ && has_ample_space_)) return;
   // The limit stops payloads, through has_capacity(). It must not stop the records that a release
   // may depend on.
-  if (end_segment - first_segment_ >= max_segment_count_ && append_block < end_block) return;
+  if (end_segment - first_segment_ >= get_segment_limit() && append_block < end_block) return;
   const bool is_paced = append_block + (spare_target + blocks_per_segment_) / 2 < end_block;
   const bool is_spare =
       end_segment - first_segment_ >= kMinRingSegments && append_block < end_block;

@@ -40,6 +40,8 @@ class SegmentPreallocator {
   // creation is deferred count.
   bool has_capacity(BlockNumber append_block) const;
   bool is_at_size_limit(BlockNumber append_block) const;
+  // See WriteAheadLog::extend_size_limit().
+  void extend_size_limit(bool is_needed, BlockNumber append_block);
   uint64_t get_retained_bytes(BlockNumber append_block) const;
   uint64_t get_allocated_bytes() const;
   uint64_t get_created_count() const { return created_count_; }
@@ -72,11 +74,13 @@ class SegmentPreallocator {
   Status seal_segments(uint64_t first_segment, LogIndex last_index);
   Status trim_segments(const LogProgress& progress, bool is_removal_due);
   TaskResult open_new_segments(uint64_t first_segment) const;
+  uint64_t get_segment_limit() const { return max_segment_count_ + extra_segment_count_; }
   void adopt_result(TaskResult& result);
 
   SegmentStore store_;  // While a task runs, only the task uses it.
   const uint64_t blocks_per_segment_;
   const uint64_t max_segment_count_;
+  uint64_t extra_segment_count_ = 0;  // Of extend_size_limit().
   const SpaceLimits limits_;
   SegmentedLog& log_;
   // A damaged segment is not recycled: its invalid sectors could later be taken for a gap.

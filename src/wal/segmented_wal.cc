@@ -152,6 +152,9 @@ class OpenWal final : public SegmentedWal {
     return preallocator_->is_at_size_limit(encoder_.get_append_block());
   }
 
+  void extend_size_limit(bool is_needed) override {
+    preallocator_->extend_size_limit(is_needed, encoder_.get_append_block());
+  }
   void release_before(WalSequence sequence) override {
     released_sequence_ = std::max(released_sequence_, sequence);
   }

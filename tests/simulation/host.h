@@ -53,6 +53,9 @@ class Host : protected MessageSender {
   // The processor time for each byte of a message that the event loop sends or receives.
   void set_time_per_byte(Duration time_per_byte) { time_per_byte_ = time_per_byte; }
 
+  // Of the running process.
+  SimulatedTaskRunnerFactory& get_runner_factory() { return *runner_factory_; }
+
  protected:
   // Returns false if the process exits at once.
   virtual bool create_process() = 0;

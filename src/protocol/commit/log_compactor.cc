@@ -30,6 +30,9 @@ void LogCompactor::update(LogIndex final_index) {
         first_peer_index, std::min(heartbeat.stored_index, heartbeat.execution.final_index) + 1);
   });
   context_.wal.retain_for_peers(first_peer_index);
+  // No checkpoint can release the log while the state loads, and the replica must keep voting.
+  context_.wal.extend_size_limit(context_.execution.is_blocked() &&
+                                 context_.execution.get_executed_index() == checkpoint_index_);
 
   if (pending_release_) {
     if (context_.wal.get_flushed_sequence() < pending_release_->metadata_sequence) return;

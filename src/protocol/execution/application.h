@@ -28,6 +28,12 @@ class Application {
 
   // A hint that `payload` will probably be executed soon.
   virtual void prefetch(const SharedBytes& payload) = 0;
+  // A hint that `payloads` will be executed in this order, but not before another thread can have
+  // done part of the work. Each is passed to prefetch() later.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param)
+  virtual void prepare_in_background(std::vector<SharedBytes> /*payloads*/) {}
+  // Withdraws those hints.
+  virtual void cancel_preparation() {}
 
   // Speculatively executes the entry at `point.index`, which follows the executed index, and
   // appends its results to `results` unless that is null. Returns false, with no effect, when it

@@ -16,6 +16,11 @@ constexpr uint64_t kMaxUrgentCommitSliceEntries = 8;
 // The entries that are prefetched ahead of the next one must stay in the CPU's cache.
 constexpr size_t kMaxPrefetchEntries = 12;
 constexpr uint64_t kMaxPrefetchBytes = 16 << 10;
+// Of a backlog, the first part is needed before another thread can wake. Each later task is large
+// enough to repay its system call, and all of them fit the shared cache.
+constexpr uint64_t kUnpreparedLeadBytes = 32 << 10;
+constexpr uint64_t kPreparationTaskBytes = 96 << 10;
+constexpr uint64_t kMaxPreparedBytes = 512 << 10;
 constexpr Duration kFullQueueRetryDelay = 100us;
 
 bool is_same_summary(const StorageSummary& left, const StorageSummary& right) {
@@ -76,7 +81,10 @@ class StorageServer::Implementation {
 
  private:
   void handle_request(StorageRequest::Execute& entry) {
-    if (entry.point.index > final_index_) return entries_.push_back(std::move(entry));
+    if (entry.point.index > final_index_) {
+      unassigned_bytes_ += entry.payload->size();
+      return entries_.push_back(std::move(entry));
+    }
     CIDREL_ASSERT(!entry.needs_results, "entry {} is final and needs results", entry.point.index);
     stage_event(StorageEvent::Executed{entry.point.index});
   }
@@ -89,6 +97,7 @@ class StorageServer::Implementation {
   void handle_request(const StorageRequest::RollBack& rollback) {
     while (!entries_.empty() && entries_.back().point.index > rollback.index) entries_.pop_back();
     prefetched_count_ = std::min(prefetched_count_, entries_.size());
+    reset_assignments();
     if (executed_index_ <= rollback.index) return;
     application_.roll_back(rollback.index);
     executed_index_ = rollback.index;
@@ -144,6 +153,7 @@ class StorageServer::Implementation {
     is_preparing_discard_ = false;
     entries_.clear();
     prefetched_count_ = 0;
+    reset_assignments();
     executed_index_ = final_index_ = commit_.index = index;
     sent_progress_.reset();
     sent_summary_.reset();
@@ -153,6 +163,7 @@ class StorageServer::Implementation {
     const LogIndex first_index = executed_index_;
     is_blocked_ = false;
     repeat_confirmation();
+    assign_preparation();
     for (uint64_t bytes = 0, flushed_bytes = 0; !entries_.empty() && bytes < kMaxSliceBytes;) {
       prefetch_entries(kMaxPrefetchBytes);
       const StorageRequest::Execute& entry = entries_.front();
@@ -172,6 +183,8 @@ class StorageServer::Implementation {
       executed_bytes_ += entry.payload->size();
       bytes += entry.payload->size() + kEntryChargeBytes;
       is_urgent_ = entry.needs_results;
+      (assigned_count_ > 0 ? assigned_bytes_ : unassigned_bytes_) -= entry.payload->size();
+      assigned_count_ -= assigned_count_ > 0 ? 1 : 0;
       entries_.pop_front();
       --prefetched_count_;
       if (!is_urgent_) continue;
@@ -184,6 +197,32 @@ class StorageServer::Implementation {
     if (executed_index_ > first_index && !is_urgent_)
       stage_event(StorageEvent::Executed{executed_index_});
     return executed_index_ - first_index;
+  }
+
+  void reset_assignments() {
+    application_.cancel_preparation();
+    assigned_count_ = assigned_bytes_ = unassigned_bytes_ = 0;
+    for (const StorageRequest::Execute& entry : entries_)
+      unassigned_bytes_ += entry.payload->size();
+  }
+
+  void assign_preparation() {
+    while (assigned_bytes_ < kMaxPreparedBytes &&
+           unassigned_bytes_ + std::min(assigned_bytes_, kUnpreparedLeadBytes) >=
+               kUnpreparedLeadBytes + kPreparationTaskBytes) {
+      std::vector<SharedBytes> payloads;
+      for (uint64_t bytes = 0; bytes < kPreparationTaskBytes && assigned_count_ < entries_.size();
+           ++assigned_count_) {
+        const SharedBytes& payload = entries_[assigned_count_].payload;
+        if (assigned_bytes_ >= kUnpreparedLeadBytes && assigned_count_ >= prefetched_count_) {
+          payloads.push_back(payload);
+          bytes += payload->size();
+        }
+        assigned_bytes_ += payload->size();
+        unassigned_bytes_ -= payload->size();
+      }
+      if (!payloads.empty()) application_.prepare_in_background(std::move(payloads));
+    }
   }
 
   void prefetch_entries(uint64_t max_bytes) {
@@ -256,6 +295,10 @@ class StorageServer::Implementation {
   // request.
   std::deque<StorageRequest::Execute> entries_;
   size_t prefetched_count_ = 0;
+  // The first entries, for which the thread that prepares them is decided, and the others.
+  size_t assigned_count_ = 0;
+  uint64_t assigned_bytes_ = 0;
+  uint64_t unassigned_bytes_ = 0;
   LogIndex executed_index_;
   uint64_t executed_bytes_ = 0;
   LogIndex final_index_;

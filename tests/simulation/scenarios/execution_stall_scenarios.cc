@@ -1,7 +1,4 @@
-// Execution that waits for the disk delays commits, but does not stop them. The delays are expected
-// failures: journal/bugs/execution_waits_for_disk.md is open.
-
-#include <gtest/gtest-spi.h>
+// A request ID on the disk delays only its own client.
 
 #include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
@@ -17,6 +14,8 @@ class ExecutionStallScenario : public Scenario {
     DedupOptions& dedup = options_.replica.dedup;
     dedup.collision_prefix_bits = dedup.last_tier_prefix_bits = 44;
     options_.replica.storage.transfer.scrub_interval = 1h;
+    options_.replica.wal.max_bytes = 1 << 20;
+    options_.replica.wal.catch_up_bytes = WalOptions().catch_up_bytes;
     start_cluster();
     commit_credits(0, "alice", 1000);
     wait_for_convergence();
@@ -54,15 +53,33 @@ TEST_P(ExecutionStallScenario, OldRetryInsideAPipelineDelaysNoOtherClient) {
   set_read_time_per_byte({});
 }
 
-TEST_P(ExecutionStallScenario, KnownIssueRestartedClusterExecutesNothingUntilItsFiltersAreRebuilt) {
+TEST_P(ExecutionStallScenario, RestartedClusterServesFromItsStoredFilters) {
+  world_.run_for(500ms);
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.stop_cleanly();
   cluster_->start_all();
-  // The state has one account, so nearly all further reads are of runs.
-  set_read_time_per_byte(200us);
   wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
-  const Duration commit_latency = measure_commit_latency();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 300ms), "commit_latency");
-  set_read_time_per_byte({});
+  EXPECT_LT(measure_commit_latency(), 300ms);
+  EXPECT_GE(count_probe_hits("dedup.stored_filter_loaded"), options_.replica_count);
+  EXPECT_EQ(call_command(0, {"LEDGER.CREDIT", "credit-1", "alice", "1"}).position, 1);
+}
+
+TEST_P(ExecutionStallScenario, ReplicaVotesBeyondItsLogSizeLimitWhileItLoadsItsFilters) {
+  ReplicaHost& loading = get_replica(1);
+  loading.crash();
+  loading.start();
+  for (const char* name : {"dedup-read", "dedup-memory"})
+    loading.get_runner_factory().suspend_runners(name, world_.get_time() + 30s);
+  wait_until("the restart", [&] { return loading.is_normal(); });
+  get_replica(2).crash();
+  Bytes payload(16 << 10, 0);
+  for (uint64_t bytes = 0; bytes < 2 * options_.replica.wal.max_bytes; bytes += payload.size()) {
+    for (char& byte : payload) byte = static_cast<char>(world_.get_random().draw_bits());
+    ASSERT_EQ(call_command(0, {"LOG.APPEND", fmt::format("entry-{}", bytes), payload}).status,
+              "ok");
+  }
+  EXPECT_FALSE(loading.get_node()->get_application().is_state_loaded());
+  EXPECT_THAT(loading.get_node()->get_application().describe_load(), testing::HasSubstr("%"));
+  loading.crash();
 }
 
 TEST_P(ExecutionStallScenario, LeaderThatRepairsARunDelaysNoNewCommand) {

@@ -27,7 +27,7 @@ void fill_index(IndexModel& model, int seal_count, int records_per_seal = 20) {
 TEST(DedupIndexTest, MatchesModelUnderRandomOperationsAndCrashes) {
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(seed);
-    IndexModel model(seed);
+    IndexModel model(seed, DedupOptions::make_tiny(), "/filters");
     Random& random = model.scheduler.get_random();
     model.window_size = random.draw_choice<uint64_t>({0, 0, 40, 700});
     model.runners.set_mean_delay(random.draw_log_uniform(1us, 500us));
@@ -254,6 +254,56 @@ TEST(DedupIndexTest, LoadBuildsManyShardsInParallel) {
   model.scheduler.run_for(5s);
   EXPECT_GE(model.runners.get_pending_count(), 12);
   EXPECT_TRUE(model.check_all_keys());
+}
+
+TEST(DedupIndexTest, ResidentRecordsNeedNoReadAfterARestart) {
+  const DedupOptions options = make_precise_options();
+  IndexModel model(1, options);
+  fill_index(model, 40, 5);
+  model.restart_after_power_loss();
+  for (uint64_t age = 1; age <= options.resident_position_count; ++age)
+    EXPECT_FALSE(is_deferred(model, 200 - age)) << age;
+  EXPECT_TRUE(is_deferred(model, 0));
+}
+
+TEST(DedupIndexTest, RestartReadsNoBlockOfARunThatAStoredFilterCovers) {
+  IndexModel model(1, make_precise_options(), "/filters");
+  fill_index(model, 400);
+  // Later runs join the stored filters, or their supplements.
+  for (int round = 0; round < 10; ++round) {
+    fill_index(model, 20);
+    const std::string path = IndexModel::get_path(model.checkpoint_files.front());
+    const Bytes content = model.disk.get_content(path);
+    Bytes damaged = content;
+    std::fill_n(damaged.begin(), BlockFileReader::open(model.disk, path, {})->get_data_end(), 0);
+    ASSERT_TRUE(replace_file_atomically(model.disk, path, damaged));
+    model.restart_after_power_loss();
+    ASSERT_TRUE(model.scheduler.run_until([&] { return model.index->is_loaded(); }, 1s));
+    EXPECT_THAT(model.index->take_damaged_files(), IsEmpty());
+    ASSERT_TRUE(replace_file_atomically(model.disk, path, content));
+    ASSERT_TRUE(model.check_all_keys());
+  }
+}
+
+TEST(DedupIndexTest, DamagedOrForeignFiltersAreReplaced) {
+  IndexModel other(2, DedupOptions::make_tiny(), "/filters");
+  fill_index(other, 100, 19);
+  IndexModel model(1, DedupOptions::make_tiny(), "/filters");
+  fill_index(model, 100);
+  const std::string foreign_path = "/filters/3-0.filter";
+  const std::string damaged_path = "/filters/3-1.filter";
+  const Bytes foreign = other.disk.get_content(foreign_path);
+  Bytes damaged = model.disk.get_content(damaged_path);
+  damaged[kBlockHeaderBytes] ^= 1;
+  ASSERT_TRUE(replace_file_atomically(model.disk, foreign_path, foreign));
+  ASSERT_TRUE(replace_file_atomically(model.disk, damaged_path, damaged));
+  ASSERT_TRUE(replace_file_atomically(model.disk, "/filters/3-2.filter",
+                                      model.disk.get_content("/filters/3-3.filter")));
+  model.restart_after_power_loss();
+  EXPECT_TRUE(model.check_all_keys());
+  ASSERT_TRUE(model.wait_until_idle());
+  EXPECT_NE(model.disk.get_content(foreign_path), foreign);
+  EXPECT_TRUE(verify_block_file(model.disk, damaged_path));
 }
 
 TEST(DedupIndexTest, RunsAreFirstMergedIntoTheThirdTier) {

@@ -19,8 +19,9 @@ class IndexModel {
  public:
   static constexpr std::string_view kDirectory = "/index";
 
-  explicit IndexModel(uint64_t seed, const DedupOptions& options = DedupOptions::make_tiny())
-      : scheduler(seed), options_(options) {
+  explicit IndexModel(uint64_t seed, const DedupOptions& options = DedupOptions::make_tiny(),
+                      std::string filter_directory = {})
+      : scheduler(seed), options_(options), filter_directory_(std::move(filter_directory)) {
     CIDREL_ASSERT(disk.create_directories(std::string(kDirectory)).is_ok());
     open_index();
   }
@@ -138,7 +139,8 @@ class IndexModel {
     disk.restart();
     disk.cancel_armed_faults();
     for (const std::string& path : disk.list_files()) {
-      if (std::ranges::count(checkpoint_files, path, get_path) == 0) {
+      if (path.starts_with(kDirectory) &&
+          std::ranges::count(checkpoint_files, path, get_path) == 0) {
         CIDREL_ASSERT(disk.remove_file(path).is_ok());
       }
     }
@@ -222,7 +224,8 @@ class IndexModel {
   }
   void open_index() {
     index = std::make_unique<DedupIndex>(options_, disk, std::string(kDirectory), runners,
-                                         scheduler.get_random().draw_bits());
+                                         scheduler.get_random().draw_bits(), nullptr,
+                                         filter_directory_);
     prefetch_outcome_ = {};
     reset_to_checkpoint();
   }
@@ -235,6 +238,7 @@ class IndexModel {
   }
 
   DedupOptions options_;
+  std::string filter_directory_;
   std::deque<Write> writes_;
   std::map<DedupKey, std::vector<size_t>> write_indexes_;
   Position sealed_position_;

@@ -25,9 +25,10 @@ class StateTableTest : public testing::TestWithParam<KeyHash> {
   }
 };
 
-using LargeStateTableTest = StateTableTest;
+class LargeStateTableTest : public StateTableTest {};
+INSTANTIATE_TEST_SUITE_P(, LargeStateTableTest, testing::Values(UINT32_MAX));
 
-TEST_F(LargeStateTableTest, RecordsBeyond64GibibytesAreFoundChangedAndVisited) {
+TEST_P(LargeStateTableTest, RecordsBeyond64GibibytesAreFoundChangedAndVisited) {
   constexpr uint64_t kKeyCount = 120'000;
   StateTable table;
   StateTable expected;
