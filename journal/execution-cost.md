@@ -161,3 +161,17 @@ The last row suits the benchmark's account names, which share a prefix. Random h
 
 The preparing thread stays unbuilt. It moves work and adds some, so it cannot help followers that are short of cores, nor `throughput`
 with `disk`, which the device limits. Alone on its disk and 8 cores, one replica took 600,000 writes/s with a p99 of 7.3 ms.
+
+## A preparing thread for backlogs
+
+The thread now exists, as an ordinary task runner. It decodes, hashes and probes a snapshot of the filters, but only for
+a backlog of 128 KiB or more. So it needs no polling core, and execution never waits for it.
+
+By a profile, preparation is 20% of the execution thread and the filters 8%. The rest is at least 0.33 us a write, so
+3 million writes a second is about the roofline of this design. **The gain is not established.** On a busy machine,
+`execution_benchmark` took 582 and 523 ns a write without the thread, and 430 and 586 ns with it. The state hash is
+unchanged. A profile then showed misses on the other core's arrays and failed store forwarding. The prefetches and copies
+that were changed for those have not been measured.
+
+A restore now replays up to 64 writes in one entry, and runs background work on threads. One run on tmpfs replayed 611,000
+writes a second, against 198,000 in an earlier measurement.

@@ -1,4 +1,7 @@
-# Execution waits for the disk in three cases (open)
+# Execution waits for the disk in three cases
+
+The first and third cases are fixed ([pipelined-deferral.md](../pipelined-deferral.md)). The second is shorter, and is a
+documented limit ([stored-filters.md](../stored-filters.md)). The original report follows.
 
 A tester model found them in the documented limits. One thread executes all commands, so each case delays commands that
 need no disk read. The times are simulated, with reads of 200 us a byte.
