@@ -111,9 +111,13 @@ void Ledger::prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetch
   ledger::prefetch_command(command, command.request_id, prefetcher);
 }
 
-ByteView Ledger::extract_linked_key(ByteView pinned_value, uint8_t key_offset) const {
-  if (ledger::Hold::has_tick_bit(pinned_value)) pinned_value.remove_prefix(sizeof(OrderedKey));
-  return StateMachine::extract_linked_key(pinned_value, key_offset);
+void Ledger::append_linked_keys(ByteView pinned_value, uint8_t key_offset,
+                                std::vector<ByteView>& keys) const {
+  if (ledger::Hold::has_tick_bit(pinned_value)) {
+    keys.push_back(pinned_value.substr(ledger::Hold::kAccountNameOffset, sizeof(OrderedKey)));
+    pinned_value.remove_prefix(sizeof(OrderedKey));
+  }
+  StateMachine::append_linked_keys(pinned_value, key_offset, keys);
 }
 
 void Ledger::apply_write(const ParsedCommand& command, StateWriter& state,

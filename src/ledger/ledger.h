@@ -27,7 +27,8 @@ class Ledger : public StateMachine {
   std::optional<uint64_t> compute_code_checksum() const override;
   Status validate_command(const ParsedCommand& command) const override;
   void prefetch_keys(const ParsedCommand& command, KeyPrefetcher& prefetcher) const override;
-  ByteView extract_linked_key(ByteView pinned_value, uint8_t key_offset) const override;
+  void append_linked_keys(ByteView pinned_value, uint8_t key_offset,
+                          std::vector<ByteView>& keys) const override;
   void apply_write(const ParsedCommand& command, StateWriter& state,
                    ReplyWriter& reply) const override;
   void apply_read(const ParsedCommand& command, StateReader& state,

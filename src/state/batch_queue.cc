@@ -188,7 +188,7 @@ void BatchQueue::collect_linked_keys(const PreparedBatch& batch, HintCounts begi
     if (!offset) continue;
     if (const auto pinned = table_->find(make_pinned_key(batch.pin_keys[index]))) {
       const ByteView value = decode_pinned_record(*pinned).value;
-      linked_keys_.push_back(commands_.get_state_machine().extract_linked_key(value, *offset));
+      commands_.get_state_machine().append_linked_keys(value, *offset, linked_keys_);
     }
   }
 }

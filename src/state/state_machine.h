@@ -64,7 +64,7 @@ class KeyPrefetcher {
   // The argument must be a view of one of the command's arguments.
   virtual void prefetch_key(ByteView key) = 0;
   virtual void prefetch_pinned(ByteView request_id) = 0;
-  // The same, and then the key that StateMachine::extract_linked_key() finds in the pinned value.
+  // The same, and then the keys that StateMachine::append_linked_keys() finds in the pinned value.
   virtual void prefetch_pinned_and_key(ByteView request_id, uint8_t key_offset) = 0;
 };
 
@@ -92,9 +92,10 @@ class StateMachine {
   // Names the keys that `command` will probably use. It affects speed only.
   virtual void prefetch_keys(const ParsedCommand& /*command*/,
                              KeyPrefetcher& /*prefetcher*/) const {}
-  // For KeyPrefetcher::prefetch_pinned_and_key(). Returns a part of `pinned_value`.
-  virtual ByteView extract_linked_key(ByteView pinned_value, uint8_t key_offset) const {
-    return pinned_value.substr(std::min<size_t>(key_offset, pinned_value.size()));
+  // For KeyPrefetcher::prefetch_pinned_and_key(). Appends parts of `pinned_value` to `keys`.
+  virtual void append_linked_keys(ByteView pinned_value, uint8_t key_offset,
+                                  std::vector<ByteView>& keys) const {
+    keys.push_back(pinned_value.substr(std::min<size_t>(key_offset, pinned_value.size())));
   }
 
   // The reply is [position, elements added to `reply`...], within the spec's max_reply_bytes.

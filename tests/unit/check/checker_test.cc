@@ -32,6 +32,34 @@ class CheckerTest : public testing::TestWithParam<bool>, protected HistoryBuilde
 };
 INSTANTIATE_TEST_SUITE_P(WholeAndStreamed, CheckerTest, testing::Bool());
 
+TEST_P(CheckerTest, DetectsWrongResultsOfAuthorizations) {
+  options.allows_other_clients = true;
+  add_committed_write(3, 4, "LEDGER.TRANSACTION h INCREMENT c 1 9 9 HOLD alice 9 EXPIRESAT 5",
+                      "2 ok 0");
+  add_attempt(5, 6, "LEDGER.DUEHOLDS 5 2", "*3\r\n:2\r\n$2\r\nok\r\n" + encode_words("foreign h"));
+  expect_no_violation();
+  add_attempt(7, 8, "LEDGER.DUEHOLDS 5 2", "*3\r\n:2\r\n$2\r\nok\r\n" + encode_words("foreign"));
+  add_attempt(9, 10, "LEDGER.BALANCES alice", "*3\r\n:2\r\n$2\r\nok\r\n*1\r\n*2\r\n:100\r\n:0\r\n");
+  add_attempt(11, 12, "REQUEST.GET unsent SINCE 0", "-FORGOTTEN without a retention limit");
+  add_committed_write(13, 14, "LEDGER.TRANSACTION r INCREMENT c 1 1 9", "3 ok 0");
+  expect_violation({"wrong read", "LEDGER.DUEHOLDS"});
+  expect_violation({"wrong read", "LEDGER.BALANCES"});
+  expect_violation({"invalid reply", "FORGOTTEN"});
+  expect_violation({"wrong result", "limit_exceeded"});
+}
+
+TEST_P(CheckerTest, SinceForbidsTreatingAnExpiredIdAsUnused) {
+  options.dedup_retention_commands = 2;
+  append_entries(2, 6);
+  add_attempt(70, 71, "REQUEST.GET fund", "$-1");
+  add_attempt(72, 73, "REQUEST.CANCEL fund SINCE 0", "-FORGOTTEN expired");
+  expect_no_violation();
+  add_attempt(74, 75, "REQUEST.GET fund SINCE 0", "$-1");
+  add_committed_write(76, 77, "REQUEST.CANCEL id2 SINCE 1", "7 cancelled");
+  expect_violation({"stale read", "REQUEST.GET"});
+  expect_violation({"duplicate effect", "SINCE"});
+}
+
 TEST_P(CheckerTest, AcceptsEveryCommandAndStatus) {
   const std::vector<std::pair<std::string, std::string>> exchanges = {
       {"LEDGER.HOLD h1 alice 60 MEMO note", "2 ok 100 60"},

@@ -59,5 +59,25 @@ TEST_F(JsonLogWriterTest, DropsAndCountsEventsInsteadOfBlocking) {
   EXPECT_EQ(written_count + dropped_count, kEventCount);
 }
 
+TEST_F(JsonLogWriterTest, FloodOfAuditEventsIsCountedAndHidesNoOtherKind) {
+  constexpr int kEventCount = 30'000;
+  const AuditSink sink = writer_->get_audit_sink();
+  for (int index = 0; index < kEventCount; ++index) sink({"audit_login", "WRONGPASS", "", "", ""});
+  sink({"audit_login", "ok", "alice", "", ""});
+
+  int dropped_count = 0;
+  std::map<std::string, int> counts;  // By user.
+  while (counts[""] + counts["alice"] + dropped_count <= kEventCount) {
+    const nlohmann::json event = read_event();
+    if (event["event"] == "audit_login") {
+      ++counts[event["user"].get<std::string>()];
+    } else {
+      dropped_count += std::stoi(event["message"].get<std::string>().substr(strlen("dropped ")));
+    }
+  }
+  EXPECT_GT(dropped_count, 0);
+  EXPECT_EQ(counts["alice"], 1);
+}
+
 }  // namespace
 }  // namespace cidrel

@@ -112,6 +112,27 @@ TEST(StateTableHashTest, TellsAHashOfZeroFromAFreeSlot) {
   EXPECT_EQ(table.find(key), std::nullopt);
 }
 
+TEST(StateTableOrderTest, JoinedPartsListTheirOrderedValuesByKey) {
+  for (const int part_bits : {1, 5}) {
+    std::vector<std::unique_ptr<StateTable>> parts(size_t{1} << part_bits);
+    for (auto& part : parts) part = std::make_unique<StateTable>();
+    AppendBuffer encoded;
+    for (uint64_t number = 1000; number-- > 0;) {
+      const OrderedKey key{number / 10, {number % 10}};
+      const auto hash = static_cast<KeyHash>(compute_checksum(key.get_bytes()));
+      parts[hash >> (32 - part_bits)]->apply(
+          Mutation::append(encoded, {hash, KeySpace::kOrdered, key.get_bytes()},
+                           std::to_string(number)),
+          nullptr);
+    }
+    const StateTable table(std::move(parts));
+    const std::vector<ByteView> values = table.list_ordered(/*max_rank=*/49, /*max_count=*/1000);
+    ASSERT_EQ(values.size(), 500);
+    for (size_t index = 0; index < values.size(); ++index)
+      ASSERT_EQ(values[index], std::to_string(index));
+  }
+}
+
 TEST(ArenaTest, ReusesFreedBlocksAndSpansChunks) {
   Arena arena;
   std::vector<Arena::Reference> blocks;
