@@ -324,6 +324,7 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
     request.first_known_position = batch.known_position;
     request.first_known_index = batch.known_index;
   }
+  request.had_earlier_window |= batch.known_position < request.first_known_position;
   if (deferral == Deferral::kSkipped) {
     ++connection.stream.generation;
   } else {
@@ -372,6 +373,14 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& ba
     return connections_.fail_request(
         request, "TIMEOUT",
         fmt::format("the replicas ran out of disk or memory while the command was deferred; {}",
+                    kUnknownOutcome));
+  }
+  // SINCE may be inside that window, where a delayed copy of the batch cancels the request ID.
+  if (request.had_earlier_window && request.spec->is_write() &&
+      reply_.error.starts_with("FORGOTTEN")) {
+    return connections_.fail_request(
+        request, "TIMEOUT",
+        fmt::format("SINCE left dedup.retention_commands while the command was deferred; {}",
                     kUnknownOutcome));
   }
   if (request.spec->is_write() && reply_.shape != ReplyShape::kError) {

@@ -50,6 +50,8 @@ struct Request {
   bool is_new_id = false;  // The last deferral said so, and it is no longer deferrable.
   // It was deferred in a batch that admits writes. A delayed copy of that batch may execute it.
   bool may_execute_later = false;
+  // A requeued batch had a known position below `first_known_position`.
+  bool had_earlier_window = false;
   bool may_be_retry = false;  // See BurstTracker.
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;

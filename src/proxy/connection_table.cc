@@ -138,6 +138,7 @@ void ConnectionTable::release_request(Request& request) {
   request.deferral_count = 0;
   request.is_new_id = false;
   request.may_execute_later = false;
+  request.had_earlier_window = false;
   free_requests_.push_back(&request);
 }
 

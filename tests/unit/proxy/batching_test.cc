@@ -275,6 +275,29 @@ TEST_F(BatchingTest, DeferredWriteGetsNoSpaceOnlyIfNoEarlierCopyCanExecute) {
   EXPECT_THAT(resubmit_without_space(), StartsWith("-NOSPACE "));
 }
 
+// See DedupWindowTest.DelayedCopyWithAnEarlierWindowCancelsAfterForgotten.
+TEST_F(BatchingTest, DeferredCancelGetsForgottenOnlyIfNoEarlierCopyCanExecute) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  const ConnectionId other_id = connect_client();
+  const auto defer_cancel = [&] {
+    set_deferral(Deferral::kReading);
+    send_command(id, {"REQUEST.CANCEL", "old", "SINCE", "0"});
+    scheduler_.run_for(500ms);
+    set_deferral(std::nullopt);
+    return receive_bytes(id);
+  };
+  set_deferral(Deferral::kReading);
+  send_command(id, {"LOG.APPEND", "old", ""});
+  send_command(other_id, {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(other_id), ":1\r\n");
+  // The cancel's first batch has known position 1, and its resubmissions with the append have 0.
+  for (const size_t count = list_batches().size(); list_batches().size() == count;)
+    scheduler_.run_for(10us);
+  EXPECT_THAT(defer_cancel(), StartsWith(":2\r\n-TIMEOUT "));
+  EXPECT_THAT(defer_cancel(), StartsWith("-FORGOTTEN "));
+}
+
 TEST_F(BatchingTest, EachCommandTimesOutByItsOwnArrivalAndIsThenAbandoned) {
   start_proxy();
   const ConnectionId id = connect_client();

@@ -62,6 +62,9 @@ bool RecordingApplication::execute(const LogPoint&, const SharedBytes& payload, 
                command.request_id == "old") {
       batch.commands.emplace_back("refused");
       ReplyWriter(reply).write_error("NOSPACE the disk is full");
+    } else if (command.spec->opcode == kRequestCancelOpcode && command.arguments[0].is_present) {
+      batch.commands.emplace_back("forgotten");
+      ReplyWriter(reply).write_error("FORGOTTEN SINCE is before the window");
     } else if (command.spec->is_write()) {
       batch.commands.emplace_back(command.request_id);
       ReplyWriter(reply).write_position(++position);

@@ -110,6 +110,19 @@ TEST_F(DedupWindowTest, ResubmissionGetsNoConflictIfItsFirstBatchCouldExecuteIt)
   EXPECT_THAT(execute_payload(first_batch), ElementsAre("7 ok", "IDCONFLICT"));
 }
 
+// So the proxy does not pass on that FORGOTTEN, which promises that the attempt has no effect.
+TEST_F(DedupWindowTest, DelayedCopyWithAnEarlierWindowCancelsAfterForgotten) {
+  set_retention(5, 10);
+  execute_line("LOG.APPEND old x");
+  append_entries(8);
+  const Lines lines{"REQUEST.CANCEL old SINCE 2"};
+  const SharedBytes deferred_batch = build_payload(commands, lines, {.known_position = {7}}, true);
+  EXPECT_THAT(execute_payload(deferred_batch), ElementsAre("new"));
+  EXPECT_EQ(execute_line(lines[0]), "FORGOTTEN");
+  append_entries(7);
+  EXPECT_THAT(execute_payload(deferred_batch), ElementsAre("17 cancelled"));
+}
+
 TEST_F(DedupWindowTest, LargerWindowDoesNotBringAnIdBack) {
   set_retention(5, 1000);
   execute_line("LOG.APPEND first x");
