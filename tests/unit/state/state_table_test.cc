@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/random.h"
+#include "state/ordered_key.h"
 
 namespace cidrel {
 namespace {
