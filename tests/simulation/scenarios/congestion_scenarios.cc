@@ -67,16 +67,21 @@ TEST_P(CongestionScenario, LeaderHandsOverAlthoughItsQueueMakesEveryFollowerLag)
   EXPECT_NE(cluster_->find_leader()->get_index(), 0u);
 }
 
-TEST_P(CongestionScenario, LeaderStaysIfOnlyItsNetworkOrOnlyItsDiskIsSlow) {
+// The margin is the 3 ms of compute_excess_delay(). Queues add to each injected delay.
+TEST_P(CongestionScenario, LeaderStaysWhileItsNetworkOrItsDiskIsWithinTheMargin) {
   options_.replica.protocol.slow_leader_timeout = 500ms;
   start_cluster();
   start_load_without_log_reads();
-  const RuleId delay = delay_messages_to(0, 3ms);
+  const RuleId delay = delay_messages_to(0, 2500us);
   world_.run_for(1500ms);
   get_network().remove_rule(delay);
   get_replica(0).get_disk().set_latency(3ms, 100us);
   world_.run_for(1500ms);
   EXPECT_EQ(cluster_->get_view_count(), 1u);
+  get_replica(0).get_disk().set_latency(80us, 5us);
+  delay_messages_to(0, 4ms);
+  world_.run_for(1500ms);
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
 }
 
 TEST_P(CongestionScenario, BatchThatTheLeaderHoldsIsNotResent) {

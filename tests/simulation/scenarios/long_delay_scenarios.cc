@@ -29,6 +29,10 @@ class LongDelayScenario : public Scenario {
     expect_commit_within(10 * get_delay());
   }
 
+  ReplicaHost& get_leaders_predecessor() {
+    return get_replica((cluster_->find_leader()->get_index() + 4) % 5);
+  }
+
   int command_count_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(, LongDelayScenario, testing::Values(1, 2, 3),
@@ -36,10 +40,11 @@ INSTANTIATE_TEST_SUITE_P(, LongDelayScenario, testing::Values(1, 2, 3),
 
 TEST_P(LongDelayScenario, S29_OneViewChangeReplacesADeadLeader) {
   start_on_slow_links();
-  const uint64_t view_change_count = get_replica(4).get_status().view_change_count;
+  const ReplicaHost& follower = get_leaders_predecessor();
+  const uint64_t view_change_count = follower.get_status().view_change_count;
   cluster_->find_leader()->crash();
   expect_commit_within(16 * get_delay());
-  EXPECT_EQ(get_replica(4).get_status().view_change_count, view_change_count + 1);
+  EXPECT_EQ(follower.get_status().view_change_count, view_change_count + 1);
 }
 
 // No replica has measured the delay yet, and the candidate must fetch keys and payloads.
@@ -57,9 +62,10 @@ TEST_P(LongDelayScenario, S29_DelayBeginsWithTheFailureAndTheCandidateLags) {
 
 TEST_P(LongDelayScenario, HandoverReachesTheChosenSuccessor) {
   start_on_slow_links();
-  move_leadership_to(4);
+  const ReplicaHost& successor = get_leaders_predecessor();
+  move_leadership_to(successor.get_index());
   expect_commit_within(16 * get_delay());
-  EXPECT_EQ(cluster_->find_leader(), &get_replica(4));
+  EXPECT_EQ(cluster_->find_leader(), &successor);
 }
 
 TEST_P(LongDelayScenario, ClusterRestarts) {
