@@ -21,7 +21,6 @@ constexpr uint64_t kDedupBytesCheckedAtOpen = uint64_t{32} << 20;
 
 constexpr int kRetryDelaysPerRebuild = 100;
 constexpr Duration kLoadReportInterval = 5s;
-constexpr std::string_view kFilterDirectoryName = "filters";
 
 // Returns null for the empty state.
 Result<CheckpointPin> find_stored_checkpoint(const StorageEnvironment& environment,

@@ -1,4 +1,6 @@
-// A request ID on the disk delays only its own client.
+// A request ID on the disk delays only its own client. A restart still reads its filters first.
+
+#include <gtest/gtest-spi.h>
 
 #include "check/resp.h"
 #include "simulation/scenarios/scenario.h"
@@ -50,6 +52,17 @@ TEST_P(ExecutionStallScenario, OldRetryInsideAPipelineDelaysNoOtherClient) {
   send_pipeline_with_old_retry();
   const Duration commit_latency = measure_commit_latency();
   EXPECT_LT(commit_latency, 10ms);
+  set_read_time_per_byte({});
+}
+
+TEST_P(ExecutionStallScenario, KnownIssueRestartedClusterExecutesNothingUntilItsFiltersAreLoaded) {
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.stop_cleanly();
+  cluster_->start_all();
+  // The state has one account, so nearly all further reads are of runs and filters.
+  set_read_time_per_byte(200us);
+  wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+  const Duration commit_latency = measure_commit_latency();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(commit_latency, 300ms), "commit_latency");
   set_read_time_per_byte({});
 }
 
