@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/hash.h"
 #include "base/time.h"
 #include "state/command_table.h"
@@ -39,9 +40,15 @@ class CommandTracer {
   // `canonical` is the command that `trace` describes. This fills in `id_hash`.
   void record_commit(const CommandTable& commands, ByteView canonical, CommandTrace trace) {
     if (sample_interval_ == 0 || traces_.size() == kMaxTraceCount) return;
-    if (!commands.decode_command(canonical, command_) || !command_.spec->is_write()) return;
-    trace.id_hash = compute_checksum(command_.request_id);
-    if (is_sampled(trace.id_hash, sample_interval_)) traces_.push_back(trace);
+    // Decoding is slow, so it follows the sampling. A write starts with its opcode and request ID.
+    Opcode opcode = 0;
+    ByteView request_id;
+    if (!ByteReader(canonical).read(opcode, request_id)) return;
+    trace.id_hash = compute_checksum(request_id);
+    if (is_sampled(trace.id_hash, sample_interval_) &&
+        commands.decode_command(canonical, command_) && command_.spec->is_write()) {
+      traces_.push_back(trace);
+    }
   }
 
   // Completes the traces of the commits that a reply has just decided.
