@@ -5,7 +5,6 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <span>
 
 #include "clock/software_clock.h"
 
@@ -44,27 +43,37 @@ EventLoop::EventLoop(PollPolicy poll_policy, Descriptor epoll, Descriptor wake_e
       wake_event_(std::move(wake_event)) {}
 
 Status EventLoop::add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler) {
-  auto registration = std::make_unique<Registration>(Registration{std::move(handler), events});
-  epoll_event event{.events = events, .data = {.ptr = registration.get()}};
+  auto listener = std::make_unique<HandlerListener>();
+  listener->handler = std::move(handler);
+  CIDREL_RETURN_IF_ERROR(add_descriptor(descriptor, events, *listener));
+  registrations_[descriptor].owned_listener = std::move(listener);
+  return {};
+}
+
+Status EventLoop::add_descriptor(int descriptor, uint32_t events, DescriptorListener& listener) {
+  epoll_event event{.events = events, .data = {.ptr = &listener}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
     return make_system_error(errno, "cannot add descriptor {} to the event loop", descriptor);
   }
   registrations_.resize(std::max<size_t>(registrations_.size(), descriptor + 1));
-  registrations_[descriptor] = std::move(registration);
+  registrations_[descriptor] = {&listener, events};
   return {};
 }
 
 void EventLoop::remove_descriptor(int descriptor) {
-  std::unique_ptr<Registration>& registration = registrations_.at(descriptor);
-  CIDREL_ASSERT(registration != nullptr, "descriptor {} is not registered", descriptor);
+  Registration registration = std::exchange(registrations_.at(descriptor), {});
+  CIDREL_ASSERT(registration.listener != nullptr, "descriptor {} is not registered", descriptor);
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-  registration->is_removed = true;
-  removed_registrations_.push_back(std::move(registration));
+  for (epoll_event& event : pending_events_) {
+    if (event.data.ptr == registration.listener) event.data.ptr = nullptr;
+  }
+  if (registration.owned_listener)
+    removed_listeners_.push_back(std::move(registration.owned_listener));
 }
 
 void EventLoop::set_descriptor_enabled(int descriptor, bool is_enabled) {
-  Registration* registration = registrations_.at(descriptor).get();
-  epoll_event event{.events = registration->events, .data = {.ptr = registration}};
+  const Registration& registration = registrations_.at(descriptor);
+  epoll_event event{.events = registration.events, .data = {.ptr = registration.listener}};
   CIDREL_ASSERT(
       epoll_ctl(epoll_.get(), is_enabled ? EPOLL_CTL_ADD : EPOLL_CTL_DEL, descriptor, &event) == 0,
       "epoll_ctl failed with errno {} for descriptor {}", errno, descriptor);
@@ -103,15 +112,18 @@ void EventLoop::run(const IterationHook& hook) {
 }
 
 bool EventLoop::handle_events(MonotonicTime wake_time) {
-  removed_registrations_.clear();
+  removed_listeners_.clear();
   const int event_count = wait_for_events(wake_time);
-  for (const epoll_event& event : std::span(events_.data(), event_count)) {
-    const auto* registration = static_cast<const Registration*>(event.data.ptr);
-    if (!registration->is_removed) registration->handler(event.events);
+  pending_events_ = std::span(events_).first(event_count);
+  for (const epoll_event& event : pending_events_) prefetch_line(event.data.ptr);
+  for (const epoll_event& event : pending_events_) {
+    if (auto* listener = static_cast<DescriptorListener*>(event.data.ptr))
+      listener->handle_events(event.events);
   }
+  pending_events_ = {};
   // In epoll's list it may be behind thousands of other ready descriptors.
   if (std::cmp_equal(event_count, events_.size()) && urgent_descriptor_ >= 0) {
-    registrations_[urgent_descriptor_]->handler(EPOLLIN);
+    registrations_[urgent_descriptor_].listener->handle_events(EPOLLIN);
   }
   if (is_woken_.load(std::memory_order_relaxed)) run_posted_tasks();
   ++iteration_count_;

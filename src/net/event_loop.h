@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <vector>
 
 #include "base/metrics.h"
@@ -17,6 +18,15 @@
 #include "os/descriptor.h"
 
 namespace cidrel {
+
+// Receives the EPOLL* bits of a descriptor that are ready.
+class DescriptorListener {
+ public:
+  virtual void handle_events(uint32_t events) = 0;
+
+ protected:
+  ~DescriptorListener() = default;
+};
 
 // Waits for descriptors, posted tasks and one wake time, on the thread that calls run(). Only
 // post(), wake() and stop() may be called from other threads.
@@ -34,6 +44,9 @@ class EventLoop {
 
   // `events` are EPOLL* bits; level-triggered unless they include EPOLLET.
   Status add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler);
+  // The same for one of many descriptors: an event touches no memory but that of `listener`, which
+  // may be destroyed once the descriptor is removed.
+  Status add_descriptor(int descriptor, uint32_t events, DescriptorListener& listener);
   // Call it before closing `descriptor`. The handler is not called again, and is destroyed after
   // the current iteration, so a handler may remove any descriptor, its own too.
   void remove_descriptor(int descriptor);
@@ -72,10 +85,15 @@ class EventLoop {
   void report_metrics(MetricSink& sink) const;
 
  private:
-  struct Registration {
+  struct HandlerListener final : DescriptorListener {
+    void handle_events(uint32_t events) override { handler(events); }
+
     DescriptorHandler handler;
+  };
+  struct Registration {
+    DescriptorListener* listener = nullptr;  // Null if the descriptor is not registered.
     uint32_t events = 0;
-    bool is_removed = false;
+    std::unique_ptr<HandlerListener> owned_listener;
   };
 
   EventLoop(PollPolicy poll_policy, Descriptor epoll, Descriptor wake_event);
@@ -88,9 +106,9 @@ class EventLoop {
   PollPolicy poll_policy_;
   Descriptor epoll_;
   Descriptor wake_event_;
-  std::array<epoll_event, 128> events_{};
-  std::vector<std::unique_ptr<Registration>> registrations_;  // Indexed by descriptor.
-  std::vector<std::unique_ptr<Registration>> removed_registrations_;
+  std::span<epoll_event> pending_events_;    // Of `events_`. A removed one has no listener.
+  std::vector<Registration> registrations_;  // Indexed by descriptor.
+  std::vector<std::unique_ptr<HandlerListener>> removed_listeners_;
   bool is_marked_busy_ = false;
   int urgent_descriptor_ = -1;
   MonotonicTime deferral_end_time_;
@@ -99,6 +117,7 @@ class EventLoop {
   uint64_t iteration_count_ = 0;
   uint64_t sleep_count_ = 0;
   Duration wait_time_{};
+  std::array<epoll_event, 128> events_{};
 
   std::mutex task_mutex_;
   std::vector<std::function<void()>> posted_tasks_;

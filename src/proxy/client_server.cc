@@ -7,7 +7,6 @@
 
 #include "base/background_task.h"
 #include "base/logging.h"
-#include "base/prefetch.h"
 #include "os/threads.h"
 #include "proxy/peer_host.h"
 
@@ -72,6 +71,7 @@ bool has_unacknowledged_output(int descriptor) {
 
 ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core, uint64_t max_buffer_bytes)
     : runtime_(runtime),
+      loop_(runtime.get_event_loop()),
       core_(core),
       max_client_count_(compute_max_client_count(runtime.get_open_file_limit())),
       max_handshake_count_(
@@ -85,9 +85,8 @@ ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core, uint64_t max_b
 ClientServer::~ClientServer() {
   handshake_runner_.reset();
   stop_listening();
-  for (const auto& client : clients_) {
-    if (client) runtime_.get_event_loop().remove_descriptor(client->descriptor);
-  }
+  clients_.visit_objects(
+      [this](const Client& client) { loop_.remove_descriptor(client.descriptor); });
 }
 
 Status ClientServer::listen(const SocketAddress& address) {
@@ -97,7 +96,7 @@ Status ClientServer::listen(const SocketAddress& address) {
       return make_system_error(errno, "cannot set option {} of the client socket", name);
     }
   }
-  CIDREL_RETURN_IF_ERROR(runtime_.get_event_loop().add_descriptor(
+  CIDREL_RETURN_IF_ERROR(loop_.add_descriptor(
       listener.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_time_ = now_.monotonic; }));
   listener_ = std::move(listener);
   return {};
@@ -105,7 +104,7 @@ Status ClientServer::listen(const SocketAddress& address) {
 
 void ClientServer::stop_listening() {
   if (!listener_.is_open()) return;
-  runtime_.get_event_loop().remove_descriptor(listener_.get());
+  loop_.remove_descriptor(listener_.get());
   listener_ = Descriptor();
   accept_time_ = kNever;
 }
@@ -131,12 +130,12 @@ MonotonicTime ClientServer::poll(ClockReading now) {
   for (size_t count = 0; count < kMaxSocketChangesPerPoll; ++count) {
     if (accept_time_ <= now_.monotonic) accept_client();
     if (!close_times_.empty() && close_times_.begin()->first <= now_.monotonic) {
-      handle_close_time(*clients_[close_times_.begin()->second]);
+      handle_close_time(clients_.get_object(close_times_.begin()->second));
     }
   }
   if (!read_queue_.empty() || !write_queue_.empty()) return now_.monotonic;
   const MonotonicTime submit_time = core_.get_next_submit_time();
-  runtime_.get_event_loop().defer_events_until(submit_time == kNever ? now_.monotonic
+  loop_.defer_events_until(submit_time == kNever ? now_.monotonic
                                                                      : submit_time);
   return std::min(
       {core_time, accept_time_, close_times_.empty() ? kNever : close_times_.begin()->first});
@@ -163,19 +162,16 @@ void ClientServer::accept_client() {
   const bool is_refused = client_count_ - refused_client_count_ >= max_client_count_;
   if (is_refused && !refuse_client(socket)) return;
 
-  auto owner = std::make_unique<Client>(std::move(socket), tls_context_, address);
-  Client& client = *owner;
-  const Status status = runtime_.get_event_loop().add_descriptor(
-      client.descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
-      [this, &client](uint32_t events) { handle_events(client, events); });
+  const int descriptor = socket.get();
+  Client& client = clients_.create_object(descriptor, *this, std::move(socket), address);
+  const Status status =
+      loop_.add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, client);
   if (!status) {
     if (should_log_refusal()) {
       log_event(LogLevel::kWarning, "accept_failed", "{}", status.get_error().message);
     }
-    return;
+    return clients_.destroy_object(descriptor);
   }
-  clients_.resize(std::max(clients_.size(), static_cast<size_t>(client.descriptor) + 1));
-  clients_[client.descriptor] = std::move(owner);
   ++client_count_;
   if (is_refused) {
     client.is_refused = true;
@@ -231,7 +227,7 @@ void ClientServer::start_queued_handshakes() {
     auto queue = handshake_queues_.upper_bound(last_handshake_host_);
     if (queue == handshake_queues_.end()) queue = handshake_queues_.begin();
     last_handshake_host_ = queue->first;
-    Client* client = clients_[queue->second.front()].get();
+    Client* client = clients_.find_object(queue->second.front());
     queue->second.pop_front();
     if (queue->second.empty()) handshake_queues_.erase(queue);
     if (client == nullptr || !std::exchange(client->is_handshake_queued, false)) continue;
@@ -249,7 +245,7 @@ void ClientServer::start_queued_handshakes() {
                   "proxy.max_client_buffer_bytes allows",
                   handshakes_.size());
       }
-      close_client(*clients_[handshakes_.begin()->second]);
+      close_client(clients_.get_object(handshakes_.begin()->second));
     }
     client->handshake_number = ++last_handshake_number_;
     handshakes_[client->handshake_number] = client->descriptor;
@@ -304,13 +300,14 @@ void ClientServer::finish_handshake_task(Client& client, const Result<bool>& is_
 void ClientServer::open_connection(Client& client) {
   client.phase = Phase::kOpen;
   client.connection = core_.open_connection(client.address.to_string());
-  open_clients_.resize(std::max<size_t>(open_clients_.size(), client.connection.value + 1));
-  open_clients_[client.connection.value] = &client;
+  open_descriptors_.resize(std::max<size_t>(open_descriptors_.size(), client.connection.value + 1));
+  open_descriptors_[client.connection.value] = client.descriptor;
 }
 
 void ClientServer::queue_read(Client& client) {
   if (client.is_read_queued || !client.stream.is_readable()) return;
   client.is_read_queued = true;
+  if (client.phase == Phase::kOpen) core_.prefetch_connection(client.connection);
   read_queue_.push_back(client.descriptor);
 }
 
@@ -320,7 +317,7 @@ void ClientServer::queue_write(Client& client) {
 
 void ClientServer::queue_changed_connections() {
   while (const auto connection = core_.take_changed_connection()) {
-    queue_write(*open_clients_[connection->value]);
+    queue_write(clients_.get_object(open_descriptors_[connection->value]));
   }
 }
 
@@ -332,7 +329,6 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
   while (backlog_read_count_ >= kMinBacklogReads && count >= min_group_size &&
          transfer_pool_.has_free_group()) {
     const size_t remaining_count = count < 3 * min_group_size ? 0 : count - 2 * min_group_size;
-    prefetch_clients(queue, count - remaining_count);
     for (; count > remaining_count && !transfer_pool_.is_group_full(); --count) {
       serve_client(queue, kind, true);
     }
@@ -346,22 +342,13 @@ void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {
   if (transfer_pool_.has_free_group()) transfer_pool_.start_group(kind);  // Of shared replies.
 }
 
-// With thousands of connections, cache misses take a third of this thread's time.
-void ClientServer::prefetch_clients(const std::deque<int>& queue, size_t count) const {
-  for (size_t index = 0; index < count; ++index) {
-    const Client* client = clients_[queue[index]].get();
-    if (client != nullptr && client->phase == Phase::kOpen)
-      core_.prefetch_connection(client->connection);
-  }
-}
-
 void ClientServer::serve_client(std::deque<int>& queue, TransferKind kind, bool is_offloaded) {
-  Client* client = clients_[queue.front()].get();
+  Client* client = clients_.find_object(queue.front());
   queue.pop_front();
   if (client == nullptr || client->phase == Phase::kHandshake) return;
   kind == TransferKind::kRead ? read_input(*client, is_offloaded)
                               : write_output(*client, is_offloaded);
-  runtime_.get_event_loop().mark_busy();
+  loop_.mark_busy();
 }
 
 void ClientServer::read_input(Client& client, bool is_offloaded) {
@@ -439,13 +426,13 @@ void ClientServer::finish_offloaded_transfer(int descriptor, TransferKind kind,
                                              const Transfer& transfer, ByteView input) {
   ++offloaded_count_;
   now_ = runtime_.read_clock();
-  Client& client = *clients_[descriptor];
+  Client& client = clients_.get_object(descriptor);
   client.has_task = false;
   if (std::exchange(client.has_deferred_write, false)) queue_write(client);
   const uint32_t events = std::exchange(client.deferred_events, 0);
   kind == TransferKind::kRead ? finish_read(client, transfer, input)
                               : finish_write(client, transfer);
-  if (events != 0 && clients_[descriptor]) handle_events(*clients_[descriptor], events);
+  if (events != 0 && clients_.find_object(descriptor) != nullptr) handle_events(client, events);
 }
 
 void ClientServer::start_lingering(Client& client) {
@@ -476,10 +463,10 @@ void ClientServer::close_client(Client& client) {
   handshakes_.erase(client.handshake_number);
   if (client.has_task) return;  // Its completion closes the client.
   if (client.phase == Phase::kOpen) core_.close_connection(client.connection);
-  runtime_.get_event_loop().remove_descriptor(client.descriptor);
+  loop_.remove_descriptor(client.descriptor);
   --client_count_;
   if (client.is_refused) --refused_client_count_;
-  clients_[client.descriptor].reset();
+  clients_.destroy_object(client.descriptor);
 }
 
 void ClientServer::report_metrics(MetricSink& sink) const {

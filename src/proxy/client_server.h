@@ -12,6 +12,7 @@
 #include "net/tcp_stream.h"
 #include "node/node_runtime.h"
 #include "proxy/proxy_core.h"
+#include "proxy/slot_array.h"
 #include "proxy/tls_context.h"
 #include "proxy/transfer_pool.h"
 
@@ -50,10 +51,16 @@ class ClientServer {
   };
 
   // The first cache line has all that a transfer uses.
-  struct alignas(64) Client {
-    Client(Descriptor socket, const TlsContext& context, const SocketAddress& peer)
-        : descriptor(socket.get()), stream(std::move(socket), context.get()), address(peer) {}
+  struct alignas(kCacheLineBytes) Client final : DescriptorListener {
+    Client(ClientServer& owner, Descriptor socket, const SocketAddress& peer)
+        : server(owner),
+          descriptor(socket.get()),
+          stream(std::move(socket), owner.tls_context_.get()),
+          address(peer) {}
 
+    void handle_events(uint32_t events) override { server.handle_events(*this, events); }
+
+    ClientServer& server;
     int descriptor;
     ConnectionId connection;  // In Phase::kOpen.
     TcpStream stream;
@@ -87,7 +94,6 @@ class ClientServer {
   void queue_write(Client& client);
   void queue_changed_connections();
   void serve_queue(std::deque<int>& queue, TransferKind kind);
-  void prefetch_clients(const std::deque<int>& queue, size_t count) const;
   // Serves the first client of `queue` at once, or in the pool's next group.
   void serve_client(std::deque<int>& queue, TransferKind kind, bool is_offloaded);
   void read_input(Client& client, bool is_offloaded);
@@ -106,6 +112,7 @@ class ClientServer {
   bool should_log_refusal() { return refusal_log_limiter_.admit_event(now_.monotonic); }
 
   NodeRuntime& runtime_;
+  EventLoop& loop_;
   ProxyCore& core_;
   const size_t max_client_count_;
   const size_t max_handshake_count_;
@@ -114,8 +121,8 @@ class ClientServer {
   MonotonicTime accept_time_ = kNever;
   TlsContext tls_context_;
 
-  std::vector<std::unique_ptr<Client>> clients_;  // Indexed by descriptor.
-  std::vector<Client*> open_clients_;             // Indexed by ConnectionId.
+  SlotArray<Client> clients_;          // Indexed by descriptor.
+  std::vector<int> open_descriptors_;  // Indexed by ConnectionId.
   size_t client_count_ = 0;
   size_t refused_client_count_ = 0;  // Part of `client_count_`.
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.

@@ -38,14 +38,10 @@ ConnectionTable::ConnectionTable(const ProxyOptions& options, DetachHandler deta
     : options_(options), detach_handler_(std::move(detach_handler)) {}
 
 Connection& ConnectionTable::open_connection(std::string peer_address) {
-  if (free_ids_.empty()) {
-    free_ids_.push_back({static_cast<uint32_t>(connections_.size())});
-    connections_.emplace_back();
-  }
+  if (free_ids_.empty()) free_ids_.push_back({id_count_++});
   const ConnectionId id = free_ids_.back();
   free_ids_.pop_back();
-  connections_[id.value] = std::make_unique<Connection>();
-  Connection& connection = get_connection(id);
+  Connection& connection = connections_.create_object(id.value);
   connection.id = id;
   connection.client_id = ++opened_count_;
   connection.peer_address = std::move(peer_address);
@@ -55,7 +51,7 @@ Connection& ConnectionTable::open_connection(std::string peer_address) {
 void ConnectionTable::close_connection(Connection& connection) {
   abort_connection(connection);
   free_ids_.push_back(connection.id);
-  connections_[connection.id.value].reset();
+  connections_.destroy_object(connection.id.value);
 }
 
 void ConnectionTable::abort_connection(Connection& connection) {
@@ -82,9 +78,7 @@ void ConnectionTable::stop_accepting(Connection& connection) {
 }
 
 void ConnectionTable::visit_connections(const std::function<void(Connection&)>& visitor) const {
-  for (const auto& connection : connections_) {
-    if (connection) visitor(*connection);
-  }
+  connections_.visit_objects(visitor);
 }
 
 // Many clients send a whole pipeline before they read, and pausing one would deadlock it. So a

@@ -2,13 +2,13 @@
 
 #include <deque>
 #include <functional>
-#include <memory>
 #include <vector>
 
 #include "base/metrics.h"
 #include "config/proxy_options.h"
 #include "proxy/connection.h"
 #include "proxy/error_counts.h"
+#include "proxy/slot_array.h"
 
 namespace cidrel {
 
@@ -30,8 +30,8 @@ class ConnectionTable {
   void abort_connection(Connection& connection);
   // Accepts no further command. The connection finishes after its pending replies.
   void stop_accepting(Connection& connection);
-  Connection& get_connection(ConnectionId id) const { return *connections_[id.value]; }
-  size_t get_connection_count() const { return connections_.size() - free_ids_.size(); }
+  Connection& get_connection(ConnectionId id) const { return connections_.get_object(id.value); }
+  size_t get_connection_count() const { return id_count_ - free_ids_.size(); }
   void visit_connections(const std::function<void(Connection&)>& visitor) const;
 
   // False during backpressure, which only a reply to this connection, or its transmission, ends.
@@ -100,7 +100,8 @@ class ConnectionTable {
   std::deque<Request> requests_;  // Grows to the peak, which `max_queued_bytes` bounds.
   std::vector<Request*> free_requests_;
   std::vector<Bytes> spare_outputs_;
-  std::vector<std::unique_ptr<Connection>> connections_;
+  SlotArray<Connection> connections_;  // Indexed by ID.
+  uint32_t id_count_ = 0;
   std::vector<ConnectionId> free_ids_;
   IntrusiveList<Connection, &Connection::changed_hook> changed_connections_;
   IntrusiveList<Connection, &Connection::resumable_hook> resumable_connections_;

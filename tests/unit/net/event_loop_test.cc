@@ -84,6 +84,28 @@ TEST_P(EventLoopTest, SkipsTheHandlerOfADescriptorRemovedInTheSameIteration) {
   EXPECT_EQ(call_count, 1);
 }
 
+TEST_P(EventLoopTest, SkipsAListenerDestroyedInTheSameIteration) {
+  struct Listener final : DescriptorListener {
+    void handle_events(uint32_t) override { (*handler)(); }
+
+    Descriptor descriptor{eventfd(1, 0)};
+    const std::function<void()>* handler = nullptr;
+  };
+  std::vector<Listener> listeners(2);
+  int call_count = 0;
+  const std::function<void()> handler = [&] {
+    for (const Listener& listener : listeners) loop_->remove_descriptor(listener.descriptor.get());
+    listeners = std::vector<Listener>();
+    ++call_count;
+  };
+  for (Listener& listener : listeners) {
+    listener.handler = &handler;
+    ASSERT_TRUE(loop_->add_descriptor(listener.descriptor.get(), EPOLLIN, listener));
+  }
+  run_loop_until(*loop_, [&] { return call_count > 0; });
+  EXPECT_EQ(call_count, 1);
+}
+
 TEST_P(EventLoopTest, RunsTasksInTheBackgroundAndCompletionsOnTheLoopInOrder) {
   const auto runner = factory_.create_runner("test", TaskPriority::kBackground);
   const auto loop_thread = std::this_thread::get_id();
