@@ -9,8 +9,8 @@ namespace cidrel {
 namespace {
 
 constexpr Duration kMinStall = 20ms;
-// A sample takes two system calls.
-constexpr Duration kSampleInterval = 5ms;
+// A sample takes two system calls. With a longer interval, a stall could lack its own sample.
+constexpr Duration kSampleInterval = kMinStall;
 // Within this time of a logged stall, only a longer one is logged.
 constexpr Duration kLogInterval = 1s;
 

@@ -7,6 +7,7 @@
 
 #include "base/background_task.h"
 #include "base/logging.h"
+#include "base/prefetch.h"
 #include "os/threads.h"
 #include "proxy/peer_host.h"
 
@@ -96,8 +97,8 @@ Status ClientServer::listen(const SocketAddress& address) {
       return make_system_error(errno, "cannot set option {} of the client socket", name);
     }
   }
-  CIDREL_RETURN_IF_ERROR(loop_.add_descriptor(
-      listener.get(), EPOLLIN | EPOLLET, [this](uint32_t) { accept_time_ = now_.monotonic; }));
+  CIDREL_RETURN_IF_ERROR(loop_.add_descriptor(listener.get(), EPOLLIN | EPOLLET,
+                                              [this](uint32_t) { accept_time_ = now_.monotonic; }));
   listener_ = std::move(listener);
   return {};
 }
@@ -124,7 +125,8 @@ MonotonicTime ClientServer::poll(ClockReading now) {
   if (!write_queue_.empty()) {
     runtime_.flush_messages();
     serve_queue(write_queue_, TransferKind::kWrite);
-    core_time = now_.monotonic;  // Sent output may have ended backpressure.
+    // Sent output may have ended backpressure.
+    if (core_.has_ready_work()) core_time = now_.monotonic;
   }
 
   for (size_t count = 0; count < kMaxSocketChangesPerPoll; ++count) {
@@ -135,8 +137,7 @@ MonotonicTime ClientServer::poll(ClockReading now) {
   }
   if (!read_queue_.empty() || !write_queue_.empty()) return now_.monotonic;
   const MonotonicTime submit_time = core_.get_next_submit_time();
-  loop_.defer_events_until(submit_time == kNever ? now_.monotonic
-                                                                     : submit_time);
+  loop_.defer_events_until(submit_time == kNever ? now_.monotonic : submit_time);
   return std::min(
       {core_time, accept_time_, close_times_.empty() ? kNever : close_times_.begin()->first});
 }
@@ -316,9 +317,13 @@ void ClientServer::queue_write(Client& client) {
 }
 
 void ClientServer::queue_changed_connections() {
+  // Two passes, so that the cache misses overlap.
   while (const auto connection = core_.take_changed_connection()) {
-    queue_write(clients_.get_object(open_descriptors_[connection->value]));
+    changed_clients_.push_back(&clients_.get_object(open_descriptors_[connection->value]));
+    prefetch_line(changed_clients_.back());
   }
+  for (Client* client : changed_clients_) queue_write(*client);
+  changed_clients_.clear();
 }
 
 void ClientServer::serve_queue(std::deque<int>& queue, TransferKind kind) {

@@ -123,6 +123,7 @@ class ClientServer {
 
   SlotArray<Client> clients_;          // Indexed by descriptor.
   std::vector<int> open_descriptors_;  // Indexed by ConnectionId.
+  std::vector<Client*> changed_clients_;
   size_t client_count_ = 0;
   size_t refused_client_count_ = 0;  // Part of `client_count_`.
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.

@@ -67,6 +67,7 @@ class ConnectionTable {
 
   void mark_changed(Connection& connection);
   Connection* take_changed_connection();
+  bool has_changed_connection() const { return !changed_connections_.empty(); }
   // A resumable connection may be able to parse more of its buffered input.
   void mark_resumable(Connection& connection);
   Connection* take_resumable_connection();

@@ -294,6 +294,11 @@ void ProxyCore::handle_message(ClockReading now, PeerId source, ByteView message
 
 MonotonicTime ProxyCore::poll(ClockReading now) { return implementation_->poll(now); }
 
+bool ProxyCore::has_ready_work() const {
+  const ConnectionTable& connections = implementation_->connections;
+  return connections.has_changed_connection() || connections.has_resumable_connection();
+}
+
 MonotonicTime ProxyCore::get_next_submit_time() const {
   return implementation_->flow.get_next_submit_time(implementation_->submitter.get_load());
 }

@@ -83,6 +83,9 @@ class ProxyCore {
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Returns the time of the next call; one at or before `now` means that more work is ready.
   MonotonicTime poll(ClockReading now);
+  // True if a call since the last poll() has changed a connection, or let one resume parsing. After
+  // consume_output() and close_connection(), poll() is necessary only then.
+  bool has_ready_work() const;
   // A command that arrives before this time waits for it anyway.
   MonotonicTime get_next_submit_time() const;
 
