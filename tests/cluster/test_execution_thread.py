@@ -16,7 +16,10 @@ def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster)
     replicas = cluster.list_node_names("replicas")
 
     def wait_until_executing():
-        cluster.wait_until_ready()
+        """The load saturates the execution, and commits wait for no more than one follower, so a
+        replica that has fallen behind may become `ready` only after the load has ended."""
+        wait_until(lambda: all(cluster.get_node_status(name).get("state") == "normal"
+                               for name in replicas))
         for name in replicas:
             position = cluster.get_metric(name, "replica_commit_position") + 10_000
             wait_until(lambda: cluster.get_metric(name, "replica_commit_position") > position)
@@ -24,7 +27,8 @@ def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster)
     with subprocess.Popen([str(argument) for argument in arguments]) as load:
         try:
             wait_until_executing()
-            cluster.run_with_config("transfer-leader")
+            wait_until(
+                lambda: cluster.run_with_config("transfer-leader", check=False).returncode == 0)
             wait_until_executing()
 
             # The isolated leader executes batches that it must roll back when it rejoins.
@@ -44,4 +48,5 @@ def test_execution_under_load_survives_view_changes_and_a_restart(start_cluster)
             load.send_signal(signal.SIGINT)
     assert load.returncode == 0
 
+    cluster.wait_until_ready()
     wait_until(lambda: len({cluster.get_node_status(name)["state_hash"] for name in replicas}) == 1)
