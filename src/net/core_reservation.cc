@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <array>
@@ -11,10 +9,10 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
-#include <optional>
 #include <span>
 
 #include "clock/software_clock.h"
+#include "net/local_names.h"
 #include "net/starvation_detector.h"
 #include "os/thread_usage.h"
 #include "os/threads.h"
@@ -38,21 +36,8 @@ constexpr std::string_view kReservedName = "core";
 // Several members hold one each, so that a core stays pooled while they come and go.
 constexpr std::array<std::string_view, 3> kPooledNames{"pool-a", "pool-b", "pool-c"};
 
-// `call` is bind() or connect().
-bool call_with_core_name(const Descriptor& socket, std::string_view name, int core,
-                         int (*call)(int, const sockaddr*, socklen_t)) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "cidrel/{}/{}", name, core);
-  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-Descriptor open_local_socket() { return Descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)); }
-
-// Returns the socket that holds the name, unless another one does.
-Descriptor bind_core_name(std::string_view name, int core) {
-  Descriptor socket = open_local_socket();
-  if (!call_with_core_name(socket, name, core, bind)) return {};
-  return socket;
+Descriptor bind_core_name(std::string_view kind, int core) {
+  return bind_local_name(fmt::format("{}/{}", kind, core));
 }
 
 Descriptor bind_pooled_name(int core) {
@@ -60,31 +45,6 @@ Descriptor bind_pooled_name(int core) {
     if (Descriptor socket = bind_core_name(name, core); socket.is_open()) return socket;
   }
   return {};
-}
-
-std::vector<int> remove_named_cores(std::string_view name, std::vector<int> cores) {
-  const Descriptor socket = open_local_socket();
-  std::erase_if(cores, [&](int core) { return call_with_core_name(socket, name, core, connect); });
-  return cores;
-}
-
-// Returns the cores that can still be reserved, in the order in which they are.
-std::vector<int> list_free_cores() {
-  const std::vector<int>& cores = list_usable_cores();
-  if (cores.size() <= kUnpolledCoreCount) return {};
-  return remove_named_cores(kReservedName, {cores.rbegin() + 1, cores.rend() - 1});
-}
-
-std::optional<int> choose_pooled_core(const CorePool& pool) {
-  const std::vector<int> cores = list_free_cores();
-  const size_t unreserved_count =
-      cores.size() +
-      remove_named_cores(kReservedName, {list_usable_cores().front(), list_usable_cores().back()})
-          .size();
-  const size_t core_count = std::min(
-      cores.size(), unreserved_count - std::min(unreserved_count, pool.background_core_count));
-  if (pool.member_count > core_count * kMaxMembersPerPooledCore) return std::nullopt;
-  return cores[pool.member_index % core_count];
 }
 
 void set_affinity(pid_t thread, std::span<const int> cores) {
@@ -138,8 +98,18 @@ bool detect_starvation(size_t unreserved_core_count) {
 
 }  // namespace
 
+UnreservedCores list_unreserved_cores() {
+  const std::vector<int>& usable_cores = list_usable_cores();
+  std::vector<int> cores =
+      remove_named_cores(kReservedName, {usable_cores.rbegin(), usable_cores.rend()});
+  const size_t count = cores.size();
+  std::erase(cores, usable_cores.front());
+  std::erase(cores, usable_cores.back());
+  return {count, std::move(cores)};
+}
+
 std::unique_ptr<CoreReservation> CoreReservation::try_acquire() {
-  for (const int core : list_free_cores()) {
+  for (const int core : list_unreserved_cores().free_cores) {
     if (auto reservation = try_acquire_core(core)) return reservation;
   }
   return nullptr;
@@ -155,10 +125,8 @@ std::unique_ptr<CoreReservation> CoreReservation::try_acquire_core(int core) {
   return std::unique_ptr<CoreReservation>(new CoreReservation(core, std::move(socket)));
 }
 
-std::unique_ptr<CoreReservation> CoreReservation::join_pool(const CorePool& pool) {
-  const std::optional<int> core = choose_pooled_core(pool);
-  if (!core) return nullptr;
-  return std::unique_ptr<CoreReservation>(new CoreReservation(*core, bind_pooled_name(*core)));
+std::unique_ptr<CoreReservation> CoreReservation::join_pool(int core) {
+  return std::unique_ptr<CoreReservation>(new CoreReservation(core, bind_pooled_name(core)));
 }
 
 CoreReservation::CoreReservation(int core, Descriptor socket)
@@ -166,9 +134,9 @@ CoreReservation::CoreReservation(int core, Descriptor socket)
   pin_thread({core});
 }
 
-bool CoreReservation::renew(const CorePool& pool) {
+bool CoreReservation::renew(int core) {
   if (!socket_.is_open()) socket_ = bind_pooled_name(core_);
-  return choose_pooled_core(pool) == core_ && sched_getcpu() == core_;
+  return core == core_ && sched_getcpu() == core_;
 }
 
 CoreReservation::~CoreReservation() { pin_thread({}); }

@@ -9,38 +9,32 @@
 // Gives each polling thread a core of its own (journal/core-reservation.md). A polling thread that
 // shares its core waits whole time slices, of milliseconds, for the other thread.
 //
-// A reservation is a name in the abstract socket namespace, so all Cidrel processes of a host see
-// it, and it ends with its process. Only latency depends on it.
+// A reservation is a local name (local_names.h). Only latency depends on it.
 
 namespace cidrel {
 
 // The first and the last core. Background threads need some, and these get most interrupts.
 inline constexpr size_t kUnpolledCoreCount = 2;
-// With more, one round of turns is longer than a wake-up.
-inline constexpr size_t kMaxMembersPerPooledCore = 8;
 
-// One of the polling threads of a host that are too many for a core each. They take turns on
-// the cores that nobody has reserved.
-struct CorePool {
-  size_t member_index = 0;
-  size_t member_count = 0;
-  size_t background_core_count = 0;  // Unreserved cores that the pool leaves to other threads.
+struct UnreservedCores {
+  size_t count = 0;
+  std::vector<int> free_cores;  // Those that can be reserved, in the order in which they are.
 };
+UnreservedCores list_unreserved_cores();
 
 // Pins the calling thread for its lifetime. It must be used and destroyed on the same thread.
 class CoreReservation {
  public:
   // Returns null if no core is free.
   static std::unique_ptr<CoreReservation> try_acquire();
-  // Returns null if the pool has too few cores.
-  static std::unique_ptr<CoreReservation> join_pool(const CorePool& pool);
+  // Shares `core` with other members of the pool. See pool_member.h.
+  static std::unique_ptr<CoreReservation> join_pool(int core);
   // Reserves the last core, which the others never take. See interrupt_core_poller.h.
   static std::unique_ptr<CoreReservation> try_acquire_interrupt_core();
   ~CoreReservation();
 
-  // For a member of `pool`, whose cores change as other threads reserve and release theirs. Returns
-  // false if this core is no longer the member's.
-  bool renew(const CorePool& pool);
+  // For a member of the pool. Returns false unless the thread runs on `core`.
+  bool renew(int core);
 
  private:
   CoreReservation(int core, Descriptor socket);

@@ -17,8 +17,7 @@ constexpr Duration kMaxDeferral = 1ms;
 
 }  // namespace
 
-Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,
-                                                     std::optional<CorePool> pool) {
+Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode, PoolMember* pool_member) {
   Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   Descriptor wake_event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!epoll.is_open() || !wake_event.is_open()) {
@@ -30,7 +29,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::create(PollMode poll_mode,
     return make_system_error(errno, "epoll_pwait2, which needs Linux 5.11, is unavailable");
   }
   std::unique_ptr<EventLoop> loop(
-      new EventLoop(PollPolicy(poll_mode, pool), std::move(epoll), std::move(wake_event)));
+      new EventLoop(PollPolicy(poll_mode, pool_member), std::move(epoll), std::move(wake_event)));
   // Each write is an edge, so the counter never has to be read.
   CIDREL_RETURN_IF_ERROR(
       loop->add_descriptor(loop->wake_event_.get(), EPOLLIN | EPOLLET, [](uint32_t) {}));
@@ -132,10 +131,12 @@ bool EventLoop::handle_events(MonotonicTime wake_time) {
 
 int EventLoop::wait_for_events(MonotonicTime wake_time) {
   const MonotonicTime start_time = read_monotonic_time();
+  poll_policy_.record_work(start_time - std::min(wait_end_time_, start_time));
   if (std::exchange(is_marked_busy_, false)) poll_policy_.record_activity(start_time);
   MonotonicTime now = start_time;
   if (const MonotonicTime end_time = std::min(deferral_end_time_, wake_time);
-      end_time > now + kMinDeferral && !poll_policy_.has_reserved_core()) {
+      end_time > now + kMinDeferral &&
+      !(poll_policy_.has_reserved_core() && poll_policy_.has_spare_cores(now))) {
     sleep_for_urgent_event(std::min(end_time - now, kMaxDeferral));
     now = read_monotonic_time();
   }
@@ -149,6 +150,7 @@ int EventLoop::wait_for_events(MonotonicTime wake_time) {
     if (sleep_duration > 0ns) now = read_monotonic_time();
     if (event_count > 0 || now >= wake_time || is_woken_.load(std::memory_order_relaxed)) {
       wait_time_ += now - start_time;
+      wait_end_time_ = now;
       return std::max(event_count, 0);
     }
     if (sleep_duration == 0ns) now = poll_policy_.yield_core(now);

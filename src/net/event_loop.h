@@ -40,7 +40,7 @@ class EventLoop {
 
   // See PollPolicy for the parameters.
   static Result<std::unique_ptr<EventLoop>> create(PollMode poll_mode,
-                                                   std::optional<CorePool> pool = std::nullopt);
+                                                   PoolMember* pool_member = nullptr);
 
   // `events` are EPOLL* bits; level-triggered unless they include EPOLLET.
   Status add_descriptor(int descriptor, uint32_t events, DescriptorHandler handler);
@@ -117,6 +117,7 @@ class EventLoop {
   uint64_t iteration_count_ = 0;
   uint64_t sleep_count_ = 0;
   Duration wait_time_{};
+  MonotonicTime wait_end_time_ = kNever;
   std::array<epoll_event, 128> events_{};
 
   std::mutex task_mutex_;

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/time.h"
 #include "net/core_reservation.h"
 #include "net/network_options.h"
+#include "net/pool_member.h"
 
 namespace cidrel {
 
@@ -17,11 +17,15 @@ namespace cidrel {
 // With PollMode::kAuto or kOn, a thread that keeps polling also reserves a core.
 class PollPolicy {
  public:
-  // With `pool`, the thread polls only on a pooled core, instead of reserving one.
-  explicit PollPolicy(PollMode mode, std::optional<CorePool> pool = std::nullopt);
+  // With `pool_member`, which must outlive this object, the thread polls only on a pooled core.
+  explicit PollPolicy(PollMode mode, PoolMember* pool_member = nullptr);
 
   // Call it on the polling thread.
   void record_activity(MonotonicTime now);
+  // Accounts for the time between two waits.
+  void record_work(Duration duration) {
+    if (pool_member_ != nullptr) pool_member_->record_work(duration);
+  }
   // Returns how long to sleep before `wake_time`, or 0 to poll, or Duration::max() without limit.
   Duration compute_sleep_duration(MonotonicTime now, MonotonicTime wake_time) const;
   // Call it on the polling thread before it sleeps. After a long idle time it releases the core.
@@ -39,9 +43,10 @@ class PollPolicy {
  private:
   // Returns false if the thread keeps its core.
   bool update_reservation(MonotonicTime now);
+  bool is_pooled() const { return pool_member_ != nullptr; }
 
   PollMode mode_;
-  std::optional<CorePool> pool_;
+  PoolMember* pool_member_;
   MonotonicTime last_activity_time_{};
   MonotonicTime backoff_end_time_{};
   Duration backoff_duration_{};

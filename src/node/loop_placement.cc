@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "net/core_reservation.h"
 #include "net/datagram_io.h"
 
 namespace cidrel {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "config/config.h"
-#include "net/core_reservation.h"
+#include "net/pool_plan.h"
 
 namespace cidrel {
 

@@ -30,7 +30,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kPlacementInterval = 250ms;
+constexpr Duration kPlacementInterval = PoolMember::kReportPeriod / 2;
 constexpr Duration kAdminTimeout = 2s;
 constexpr Duration kReloadStoreTimeout = 5s;
 // Bounds the tasks that callers leave in the queue of a stalled loop.
@@ -99,8 +99,10 @@ class NodeRuntime::Implementation {
   Status open_components() {
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_, key_scope_));
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
-    const std::optional<CorePool> pool = choose_core_pool(config_, node_, count_available_cores());
-    CIDREL_ASSIGN_OR_RETURN(loop_, EventLoop::create(config_.network.poll_mode, pool));
+    if (const auto pool = choose_core_pool(config_, node_, count_available_cores()))
+      pool_member_ = std::make_unique<PoolMember>(*pool);
+    CIDREL_ASSIGN_OR_RETURN(loop_,
+                            EventLoop::create(config_.network.poll_mode, pool_member_.get()));
     CIDREL_RETURN_IF_ERROR(loop_->add_descriptor(signal_descriptor_.get(), EPOLLIN,
                                                  [this](uint32_t) { handle_signal(); }));
     const UdpTransport::Parameters parameters{config_.network, find_node_id(config_, node_.name),
@@ -143,8 +145,11 @@ class NodeRuntime::Implementation {
         runner_factory_->create_runner("placement", TaskPriority::kLatencySensitive);
     if (config_.network.poll_mode != PollMode::kOff) {
       placement_runner_->submit(
-          [runner = placement_runner_.get()] {
-            while (runner->pause_for(kPlacementInterval)) avoid_reserved_cores();
+          [runner = placement_runner_.get(), pool_member = pool_member_.get()] {
+            while (runner->pause_for(kPlacementInterval)) {
+              avoid_reserved_cores();
+              if (pool_member != nullptr) pool_member->collect_reports(read_monotonic_time());
+            }
           },
           {});
     }
@@ -478,6 +483,7 @@ class NodeRuntime::Implementation {
   std::mutex reload_mutex_;
 
   // Each of these uses only the ones before it, once run() has stopped the RPC server.
+  std::unique_ptr<PoolMember> pool_member_;
   std::unique_ptr<EventLoop> loop_;
   std::optional<ThreadTaskRunnerFactory> runner_factory_;
   std::unique_ptr<UdpTransport> transport_;

@@ -7,7 +7,11 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <fstream>
+#include <sstream>
 #include <string>
+
+#include "os/threads.h"
 
 namespace cidrel {
 namespace {
@@ -30,6 +34,25 @@ Duration read_run_queue_field(const Descriptor& scheduler_statistics) {
 Duration read_run_queue_time(pid_t thread) {
   const std::string path = "/proc/self/task/" + std::to_string(thread) + "/schedstat";
   return read_run_queue_field(Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
+// See proc_stat(5).
+Duration read_idle_time() {
+  std::ifstream file("/proc/stat");
+  std::string line;
+  std::getline(file, line);  // The sum of all cores.
+  int64_t tick_count = 0;
+  while (std::getline(file, line) && line.starts_with("cpu")) {
+    std::istringstream fields(line.substr(3));
+    int core = 0;
+    int64_t busy_ticks = 0;
+    int64_t idle_ticks = 0;
+    int64_t io_wait_ticks = 0;
+    fields >> core >> busy_ticks >> busy_ticks >> busy_ticks >> idle_ticks >> io_wait_ticks;
+    if (std::ranges::binary_search(list_usable_cores(), core))
+      tick_count += idle_ticks + io_wait_ticks;
+  }
+  return tick_count * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
 ThreadUsageReader::ThreadUsageReader()

@@ -20,6 +20,9 @@ struct ThreadUsage {
 // Returns ThreadUsage::run_queue_time of any `thread` of this process, or 0 if it has ended.
 Duration read_run_queue_time(pid_t thread);
 
+// Returns the total time since the boot for which the usable cores (threads.h) have been idle.
+Duration read_idle_time();
+
 // Reads the usage of the thread that constructs and calls it.
 class ThreadUsageReader {
  public:

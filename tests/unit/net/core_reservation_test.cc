@@ -8,12 +8,14 @@
 #include <list>
 #include <thread>
 
+#include "net/poll_policy.h"
 #include "os/threads.h"
 
 namespace cidrel {
 namespace {
 
 constexpr CorePool kPool{.member_count = 2};
+constexpr MonotonicTime kStartTime(1h);
 
 std::vector<int> list_thread_cores() {
   cpu_set_t set{};
@@ -145,8 +147,8 @@ TEST_F(CoreReservationTest, MovesAThreadOffTheCoreThatItInheritedButNotTheOwner)
 TEST_F(CoreReservationTest, KeepsAPooledCoreReservedAfterItsFirstThreadLeaves) {
   std::unique_ptr<CoreReservation> second;
   {
-    const auto first = CoreReservation::join_pool(kPool);
-    second = CoreReservation::join_pool(kPool);
+    const auto first = CoreReservation::join_pool(get_first_reserved_core());
+    second = CoreReservation::join_pool(get_first_reserved_core());
     ASSERT_THAT(list_thread_cores(), testing::SizeIs(1));
   }
   std::thread([] {
@@ -157,14 +159,55 @@ TEST_F(CoreReservationTest, KeepsAPooledCoreReservedAfterItsFirstThreadLeaves) {
 
 TEST_F(CoreReservationTest, APoolYieldsToReservationsAndNeedsEnoughCores) {
   const size_t core_count = list_usable_cores().size();
-  EXPECT_EQ(CoreReservation::join_pool({.member_count = 2, .background_core_count = core_count}),
-            nullptr);
-  EXPECT_EQ(CoreReservation::join_pool({.member_count = 100 * core_count}), nullptr);
-  const auto member = CoreReservation::join_pool(kPool);
-  EXPECT_TRUE(member->renew(kPool));
+  EXPECT_FALSE(
+      PoolMember({.member_count = 2, .background_core_count = core_count}).choose_core(kStartTime));
+  EXPECT_FALSE(PoolMember({.member_count = 100 * core_count}).choose_core(kStartTime));
+  PoolMember member(kPool);
+  const auto reservation = CoreReservation::join_pool(member.choose_core(kStartTime).value());
+  EXPECT_TRUE(reservation->renew(get_first_reserved_core()));
   const ReservingThread thread;
   EXPECT_EQ(thread.get_reserved_cores(), list_thread_cores());
-  EXPECT_FALSE(member->renew(kPool));
+  EXPECT_FALSE(reservation->renew(member.choose_core(kStartTime).value_or(-1)));
+}
+
+TEST_F(CoreReservationTest, BusyMembersOfOneCoreSeparateAfterTheyExchangeReports) {
+  if (list_usable_cores().size() < 4) GTEST_SKIP() << "needs 4 cores";
+  std::list<PoolMember> members;
+  while (members.size() < 4) {
+    members.emplace_back(CorePool{.member_index = members.size(),
+                                  .member_count = 4,
+                                  .background_core_count = list_usable_cores().size() - 2});
+  }
+  MonotonicTime now = kStartTime;
+  // Members 0 and 2 are busy.
+  const auto run_period = [&] {
+    std::vector<int> cores;
+    for (PoolMember& member : members) {
+      cores.push_back(member.choose_core(now).value());
+      member.record_work(PoolMember::kReportPeriod * (cores.size() % 2 == 1 ? 45 : 5) / 100);
+    }
+    for (PoolMember& member : members) member.collect_reports(now + PoolMember::kReportPeriod / 2);
+    now += PoolMember::kReportPeriod;
+    return cores;
+  };
+  const std::vector<int> first_cores = run_period();
+  EXPECT_EQ(first_cores[0], first_cores[2]);
+  EXPECT_EQ(run_period(), first_cores);
+  const std::vector<int> balanced_cores = run_period();
+  EXPECT_NE(balanced_cores[0], balanced_cores[2]);
+  EXPECT_NE(balanced_cores[1], balanced_cores[3]);
+  EXPECT_EQ(run_period(), balanced_cores);
+}
+
+TEST_F(CoreReservationTest, APoolMemberThatBacksOffSleepsOnItsCore) {
+  PoolMember member(kPool);
+  PollPolicy policy(PollMode::kAuto, &member);
+  if (!policy.has_spare_cores(kStartTime)) GTEST_SKIP() << "needs a CPU quota of 3 cores";
+  policy.record_activity(kStartTime);
+  policy.record_yield(kStartTime, kStartTime + 100ms);
+  ASSERT_FALSE(policy.has_spare_cores(kStartTime + 100ms));
+  policy.prepare_to_sleep(kStartTime + 100ms);
+  EXPECT_THAT(list_thread_cores(), testing::ElementsAre(get_first_reserved_core()));
 }
 
 }  // namespace
