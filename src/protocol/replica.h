@@ -48,6 +48,7 @@ class Replica {
   bool is_leading() const { return leader_.has_value(); }
   // Whether it has recently acted as a zone relay.
   bool is_relaying() const;
+  bool is_passive() const { return follower_ && follower_->is_passive(); }
   bool is_participating() const;
   // Whether the replica acts from this directory, which has the flag of an unconfirmed disk if it
   // needs one. Until then, a restart of the process must still count as a reboot.

@@ -155,6 +155,7 @@ void Replica::handle_from_replica(ReplicaIndex, const Relayed& relayed) {
   } else if (const auto* sync = std::get_if<Sync>(&*inner)) {
     const ReplicaIndex leader = context_.quorums.get_leader(sync->view);
     if (leader != context_.self) handle_from_replica(leader, *sync);
+    if (follower_) follower_->record_supplied_sync();
   } else if (const auto* submit = std::get_if<Submit>(&*inner); submit && leader_) {
     handle_from_proxy(std::nullopt, *submit);
   } else if (const auto* probe = std::get_if<Probe>(&*inner); probe && leader_) {

@@ -93,7 +93,8 @@ class ReplicaService final : public NodeService {
     // Only clients' batches advance the log, so this tells load from heartbeats.
     const LogIndex last_index = node_.get_replica().get_log().get_last_index();
     if (std::exchange(last_index_, last_index) != last_index) {
-      loop_.mark_busy();
+      // No commit waits for a passive follower, so it leaves its core to other threads.
+      if (!node_.get_replica().is_passive()) loop_.mark_busy();
       if (interrupt_core_poller_) interrupt_core_poller_->mark_busy();
     }
     if (handover_deadline_ != kNever) [[unlikely]] {

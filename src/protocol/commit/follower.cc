@@ -10,6 +10,8 @@ namespace {
 // Proxies get acknowledgements at once. The leader needs them only for its commit point.
 constexpr Duration kAckInterval = 500us;
 constexpr Duration kSyncRequestInterval = 50us;
+// Longer than the periods for which the leader makes all followers active after a loss.
+constexpr Duration kPassivePeriod = 25ms;
 constexpr uint64_t kMaxRepeatedVotes = 256;
 constexpr int kMaxSyncedEntriesPerPoll = 1024;
 constexpr uint64_t kMaxTrailingBytes = 4 << 20;
@@ -108,6 +110,10 @@ void Follower::handle_sync(const Sync& sync) {
   }
   fetcher_.extend_target(sync.last_index);
   fetcher_.handle_sync(sync);
+}
+
+void Follower::record_supplied_sync() {
+  passive_end_time_ = context_.now.monotonic + kPassivePeriod;
 }
 
 void Follower::poll() {

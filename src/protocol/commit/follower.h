@@ -19,6 +19,8 @@ class Follower {
   void handle_submit(const Submit& submit);
   void handle_restamp(const Restamp& restamp);
   void handle_sync(const Sync& sync);
+  // The leader's sync came through a supplier. See ActiveQuorum.
+  void record_supplied_sync();
   void handle_sync_ack(ReplicaIndex source, const SyncAck& ack) {
     acknowledgements_.record(source, ack.durable_sync_point);
   }
@@ -27,6 +29,8 @@ class Follower {
   void send_sync_ack();
 
   bool is_lagging() const { return fetcher_.is_lagging(); }
+  // Whether commits do not wait for this follower.
+  bool is_passive() const { return context_.now.monotonic < passive_end_time_; }
   // Whether a majority has committed much more than this replica has stored.
   bool trails_majority() const;
   LogFetcher& get_fetcher() { return fetcher_; }
@@ -65,6 +69,7 @@ class Follower {
   ReplicaMask ack_destinations_ = 0;
   LogIndex awaited_index_;
   MonotonicTime last_ack_time_;
+  MonotonicTime passive_end_time_;
 };
 
 }  // namespace cidrel
