@@ -137,6 +137,19 @@ TEST_P(ZoneForwardingScenario, SuppliedSyncsDoNotKeepALeaderThatReceivesNothing)
   commit_credits(0, "alice", 1);
 }
 
+TEST_P(ZoneForwardingScenario, OnlyAFollowerThatNoCommitWaitsForIsPassive) {
+  get_network().set_conditions({.delay = 10us, .zone_delay = kZoneDelay, .jitter = 0us});
+  const auto is_passive = [this](ReplicaIndex replica) {
+    return get_replica(replica).get_node()->get_replica().is_passive();
+  };
+  start_load_without_log_reads(12);
+  world_.run_for(200ms);
+  for (const ReplicaIndex replica : {0, 1, 2, 3, 4}) EXPECT_EQ(is_passive(replica), replica == 4);
+  get_replica(1).crash();
+  world_.run_for(100ms);
+  EXPECT_FALSE(is_passive(4));
+}
+
 TEST_P(ZoneForwardingScenario, ResponderAnswersNothingThatOnlyItAndTheLeaderHold) {
   commit_credits(0, "alice", 20);
   const RuleId loss =
