@@ -10,8 +10,14 @@ namespace cidrel {
 class CommitTracker {
  public:
   void add_result(const BatchResult& result) {
-    result_ = {result.index,    result.hash,       Bytes(result.results), result.designated_quorum,
-               result.log_hash, result.commit_path};
+    result_ = {result.index, result.hash, result.designated_quorum, result.log_hash,
+               result.commit_path};
+    results_ = result.results;
+  }
+  // Drops all evidence, and keeps the memory for the next results.
+  void clear() {
+    result_.reset();
+    votes_ = {};
   }
   // A replica votes again after a sync has repaired its log. Only the last vote can match, but
   // votes may be reordered, so one that matches is never replaced.
@@ -22,7 +28,7 @@ class CommitTracker {
   bool has_result() const { return result_.has_value(); }
   LogIndex get_index() const { return result_->index; }
   std::optional<uint64_t> get_log_hash() const { return result_->log_hash; }
-  const Bytes& get_results() const { return result_->results; }
+  const Bytes& get_results() const { return results_; }
 
   // The commit rule. `sync_points` are the replicas' durable sync points in the same view. They are
   // compared with the result's index, never with the deadline, which the leader may have changed.
@@ -59,7 +65,6 @@ class CommitTracker {
   struct LeaderResult {
     LogIndex index;
     std::optional<Hash128> hash;
-    Bytes results;
     ReplicaMask designated_quorum;
     std::optional<uint64_t> log_hash;
     std::optional<CommitPath> commit_path;
@@ -70,6 +75,7 @@ class CommitTracker {
   }
 
   std::optional<LeaderResult> result_;
+  Bytes results_;  // Of `result_`.
   PerReplica<std::optional<Hash128>> votes_;
 };
 

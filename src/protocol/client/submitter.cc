@@ -33,6 +33,8 @@ constexpr Duration kOverduePeriod = 10ms;
 // goes to all replicas. The spacing keeps such batches few (journal/commit-path.md).
 constexpr Duration kCongestedQueueingDelay = 1ms;
 constexpr size_t kMaxCongestedForwardedBytes = 1024;
+constexpr size_t kMaxSpareNodeCount = 32;
+constexpr size_t kMaxSpareNodeBytes = 16 << 10;
 
 }  // namespace
 
@@ -62,7 +64,7 @@ uint64_t Submitter::submit(ClockReading now, ByteView payload) {
   CIDREL_ASSERT(payload.size() <= kMaxPayloadBytes, "payload size {}", payload.size());
   now_ = now;
   last_submit_time_ = now.monotonic;
-  PendingBatch& batch = pending_.try_emplace(pending_.end(), ++last_sequence_)->second;
+  PendingBatch& batch = add_batch(++last_sequence_);
   batch.payload = payload;
   batch.submit_time = now.monotonic;
   batch.follows_slow_commit = was_last_commit_slow_;
@@ -75,9 +77,26 @@ void Submitter::abandon(uint64_t sequence) {
   if (const auto found = pending_.find(sequence); found != pending_.end()) erase_batch(found);
 }
 
+Submitter::PendingBatch& Submitter::add_batch(uint64_t sequence) {
+  if (spare_nodes_.empty()) return pending_.try_emplace(pending_.end(), sequence)->second;
+  PendingMap::node_type node = std::move(spare_nodes_.back());
+  spare_nodes_.pop_back();
+  node.key() = sequence;
+  PendingBatch& batch = node.mapped();
+  batch = {.payload = std::move(batch.payload), .tracker = std::move(batch.tracker)};
+  batch.tracker.clear();
+  return pending_.insert(pending_.end(), std::move(node))->second;
+}
+
 Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
-  pending_bytes_ -= batch->second.payload.size();
-  return pending_.erase(batch);
+  const PendingBatch& content = batch->second;
+  pending_bytes_ -= content.payload.size();
+  if (spare_nodes_.size() == kMaxSpareNodeCount ||
+      content.payload.capacity() + content.tracker.get_results().capacity() > kMaxSpareNodeBytes) {
+    return pending_.erase(batch);
+  }
+  spare_nodes_.push_back(pending_.extract(batch++));
+  return batch;
 }
 
 void Submitter::stamp_and_send(uint64_t sequence, PendingBatch& batch) {
@@ -239,7 +258,7 @@ void Submitter::enter_view(View view) {
   zone_relay_ = responder_ = get_leader();
   for (auto& [sequence, batch] : pending_) {
     CIDREL_PROBE("protocol.batch_resent_in_new_view");
-    batch.tracker = {};
+    batch.tracker.clear();
     stamp_and_send(sequence, batch);
   }
 }

@@ -135,6 +135,7 @@ class Submitter {
   void record_evidence(const Reply& reply, bool was_view_verified);
   // Returns the next batch.
   PendingMap::iterator commit_if_decided(PendingMap::iterator batch);
+  PendingBatch& add_batch(uint64_t sequence);
   PendingMap::iterator erase_batch(PendingMap::iterator batch);
   void record_answer(const Reply& reply);
   bool detect_zone_relay_failure(ReplicaIndex zone_relay);
@@ -178,6 +179,7 @@ class Submitter {
 
   uint64_t last_sequence_ = 0;
   PendingMap pending_;
+  std::vector<PendingMap::node_type> spare_nodes_;  // They save three allocations a batch.
   uint64_t pending_bytes_ = 0;
   MonotonicTime last_submit_time_;
   MonotonicTime last_probe_time_;
