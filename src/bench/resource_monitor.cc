@@ -130,6 +130,7 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   uint64_t batch_count = 0;
   uint64_t late_batch_count = 0;
   uint64_t view_change_count = 0;
+  uint64_t cross_zone_bytes = 0;
   Json blocked_time = Json::object();
   for (size_t index = 0; index < nodes.size(); ++index) {
     const nlohmann::json& initial = initial_statuses_[index];
@@ -142,16 +143,25 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
     };
     fast_count += get_increase(initial, status, "fast_commits");
     slow_count += get_increase(initial, status, "slow_commits");
-    const uint64_t node_batch_count =
-        get_increase(initial_metrics_[index], metrics[index], "replica_batches_total");
+    const auto get_metric_increase = [&](const char* name) {
+      return get_increase(initial_metrics_[index], metrics[index], name);
+    };
+    const auto get_core_share = [&](const char* name) {
+      return static_cast<double>(get_metric_increase(name)) / 1e6 / seconds;
+    };
+    const uint64_t node_batch_count = get_metric_increase("replica_batches_total");
+    cross_zone_bytes += get_metric_increase("network_cross_zone_bytes_total");
     batch_count += node_batch_count;
     if (!status.is_null() && status.value("role", "") == "leader") {
       result["leader"] = {
           {"name", nodes[index].name},
-          {"batch_rate", std::round(static_cast<double>(node_batch_count) / seconds)}};
+          {"batch_rate", std::round(static_cast<double>(node_batch_count) / seconds)},
+          // A polling thread shows a full core whatever its work.
+          {"loop_cores", std::max(1 - get_core_share("loop_wait_microseconds_total"), 0.0)},
+          {"datagram_cores", get_core_share("network_io_microseconds_total")},
+          {"execution_cores", get_core_share("execution_busy_microseconds_total")}};
     }
-    late_batch_count +=
-        get_increase(initial_metrics_[index], metrics[index], "replica_late_batches_total");
+    late_batch_count += get_metric_increase("replica_late_batches_total");
     // A view's number names its leader, so one view change can skip several numbers.
     view_change_count = std::max(view_change_count, get_increase(initial, status, "view_changes"));
     merge_blocked_time(nodes[index].name,
@@ -165,6 +175,8 @@ void ResourceMonitor::add_node_results(Json& result, double seconds) const {
   result["fast_path_share"] = compute_share(fast_count, fast_count + slow_count);
   result["late_batch_share"] = compute_share(late_batch_count, batch_count);
   result["view_changes"] = view_change_count;
+  result["cross_zone_bytes_per_second"] =
+      std::round(static_cast<double>(cross_zone_bytes) / seconds);
 }
 
 }  // namespace cidrel::bench

@@ -78,9 +78,19 @@ std::string format_summary(const Json& result) {
   if (const Json& stages = result["median_stages_us"]; !stages.empty())
     add_line("median", format_stages(stages));
   if (result.contains("leader")) {
-    add_line("leader",
-             fmt::format("{}, {:.0f} batches/s", result["leader"]["name"].get<std::string>(),
-                         get_number(result["leader"], "batch_rate")));
+    const Json& leader = result["leader"];
+    add_line(
+        "leader",
+        fmt::format(
+            "{}, {:.0f} batches/s; busy cores: loop {:.2f}, datagrams {:.2f}, execution {:.2f}",
+            leader["name"].get<std::string>(), get_number(leader, "batch_rate"),
+            get_number(leader, "loop_cores"), get_number(leader, "datagram_cores"),
+            get_number(leader, "execution_cores")));
+  }
+  if (result.value("cross_zone_bytes_per_second", 0.0) > 0 && result["commit_rate"] > 0) {
+    add_line("across zones", fmt::format("{:.0f} bytes a command",
+                                         get_number(result, "cross_zone_bytes_per_second") /
+                                             get_number(result, "commit_rate")));
   }
   if (!result["errors"].empty()) add_line("errors", result["errors"].dump());
   // Only proxies count commits by path.

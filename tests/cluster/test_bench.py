@@ -207,6 +207,8 @@ def test_zones_profile_delays_every_zone(tmp_path):
     result = run_profile(tmp_path, "zones", "--zone-rtt-us", 20000)
     assert set(result["latency_by_zone"]) == {"a", "b", "c"}
     assert all(zone["p50_us"] > 19000 for zone in result["latency_by_zone"].values())
+    assert result["cross_zone_bytes_per_second"] > 100 * result["commit_rate"]
+    assert 0 < result["leader"]["execution_cores"] < 1
 
 
 def test_zone_down_profile_kills_two_followers(tmp_path):
