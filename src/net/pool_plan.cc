@@ -7,6 +7,8 @@ namespace {
 
 // Beyond this load, the queues of a core grow quickly.
 constexpr size_t kTargetCoreLoad = kLoadPerCore * 2 / 3;
+// A pool that gives up cores keeps one for this many members, since it takes a second to grow.
+constexpr size_t kMembersPerKeptCore = 4;
 // A smaller gain is within the noise of the reports, and would keep the members migrating.
 constexpr int64_t kMinExchangeGain = kLoadPerCore / 50;
 
@@ -105,8 +107,7 @@ size_t choose_pool_size(const CorePool& pool, const MemberReports& reports, size
     return unreserved_count - std::min(unreserved_count, shared_count);
   };
   const size_t max_count = std::min(free_count, count_remaining_cores(pool.background_core_count));
-  const size_t min_count = divide_rounding_up(pool.member_count, kMaxMembersPerPooledCore);
-  if (max_count < min_count) return 0;
+  if (pool.member_count > max_count * kMaxMembersPerPooledCore) return 0;
   size_t pool_load = 0;
   size_t background_load = 0;
   for (const std::optional<MemberReport>& report : reports) {
@@ -114,10 +115,11 @@ size_t choose_pool_size(const CorePool& pool, const MemberReports& reports, size
     background_load = std::max<size_t>(background_load, report ? report->background_load : 0);
   }
   // Other threads get the cores that they need, unless the pool needs them itself.
-  return std::clamp(
-      std::max(count_remaining_cores(divide_rounding_up(background_load, kTargetCoreLoad)),
-               divide_rounding_up(pool_load, kTargetCoreLoad)),
-      min_count, max_count);
+  return std::min(
+      max_count,
+      std::max({count_remaining_cores(divide_rounding_up(background_load, kTargetCoreLoad)),
+                divide_rounding_up(pool_load, kTargetCoreLoad),
+                divide_rounding_up(pool.member_count, kMembersPerKeptCore)}));
 }
 
 std::vector<int> assign_pool_cores(const MemberReports& reports, std::span<const int> cores) {

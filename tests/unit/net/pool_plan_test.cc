@@ -91,8 +91,8 @@ TEST(PoolPlanTest, OtherThreadsGetTheCoresThatThePoolCanSpare) {
   };
   EXPECT_EQ(choose_size(100, 1000), 18);
   EXPECT_EQ(choose_size(100, 5000), 15);
-  EXPECT_EQ(choose_size(100, 20000), 9);
-  EXPECT_EQ(choose_size(10, 20000), kMemberCount / kMaxMembersPerPooledCore);
+  EXPECT_EQ(choose_size(130, 20000), 12);
+  EXPECT_EQ(choose_size(10, 20000), 10);
   EXPECT_EQ(choose_size(400, 20000), 18);
   EXPECT_EQ(choose_pool_size(kProxyPool, MemberReports(kMemberCount), 9, 7), 0);
 }
