@@ -81,10 +81,18 @@ Heartbeats already carry a checksum of the view's start, so a restarted replica 
 checksum in every reply and acknowledgement would also cover a holder that returns from a partition, but costs bytes on the commit
 path for a case that needs a false confirmation. Such a holder stops only when the logs contradict each other.
 
-## Two expectations of the simulator that were too strong
+## Delayed requests voided a planned reboot
 
-- A planned reboot beside down replicas had to end without an operator. But a stray `RecoveryRequest` of an earlier process
-  revokes the sender's token, as the safety rule demands. That phase now begins after the last such copy has arrived. Ignoring
-  requests of an earlier process would remove the wait, and needs the sender's boot nonce in the request.
+A delayed `RecoveryRequest` replaced the sender's token after that had stopped cleanly, so its reboot needed an operator.
+
+| Option | Result |
+|---|---|
+| Let the simulator wait for the last delayed copy | Hid the bug. Reverted |
+| Ignore requests of another process, by its boot nonce | Misses the usual case: the process that recovered is the one that stopped, and its successor has not been heard yet |
+| Name the token to replace | Misses a peer that no copy of the request had reached |
+| **Echo the receiver's newest heartbeat, and ignore an echo from before the sender last took part** | Chosen. It needs no timeout, and an ignored request is only a lost one, so the model is unchanged |
+
+## An expectation of the simulator that was too strong
+
 - After `accept-loss`, every history had to become whole, even if the surviving disk had skipped a gap in a state transfer and the
   simulator had wiped the other copies. Such a disk no longer counts as a survivor.

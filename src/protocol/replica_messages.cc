@@ -226,11 +226,14 @@ void Replica::apply_heartbeat(ReplicaIndex source, const Heartbeat& heartbeat) {
   if (heartbeat.echo && (!peer.heartbeat.echo || heartbeat.echo->sent != peer.heartbeat.echo->sent))
     peer.last_echo_time = now;
   peer.heartbeat = heartbeat;
+  if (!peer.last_receive_time || peer.is_participating()) peer.revocation_cutoff_time = now;
   peer.last_receive_time = now;
   peer.has_answered = heartbeat.echoed_boot_nonce == context_.boot_nonce;
 
-  if (heartbeat.revoked_token == context_.peer_tokens.get_token(source))
+  if (heartbeat.revoked_token == context_.peer_tokens.get_token(source) && heartbeat.echo &&
+      peer.is_current_revocation(heartbeat.echo->sent, now)) {
     context_.peer_tokens.replace_token(source);
+  }
   context_.metadata.merge_incarnations(heartbeat.incarnations);
   disk_marks_.record_peer_mark(source, heartbeat.own_mark);
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {

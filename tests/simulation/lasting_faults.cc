@@ -66,9 +66,11 @@ void fail_during_catch_up(Cluster& cluster, Workload& workload) {
   };
   const ReplicaMask lagging_replicas = crash_replicas_except(0);
   workload.require_progress(300);
+  // After the longest run of this phase. A task that is under way must not stay slow beyond it.
+  const MonotonicTime end_time = world.get_time() + 600ms;
   for (ReplicaHost& replica : cluster.get_replicas()) {
     if (!contains_replica(lagging_replicas, replica.get_index()))
-      replica.get_disk().set_read_time_per_byte(random.draw_log_uniform(1us, 10us));
+      replica.get_disk().set_read_time_per_byte(random.draw_log_uniform(1us, 10us), end_time);
   }
   for_each_replica(lagging_replicas,
                    [&](ReplicaIndex index) { cluster.get_replica(index).start(); });
@@ -91,9 +93,6 @@ void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
-  // A stray request of an earlier process revokes the sender's token (docs/known-issues.md).
-  world.run_for(
-      std::max<Duration>(cluster.get_network().get_stray_recovery_time() - world.get_time(), 0ns));
   disk_operator.set_healthy_replicas(0);
   std::vector<ReplicaHost*> running;
   for (ReplicaHost& replica : cluster.get_replicas()) running.push_back(&replica);

@@ -134,10 +134,7 @@ void Network::route_packet(const Packet& packet, const Message& message) {
     extra_delay += rule.delay;
   }
   if (random.draw_chance(conditions_.stray_probability)) {
-    const Duration delay = random.draw_log_uniform(1ms, 2s);
-    schedule_delivery(packet, delay);
-    if (std::holds_alternative<RecoveryRequest>(message))
-      stray_recovery_time_ = std::max(stray_recovery_time_, world_.get_time() + delay);
+    schedule_delivery(packet, random.draw_log_uniform(1ms, 2s));
   }
   if (random.draw_chance(conditions_.loss_probability)) return trace_packet("lost", packet);
   schedule_delivery(packet, extra_delay);

@@ -63,8 +63,6 @@ class Network {
   explicit Network(World& world) : world_(world) {}
 
   void attach_host(HostIndex host, Receiver receiver) { receivers_[host] = std::move(receiver); }
-  // When the extra delay of the last stray RecoveryRequest ends.
-  MonotonicTime get_stray_recovery_time() const { return stray_recovery_time_; }
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
 
@@ -107,7 +105,6 @@ class Network {
   NetworkConditions conditions_;
   std::array<Receiver, kMaxHosts> receivers_;
   std::vector<Observer> observers_;
-  MonotonicTime stray_recovery_time_;
   std::map<RuleId, ActiveRule> rules_;
   RuleId next_rule_id_ = 1;
 };

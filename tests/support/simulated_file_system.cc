@@ -52,8 +52,7 @@ class SimulatedFileSystem::OpenFile : public File {
     const uint64_t size = std::max<uint64_t>(inode_->get_content().size(), offset);
     CIDREL_RETURN_IF_ERROR(occupy_disk(
         buffer.size(),
-        kTransferLatency + static_cast<int64_t>(std::min(size - offset, buffer.size())) *
-                               disk_.read_time_per_byte_));
+        kTransferLatency + disk_.compute_read_delay(std::min(size - offset, buffer.size()))));
     const Bytes& content = inode_->get_content();
     return offset < content.size() ? content.copy(buffer.data(), buffer.size(), offset) : 0;
   }
@@ -267,6 +266,15 @@ Duration SimulatedFileSystem::reserve_write_bandwidth(size_t byte_count) {
   write_end_time_ = std::max(write_end_time_, scheduler_.get_time()) +
                     static_cast<int64_t>(byte_count) * write_time_per_byte_;
   return write_end_time_ - scheduler_.get_time();
+}
+
+Duration SimulatedFileSystem::compute_read_delay(uint64_t byte_count) {
+  const Duration blocking_time = scheduler_.take_blocking_time();
+  scheduler_.add_blocking_time(blocking_time);
+  const MonotonicTime start_time = scheduler_.get_time() + blocking_time;
+  if (start_time >= slow_read_end_time_) return {};
+  return std::min(static_cast<int64_t>(byte_count) * read_time_per_byte_,
+                  slow_read_end_time_ - start_time);
 }
 
 void SimulatedFileSystem::block_for(Duration latency) {

@@ -51,8 +51,12 @@ class SimulatedFileSystem : public FileSystem {
 
   // A sync or a durable write takes `minimum` plus an exponential delay with mean `jitter`.
   void set_latency(Duration minimum, Duration jitter);
-  // A read takes this much longer for each byte of content that it returns.
-  void set_read_time_per_byte(Duration time) { read_time_per_byte_ = time; }
+  // Until `end_time`, a read takes this much longer for each byte of content that it returns. A
+  // task is charged for all of its reads at its start, so a later call does not shorten it.
+  void set_read_time_per_byte(Duration time, MonotonicTime end_time = kNever) {
+    read_time_per_byte_ = time;
+    slow_read_end_time_ = end_time;
+  }
   // Limits the bandwidth, which all writes share in the order of their start.
   void set_write_time_per_byte(Duration time) { write_time_per_byte_ = time; }
   // No operation completes before `time`. A later call may shorten the stall of queued writes.
@@ -126,6 +130,7 @@ class SimulatedFileSystem : public FileSystem {
   Duration draw_sync_latency();
   // Returns the time until the bytes have been written.
   Duration reserve_write_bandwidth(size_t byte_count);
+  Duration compute_read_delay(uint64_t byte_count);
   void block_for(Duration latency);
   void change_directory(DirectoryChange change);
   void persist_directory(const std::string& path);
@@ -146,6 +151,7 @@ class SimulatedFileSystem : public FileSystem {
   Duration minimum_latency_ = 80us;
   Duration latency_jitter_ = 40us;
   Duration read_time_per_byte_{};
+  MonotonicTime slow_read_end_time_ = kNever;
   Duration write_time_per_byte_{};
   MonotonicTime write_end_time_;
   MonotonicTime stall_end_{};

@@ -22,9 +22,12 @@ void IncarnationRound::restart_round(bool has_new_incarnation) {
 void IncarnationRound::send_request_if_due() {
   if (!context_.is_due(timer_.get_due_time())) return;
   const Metadata& metadata = context_.metadata.get();
-  context_.outbox.multicast(
-      context_.peers.get_all(),
-      RecoveryRequest{nonce_, metadata.incarnations, metadata.is_complete(), has_new_incarnation_});
+  RecoveryRequest request{nonce_, metadata.incarnations, metadata.is_complete(),
+                          has_new_incarnation_};
+  for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
+    request.heartbeat_times[replica] = context_.peers[replica].heartbeat.sent;
+  });
+  context_.outbox.multicast(context_.peers.get_all(), request);
   timer_.record_attempt(context_.now.monotonic, kRequestInterval);
 }
 
@@ -61,9 +64,17 @@ bool IncarnationRecorder::may_answer(const RecoveryRequest& request) const {
 
 void IncarnationRecorder::handle_request(ReplicaIndex source, const RecoveryRequest& request) {
   if (!may_answer(request)) return;
-  // Even for a known incarnation, which a disk that was rolled back can take a second time.
-  if (request.has_new_incarnation) context_.peer_tokens.replace_token(source);
   context_.metadata.merge_incarnations(request.incarnations);
+  if (request.has_new_incarnation) {
+    // A sender that still waits repeats its request, with a newer time.
+    if (!context_.peers[source].is_current_revocation(request.heartbeat_times[context_.self],
+                                                      context_.now.monotonic)) {
+      CIDREL_PROBE("protocol.stray_recovery_request");
+      return;
+    }
+    // Even for a known incarnation, which a disk that was rolled back can take a second time.
+    context_.peer_tokens.replace_token(source);
+  }
   barrier_ = context_.metadata.persist();
   requesters_ |= get_mask(source);
   requests_[source] = request;

@@ -29,6 +29,8 @@ struct Peer {
   MonotonicTime last_echo_time;       // When a heartbeat last echoed a newer one of this replica.
   uint64_t sent_heartbeat_count = 0;  // To the peer.
   double loss_share = 0;              // A moving average over the peer's heartbeats.
+  // When the peer's first heartbeat arrived, or the last one with which it took part.
+  MonotonicTime revocation_cutoff_time = kNever;
 
   // Call it before `heartbeat` is replaced by one of the same process with `sequence`.
   void update_loss_share(uint64_t sequence) {
@@ -47,6 +49,12 @@ struct Peer {
   // Whether the peer has received a heartbeat that this process sent after `time`.
   bool has_answered_since(MonotonicTime time) const {
     return has_answered && heartbeat.echo && heartbeat.echo->sent > time;
+  }
+  // Whether to replace the peer's token for a message that echoes this replica's heartbeat of
+  // `echoed_time`. Only a peer that takes no part asks for that. An older message is a delayed one,
+  // and would void the ShutdownRecord that the peer may have written since.
+  bool is_current_revocation(MonotonicTime echoed_time, MonotonicTime now) const {
+    return echoed_time >= revocation_cutoff_time && echoed_time <= now;
   }
   // Whether the peer has a complete disk and takes part in the protocol.
   bool is_participating() const {

@@ -327,7 +327,9 @@ struct RecoveryRequest {
   IncarnationVector incarnations;
   bool has_complete_disk = false;    // It comes from a Registration, not from a Recovery.
   bool has_new_incarnation = false;  // It belongs to the second round.
-  CIDREL_FIELDS(nonce, incarnations, has_complete_disk, has_new_incarnation)
+  // Heartbeat::sent of each receiver's newest heartbeat. See Peer::is_current_revocation().
+  PerReplica<MonotonicTime> heartbeat_times{};
+  CIDREL_FIELDS(nonce, incarnations, has_complete_disk, has_new_incarnation, heartbeat_times)
 };
 
 // Says that the sender has durably recorded the incarnation. To a Recovery, it also says that the

@@ -15,6 +15,21 @@ class PlannedRebootScenario : public RebootedDiskScenario {
     return get_replica(2).get_disk().copy_image();
   }
 
+  // The same, after a recovery of replica 2. Returns the rule that holds its requests to replica 1.
+  RuleId stop_third_replica_with_delayed_requests() {
+    start_cluster_with_credits();
+    const RuleId rule = get_network().add_rule({.sources = get_replica_mask(2),
+                                                .destinations = get_replica_mask(1),
+                                                .types = kMessageTypes<RecoveryRequest>,
+                                                .action = LinkRule::Action::kHoldUntilRemoval});
+    get_replica(2).wipe_disk();
+    start_replicas({2});
+    wait_for_convergence();
+    crash_replicas({3, 4});
+    get_replica(2).stop_cleanly();
+    return rule;
+  }
+
   // Replica 2 takes part in a commit, and sends no mark that would expose the rollback.
   void expect_wait_after_rollback(const DiskImage& image) {
     const RuleId rule =
@@ -62,6 +77,24 @@ TEST_P(PlannedRebootScenario, TokensSurviveACrashOfTheirProcess) {
   crash_replicas({0, 1});
   start_replicas({0, 1});
   reboot_replicas({2});
+  commit_credits(0, "alice", 1);
+}
+
+TEST_P(PlannedRebootScenario, DelayedRequestBeforeTheRestartKeepsTheToken) {
+  const RuleId rule = stop_third_replica_with_delayed_requests();
+  get_network().remove_rule(rule);
+  world_.run_for(10ms);
+  reboot_replicas({2});
+  commit_credits(0, "alice", 1);
+}
+
+TEST_P(PlannedRebootScenario, DelayedRequestAfterTheRestartKeepsTheToken) {
+  const RuleId rule = stop_third_replica_with_delayed_requests();
+  crash_replicas({0});
+  reboot_replicas({2});
+  start_replicas({0});
+  world_.run_for(5ms);
+  get_network().remove_rule(rule);
   commit_credits(0, "alice", 1);
 }
 
