@@ -47,5 +47,5 @@ The cases that had needed the first limit got their own fixes, and pass in the s
 index, and the history of the gap as well. It can gain at most the ratio of the fetch rate to the execution rate. Beyond
 `wal.catch_up_bytes` it happens anyway.
 
-**Open.** In one of 1,900 simulator seeds, a replacement that restarted during its backfill stayed `recovering`, after its
-peers had trimmed the missing range into the archive. The cause was not found.
+**Readiness** promises a lag below one second. A follower compared itself with the leader's stored index, which trails the
+commit point by up to 40 ms, so a stalled follower stayed `ready` for that much longer. It now uses the leader's final index too.

@@ -28,6 +28,9 @@ sources by the duration of their own reads.
 - A backoff of the handover alone cannot end a circle, since each follower looks better than any leader. So a replica goes
   on reporting a delay that vanished with its leadership. If every leader reaches its quota, the role moves four times and
   then stays.
+- The single comparison kept a leader with 3 ms of extra delay and slower flushes, which 0.3.0 had replaced
+  (`HandoverDelayIsTheSameInSeparateIncidents`). A margin of 2 ms also replaced one with only that delay, which load alone can
+  cause. So the earlier rule for a slower disk together with slower links is back.
 
 ## Results
 

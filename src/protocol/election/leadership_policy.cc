@@ -33,6 +33,13 @@ bool avoids_outage(const MachineDelays& follower, Duration outage_duration) {
          follower.flush_time < outage_duration / kMaxFlushesPerStall;
 }
 
+// A leader has more work than a follower, which lengthens its round trips, so a slow link alone
+// needs a wide margin. Flushes are the same work on every replica, so both together need less.
+bool has_faster_disk_and_links(const MachineDelays& follower, const MachineDelays& leader) {
+  return follower.flush_time * 3 / 2 < leader.flush_time && follower.majority_round_trip > 0ns &&
+         follower.majority_round_trip * 4 / 3 + 1ms < leader.majority_round_trip;
+}
+
 // Whether a replica with `position` and `execution` would answer much later than the `other`.
 bool has_executed_much_less(Position position, const ExecutionProgress& execution,
                             Position other_position, const ExecutionProgress& other) {
@@ -370,11 +377,13 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
   const Duration step = std::min(now - std::exchange(last_credit_time_, now), kMaxCreditStep);
   const Duration timeout = context_.options.slow_leader_timeout;
   const Duration own_delay = delay_meter_.get_current_delay();
+  const MachineDelays own_delays = get_own_delays();
   ReplicaMask faster_peers = 0;
   for_each_replica(context_.peers.get_all(), [&](ReplicaIndex replica) {
     const Heartbeat& heartbeat = context_.peers[replica].heartbeat;
     const Duration delay = heartbeat.delays.service_delay;
-    const bool is_faster = delay > 0ns && compute_excess_delay(own_delay, delay) > 0ns;
+    const bool is_faster = delay > 0ns && (compute_excess_delay(own_delay, delay) > 0ns ||
+                                           has_faster_disk_and_links(heartbeat.delays, own_delays));
     const int factor = !is_faster                         ? -kUrgentCreditFactor
                        : is_much_slower(own_delay, delay) ? kUrgentCreditFactor
                                                           : 1;

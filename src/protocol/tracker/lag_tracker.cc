@@ -67,7 +67,10 @@ void LagTracker::update_own_lag(bool is_leading, LogIndex final_index) {
     add_sample({context_.now.monotonic, context_.log.get_commit_point(), WalSequence{}});
   } else if (leader.has_answered && leader.heartbeat.echo && leader.heartbeat.is_leading &&
              leader.heartbeat.view == context_.get_view()) {
-    add_sample({leader.heartbeat.echo->sent, leader.heartbeat.stored_index, std::nullopt});
+    // The stored index alone trails the commit point by an index interval and a flush.
+    const Heartbeat& heartbeat = leader.heartbeat;
+    add_sample({heartbeat.echo->sent,
+                std::max(heartbeat.stored_index, heartbeat.execution.final_index), std::nullopt});
   }
   for (Sample& sample : samples_) {
     if (!sample.barrier && context_.log.get_commit_point() >= sample.commit_point) {

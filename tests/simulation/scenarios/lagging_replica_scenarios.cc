@@ -64,8 +64,8 @@ class LaggingReplicaScenario : public Scenario {
       uint64_t entry_count = 0;
       for (int step = 0; step < 50; ++step) {
         entry_count += append_entries_for(20ms);
-        // A ready replica lacks at most a second of the full load, and 40 ms for the reports.
-        EXPECT_TRUE(!is_subject_ready() || count_lag_entries() < 260) << "in second " << second;
+        // A ready replica lacks less than a second of the full load.
+        EXPECT_TRUE(!is_subject_ready() || count_lag_entries() < 250) << "in second " << second;
       }
       EXPECT_GE(entry_count, 249u) << "in second " << second;
     }

@@ -37,6 +37,16 @@ class PartialFailureScenario : public Scenario {
     commit_credits(0, "alice", 1);
     return world_.get_time() - start_time;
   }
+  // Only replica 2 connects the leader with the proxies.
+  void expect_commits_through_a_distant_relay() {
+  get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
+  for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
+    const RuleId rule = delay_links(get_replica_mask(0, 3), get_replica_mask(2), delay);
+    commit_credits(0, "alice", 2);
+    for (int count = 0; count < 20; ++count) ASSERT_LT(measure_commit_latency(), 8 * delay);
+    get_network().remove_rule(rule);
+  }
+  }
 };
 INSTANTIATE_TEST_SUITE_P(, PartialFailureScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
@@ -80,14 +90,15 @@ TEST_P(PartialFailureScenario, OnlyReplicaWithAStalledExecutionThreadIsNotReady)
 TEST_P(PartialFailureScenario, ProxyKeepsARelayThatIsFarFromTheLeader) {
   options_.replica.protocol.slow_leader_timeout = 0s;  // Otherwise the relay takes over.
   start_cluster();
-  get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
-  for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
-    const RuleId rule = delay_links(get_replica_mask(0, 3), get_replica_mask(2), delay);
-    commit_credits(0, "alice", 2);
-    for (int count = 0; count < 20; ++count) ASSERT_LT(measure_commit_latency(), 8 * delay);
-    get_network().remove_rule(rule);
-  }
+  expect_commits_through_a_distant_relay();
   EXPECT_EQ(cluster_->get_view_count(), 1u);
+}
+
+TEST_P(PartialFailureScenario, RelayThatIsFarFromTheLeaderTakesOverWithoutASlowCommit) {
+  start_cluster();
+  expect_commits_through_a_distant_relay();
+  EXPECT_EQ(cluster_->get_view_count(), 2u);
+  EXPECT_TRUE(get_replica(2).get_status().is_leader);
 }
 
 TEST_P(PartialFailureScenario, ElectionDoesNotWaitForASlowFollower) {
@@ -196,7 +207,7 @@ TEST_P(PartialFailureScenario, HandoverDelayIsTheSameInSeparateIncidents) {
   start_load_without_log_reads(2);
   for (int count = 0; count < 4; ++count) {
     const View view = get_replica(0).get_status().view;
-    const RuleId rule = delay_links(get_replica_mask(0), kAllHosts, 4ms, false);
+    const RuleId rule = delay_links(get_replica_mask(0), kAllHosts, 3ms, false);
     wait_until("a handover", [&] { return get_replica(0).get_status().view > view; }, 700ms);
     get_network().remove_rule(rule);
     world_.run_for(200ms);
