@@ -28,8 +28,13 @@ too few other voters are alive. For the same reason it takes no second anchor: t
   view's first log over the entries that it had acknowledged. The code restarts the role at the join.
 - The suffix's first record keeps all later pages from being released. At `wal.max_bytes` the suffix is therefore written
   again, at most once for twice its size in pages.
-- The suffix may hold the last copy of an entry, and a transfer saves only the contiguous log. So a replica with a suffix
-  does not skip history that its peers have lost. It waits.
+- The suffix may hold the last copy of an entry, and a transfer saves only the contiguous log. At first a replica with a
+  suffix therefore skipped no history that its peers had lost. That stopped commits in about 1 of 2,000 seeds, each time for a
+  range far before the suffix, whose last copy was often in the replica's own saved log. The anchor now stores a lower bound of its
+  position, and the replica waits only for a later range. Saving the suffix would need the state at the anchor, which no peer has.
+- A replacement seemed never to finish its backfill in 1 of 2,000 seeds. That was the simulator: it charges a task for all of
+  its reads at the task's start, so one repair step that began during 0.5 s of slow reads lasted 46 s, beyond the end of all
+  faults. That fault now has an end time.
 
 `spec/README.md` has the bounds of the model. The simulator's `fail_during_catch_up` opens gaps and then applies its random
 faults.

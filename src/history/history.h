@@ -96,9 +96,9 @@ class History {
   // Names the peers that are known to be alive, until cancel_staging(). If those have trimmed a
   // position that this replica's limit would trim too, no call waits for the others.
   virtual void set_live_peers(const std::vector<ReplicaIndex>& peers) = 0;
-  // Whether the attempt has skipped entries that are damaged or missing on every peer.
-  virtual bool has_staging_gap() const = 0;
-  // The same, or entries that the peers have trimmed, perhaps after a loss kept them unarchived.
+  // The last position that the attempt has skipped as damaged or missing on every peer, or 0.
+  virtual Position get_staging_gap_end() const = 0;
+  // Whether there is one, or the peers have trimmed entries, which a loss may have kept unarchived.
   virtual bool has_skipped_entries() const = 0;
   virtual void cancel_staging() = 0;
   // The uncompressed bytes that all calls of stage_through() have fetched.

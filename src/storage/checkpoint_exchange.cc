@@ -41,16 +41,17 @@ void CheckpointExchange::cancel_transfer() {
 void CheckpointExchange::update_transfer(const LocalState& state) {
   if (state.is_installing) return cancel_transfer();
   // After a rebuild, execution of the local log may supply what the peers have lost.
-  const bool allows_history_gap = !state.is_repairing || state.has_rebuild_failed;
+  const Position max_gap_position =
+      !state.is_repairing || state.has_rebuild_failed ? kMaxPosition : Position();
   if (!state.required_sources.empty() && state.is_log_verified &&
       state.committed_index >= requested_index_) {
     is_replacing_ = is_repairing_ = true;
     transfer_.request(
-        {state.executed_index, state.required_sources, true, scrubber_.list_damaged_names(), true});
+        {state.executed_index, state.required_sources, true, scrubber_.list_damaged_names()});
   } else if (state.committed_index < requested_index_) {
     is_replacing_ = is_pausing_ = false;
     transfer_.request({requested_index_, requested_sources_, true, scrubber_.list_damaged_names(),
-                       allows_history_gap && request_allows_history_gap_});
+                       std::min(max_gap_position, requested_max_gap_position_)});
   } else if (scrubber_.has_unrepairable_file() && has_peers() && state.is_log_verified) {
     // While execution goes on, every checkpoint is out of date by the time that it has arrived.
     const bool is_first_round =
@@ -60,7 +61,7 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     is_pausing_ |= is_repairing_;
     transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX}, peers_,
                        is_pausing_ || is_first_round, scrubber_.list_damaged_names(),
-                       allows_history_gap});
+                       max_gap_position});
   } else {
     return cancel_transfer();
   }

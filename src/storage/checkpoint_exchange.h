@@ -44,7 +44,7 @@ class CheckpointExchange {
   // See Application::request_state_transfer().
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
                         const LocalState& state);
-  void allow_history_gap(bool is_allowed) { request_allows_history_gap_ = is_allowed; }
+  void limit_history_gap(Position max_position) { requested_max_gap_position_ = max_position; }
   void cancel_transfer();
   uint64_t get_transferred_bytes() const { return transfer_.get_transferred_bytes(); }
   // Call it periodically.
@@ -72,7 +72,7 @@ class CheckpointExchange {
   const std::vector<ReplicaIndex> peers_;
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
-  bool request_allows_history_gap_ = true;
+  Position requested_max_gap_position_ = kMaxPosition;
   bool is_replacing_ = false;
   bool is_repairing_ = false;  // See LocalState.
   bool is_pausing_ = false;

@@ -58,7 +58,9 @@ class StorageEngine final : public Application, private CommitObserver {
   void confirm_log_execution(LogIndex save_index, LogIndex executed_index) override {
     log_saver_.confirm_execution(save_index, executed_index);
   }
-  void allow_history_gap(bool is_allowed) override { exchange_.allow_history_gap(is_allowed); }
+  void limit_history_gap(Position max_position) override {
+    exchange_.limit_history_gap(max_position);
+  }
   std::optional<Bytes> propose_control_payload() override;
   LogIndex get_position_conflict_index() const override;
   StateDigest get_newest_digest() const override { return newest_digest_; }

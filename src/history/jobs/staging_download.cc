@@ -122,7 +122,8 @@ void StagingDownload::start_step(Stream& stream) {
         stream.is_busy = false;
         if (fetched) {
           stream.range->first = fetched->next_position;
-          stream.attempt->has_lost_entries |= fetched->is_lost;
+          Position& last_lost = stream.attempt->last_lost_position;
+          if (fetched->is_lost) last_lost = std::max(last_lost, fetched->next_position - 1);
           rate_limiter_.add_bytes(fetched->raw_bytes);
           fetched_bytes_ += fetched->raw_bytes;
         } else {

@@ -33,7 +33,9 @@ class StagingDownload {
   // Of the current attempt. True once each position is staged, trimmed, lost or was durable.
   Result<bool> get_outcome() const;
   PositionRange get_range() const { return attempt_->range; }
-  bool has_lost_entries() const { return has_transfer_attempt() && attempt_->has_lost_entries; }
+  Position get_last_lost_position() const {
+    return has_transfer_attempt() ? attempt_->last_lost_position : Position();
+  }
   bool is_idle() const;
   // Uncompressed, of all attempts.
   uint64_t get_fetched_bytes() const { return fetched_bytes_; }
@@ -49,7 +51,7 @@ class StagingDownload {
     uint64_t epoch = 0;
     bool is_backfill = false;
     bool is_planned = false;
-    bool has_lost_entries = false;
+    Position last_lost_position;
     std::deque<PositionRange> unassigned_ranges;
     Status status;
   };

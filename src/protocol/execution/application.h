@@ -74,9 +74,9 @@ class Application {
   // one. The call is repeated, with a growing `minimum_index`, for as long as the need lasts.
   virtual void request_state_transfer(LogIndex minimum_index,
                                       const std::vector<ReplicaIndex>& sources) = 0;
-  // Whether that transfer may skip entries that every peer's history lacks. It precedes each
-  // request, and is false while the execution of a log may still supply them.
-  virtual void allow_history_gap(bool /*is_allowed*/) {}
+  // That transfer may skip entries that every peer's history lacks only through `max_position`,
+  // since the execution of a log may still supply later ones. It precedes each request.
+  virtual void limit_history_gap(Position /*max_position*/) {}
   // The index of a fetched checkpoint that skips such entries, or 0. It is not published until the
   // replica's own log through that index, committed or not, has been executed and its writes saved.
   virtual LogIndex get_log_save_index() const { return {}; }

@@ -117,10 +117,10 @@ void StorageClient::set_commit_point(LogIndex index, View view) {
 
 void StorageClient::request_state_transfer(LogIndex minimum_index,
                                            const std::vector<ReplicaIndex>& sources,
-                                           bool allows_history_gap) {
+                                           Position max_gap_position) {
   if (is_queue_full_) return;
   queues_.requests.get_staged().push_back(
-      {generation_, StorageRequest::Transfer{minimum_index, sources, allows_history_gap}});
+      {generation_, StorageRequest::Transfer{minimum_index, sources, max_gap_position}});
 }
 
 void StorageClient::confirm_log_execution() {

@@ -30,7 +30,7 @@ struct StorageRequest {
   struct Transfer {
     LogIndex minimum_index;
     std::vector<ReplicaIndex> sources;
-    bool allows_history_gap = true;
+    Position max_gap_position;
   };
   // See Application::confirm_log_execution().
   struct ConfirmLogExecution {

@@ -45,9 +45,11 @@ void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
   }
   if (sources.empty()) return;
   CIDREL_PROBE("protocol.state_transfer_requested");
-  // The GapSuffix may hold the last copy of an entry that the peers have lost.
+  // The GapSuffix may hold the last copy of a later write, and cannot be executed to save it.
+  const std::optional<GapAnchor>& anchor = context.gap_suffix.get_anchor();
+  const Position max_gap_position = anchor ? anchor->min_position : Position{UINT64_MAX};
   context.execution.request_state_transfer(minimum_index, sources,
-                                           allows_history_gap && !context.gap_suffix.get_anchor());
+                                           allows_history_gap ? max_gap_position : Position());
 }
 
 LogIndex CatchUp::find_stored_end() const {

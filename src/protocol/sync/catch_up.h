@@ -5,7 +5,7 @@
 namespace cidrel {
 
 // Asks the application for the checkpoint of a peer, at or after `minimum_index`. The peers in
-// `unresponsive_sources` are asked last. See also Application::allow_history_gap(). With
+// `unresponsive_sources` are asked last. See also Application::limit_history_gap(). With
 // `excludes_one_way_peers`, those of PeerTable::find_one_way_peers() are omitted.
 void request_state_transfer(ReplicaContext& context, LogIndex minimum_index,
                             ReplicaMask unresponsive_sources, bool allows_history_gap = true,

@@ -13,7 +13,8 @@ struct GapAnchor {
   Hash128 hash;
   LogIndex view_start_index;  // The end of the log that the view began with.
   uint8_t designated_quorum = 0;
-  CIDREL_FIELDS(view, index, hash, view_start_index, designated_quorum)
+  Position min_position;  // The prefix has at least the writes through this position.
+  CIDREL_FIELDS(view, index, hash, view_start_index, designated_quorum, min_position)
   bool operator==(const GapAnchor&) const = default;
 };
 

@@ -13,7 +13,7 @@ struct TransferRequest {
   // Whether a source without a newer checkpoint should take one ahead of its schedule.
   bool requests_checkpoint = true;
   std::set<std::string> damaged_names;  // Local files that must not be reused.
-  bool allows_history_gap = true;
+  Position max_gap_position = kMaxPosition;  // See Application::limit_history_gap().
 };
 
 // Chooses the checkpoint for each round of a transfer. It stays with one source while that keeps

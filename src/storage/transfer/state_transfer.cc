@@ -88,7 +88,7 @@ void StateTransfer::abandon_round() {
 }
 
 bool StateTransfer::is_history_deferred() const {
-  return request_->allows_history_gap && request_->minimum_index == LogIndex{1} &&
+  return request_->max_gap_position == kMaxPosition && request_->minimum_index == LogIndex{1} &&
          history_.get_last_position() == Position();
 }
 
@@ -179,7 +179,7 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
           ? true
           : history_.stage_through(plan_->manifest->summary.position,
                                    get_epoch(plan_->manifest->view), plan_->source);
-  if (!request_->allows_history_gap && history_.has_staging_gap()) {
+  if (history_.get_staging_gap_end() > request_->max_gap_position) {
     has_history = make_error("the peers lack entries that this replica's own log may hold");
   }
   if (!has_history) {

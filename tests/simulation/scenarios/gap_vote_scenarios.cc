@@ -1,0 +1,87 @@
+// A replica acknowledges entries after a gap, and must keep them and its own log.
+
+#include "node/fault_injector.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace cidrel::simulation {
+namespace {
+
+class GapVoteScenario : public Scenario {
+ protected:
+  bool has_gap(ReplicaIndex index) {
+    return get_replica(index).get_node()->get_replica().get_gap_suffix().get_anchor().has_value();
+  }
+  uint64_t count_missing_entries(ReplicaIndex index) {
+    return get_replica(index).get_node()->get_history().get_missing_count();
+  }
+
+  // The entry fills a history segment and causes a checkpoint. Returns its position.
+  int64_t append_large_entry() {
+    const Bytes data(2 * options_.replica.storage.checkpoint_interval_bytes, 'x');
+    return call_command(0, {"LOG.APPEND", "large", data}).position;
+  }
+  void damage_leader_history(int64_t last_position) {
+    world_.run_for(200ms);
+    std::vector<std::string> paths = get_replica(0).get_disk().list_files();
+    std::erase_if(paths, [&](const std::string& path) {
+      return !path.starts_with(fmt::format("/data/history/{:020}-", last_position));
+    });
+    ASSERT_EQ(paths.size(), 1u);
+    const size_t size = get_replica(0).get_disk().get_content(paths.front()).size();
+    get_replica(0).flip_bit(paths.front(), 8 * (size - 1));
+  }
+
+  // Replica 2 lacks entries that the leader's write-ahead log no longer has.
+  void start_cluster_with_trimmed_log() {
+    options_.replica_count = 3;
+    options_.replica.wal.catch_up_bytes = 0;
+    start_cluster();
+    commit_credits(0, "alice", 1);
+    wait_for_convergence();
+    get_replica(2).crash();
+    commit_credits(0, "alice", 999);
+  }
+  // Returns the rule that keeps replica 2 from fetching its gap.
+  RuleId commit_after_gap() {
+    get_replica(1).crash();
+    world_.run_for(100ms);
+    const RuleId rule =
+        get_network().add_rule({.sources = get_replica_mask(2), .types = 0, .drops_calls = true});
+    get_replica(2).start();
+    commit_credits(0, "alice", 5);
+    EXPECT_TRUE(has_gap(2));
+    return rule;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, GapVoteScenario, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(GapVoteScenario, TransferSkipsAHistoryGapBeforeTheAnchor) {
+  start_cluster_with_trimmed_log();
+  const int64_t position = append_large_entry();
+  commit_credits(0, "alice", 100);
+  ASSERT_NO_FATAL_FAILURE(damage_leader_history(position));
+  get_network().remove_rule(commit_after_gap());
+  wait_until("the end of the gap", [&] { return !has_gap(2); });
+
+  // The view change needs the log of replica 2.
+  get_replica(0).crash();
+  get_replica(0).start();
+  EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 1105);
+  EXPECT_GT(count_missing_entries(2), 0u);
+}
+
+TEST_P(GapVoteScenario, TransferKeepsTheLastCopyOfAnEntryAfterTheAnchor) {
+  start_cluster_with_trimmed_log();
+  const RuleId rule = commit_after_gap();
+  ASSERT_NO_FATAL_FAILURE(damage_leader_history(append_large_entry()));
+  get_network().remove_rule(rule);
+  world_.run_for(4 * kPeerCallTimeout);
+  ASSERT_GT(count_probe_hits("protocol.state_transfer_requested"), 0u);
+  EXPECT_TRUE(has_gap(2));
+  EXPECT_EQ(count_probe_hits("storage.transfer_adopted"), 0u);
+  verifies_history_ = false;
+}
+
+}  // namespace
+}  // namespace cidrel::simulation
