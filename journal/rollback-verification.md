@@ -92,6 +92,9 @@ A delayed `RecoveryRequest` replaced the sender's token after that had stopped c
 | Name the token to replace | Misses a peer that no copy of the request had reached |
 | **Echo the receiver's newest heartbeat, and ignore an echo from before the sender last took part** | Chosen. It needs no timeout, and an ignored request is only a lost one, so the model is unchanged |
 
+A second cause looked the same: a delayed heartbeat made a dead replica appear connected, so the stopping one counted f+1 peers and
+wrote no record. Beyond f peers, it now counts only those that have echoed one of its recent heartbeats.
+
 ## An expectation of the simulator that was too strong
 
 - After `accept-loss`, every history had to become whole, even if the surviving disk had skipped a gap in a state transfer and the

@@ -203,7 +203,8 @@ class OpenHistory final : public History {
 
   Position get_staging_gap_end() const override { return download_.get_last_lost_position(); }
   bool has_skipped_entries() const override {
-    return get_staging_gap_end() != Position() || staging_.get_oldest_peer_position() > get_last_position() + 1;
+    return get_staging_gap_end() != Position() ||
+           staging_.get_oldest_peer_position() > get_last_position() + 1;
   }
   uint64_t get_fetched_staging_bytes() const override { return download_.get_fetched_bytes(); }
   void set_live_peers(const std::vector<ReplicaIndex>& peers) override {

@@ -150,6 +150,12 @@ void Replica::prepare_shutdown() {
   context_.log.write_commit_marker();
   // With more peers, the replica can register after a reboot. Fewer would prove nothing.
   ShutdownRecord record{.named_peers = find_complete_peers(context_)};
+  if (count_replicas(record.named_peers) > context_.quorums.get_fault_limit()) {
+    // A delayed heartbeat makes a dead peer appear connected, but its echo is old.
+    record.named_peers &= context_.peers.select([&](const Peer& peer) {
+      return peer.has_answered_since(context_.now.monotonic - kPeerTimeout);
+    });
+  }
   if (context_.options.trust_rebooted_disks || context_.get_disk_state() != DiskState::kConfirmed ||
       record.named_peers == 0 ||
       count_replicas(record.named_peers) != context_.quorums.get_fault_limit()) {

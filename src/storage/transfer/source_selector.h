@@ -12,7 +12,7 @@ struct TransferRequest {
   std::vector<ReplicaIndex> sources;  // In order of preference.
   // Whether a source without a newer checkpoint should take one ahead of its schedule.
   bool requests_checkpoint = true;
-  std::set<std::string> damaged_names;  // Local files that must not be reused.
+  std::set<std::string> damaged_names;       // Local files that must not be reused.
   Position max_gap_position = kMaxPosition;  // See Application::limit_history_gap().
 };
 

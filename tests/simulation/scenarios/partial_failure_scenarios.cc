@@ -39,13 +39,13 @@ class PartialFailureScenario : public Scenario {
   }
   // Only replica 2 connects the leader with the proxies.
   void expect_commits_through_a_distant_relay() {
-  get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
-  for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
-    const RuleId rule = delay_links(get_replica_mask(0, 3), get_replica_mask(2), delay);
-    commit_credits(0, "alice", 2);
-    for (int count = 0; count < 20; ++count) ASSERT_LT(measure_commit_latency(), 8 * delay);
-    get_network().remove_rule(rule);
-  }
+    get_network().partition_hosts(get_replica_mask(0, 3), get_replica_mask(1, 4) | kAllProxies);
+    for (const Duration delay : {6ms, 9ms, 12ms, 30ms}) {
+      const RuleId rule = delay_links(get_replica_mask(0, 3), get_replica_mask(2), delay);
+      commit_credits(0, "alice", 2);
+      for (int count = 0; count < 20; ++count) ASSERT_LT(measure_commit_latency(), 8 * delay);
+      get_network().remove_rule(rule);
+    }
   }
 };
 INSTANTIATE_TEST_SUITE_P(, PartialFailureScenario, testing::Values(1, 2),

@@ -98,6 +98,20 @@ TEST_P(PlannedRebootScenario, DelayedRequestAfterTheRestartKeepsTheToken) {
   commit_credits(0, "alice", 1);
 }
 
+TEST_P(PlannedRebootScenario, DelayedHeartbeatOfADeadReplicaDoesNotPreventTheRecord) {
+  start_cluster_with_credits();
+  const RuleId rule = get_network().add_rule({.sources = get_replica_mask(4),
+                                              .types = kMessageTypes<Heartbeat>,
+                                              .action = LinkRule::Action::kHoldUntilRemoval});
+  world_.run_for(2 * kIdleHeartbeatInterval);
+  crash_replicas({3, 4});
+  get_network().remove_rule(rule);
+  world_.run_for(1ms);
+  get_replica(2).stop_cleanly();
+  reboot_replicas({2});
+  commit_credits(0, "alice", 1);
+}
+
 TEST_P(PlannedRebootScenario, RecordSurvivesCrashesAndCleanStops) {
   stop_third_replica();
   const RuleId rule = get_network().isolate_hosts(get_replica_mask(2));
