@@ -244,8 +244,10 @@ void Executor::execute_segment(const PreparedBatch& batch, const PreparedSegment
     if (const CommandSpec& spec = *batch.commands[index].parsed.spec; !spec.is_write()) {
       const bool may_be_repeated =
           read_key.sequence < record.next_sequence || !record.is_complete_for(known_position);
-      const bool is_restored = may_be_repeated && restore_first_reply(read_key, spec);
-      if (is_settled && !is_restored) {
+      const bool is_cached = may_be_repeated && restore_first_reply(read_key, spec);
+      // A lost reply is cached too. This may be the first execution, and a later batch with a
+      // higher known position would take a miss as proof that there was none.
+      if (is_settled && !is_cached) {
         read_replies_.insert_reply(read_key, executed_.point.index + 1, executed_.position,
                                    get_reply());
       }
@@ -280,7 +282,7 @@ bool Executor::restore_first_reply(const ReadReplyCache::Key& key, const Command
     CIDREL_PROBE("state.read_reply_lost");
     ReplyWriter(results_).write_lost();
   }
-  return true;
+  return reply.has_value();
 }
 
 bool Executor::execute_command(const PreparedBatch& batch, size_t index,

@@ -207,6 +207,20 @@ TEST_F(StreamTest, RepeatedReadNeverSeesALaterWriteOfItsStream) {
       ElementsAre("2 ok", "2"));
 }
 
+// A resubmission has the lowest known position of its commands, and a further one may have a
+// higher.
+TEST_F(StreamTest, ReadThatGotTimeoutAtItsFirstExecutionIsNotTakenForANewOne) {
+  const Lines lines{"LOG.TAIL", "LOG.APPEND a x"};
+  const SharedBytes low_batch = build_segment({}, lines);
+  execute_line("LOG.APPEND first x");
+  execute_payload(build_segment({.stream_id = kDisplacingStreamId}, {"LOG.TAIL"}));
+  restart_from_checkpoint();
+  execute_line("LOG.APPEND second x");
+  const SharedBytes high_batch = build_segment({.generation = 1}, lines);
+  EXPECT_THAT(execute_payload(low_batch), ElementsAre("TIMEOUT", "3 ok"));
+  EXPECT_THAT(execute_payload(high_batch), ElementsAre("TIMEOUT", "3 ok"));
+}
+
 TEST_F(StreamTest, RollbackDiscardsTheReplyOfARead) {
   const SharedBytes batch = build_segment({}, {"LOG.TAIL", "LOG.APPEND a x"});
   execute_line("LOG.APPEND other x");
