@@ -95,7 +95,8 @@ Result<ReplayBase> SourceCheckpoint::repair_files(Manifest manifest, const Histo
   const CommandTable commands(target_.state_machine);
   const KeyHasher hasher(target_.request_id_key);
   OfflinePeers peers;
-  const RunRepairEnvironment environment{store, commands, hasher, target_.options.dedup, peers, {}};
+  const RunRepairEnvironment environment{store, commands,      hasher, target_.options.dedup,
+                                         peers, PeerList(0, 1)};
   for (CheckpointFile& file : base.manifest.dedup_files) {
     if (std::ranges::count(manifest.dedup_files, file) == 0) continue;
     const Status status = verify_checkpoint_file(file_system_, source_directory, file);

@@ -3,6 +3,7 @@
 #include "disk/data_layout.h"
 #include "history/history_tools.h"
 #include "history/segment/segment_name.h"
+#include "node/membership_file.h"
 #include "replica/bootstrap_record.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
@@ -29,7 +30,8 @@ Status verify_metadata_files(FileSystem& file_system, const std::string& directo
   CIDREL_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   for (const std::string& name : names) {
     const bool is_metadata = name == kManifestCopyName || name.starts_with("identity.") ||
-                             name.starts_with(kBootstrapRecordFileName);
+                             name.starts_with(kBootstrapRecordFileName) ||
+                             name.starts_with(kMembershipFileName);
     // The anchor is empty.
     if (!is_metadata || name == "identity.anchor" || name.ends_with(kTemporarySuffix)) continue;
     if (name == kStopMarkerFileName) {

@@ -1,18 +1,47 @@
 #pragma once
 
+#include <atomic>
+#include <memory>
 #include <vector>
 
 #include "base/types.h"
 
 namespace cidrel {
 
-// Returns the other replicas, starting after `self`, so that replicas ask different peers first.
-inline std::vector<ReplicaIndex> list_peers(ReplicaIndex self, uint32_t replica_count) {
-  std::vector<ReplicaIndex> peers;
-  for (uint32_t distance = 1; distance < replica_count; ++distance) {
-    peers.push_back((self + distance) % replica_count);
+// The replicas that this one copies data from. They change with the generation. Thread-safe, and
+// all copies share one value.
+class PeerList {
+ public:
+  // `self` is at least `replica_count` in a learner.
+  explicit PeerList(ReplicaIndex self, uint32_t replica_count)
+      : value_(std::make_shared<std::atomic<Value>>(Value{self, replica_count})) {}
+
+  void update(ReplicaIndex self, uint32_t replica_count) { *value_ = {self, replica_count}; }
+
+  ReplicaIndex get_own_index() const { return value_->load().self; }
+  // Returns the other replicas, starting after this one, so that replicas ask different peers
+  // first.
+  std::vector<ReplicaIndex> list_peers() const {
+    const auto [self, replica_count] = value_->load();
+    std::vector<ReplicaIndex> peers;
+    for (uint32_t distance = 1; distance <= replica_count; ++distance) {
+      if (const ReplicaIndex peer = (self + distance) % replica_count; peer != self)
+        peers.push_back(peer);
+    }
+    return peers;
   }
-  return peers;
-}
+  bool is_empty() const {
+    const auto [self, replica_count] = value_->load();
+    return self == 0 && replica_count == 1;
+  }
+
+ private:
+  struct alignas(uint64_t) Value {
+    ReplicaIndex self;
+    uint32_t replica_count;
+  };
+
+  std::shared_ptr<std::atomic<Value>> value_;
+};
 
 }  // namespace cidrel

@@ -3,11 +3,14 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "clock/software_clock.h"
+#include "config/member_config.h"
 #include "net/udp_transport.h"
 #include "node/admin_client.h"
 #include "node/agreement_gate.h"
+#include "node/membership_discovery.h"
 #include "os/entropy.h"
 #include "protocol/client/submitter.h"
+#include "protocol/membership/peer_router.h"
 #include "proxy/reply_renderer.h"
 #include "proxy/resp_parser.h"
 #include "state/batch.h"
@@ -85,9 +88,12 @@ class BatchSources final : public RequestChannel {
                                .compatible_programs = config.storage.compatible_programs});
     codec_.set_program(
         ProgramIdentity(state_machine, config.storage.compatible_programs).get_logged_program());
+    RpcClient client(key_ring);
+    const std::optional<Membership> membership = discover_membership(client, config, 5s);
+    if (!membership) return make_error("no replica of {} answers", config.path);
     while (sources_.size() < source_count) {
-      CIDREL_RETURN_IF_ERROR(
-          sources_.emplace_back(std::make_unique<Source>(*this))->open(config, key_ring, settings));
+      CIDREL_RETURN_IF_ERROR(sources_.emplace_back(std::make_unique<Source>(*this))
+                                 ->open(config, key_ring, settings, *membership));
     }
     return {};
   }
@@ -152,15 +158,15 @@ class BatchSources final : public RequestChannel {
   struct Source final : CommitListener {
     explicit Source(BatchSources& channel) : owner(channel) {}
 
-    Status open(const Config& config, const KeyRing& key_ring, const ClusterSettings& settings) {
+    Status open(const Config& config, const KeyRing& key_ring, const ClusterSettings& settings,
+                const Membership& membership) {
       std::vector<SocketAddress> addresses;
-      for (const NodeConfig& replica : config.replicas) {
+      for (const NodeConfig& replica : list_member_configs(config, membership.voters)) {
         CIDREL_ASSIGN_OR_RETURN(addresses.emplace_back(), SocketAddress::resolve(replica.address));
       }
       const uint64_t incarnation = generate_random_integer();
-      UdpTransport::Parameters parameters{config.network,
-                                          compute_proxy_node_id(std::to_string(incarnation)),
-                                          static_cast<uint32_t>(addresses.size())};
+      UdpTransport::Parameters parameters{
+          config.network, compute_proxy_node_id(std::to_string(incarnation)), kMaxMembers};
       parameters.listen_address =
           (addresses[0].is_loopback() ? addresses[0] : addresses[0].to_wildcard())
               .to_ephemeral_port();
@@ -168,25 +174,27 @@ class BatchSources final : public RequestChannel {
                               UdpTransport::create(*owner.loop_, parameters, key_ring,
                                                    std::bind_front(&Source::handle_message, this)));
       for (ReplicaIndex replica = 0; replica < addresses.size(); ++replica) {
-        transport->set_replica_address(replica, addresses[replica]);
+        transport->set_replica_address(membership.voters[replica].slot, addresses[replica]);
       }
       gate.emplace(
           AgreementGate::Parameters{
               .name = "bench",
-              .replica_count = parameters.replica_count,
+              .membership = membership,
               .settings = settings,
               .get_peer_address =
                   [this](PeerId peer) { return transport->get_peer_address(peer).to_string(); }},
           *transport);
-      submitter = std::make_unique<Submitter>(parameters.replica_count, incarnation,
-                                              config.protocol, *gate, *this, owner.clock_.read());
+      router.emplace(*gate, nullptr).set_routes(membership.list_voter_slots());
+      submitter = std::make_unique<Submitter>(membership.get_voter_count(), incarnation,
+                                              config.protocol, *router, *this, owner.clock_.read());
       return {};
     }
 
     void handle_message(MonotonicTime now, PeerId sender, ByteView message) {
       const std::optional<ByteView> admitted = gate->admit_message(now, sender, message);
       if (admitted)
-        submitter->handle_message(owner.clock_.convert_to_reading(now), sender, *admitted);
+        submitter->handle_message(owner.clock_.convert_to_reading(now),
+                                  router->translate_source(sender), *admitted);
       poll_time = {};
     }
 
@@ -206,6 +214,7 @@ class BatchSources final : public RequestChannel {
     BatchSources& owner;
     std::unique_ptr<UdpTransport> transport;
     std::optional<AgreementGate> gate;
+    std::optional<PeerRouter> router;
     std::unique_ptr<Submitter> submitter;
     boost::unordered_flat_map<uint64_t, PendingRequest> pending_requests;  // By sequence.
     MonotonicTime poll_time;

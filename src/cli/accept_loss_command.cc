@@ -2,7 +2,9 @@
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/forced_voters.h"
 #include "cli/loss_report.h"
+#include "cli/membership_client.h"
 #include "clock/software_clock.h"
 #include "os/entropy.h"
 #include "protocol/recovery/loss_acceptance.h"
@@ -15,6 +17,7 @@ namespace {
 struct AcceptLossArguments {
   std::string config_path;
   bool is_confirmed = false;
+  std::optional<std::string> voter_names;
 };
 
 void print_plan(const Config& config, const ReplicaStatuses& statuses, ReplicaIndex source) {
@@ -157,8 +160,14 @@ Status send_plan(AdminClient& client, const NodeConfig& replica, const nlohmann:
   }
 }
 
+Result<Config> choose_voters(const AcceptLossArguments& arguments) {
+  if (!arguments.voter_names) return load_voter_config(arguments.config_path);
+  return force_voters(arguments.config_path, *arguments.voter_names,
+                      require_confirmation(arguments));
+}
+
 Status accept_loss(const AcceptLossArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const Config config, choose_voters(arguments));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const CheckpointDamages damages = fetch_checkpoint_damages(*client, config);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
@@ -210,6 +219,9 @@ void register_accept_loss_command(CliCommand& root, const CliContext& /*context*
   command.add_config_option(arguments->config_path);
   command.add_option("--confirm-data-loss", &arguments->is_confirmed,
                      "Give up the writes that the log lacks. Without it, only the plan is shown");
+  command.add_option(
+      "--voters", &arguments->voter_names,
+      "The members that take over, between commas, such as those of a standby region");
   command.set_action([arguments] { return accept_loss(*arguments); });
 }
 

@@ -7,6 +7,7 @@
 #include "cli/backup_sources.h"
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/membership_client.h"
 #include "cli/replica_survey.h"
 #include "clock/software_clock.h"
 #include "disk/posix_file_system.h"
@@ -87,7 +88,7 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
 }
 
 Status run_backup(const BackupArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
   // The client's comparison with the replicas' settings omits a key that does not load.
   CIDREL_RETURN_IF_ERROR(load_request_id_key(config));
   CIDREL_ASSIGN_OR_RETURN(const std::string key_text, read_text_file(config.request_id_key_file));

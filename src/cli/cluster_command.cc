@@ -44,6 +44,13 @@ void register_cluster_command(CliCommand& root, const CliContext&) {
   stop_node.add_option("node", node_name.get(), "The node's name").require();
   stop_node.set_action([=] { return stop_local_node(options->directory, *node_name); });
 
+  add_subcommand("add-replica", "Start a further replica as a learner")
+      .set_action([options]() -> Status {
+        CIDREL_ASSIGN_OR_RETURN(const std::string name, add_local_replica(options->directory));
+        fmt::print("{} is a learner; `cidrel member set-voters` makes it vote\n", name);
+        return {};
+      });
+
   add_subcommand("stop", "End every node, and keep the data").set_action([options] {
     return stop_local_cluster(options->directory);
   });

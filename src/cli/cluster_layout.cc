@@ -63,6 +63,21 @@ Result<Config> generate_config(const ClusterLayout& layout,
   return apply_settings(std::move(config), settings);
 }
 
+Result<Config> append_local_replica(Config config, uint64_t base_port) {
+  const uint64_t index = config.replicas.size();
+  const uint64_t port_offset = index / 10 * 20 + index % 10;
+  if (kReplicaMetricsOffset + port_offset >= kPortRangeSize)
+    return make_error("a local cluster has ports for {} replicas", index);
+  const auto get_address = [&](uint64_t offset) {
+    return format_host_port({"127.0.0.1", static_cast<uint16_t>(base_port + offset + port_offset)});
+  };
+  const std::string name = fmt::format("replica-{}", index);
+  config.replicas.push_back({name, std::string(1, "abc"[index % 3]),
+                             get_address(kReplicaNodeOffset), get_address(kReplicaMetricsOffset),
+                             "data/" + name});
+  return apply_settings(std::move(config), {});
+}
+
 Result<Config> apply_settings(Config config, const std::vector<std::string>& settings) {
   for (const std::string& setting : settings) {
     CIDREL_RETURN_IF_ERROR(apply_setting(config, setting));

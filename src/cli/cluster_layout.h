@@ -35,6 +35,10 @@ std::string get_config_path(const std::string& directory);
 Result<Config> generate_config(const ClusterLayout& layout,
                                const std::vector<std::string>& settings);
 
+// Appends the next replica to the `config` of a local cluster. Replicas from the tenth on have the
+// ports of the one ten before them, plus 20.
+Result<Config> append_local_replica(Config config, uint64_t base_port);
+
 // Returns `config` with each "KEY=VALUE" of `settings` applied, validated as a whole.
 Result<Config> apply_settings(Config config, const std::vector<std::string>& settings);
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "clock/software_clock.h"
+#include "config/member_config.h"
 #include "node/agreement_gate.h"
 
 namespace cidrel {
@@ -22,7 +23,8 @@ void add_client_mismatch(const AdminClient& client, json& status) {
   ClusterSettings settings;
   for (const auto& [name, value] : values.items()) settings.push_back({name, value});
   const std::string mismatch =
-      describe_mismatch(status.value("name", ""), settings, "this command", client.get_settings());
+      describe_mismatch(status.value("name", ""), settings, "this command",
+                        omit_added_replicas(client.get_settings(), settings));
   if (!mismatch.empty()) status["mismatches"].push_back(mismatch);
 }
 
@@ -61,6 +63,7 @@ class ClusterSurvey {
     for (const NodeConfig& node : config.list_nodes()) {
       listed_nodes_.push_back({node, {}});
       called_addresses_.insert(node.address);
+      called_names_.insert(node.name);
     }
   }
 
@@ -71,12 +74,15 @@ class ClusterSurvey {
     for (SurveyedNode& node : listed_nodes_) threads.emplace_back([&] { fetch_listed_node(node); });
     threads.clear();
 
-    for (size_t index = 0; index < listed_nodes_.size(); ++index) {
-      SurveyedNode& node = listed_nodes_[index];
-      check_activity(
-          node, active_replicas_.contains(index) || active_proxies_.contains(node.config.address));
+    for (SurveyedNode& node : listed_nodes_) {
+      check_activity(node, active_replicas_.contains(node.config.name) ||
+                               active_proxies_.contains(node.config.address));
     }
     std::vector<SurveyedNode> nodes = listed_nodes_;
+    for (SurveyedNode& member : unlisted_members_) {
+      check_activity(member, active_replicas_.contains(member.config.name));
+      nodes.push_back(member);
+    }
     for (auto& entry : unlisted_proxies_) {
       check_activity(entry.second, active_proxies_.contains(entry.first));
       // Such a proxy has exited, and nothing says that it will start again.
@@ -113,44 +119,61 @@ class ClusterSurvey {
     node.refusal = classify_refusal(result);
     node.status = convert_to_status(client_, node.config, std::move(result));
     take_active_peers(node.status);
-    const std::vector<NodeConfig> proxies = take_uncalled_proxies(node.status);
+    const std::vector<NodeConfig> configs = take_uncalled_nodes(node.status);
     auto results =
-        client_.call_all(proxies, "status", json::object(), deadline_ - read_monotonic_time());
+        client_.call_all(configs, "status", json::object(), deadline_ - read_monotonic_time());
     const std::lock_guard lock(mutex_);
-    for (size_t index = 0; index < proxies.size(); ++index) {
+    for (size_t index = 0; index < configs.size(); ++index) {
+      const NodeConfig& config = configs[index];
       const Refusal refusal = classify_refusal(results[index]);
-      SurveyedNode proxy{
-          proxies[index],
-          convert_to_status(client_, proxies[index], std::move(results[index]), false), refusal};
-      proxy.config.name = proxy.status.value("name", "");
-      proxy.status["unlisted_address"] = proxy.config.address;
-      proxy.status.erase("active_replicas");
-      unlisted_proxies_.emplace(proxies[index].address, std::move(proxy));
+      SurveyedNode unlisted{
+          config,
+          convert_to_status(client_, config, std::move(results[index]), config.is_replica()),
+          refusal};
+      unlisted.config.name = unlisted.status.value("name", "");
+      unlisted.status["unlisted_address"] = config.address;
+      for (const char* field : {"active_replicas", "active_proxies", "known_members",
+                                "known_proxies", "exited_proxies"})
+        unlisted.status.erase(field);
+      if (config.is_replica()) {
+        unlisted_members_.push_back(std::move(unlisted));
+      } else {
+        unlisted_proxies_.emplace(config.address, std::move(unlisted));
+      }
     }
   }
 
   void take_active_peers(json& status) {
     const std::lock_guard lock(mutex_);
-    active_replicas_.merge(status.value("active_replicas", std::set<size_t>()));
+    for (const json& name : status.value("active_replicas", json::array())) {
+      if (name.is_string())
+        active_replicas_.insert(name.get<std::string>());  // 0.3.0 lists indexes.
+    }
     active_proxies_.merge(status.value("active_proxies", std::map<std::string, std::string>()));
     status.erase("active_replicas");
     status.erase("active_proxies");
   }
 
-  std::vector<NodeConfig> take_uncalled_proxies(json& status) {
+  std::vector<NodeConfig> take_uncalled_nodes(json& status) {
     const std::lock_guard lock(mutex_);
-    std::vector<NodeConfig> proxies;
+    std::vector<NodeConfig> nodes;
+    for (const json& entry : status.value("known_members", json::array())) {
+      const Member member{entry.value("name", ""), entry.value("zone", ""),
+                          entry.value("address", "")};
+      if (called_names_.insert(member.name).second) nodes.push_back(find_member_config({}, member));
+    }
+    status.erase("known_members");
     for (const json& entry : status.value("known_proxies", json::array())) {
       NodeConfig proxy{entry.value("name", ""), entry.value("zone", ""),
                        entry.value("address", "")};
       if (proxy.name.empty()) proxy.name = proxy.address;
       known_proxies_[proxy.address].insert(entry.value("instance_id", ""));
-      if (called_addresses_.insert(proxy.address).second) proxies.push_back(std::move(proxy));
+      if (called_addresses_.insert(proxy.address).second) nodes.push_back(std::move(proxy));
     }
     exited_proxies_.merge(status.value("exited_proxies", std::set<std::string>()));
     status.erase("known_proxies");
     status.erase("exited_proxies");
-    return proxies;
+    return nodes;
   }
 
   AdminClient& client_;
@@ -159,7 +182,9 @@ class ClusterSurvey {
   std::vector<SurveyedNode> listed_nodes_;
   std::mutex mutex_;
   std::set<std::string> called_addresses_;
-  std::set<size_t> active_replicas_;  // Indexes of `listed_nodes_`, which begins with the replicas.
+  std::set<std::string> called_names_;
+  std::set<std::string> active_replicas_;
+  std::vector<SurveyedNode> unlisted_members_;
   std::map<std::string, std::string> active_proxies_;           // Instance IDs by address.
   std::map<std::string, SurveyedNode> unlisted_proxies_;        // By address.
   std::map<std::string, std::set<std::string>> known_proxies_;  // Instance IDs by address.

@@ -33,8 +33,9 @@ struct SurveyedNode {
   Refusal refusal = Refusal::kNone;
 };
 
-// Like fetch_node_statuses() for Config::list_nodes(), followed by the proxies that a replica knows
-// and `config` lacks. The status of such a proxy has its address under "unlisted_address".
+// Like fetch_node_statuses() for Config::list_nodes(), followed by the members and proxies that a
+// replica knows and `config` lacks. The status of such a node has its address under
+// "unlisted_address".
 std::vector<SurveyedNode> survey_cluster(AdminClient& client, const Config& config,
                                          Duration timeout = kActionStatusTimeout);
 // The same, but waits to survey again after a Refusal::kActive, which then means a running node.

@@ -5,6 +5,7 @@
 #include "config/config.h"
 #include "config/secrets.h"
 #include "disk/posix_file_system.h"
+#include "node/membership_discovery.h"
 #include "proxy/client_security.h"
 #include "proxy/tls_context.h"
 #include "replica/bootstrap_record.h"
@@ -34,21 +35,23 @@ Status check_stored_settings(const Config& config, ReplicaIndex index,
   const std::string& directory = config.replicas[index].data_directory;
   const Result<DirectoryIdentity> stored = read_directory_identity(*file_system, directory);
   if (!stored) return {};
+  const std::string& name = config.replicas[index].name;
+  CIDREL_ASSIGN_OR_RETURN(const Membership membership,
+                          load_membership(config, name, stored->replica_count));
+  const Member* member = membership.find_member(name);
+  const uint32_t replica_count = membership.get_voter_count();
+  const DirectoryIdentity identity{config.cluster_id, member ? member->slot : index, replica_count};
   // Without --name, the path may be that of another host, and hold another replica on this one.
-  if (!is_named && (stored->cluster_id != config.cluster_id || stored->replica_index != index))
+  if (!is_named &&
+      (stored->cluster_id != config.cluster_id || stored->replica_index != identity.replica_index))
     return {};
-  const auto replica_count = static_cast<uint32_t>(config.replicas.size());
-  if (*stored != DirectoryIdentity{config.cluster_id, index, replica_count}) {
-    return make_error(
-        "{} belongs to replica {} of {} in cluster {:?}, but the configuration describes replica "
-        "{} of {} in cluster {:?}",
-        directory, stored->replica_index, stored->replica_count, stored->cluster_id, index,
-        replica_count, config.cluster_id);
-  }
+  CIDREL_RETURN_IF_ERROR(
+      check_directory_identity(directory, *stored, identity, membership.get_generation()));
   ClusterDefinition definition{list_replica_names(config), &state_machine};
   CIDREL_ASSIGN_OR_RETURN(definition.request_id_key, load_request_id_key(config));
   CIDREL_RETURN_IF_ERROR(BootstrapRecord::open(
-      *file_system, directory, list_cluster_settings(definition), state_machine, replica_count));
+      *file_system, directory, select_settings(list_cluster_settings(definition), membership),
+      state_machine, replica_count));
   return {};
 }
 

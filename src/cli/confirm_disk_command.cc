@@ -2,6 +2,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/command.h"
+#include "cli/membership_client.h"
 #include "clock/software_clock.h"
 #include "replica/replica_status_json.h"
 
@@ -93,7 +94,7 @@ Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& 
 }
 
 Status confirm_disk(const ConfirmDiskArguments& arguments) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index,
                           config.find_replica_index(arguments.replica_name));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));

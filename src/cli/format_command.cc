@@ -40,6 +40,7 @@ Status format_replica(const FormatArguments& arguments) {
 }  // namespace
 
 Status format_data_directory(const Config& config, ReplicaIndex index) {
+  CIDREL_RETURN_IF_ERROR(check_replica_count(config.replicas.size()));
   const std::string& directory = config.replicas[index].data_directory;
   CIDREL_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
   return format_replica_directory(*create_posix_file_system(), directory,

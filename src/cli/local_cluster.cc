@@ -13,11 +13,14 @@
 #include "cli/config_check.h"
 #include "cli/format_command.h"
 #include "cli/local_nodes.h"
+#include "cli/membership_client.h"
 #include "clock/software_clock.h"
 #include "config/address.h"
 #include "config/secrets.h"
+#include "disk/posix_file_system.h"
 #include "net/rpc_client.h"
 #include "net/socket_address.h"
+#include "node/membership_file.h"
 #include "proxy/tls_context.h"
 
 namespace cidrel {
@@ -180,6 +183,20 @@ Error describe_failed_start(const Config& config, const std::vector<nlohmann::js
   return Error{text};
 }
 
+// The file also lists replicas that were removed, or have not been added.
+Config omit_nonmembers(Config config) {
+  std::optional<Membership> newest;
+  for (const NodeConfig& replica : config.replicas) {
+    const auto stored = read_membership(*create_posix_file_system(), replica.data_directory);
+    if (stored && *stored && (!newest || (*stored)->supersedes(*newest))) newest = *stored;
+  }
+  if (newest && newest->get_generation() > 0) {
+    std::erase_if(config.replicas,
+                  [&](const NodeConfig& replica) { return !newest->find_member(replica.name); });
+  }
+  return config;
+}
+
 Status start_nodes_until_serving(const Config& config) {
   CIDREL_RETURN_IF_ERROR(update_proxy_key_ring(config));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
@@ -228,7 +245,7 @@ Status start_nodes_until_serving(const Config& config) {
 Result<Config> start_local_cluster(const LocalClusterOptions& options) {
   const bool is_new = !is_present(get_config_path(options.directory));
   CIDREL_ASSIGN_OR_RETURN(Config config, open_cluster(options));
-  const Status status = start_nodes_until_serving(config);
+  const Status status = start_nodes_until_serving(omit_nonmembers(config));
   if (status) return config;
   // An existing cluster's nodes stay up: they may serve, and `accept-loss` needs them.
   if (is_new) CIDREL_RETURN_IF_ERROR(stop_local_cluster(options.directory));
@@ -249,6 +266,22 @@ Status start_local_node(const std::string& directory, const std::string& name) {
     const nlohmann::json status = fetch_node_statuses(*client, {node}, kStatusTimeout)[0];
     if (is_node_reachable(status) && !is_foreign_node(config, status)) return {};
   }
+}
+
+Result<std::string> add_local_replica(const std::string& directory) {
+  CIDREL_ASSIGN_OR_RETURN(MembershipClient client,
+                          MembershipClient::connect(get_config_path(directory)));
+  const std::vector<NodeConfig>& proxies = client.get_config().proxies;
+  if (proxies.empty()) return make_error("{} lists no proxy", client.get_config().path);
+  CIDREL_ASSIGN_OR_RETURN(
+      const Config config,
+      append_local_replica(client.get_config(), parse_host_port(proxies[0].client_address)->port));
+  const NodeConfig& replica = config.replicas.back();
+  // In this order, a repetition continues with the same replica.
+  CIDREL_RETURN_IF_ERROR(client.add_learner(replica));
+  CIDREL_RETURN_IF_ERROR(save_config(config));
+  CIDREL_RETURN_IF_ERROR(start_local_node(directory, replica.name));
+  return replica.name;
 }
 
 Status stop_local_node(const std::string& directory, const std::string& name) {

@@ -30,6 +30,8 @@ struct LocalClusterOptions {
 Result<Config> start_local_cluster(const LocalClusterOptions& options);
 // Returns once the node's process runs. Succeeds if it ran already.
 Status start_local_node(const std::string& directory, const std::string& name);
+// Adds a replica to the file, makes it a learner and starts it. Returns its name.
+Result<std::string> add_local_replica(const std::string& directory);
 // Sends SIGTERM, and returns once the process has ended.
 Status stop_local_node(const std::string& directory, const std::string& name);
 // Returns once every process has ended, paused ones too.

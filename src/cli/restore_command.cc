@@ -71,6 +71,7 @@ Status run_restore(const RestoreArguments& arguments, const StateMachine& state_
     CIDREL_ASSIGN_OR_RETURN(source_lock, lock_directory(source.stored->directory));
   }
 
+  CIDREL_RETURN_IF_ERROR(check_replica_count(config.replicas.size()));
   for (const std::string& name : arguments.node_names) {
     CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(name));
     const std::string& directory = config.replicas[index].data_directory;

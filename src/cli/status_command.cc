@@ -23,6 +23,7 @@ struct StatusArguments {
 
 struct Sample {
   MonotonicTime time;
+  size_t replica_count = 0;    // They come first.
   std::vector<Json> statuses;  // Replicas, then proxies.
 };
 
@@ -94,8 +95,7 @@ std::string format_mismatches(const Sample& sample) {
   return text.empty() ? text : '\n' + text;
 }
 
-std::string format_cluster(const Config& config, const Sample& current,
-                           const std::optional<Sample>& previous) {
+std::string format_cluster(const Sample& current, const std::optional<Sample>& previous) {
   const std::vector<Column> replica_columns = {{"REPLICA", "name"},
                                                {"ZONE", "zone"},
                                                {"PID", "pid"},
@@ -110,7 +110,7 @@ std::string format_cluster(const Config& config, const Sample& current,
                                              {"CLIENT ADDRESS", "client_address"},
                                              {"FAST", "fast_commits", "FAST/S"},
                                              {"SLOW", "slow_commits", "SLOW/S"}};
-  const size_t replica_count = config.replicas.size();
+  const size_t replica_count = current.replica_count;
   return format_nodes(replica_columns, 0, replica_count, current, previous) + '\n' +
          format_nodes(proxy_columns, replica_count, current.statuses.size(), current, previous) +
          format_mismatches(current);
@@ -123,7 +123,10 @@ Status show_status(const StatusArguments& arguments) {
   std::optional<Sample> previous;
   while (true) {
     Sample current{.time = read_monotonic_time()};
-    for (SurveyedNode& node : survey_cluster(*client, config, kStatusTimeout)) {
+    std::vector<SurveyedNode> nodes = survey_cluster(*client, config, kStatusTimeout);
+    std::ranges::stable_partition(nodes, &NodeConfig::is_replica, &SurveyedNode::config);
+    for (SurveyedNode& node : nodes) {
+      current.replica_count += node.config.is_replica();
       current.statuses.push_back(std::move(node.status));
     }
     if (arguments.is_json) {
@@ -132,7 +135,7 @@ Status show_status(const StatusArguments& arguments) {
     } else {
       constexpr const char* kClearScreen = "\x1b[H\x1b[2J";
       if (arguments.is_watching) fmt::print("{}", is_terminal ? kClearScreen : "\n");
-      fmt::print("{}", format_cluster(config, current, previous));
+      fmt::print("{}", format_cluster(current, previous));
     }
     if (std::fflush(stdout) != 0) return make_system_error(errno, "cannot write the status");
     if (!arguments.is_watching) return {};

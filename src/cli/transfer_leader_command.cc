@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/membership_client.h"
 #include "cli/replica_survey.h"
 #include "clock/software_clock.h"
 
@@ -32,7 +33,7 @@ Result<nlohmann::json> request_transfer(AdminClient& client, const NodeConfig& l
 }
 
 Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
   std::optional<ReplicaIndex> successor;
   nlohmann::json request{{"successor", nullptr}};
   if (arguments.successor_name) {

@@ -7,3 +7,5 @@ cidrel_add_library(config
   cidrel_storage
   cidrel_wal
 )
+set_source_files_properties(release.cc PROPERTIES
+  COMPILE_DEFINITIONS CIDREL_VERSION="${PROJECT_VERSION}")

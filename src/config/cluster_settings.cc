@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "config/config.h"
+#include "protocol/types/membership.h"
 #include "protocol/types/messages.h"
+#include "state/command_table.h"
 #include "state/key_hasher.h"
 #include "state/program_identity.h"
 
@@ -25,9 +27,14 @@ ClusterSettings list_cluster_settings(const ClusterDefinition& definition) {
     settings.push_back({.name = "state_machine",
                         .value = std::string(state_machine->get_name()),
                         .is_permanent = true});
-    settings.push_back(
-        {.name = "command_fingerprint",
-         .value = fmt::format("{:016x}", compute_command_fingerprint(*state_machine))});
+    const uint32_t max_version = CommandTable(*state_machine).get_max_execution_version();
+    for (uint32_t version = 1; version <= max_version; ++version) {
+      settings.push_back(
+          {.name = version == 1 ? "command_fingerprint"
+                                : fmt::format("command_fingerprint_{}", version),
+           .value = fmt::format("{:016x}", compute_command_fingerprint(*state_machine, version)),
+           .min_execution_version = version});
+    }
     const ProgramIdentity identity(*state_machine, definition.compatible_programs);
     settings.push_back({.name = "program", .value = format_program(identity.get_logged_program())});
   }
@@ -41,6 +48,29 @@ ClusterSettings list_cluster_settings(const ClusterDefinition& definition) {
     settings.push_back({.name = "durability",
                         .value = definition.durability == Durability::kDisk ? "disk" : "memory",
                         .is_replica_only = true});
+  }
+  return settings;
+}
+
+ClusterSettings select_settings(ClusterSettings settings, const Membership& membership) {
+  for (ClusterSetting& setting : settings) {
+    if (setting.name == "replicas")
+      setting.value = fmt::to_string(fmt::join(list_member_names(membership.voters), ","));
+  }
+  std::erase_if(settings, [&](const ClusterSetting& setting) {
+    return setting.min_execution_version > membership.versions.execution ||
+           (setting.name == "replicas" && membership.get_generation() > 0);
+  });
+  return settings;
+}
+
+ClusterSettings omit_added_replicas(ClusterSettings settings,
+                                    const ClusterSettings& reference_settings) {
+  const auto listed = std::ranges::find(settings, "replicas", &ClusterSetting::name);
+  const auto founders = std::ranges::find(reference_settings, "replicas", &ClusterSetting::name);
+  if (listed != settings.end() && founders != reference_settings.end() &&
+      listed->value.starts_with(founders->value + ',')) {
+    listed->value = founders->value;
   }
   return settings;
 }

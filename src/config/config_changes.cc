@@ -59,6 +59,9 @@ std::vector<std::string> list_setting_differences(const SettingValues& actual,
   std::vector<std::string> differences;
   for (const auto& [key, value] : all_values) {
     if (get_value(actual, key) == get_value(expected, key)) continue;
+    // The log names the members, so files may list different ones.
+    const bool is_of_replica = key.ends_with(".address") || key.ends_with(".zone");
+    if (is_of_replica && actual.contains(key) != expected.contains(key)) continue;
     differences.push_back(fmt::format("{} is {}, not {}", key,
                                       redact_url_credentials(get_value(actual, key)),
                                       redact_url_credentials(get_value(expected, key))));

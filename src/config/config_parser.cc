@@ -129,9 +129,7 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   check_identifier(reader, "cluster_id", config.cluster_id);
   check_present(reader, "secrets.key_ring_file", config.key_ring_file);
   check_present(reader, "secrets.request_id_key_file", config.request_id_key_file);
-  if (const Status status = check_replica_count(replica_tables.size()); !status) {
-    reader.reject_key("replicas", status.get_error().message);
-  }
+  if (replica_tables.empty()) reader.reject_key("replicas", "expected at least one table");
   if (config.protocol.injected_late_percent > 0 && !config.enable_faults) {
     reader.reject_key("protocol.injected_late_percent", "needs enable_faults = true");
   }

@@ -33,10 +33,9 @@ HistoryOptions fit_segments_to_retention(HistoryOptions options) {
 
 std::shared_ptr<GuardedStore> create_guarded_store(const HistoryEnvironment& environment) {
   if (!environment.archive_store) return nullptr;
-  return std::make_shared<GuardedStore>(
-      environment.archive_store, environment.file_system,
-      join_path(environment.directory, kArchiveMarkerName), environment.peers,
-      list_peers(environment.replica_index, environment.replica_count));
+  return std::make_shared<GuardedStore>(environment.archive_store, environment.file_system,
+                                        join_path(environment.directory, kArchiveMarkerName),
+                                        environment.peers, environment.peer_list);
 }
 
 // With an outdated configuration, a replica would trim entries that its archive never gets.
@@ -61,10 +60,9 @@ constexpr std::string_view kArchiveLocationMethod = "history.archive_location";
 
 // A replaced disk has no record of the archive. Returns nothing if no peer answers, and otherwise
 // the archive of any peer that has one.
-std::optional<Bytes> find_peer_archive(PeerRpcClient& client,
-                                       const std::vector<ReplicaIndex>& peers) {
+std::optional<Bytes> find_peer_archive(PeerRpcClient& client, const PeerList& peers) {
   std::optional<Bytes> location;
-  for (const ReplicaIndex peer : peers) {
+  for (const ReplicaIndex peer : peers.list_peers()) {
     if (Result<Bytes> answer = client.call(peer, kArchiveLocationMethod, {})) location = *answer;
     if (location && !location->empty()) break;
   }
@@ -86,8 +84,7 @@ class OpenHistory final : public History {
         checker_(create_checker(environment)),
         orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes,
                  archive_ ? std::bind_front(&OpenHistory::read_for_repair, this) : HistorySource()),
-        repair_(catalog_, get_source(), environment.peers,
-                list_peers(environment.replica_index, environment.replica_count), options_,
+        repair_(catalog_, get_source(), environment.peers, environment.peer_list, options_,
                 std::bind_front(&OpenHistory::read_for_repair, this), checker_.get()),
         retention_(catalog_, options_, checker_.get(), repair_),
         staging_(catalog_, repair_, environment.staging_directory, options_,
@@ -102,11 +99,10 @@ class OpenHistory final : public History {
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
                    options_.scrub_interval, options_.retry_interval, TaskPriority::kScrub),
         download_(staging_, repair_, environment.runner_factory, options_) {
-    if (!archive_ && options_.retention_bytes > 0 && environment.replica_count > 1 &&
+    if (!archive_ && options_.retention_bytes > 0 && !environment.peer_list.is_empty() &&
         options_.archive.abandoned_location.empty()) {
       find_peer_archive_ =
-          std::bind_front(find_peer_archive, std::ref(environment.peers),
-                          list_peers(environment.replica_index, environment.replica_count));
+          std::bind_front(find_peer_archive, std::ref(environment.peers), environment.peer_list);
       peer_archive_job_.emplace(environment.runner_factory, "archive-check",
                                 "history_archive_failed", options_.retry_interval,
                                 options_.retry_interval, TaskPriority::kBackground);
@@ -125,7 +121,7 @@ class OpenHistory final : public History {
                              /*audit=*/nullptr,
                              ArchiveReadPolicy{.skips_initial_gap = true, .allows_unproven = true});
     archiver_.emplace(*archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
-                      *checker_, repair_, get_log_identity, options_, environment.replica_index,
+                      *checker_, repair_, get_log_identity, options_, environment.peer_list,
                       environment.runner_factory);
   }
 

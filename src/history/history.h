@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/metrics.h"
+#include "base/peer_order.h"
 #include "base/task_runner.h"
 #include "disk/file_system.h"
 #include "history/types/history_options.h"
@@ -23,6 +24,7 @@ struct HistoryEnvironment {
   std::string cluster_id;  // Text that is valid in a file name. It prefixes the archive's keys.
   ReplicaIndex replica_index = 0;
   uint32_t replica_count = 1;
+  PeerList peer_list{replica_index, replica_count};
   // Replaces the store that the options name. The simulator shares one between its replicas.
   std::shared_ptr<ObjectStore> archive_store;
   // For stage_through(), which creates it. On the same file system.

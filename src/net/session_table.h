@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/member_slot.h"
 #include "base/metrics.h"
 #include "base/types.h"
 #include "net/datagram_receiver.h"
@@ -64,7 +65,7 @@ class SessionTable {
   boost::unordered_flat_map<SessionId, std::unique_ptr<Session>, SessionIdHash> sessions_;
   boost::unordered_flat_map<uint32_t, const Session*> proxies_;  // By PeerId.
   std::map<NodeId, OldSender> old_senders_;  // Unauthenticated, so only for reports.
-  PeerId next_proxy_id_{kMaxReplicas};
+  PeerId next_proxy_id_ = kFirstProxyPeer;
   std::array<uint64_t, kRejectionCount> rejection_counts_{};
   std::array<LogLimiter, kRejectionCount> log_limiters_{};
 };

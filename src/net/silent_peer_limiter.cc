@@ -13,7 +13,7 @@ bool SilentPeerLimiter::admit_for_silent_peer(MonotonicTime now, PeerId destinat
     return true;
   }
   // A proxy needs no probe, because it always sends first.
-  if (destination.value < kMaxReplicas && message_size <= kMaxProbeBytes &&
+  if (destination.value < kMaxMembers && message_size <= kMaxProbeBytes &&
       now >= next_probe_times_[destination.value]) {
     next_probe_times_[destination.value] = now + kProbeInterval;
     return true;

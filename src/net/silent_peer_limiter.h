@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 
+#include "base/member_slot.h"
 #include "base/time.h"
 #include "base/types.h"
 
@@ -39,7 +40,7 @@ class SilentPeerLimiter {
   std::function<int64_t()> read_allowance_;
   int64_t allowance_bytes_ = 0;
   MonotonicTime next_sample_time_;
-  std::array<MonotonicTime, kMaxReplicas> next_probe_times_{};
+  std::array<MonotonicTime, kMaxMembers> next_probe_times_{};
   uint64_t drop_count_ = 0;
 };
 

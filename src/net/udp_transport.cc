@@ -74,7 +74,7 @@ PeerRoute UdpTransport::find_route(PeerId peer) const {
 
 bool UdpTransport::admit_message(const PeerRoute& route, ByteView message) {
   if (route.address.get_family() == AF_UNSPEC) return false;
-  const MonotonicTime last_receive_time = route.peer.value < kMaxReplicas
+  const MonotonicTime last_receive_time = route.peer.value < kMaxMembers
                                               ? replica_receive_times_[route.peer.value]
                                               : sessions_.find_proxy(route.peer)->last_receive_time;
   return silent_peer_limiter_.admit_message(iteration_time_, route.peer, last_receive_time,
@@ -85,7 +85,7 @@ void UdpTransport::handle_datagram(const ReceivedDatagram& datagram, ByteView fr
   const MonotonicTime now = read_monotonic_time();
   const SessionTable::Session* session = sessions_.accept_datagram(now, datagram);
   if (session == nullptr) return;
-  if (session->peer_id.value < kMaxReplicas) replica_receive_times_[session->peer_id.value] = now;
+  if (session->peer_id.value < kMaxMembers) replica_receive_times_[session->peer_id.value] = now;
   if (probe_path(now, session->peer_id, frames)) return;
   if (link_emulator_.is_active()) {
     link_emulator_.enqueue_datagram(datagram.arrival_time, session->node_id, session->peer_id,

@@ -90,7 +90,7 @@ class UdpTransport final : public MessageSender {
   LinkEmulator link_emulator_;
   PathProber prober_;
   SilentPeerLimiter silent_peer_limiter_;
-  std::array<MonotonicTime, kMaxReplicas> replica_receive_times_{};
+  std::array<MonotonicTime, kMaxMembers> replica_receive_times_{};
   MonotonicTime iteration_time_;  // Of the last finish_iteration().
   uint64_t sent_message_count_ = 0;
   uint64_t received_message_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "config/secrets.h"
 #include "node/json_text.h"
+#include "node/membership_discovery.h"
 #include "os/descriptor.h"
 
 namespace cidrel {
@@ -15,7 +16,8 @@ Result<KeyRing> load_cluster_key_ring(const Config& config, KeyScope scope) {
 }
 
 bool requires_agreement(std::string_view method) {
-  return method != "status" && method != "metrics" && method != "fault";
+  return method != "status" && method != "metrics" && method != "fault" &&
+         method != kMembershipMethod;
 }
 
 AdminClient::AdminClient(const KeyRing& key_ring, ClusterSettings settings)

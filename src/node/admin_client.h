@@ -25,7 +25,8 @@ bool requires_agreement(std::string_view method);
 // Every node has these methods:
 //   status   name, zone, reachable, pid, ready, reason, key_fingerprints (the sending key first),
 //            instance_id, settings, mismatches, known_proxies, active_proxies (by address),
-//            exited_proxies (instance IDs), active_replicas (indexes), and the fields of its role
+//            exited_proxies (instance IDs), active_replicas (names), release, the versions,
+//            generation, voters, learners, and the fields of its role
 //   metrics  an object from `name{labels}` to a number, or for a histogram to its count and its
 //            sum, p50, p99, p999 and maximum in seconds
 //   reload   rereads the key ring and the replicas' addresses; responds with the new status

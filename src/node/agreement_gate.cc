@@ -10,7 +10,9 @@
 namespace cidrel {
 namespace {
 
-constexpr Duration kAnnouncementInterval = 500ms;
+// Commits wait for a node that has missed the announcement of a generation.
+constexpr Duration kMinAnnouncementInterval = 4ms;
+constexpr Duration kMaxAnnouncementInterval = 500ms;
 constexpr Duration kMismatchTimeout = 3s;
 constexpr size_t kMaxPeerCount = 4096;
 
@@ -27,20 +29,57 @@ struct Announcement {
   CIDREL_FIELDS(marker, needs_answer, name, zone, settings)
 };
 
-uint64_t compute_fingerprint(ClusterSettings settings, bool is_between_replicas) {
+uint64_t compute_fingerprint(ClusterSettings settings, const Membership& membership,
+                             bool is_between_replicas) {
   if (!is_between_replicas) std::erase_if(settings, std::mem_fn(&ClusterSetting::is_replica_only));
-  return compute_checksum(encode_values(settings));
+  return compute_checksum(
+      encode_values(settings, membership.first_view, membership.seal, membership.versions));
 }
 
-bool is_proxy(PeerId peer) { return peer.value >= kMaxReplicas; }
+bool is_proxy(PeerId peer) { return !is_member(peer); }
 
 }  // namespace
 
 AgreementGate::AgreementGate(Parameters parameters, MessageSender& transport)
-    : parameters_(std::move(parameters)),
-      transport_(transport),
-      proxy_fingerprint_(compute_fingerprint(parameters_.settings, false)),
-      replica_fingerprint_(compute_fingerprint(parameters_.settings, parameters_.is_replica)) {}
+    : parameters_(std::move(parameters)), transport_(transport) {
+  update_fingerprints();
+}
+
+void AgreementGate::update_fingerprints() {
+  settings_ = select_settings(parameters_.settings, get_membership());
+  proxy_fingerprint_ = compute_fingerprint(settings_, get_membership(), false);
+  replica_fingerprint_ = compute_fingerprint(settings_, get_membership(), parameters_.is_replica);
+}
+
+void AgreementGate::set_membership(const Membership& membership) {
+  parameters_.membership = membership;
+  const uint64_t previous_fingerprint = proxy_fingerprint_;
+  update_fingerprints();
+  if (!parameters_.is_replica || proxy_fingerprint_ == previous_fingerprint) return;
+  for (const Member& member : membership.list_members()) {
+    if (member.name != parameters_.name) send_announcement(PeerId{member.slot}, false);
+  }
+  for (auto& [id, peer] : peers_) {
+    peer.next_announcement_time = {};
+    peer.announcement_interval = {};
+    if (is_proxy(PeerId{id}) && peer.last_receive_time + kActivityTimeout > agreement_time_)
+      send_announcement(PeerId{id}, false);
+  }
+}
+
+// Voters that an accepted loss has replaced may still serve each other, and send nothing here.
+void AgreementGate::announce_to_silent_members(MonotonicTime now) {
+  next_silence_check_time_ = now + kMaxAnnouncementInterval;
+  if (!parameters_.is_replica || get_membership().get_generation() == 0) return;
+  for (const Member& member : get_membership().list_members()) {
+    const auto entry = peers_.find(member.slot);
+    if (member.name != parameters_.name &&
+        (entry == peers_.end() ||
+         entry->second.last_receive_time < now - kMaxAnnouncementInterval)) {
+      send_announcement(PeerId{member.slot}, true);
+    }
+  }
+}
 
 uint64_t AgreementGate::get_fingerprint(PeerId peer) const {
   return is_proxy(peer) ? proxy_fingerprint_ : replica_fingerprint_;
@@ -78,10 +117,19 @@ std::optional<ByteView> AgreementGate::admit_message(MonotonicTime now, PeerId s
       return std::nullopt;
     }
     CIDREL_PROBE("agreement.message_refused");
+  } else if (is_member(source)) {
+    agreement_time_ = now;
+    peer.announcement_interval = {};
+    if (now >= next_silence_check_time_) [[unlikely]]
+      announce_to_silent_members(now);
   }
   if ((!is_agreed || (is_proxy(source) && peer.name.empty())) && now >= peer.next_announcement_time)
       [[unlikely]] {
-    peer.next_announcement_time = now + kAnnouncementInterval;
+    peer.announcement_interval =
+        is_agreed ? kMaxAnnouncementInterval
+                  : std::clamp(2 * peer.announcement_interval, kMinAnnouncementInterval,
+                               kMaxAnnouncementInterval);
+    peer.next_announcement_time = now + peer.announcement_interval;
     send_announcement(source, true);
   }
   return is_agreed ? std::optional(bytes.substr(0, message_size)) : std::nullopt;
@@ -100,8 +148,9 @@ void AgreementGate::send_announcement(PeerId destination, bool needs_answer) {
   transport_.send(destination, encode_values(Announcement{.needs_answer = needs_answer,
                                                           .name = parameters_.name,
                                                           .zone = parameters_.zone,
-                                                          .settings = parameters_.settings},
-                                             parameters_.instance_id));
+                                                          .settings = settings_},
+                                             parameters_.instance_id, /*is_exit=*/false,
+                                             encode_values(get_membership())));
 }
 
 void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& peer,
@@ -117,33 +166,39 @@ void AgreementGate::handle_announcement(MonotonicTime now, PeerId source, Peer& 
   }
   peer.name = std::move(announcement.name);
   peer.zone = std::move(announcement.zone);
-  compare_settings(now, source, peer, announcement.settings);
+  ByteView encoded_membership;
+  if (compare_settings(now, source, peer, announcement.settings) && is_member(source) &&
+      reader.read(encoded_membership)) {
+    const std::optional<Membership> membership = decode_membership(encoded_membership);
+    if (membership && membership->supersedes(get_membership()))
+      parameters_.handle_membership(*membership);
+  }
   if (announcement.needs_answer) send_announcement(source, false);
 }
 
-void AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& peer,
+bool AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& peer,
                                      const ClusterSettings& settings) const {
   const std::string_view kind = is_proxy(source) ? "the proxy" : "the replica";
   const std::string subject = fmt::format("{} at {}", peer.name.empty() ? kind : peer.name,
                                           parameters_.get_peer_address(source));
-  std::string mismatch =
-      describe_mismatch(subject, settings, parameters_.name, parameters_.settings);
-  if (mismatch.empty()) return;
+  std::string mismatch = describe_mismatch(subject, settings, parameters_.name, settings_);
+  if (mismatch.empty()) return true;
   if (mismatch != peer.mismatch || now >= peer.mismatch_expiry_time) {
     log_event(LogLevel::kError, "settings_mismatch", "{}; its messages are refused", mismatch);
   }
   peer.mismatch = std::move(mismatch);
   peer.mismatch_expiry_time = now + kMismatchTimeout;
+  return false;
 }
 
 void AgreementGate::announce_exit() {
   // Replicas do not list a sender that has no zone.
   const bool is_exit = true;
   const Bytes announcement =
-      encode_values(Announcement{.name = parameters_.name, .settings = parameters_.settings},
+      encode_values(Announcement{.name = parameters_.name, .settings = settings_},
                     parameters_.instance_id, is_exit);
-  for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
-    transport_.send(PeerId{replica}, announcement);
+  for (const Member& member : get_membership().list_members()) {
+    transport_.send(PeerId{member.slot}, announcement);
   }
 }
 
@@ -167,17 +222,21 @@ std::optional<std::string_view> AgreementGate::find_proxy_name(PeerId proxy) con
   return entry->second.name;
 }
 
-std::string_view AgreementGate::get_proxy_zone(PeerId proxy) const {
-  const auto entry = peers_.find(proxy.value);
+std::string_view AgreementGate::get_peer_zone(PeerId peer) const {
+  for (const auto* members : {&get_membership().voters, &get_membership().learners}) {
+    const auto member = std::ranges::find(*members, peer.value, &Member::slot);
+    if (member != members->end()) return member->zone;
+  }
+  const auto entry = peers_.find(peer.value);
   return entry == peers_.end() ? std::string_view() : entry->second.zone;
 }
 
-std::vector<ReplicaIndex> AgreementGate::list_active_replicas(MonotonicTime now) const {
-  std::vector<ReplicaIndex> replicas;
-  for (ReplicaIndex replica = 0; replica < parameters_.replica_count; ++replica) {
-    const auto entry = peers_.find(replica);
+std::vector<std::string> AgreementGate::list_active_replicas(MonotonicTime now) const {
+  std::vector<std::string> replicas;
+  for (const Member& member : get_membership().list_members()) {
+    const auto entry = peers_.find(member.slot);
     if (entry != peers_.end() && now - entry->second.last_receive_time <= kActivityTimeout) {
-      replicas.push_back(replica);
+      replicas.push_back(member.name);
     }
   }
   return replicas;

@@ -8,15 +8,17 @@
 #include "base/message_sender.h"
 #include "base/time.h"
 #include "config/cluster_settings.h"
+#include "protocol/types/membership.h"
 
 namespace cidrel {
 
 // Sits between a node and its transport, and passes only messages of nodes with the same
-// ClusterSettings. So no quorum includes, or is counted by, a node that disagrees.
+// ClusterSettings, generation and versions. So no quorum includes, or is counted by, a node that
+// disagrees.
 //
-// Each message ends with a fingerprint of its sender's settings. When that differs, or the sender
-// is a proxy that is new to this replica, the two nodes exchange announcements, which have their
-// names and settings. Deterministic and not thread-safe.
+// Each message ends with a fingerprint of those. When that differs, or the sender is a proxy that
+// is new to this replica, the two nodes exchange announcements, which have their names, settings
+// and Memberships. So the one that is behind catches up. Deterministic and not thread-safe.
 class AgreementGate final : public MessageSender {
  public:
   static constexpr size_t kFingerprintBytes = sizeof(uint64_t);
@@ -31,11 +33,13 @@ class AgreementGate final : public MessageSender {
     std::string name;
     std::string zone;  // Empty for a load generator, which replicas do not list as a proxy.
     bool is_replica = false;
-    uint32_t replica_count = 0;
-    ClusterSettings settings;
+    Membership membership;
+    ClusterSettings settings;  // For select_settings().
     // Returns "host:port" of the source of the current message.
     std::function<std::string(PeerId)> get_peer_address;
     std::string instance_id;  // Of this process.
+    // Gets a member's Membership that supersedes this node's. It may call set_membership().
+    std::function<void(const Membership&)> handle_membership = [](const Membership&) {};
   };
 
   struct KnownProxy {
@@ -46,6 +50,14 @@ class AgreementGate final : public MessageSender {
   };
 
   AgreementGate(Parameters parameters, MessageSender& transport);
+
+  const Membership& get_membership() const { return parameters_.membership; }
+  // Those that count under that Membership.
+  const ClusterSettings& get_settings() const { return settings_; }
+  // A replica announces it to the members and to its active proxies.
+  void set_membership(const Membership& membership);
+  // When a member's message last passed.
+  MonotonicTime get_agreement_time() const { return agreement_time_; }
 
   // `message` is at least kFingerprintBytes below kMaxMessageBytes.
   void send(PeerId destination, ByteView message) override;
@@ -66,10 +78,10 @@ class AgreementGate final : public MessageSender {
   const std::vector<std::string>& get_exited_proxies() const { return exited_proxies_; }
   // Returns "" until the announcement of `proxy` arrives, and nothing if it is not to be listed.
   std::optional<std::string_view> find_proxy_name(PeerId proxy) const;
-  // Returns "" until the announcement of `proxy` arrives.
-  std::string_view get_proxy_zone(PeerId proxy) const;
-  // The replicas that have sent to this node within kActivityTimeout, whatever their settings.
-  std::vector<ReplicaIndex> list_active_replicas(MonotonicTime now) const;
+  // For a proxy, it returns "" until its announcement arrives.
+  std::string_view get_peer_zone(PeerId peer) const;
+  // The members that have sent to this node within kActivityTimeout, whatever their settings.
+  std::vector<std::string> list_active_replicas(MonotonicTime now) const;
 
   static bool is_announcement(ByteView bytes);
 
@@ -81,6 +93,7 @@ class AgreementGate final : public MessageSender {
     std::string instance_id;
     MonotonicTime last_receive_time;
     MonotonicTime next_announcement_time;
+    Duration announcement_interval{};
     std::string mismatch;
     MonotonicTime mismatch_expiry_time;
 
@@ -88,18 +101,24 @@ class AgreementGate final : public MessageSender {
     bool is_listed() const { return name.empty() || !zone.empty(); }
   };
 
+  void update_fingerprints();
+  void announce_to_silent_members(MonotonicTime now);
   uint64_t get_fingerprint(PeerId peer) const;
   ByteView append_fingerprint(PeerId destination, ByteView message);
   Peer& find_or_add_peer(PeerId source);
   void send_announcement(PeerId destination, bool needs_answer);
   void handle_announcement(MonotonicTime now, PeerId source, Peer& peer, ByteView bytes);
-  void compare_settings(MonotonicTime now, PeerId source, Peer& peer,
+  // Returns whether they agree.
+  bool compare_settings(MonotonicTime now, PeerId source, Peer& peer,
                         const ClusterSettings& settings) const;
 
-  const Parameters parameters_;
+  Parameters parameters_;
   MessageSender& transport_;
-  const uint64_t proxy_fingerprint_;                 // For messages to and from proxies.
-  const uint64_t replica_fingerprint_;               // For messages to and from replicas.
+  ClusterSettings settings_;
+  MonotonicTime agreement_time_ = MonotonicTime::min();
+  MonotonicTime next_silence_check_time_;
+  uint64_t proxy_fingerprint_ = 0;                   // For messages to and from proxies.
+  uint64_t replica_fingerprint_ = 0;                 // For messages to and from replicas.
   boost::unordered_flat_map<uint32_t, Peer> peers_;  // By PeerId.
   std::vector<std::string> exited_proxies_;
   Bytes buffer_;

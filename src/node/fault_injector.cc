@@ -55,6 +55,11 @@ Status FaultInjector::merge_plan(const FaultPlan& plan) {
   return {};
 }
 
+void FaultInjector::set_members(std::vector<NodeConfig> members) {
+  members_ = std::move(members);
+  if (config_.enable_faults) apply_plan();
+}
+
 void FaultInjector::apply_plan() {
   if (const FaultChange fault = plan_.get_clock_fault(node_name_); fault != clock_fault_) {
     clock_fault_ = fault;
@@ -67,7 +72,7 @@ void FaultInjector::apply_plan() {
   NodeNames senders = plan_.list_named_nodes();
   senders.insert(node_name_);
   for (const std::string& sender : senders) {
-    links.by_sender[find_node_id(config_, sender)] = plan_.get_link_conditions(sender, node_name_);
+    links.by_sender[find_node_id(members_, sender)] = plan_.get_link_conditions(sender, node_name_);
   }
   transport_.set_link_faults(std::move(links));
 }
@@ -89,10 +94,10 @@ Status FaultInjector::emulate_link(const std::string& sender, const std::string&
   return make_system_error(ETIMEDOUT, "an injected fault cuts {} from {}", sender, receiver);
 }
 
-NodeId find_node_id(const Config& config, const std::string& name) {
-  const auto replica = std::ranges::find(config.replicas, name, &NodeConfig::name);
-  return replica == config.replicas.end() ? compute_proxy_node_id(name)
-                                          : static_cast<NodeId>(replica - config.replicas.begin());
+NodeId find_node_id(const std::vector<NodeConfig>& members, const std::string& name) {
+  const auto replica = std::ranges::find(members, name, &NodeConfig::name);
+  return replica == members.end() ? compute_proxy_node_id(name)
+                                  : static_cast<NodeId>(replica - members.begin());
 }
 
 }  // namespace cidrel

@@ -22,6 +22,8 @@ class FaultInjector {
   FaultInjector(const Config& config, std::string node_name, EventLoop& loop, SoftwareClock& clock,
                 UdpTransport& transport);
 
+  // On the loop's thread. `members` is indexed by MemberSlot.
+  void set_members(std::vector<NodeConfig> members);
   // On the loop's thread. Fails unless faults are enabled.
   Status merge_plan(const FaultPlan& plan);
 
@@ -36,6 +38,7 @@ class FaultInjector {
 
   const Config& config_;
   const std::string node_name_;
+  std::vector<NodeConfig> members_ = config_.replicas;
   SoftwareClock& clock_;
   UdpTransport& transport_;
   FaultChange clock_fault_;
@@ -44,7 +47,7 @@ class FaultInjector {
   std::unique_ptr<TaskRunner> file_reader_;
 };
 
-// Returns the ID that the node `name` has in datagrams. Any name but a replica's is a proxy's.
-NodeId find_node_id(const Config& config, const std::string& name);
+// Returns the ID that the node `name` has in datagrams. Any name but a member's is a proxy's.
+NodeId find_node_id(const std::vector<NodeConfig>& members, const std::string& name);
 
 }  // namespace cidrel

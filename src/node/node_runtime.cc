@@ -1,5 +1,6 @@
 #include "node/node_runtime.h"
 
+#include <poll.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -7,6 +8,8 @@
 
 #include "config/address.h"
 #include "config/config_changes.h"
+#include "config/member_config.h"
+#include "config/release.h"
 #include "config/secrets.h"
 #include "history/types/history_read.h"
 #include "net/rpc_server.h"
@@ -17,6 +20,7 @@
 #include "node/json_text.h"
 #include "node/loop_placement.h"
 #include "node/loop_stall_monitor.h"
+#include "node/membership_discovery.h"
 #include "node/metric_snapshot.h"
 #include "node/metrics_endpoint.h"
 #include "node/proxy_registry.h"
@@ -31,6 +35,8 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kPlacementInterval = PoolMember::kReportPeriod / 2;
+// A node that no member has agreed with for this long asks the replicas of its file.
+constexpr Duration kDiscoveryInterval = 400ms;
 constexpr Duration kAdminTimeout = 2s;
 constexpr Duration kReloadStoreTimeout = 5s;
 // Bounds the tasks that callers leave in the queue of a stalled loop.
@@ -49,14 +55,16 @@ Result<Descriptor> open_signal_descriptor() {
   return descriptor;
 }
 
-Status check_same_cluster(const Config& running, const Config& reloaded) {
+Status check_same_cluster(const Config& running, const Config& reloaded,
+                          const Membership& membership) {
   if (reloaded.cluster_id != running.cluster_id) {
     return make_error("{}: cluster_id changed from {} to {}", running.path, running.cluster_id,
                       reloaded.cluster_id);
   }
-  if (!std::ranges::equal(running.replicas, reloaded.replicas, {}, &NodeConfig::name,
-                          &NodeConfig::name)) {
-    return make_error("{}: the replicas' names or order changed; only their addresses may",
+  if (membership.get_generation() == 0 &&
+      list_member_names(make_founding_membership(reloaded, membership.get_voter_count()).voters) !=
+          list_member_names(membership.voters)) {
+    return make_error("{}: the founding replicas' names or order changed; only their addresses may",
                       running.path);
   }
   return {};
@@ -85,29 +93,33 @@ std::string_view get_audit_action(std::string_view method, bool is_administrativ
 class NodeRuntime::Implementation {
  public:
   Implementation(Config config, NodeConfig node, ClusterSettings settings,
-                 Descriptor signal_descriptor)
+                 Versions supported_versions, Descriptor signal_descriptor)
       : config_(std::move(config)),
         node_(std::move(node)),
         kind_(node_.is_replica() ? NodeKind::kReplica : NodeKind::kProxy),
         settings_(std::move(settings)),
+        supported_versions_(supported_versions),
         signal_descriptor_(std::move(signal_descriptor)),
         log_writer_(STDERR_FILENO, node_.name) {
     set_log_sink(log_writer_.get_sink());
     set_audit_sink(log_writer_.get_audit_sink());
   }
 
-  Status open_components() {
+  Status open_components(std::optional<uint32_t> founder_count) {
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config_, key_scope_));
     CIDREL_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(node_.address));
+    if (kind_ == NodeKind::kReplica) {
+      CIDREL_ASSIGN_OR_RETURN(membership_, wait_for_membership(key_ring, address, founder_count));
+    }
+    const std::vector<NodeConfig> members = list_slot_configs(config_, membership_);
     if (const auto pool = choose_core_pool(config_, node_, count_available_cores()))
       pool_member_ = std::make_unique<PoolMember>(*pool);
     CIDREL_ASSIGN_OR_RETURN(loop_,
                             EventLoop::create(config_.network.poll_mode, pool_member_.get()));
     CIDREL_RETURN_IF_ERROR(loop_->add_descriptor(signal_descriptor_.get(), EPOLLIN,
                                                  [this](uint32_t) { handle_signal(); }));
-    const UdpTransport::Parameters parameters{config_.network, find_node_id(config_, node_.name),
-                                              static_cast<uint32_t>(config_.replicas.size()),
-                                              address};
+    const UdpTransport::Parameters parameters{config_.network, find_node_id(members, node_.name),
+                                              kMaxMembers, address};
     const auto handle_message = [this](MonotonicTime now, PeerId source, ByteView message) {
       const std::optional<ByteView> admitted = gate_->admit_message(now, source, message);
       if (admitted && (reload_relay_ ? reload_relay_->admit_message(now, source, *admitted)
@@ -117,13 +129,13 @@ class NodeRuntime::Implementation {
     };
     CIDREL_ASSIGN_OR_RETURN(transport_,
                             UdpTransport::create(*loop_, parameters, key_ring, handle_message));
-    gate_.emplace(AgreementGate::Parameters{node_.name, node_.zone, kind_ == NodeKind::kReplica,
-                                            parameters.replica_count, settings_,
-                                            [this](PeerId peer) {
-                                              return transport_->get_peer_address(peer).to_string();
-                                            },
-                                            instance_id_},
-                  *transport_);
+    gate_.emplace(
+        AgreementGate::Parameters{
+            node_.name, node_.zone, kind_ == NodeKind::kReplica, membership_, settings_,
+            [this](PeerId peer) { return transport_->get_peer_address(peer).to_string(); },
+            instance_id_,
+            [this](const Membership& membership) { service_->handle_membership(membership); }},
+        *transport_);
     // A proxy's clients leave it 128 descriptors, and only tools connect to this port.
     constexpr uint64_t kMaxProxyHandshakeCount = 32;
     const uint64_t max_handshake_count =
@@ -138,8 +150,9 @@ class NodeRuntime::Implementation {
         node_.is_replica() ? ": it is loading its checkpoint and replaying its log" : ""));
     runner_factory_.emplace(*loop_);
     fault_injector_.emplace(config_, node_.name, *loop_, clock_, *transport_);
-    replica_directory_.emplace(config_.replicas, key_ring, *loop_, *transport_, *fault_injector_,
-                               encode_values(settings_));
+    fault_injector_->set_members(members);
+    replica_directory_.emplace(members, key_ring, *loop_, *transport_, *fault_injector_,
+                               encode_values(select_settings(settings_, membership_)));
     reload_runner_ = runner_factory_->create_runner("reload", TaskPriority::kLatencySensitive);
     placement_runner_ =
         runner_factory_->create_runner("placement", TaskPriority::kLatencySensitive);
@@ -157,6 +170,9 @@ class NodeRuntime::Implementation {
       proxy_registry_.emplace(node_.data_directory, *gate_, *runner_factory_,
                               read_monotonic_time());
       reload_relay_.emplace(node_.data_directory, *gate_, *runner_factory_);
+      rpc_server_->register_method(kMembershipMethod, [this](ByteView) -> Result<Bytes> {
+        return encode_values(copy_membership());
+      });
       register_json_method("relay_reload", std::bind_front(&Implementation::relay_reload, this));
     } else {
       reload_listener_.emplace(*gate_, [this](ReloadId id) {
@@ -168,17 +184,35 @@ class NodeRuntime::Implementation {
     return {};
   }
 
+  void set_membership(const Membership& membership) {
+    {
+      const std::lock_guard lock(membership_mutex_);
+      membership_ = membership;
+    }
+    gate_->set_membership(membership);
+    transport_->flush_messages();
+    fault_injector_->set_members(list_slot_configs(config_, membership));
+    reload_runner_->submit(
+        [this] {
+          const std::lock_guard lock(reload_mutex_);
+          update_addresses();
+        },
+        nullptr);
+  }
+
   Status run(NodeService& service) {
     service_ = &service;
     status_sources_.insert(status_sources_.begin(), {loop_.get(), &service});
     rpc_server_->start();
     log_event(LogLevel::kInfo, "node_started", "serving at {} as process {}", node_.address,
               getpid());
+    discovery_time_ = read_monotonic_time();
     loop_->run([this] {
       transport_->deliver_messages();
       const ClockReading now = clock_.read();
       const MonotonicTime wake_time = service_->poll(now);
       if (proxy_registry_) proxy_registry_->save_changes(now.monotonic);
+      discover_if_isolated(now.monotonic);
       const MonotonicTime transport_time = transport_->finish_iteration(now.monotonic);
       stall_monitor_.record_iteration(now.monotonic, wake_time);
       return std::min(wake_time, transport_time);
@@ -257,6 +291,97 @@ class NodeRuntime::Implementation {
   };
   using StatusSources = std::vector<BoundStatusSource>;
 
+  // For any thread.
+  Membership copy_membership() {
+    const std::lock_guard lock(membership_mutex_);
+    return membership_;
+  }
+
+  // An empty directory asks first, because the file may list more than the founders.
+  Result<Membership> wait_for_membership(const KeyRing& key_ring, const SocketAddress& address,
+                                         std::optional<uint32_t> founder_count) {
+    CIDREL_ASSIGN_OR_RETURN(
+        const Membership stored,
+        load_membership(config_, node_.name, founder_count.value_or(kMaxReplicas)));
+    if (stored.find_member(node_.name) && (founder_count || stored.get_generation() > 0))
+      return stored;
+    RpcClient client(key_ring);
+    client.limit_packet_size(config_.network.datagram_bytes);
+    std::unique_ptr<RpcServer> server;
+    for (pollfd signals{signal_descriptor_.get(), POLLIN, 0}; signals.revents == 0;
+         ::poll(&signals, 1, kDiscoveryInterval / 2ms)) {
+      Membership membership = discover_membership(client, config_).value_or(stored);
+      if (membership.find_member(node_.name)) return membership;
+      if (server) continue;
+      const std::string reason = fmt::format(
+          "{0} is not a member, or reaches none; it waits for `cidrel member add {0}`", node_.name);
+      log_event(LogLevel::kWarning, "not_a_member", "{}", reason);
+      CIDREL_ASSIGN_OR_RETURN(server, RpcServer::create(address, key_ring));
+      server->refuse_calls(reason);
+    }
+    return make_error("{} was stopped before it became a member", node_.name);
+  }
+
+  void discover_if_isolated(MonotonicTime now) {
+    if (now - kDiscoveryInterval < std::max(discovery_time_, gate_->get_agreement_time()) ||
+        (kind_ == NodeKind::kReplica && config_.replicas.size() == 1)) [[likely]] {
+      return;
+    }
+    discovery_time_ = kNever;
+    if (!discovery_runner_)
+      discovery_runner_ = runner_factory_->create_runner("discovery", TaskPriority::kBackground);
+    const auto discovered = std::make_shared<std::optional<Membership>>();
+    discovery_runner_->submit(
+        [this, discovered, key_ring = transport_->get_key_ring()] {
+          RpcClient client(key_ring);
+          client.limit_packet_size(transport_->get_probed_size());
+          std::unique_lock lock(reload_mutex_);
+          Config config = reloaded_config_;
+          lock.unlock();
+          // The file may list only the voters of a lost region.
+          for (const Member& member : copy_membership().list_members()) {
+            if (!config.find_replica_index(member.name))
+              config.replicas.push_back(find_member_config(config, member));
+          }
+          *discovered = discover_membership(client, config);
+        },
+        [this, discovered] {
+          discovery_time_ = read_monotonic_time();
+          if (*discovered) offer_discovered_membership(**discovered);
+        });
+  }
+
+  void offer_discovered_membership(const Membership& membership) {
+    const Membership& own = gate_->get_membership();
+    // A proxy cannot tell the founders from the replicas that follow them in its file.
+    const bool corrects_guess = kind_ == NodeKind::kProxy && own.get_generation() == 0 &&
+                                gate_->get_agreement_time() == MonotonicTime::min() &&
+                                membership.get_voter_count() < own.get_voter_count();
+    if (membership.supersedes(own) || corrects_guess) service_->handle_membership(membership);
+  }
+
+  // Blocks, and needs `reload_mutex_`.
+  void update_addresses() {
+    replica_directory_->set_replicas(list_slot_configs(reloaded_config_, copy_membership()));
+  }
+
+  void add_membership_fields(json& status) const {
+    const Membership& membership = gate_->get_membership();
+    status["release"] = get_release_name();
+    status["cluster_version"] = membership.versions.cluster;
+    status["max_cluster_version"] = supported_versions_.cluster;
+    status["execution_version"] = membership.versions.execution;
+    status["max_execution_version"] = supported_versions_.execution;
+    status["generation"] = membership.get_generation();
+    status["voters"] = list_member_names(membership.voters);
+    status["learners"] = list_member_names(membership.learners);
+    if (kind_ == NodeKind::kProxy || membership.get_generation() == 0) return;
+    for (const Member& member : membership.list_members()) {
+      status["known_members"].push_back(
+          {{"id", member.get_id()}, {"name", member.name}, {"zone", member.zone}, {"address", member.address}});
+    }
+  }
+
   // A request can precede run(), which completes the list.
   Result<StatusSources> fetch_status_sources(Duration timeout) {
     return call_on_loop<StatusSources>(*loop_, timeout, [this] { return status_sources_; });
@@ -273,6 +398,7 @@ class NodeRuntime::Implementation {
     if (&source == service_) {
       status["key_fingerprints"] = transport_->get_key_ring().list_fingerprints();
       add_agreement_fields(status);
+      add_membership_fields(status);
     }
     return status;
   }
@@ -287,7 +413,7 @@ class NodeRuntime::Implementation {
   void add_agreement_fields(json& status) const {
     const MonotonicTime now = read_monotonic_time();
     status["instance_id"] = instance_id_;
-    for (const ClusterSetting& setting : settings_)
+    for (const ClusterSetting& setting : gate_->get_settings())
       status["settings"][setting.name] = setting.value;
     status["mismatches"] = list_mismatches(now, true);
     status["active_replicas"] = gate_->list_active_replicas(now);
@@ -304,15 +430,17 @@ class NodeRuntime::Implementation {
     // To the service, replicas that disagree are merely silent.
     const std::vector<std::string> mismatches = list_mismatches(now, false);
     if (status["ready"] == false && !mismatches.empty()) {
-      status["reason"] = fmt::format("settings mismatch with {} of {} replicas: {}; {}",
-                                     mismatches.size(), config_.replicas.size(), mismatches.front(),
-                                     status["reason"].get<std::string>());
+      status["reason"] =
+          fmt::format("settings mismatch with {} of {} replicas: {}; {}", mismatches.size(),
+                      gate_->get_membership().list_members().size(), mismatches.front(),
+                      status["reason"].get<std::string>());
     }
   }
 
   // On the RPC server's I/O thread.
   Status check_caller(std::string_view method, KeyScope scope, ByteView caller_settings) {
-    if (kind_ == NodeKind::kReplica && scope == KeyScope::kProxy && method != kHistoryReadMethod) {
+    if (kind_ == NodeKind::kReplica && scope == KeyScope::kProxy && method != kHistoryReadMethod &&
+        method != kMembershipMethod) {
       return make_error("method {:?} of {} needs the cluster key, not the proxy key", method,
                         node_.name);
     }
@@ -320,7 +448,9 @@ class NodeRuntime::Implementation {
     // Release 0.1.0 sends no settings.
     const ClusterSettings settings = decode_value<ClusterSettings>(caller_settings)
                                          .value_or(ClusterSettings{{"message_version", "4"}});
-    const std::string mismatch = describe_mismatch("the caller", settings, node_.name, settings_);
+    const ClusterSettings own_settings = select_settings(settings_, copy_membership());
+    const std::string mismatch = describe_mismatch(
+        "the caller", omit_added_replicas(settings, own_settings), node_.name, own_settings);
     if (mismatch.empty()) return {};
     if (mismatch_log_limiter_.admit_event(read_monotonic_time())) {
       log_event(LogLevel::kError, "settings_mismatch", "{}; its calls are refused", mismatch);
@@ -329,9 +459,7 @@ class NodeRuntime::Implementation {
   }
 
   bool is_in_other_zone(PeerId peer) const {
-    const std::string_view zone = peer.value < config_.replicas.size()
-                                      ? config_.replicas[peer.value].zone
-                                      : gate_->get_proxy_zone(peer);
+    const std::string_view zone = gate_->get_peer_zone(peer);
     return !zone.empty() && zone != node_.zone;
   }
 
@@ -436,7 +564,7 @@ class NodeRuntime::Implementation {
   Result<Config> reload_files() {
     const std::lock_guard lock(reload_mutex_);
     CIDREL_ASSIGN_OR_RETURN(Config config, load_config(config_.path));
-    CIDREL_RETURN_IF_ERROR(check_same_cluster(config_, config));
+    CIDREL_RETURN_IF_ERROR(check_same_cluster(config_, config, copy_membership()));
     if (!config.find_node(node_.name)) config.proxies.push_back(node_);
     CIDREL_ASSIGN_OR_RETURN(const KeyRing key_ring, load_cluster_key_ring(config, key_scope_));
     // The service goes first, because nothing may change if it refuses the file.
@@ -448,7 +576,8 @@ class NodeRuntime::Implementation {
       return {};
     };
     CIDREL_RETURN_IF_ERROR(call_on_loop<std::monostate>(*loop_, kAdminTimeout, apply_on_loop));
-    replica_directory_->set_replicas(config.replicas);
+    reloaded_config_ = config;
+    update_addresses();
     for (const std::string& difference :
          list_setting_differences(list_startup_settings(config_, node_.name),
                                   list_startup_settings(config, node_.name))) {
@@ -463,7 +592,11 @@ class NodeRuntime::Implementation {
   const NodeConfig node_;
   const NodeKind kind_;
   const KeyScope key_scope_ = kind_ == NodeKind::kProxy ? KeyScope::kProxy : KeyScope::kCluster;
-  const ClusterSettings settings_;
+  const ClusterSettings settings_;  // For select_settings().
+  const Versions supported_versions_;
+  std::mutex membership_mutex_;
+  Membership membership_ = make_founding_membership(config_);  // A copy of the gate's.
+  MonotonicTime discovery_time_;  // When the last discovery ended. kNever during one.
   // Tells processes apart that have the same name and PID on different hosts.
   const std::string instance_id_ = fmt::format("{:016x}", generate_random_integer());
   LogLimiter mismatch_log_limiter_;
@@ -481,6 +614,7 @@ class NodeRuntime::Implementation {
   std::atomic<int> pending_call_count_ = 0;
   std::atomic<bool> is_reload_queued_ = false;
   std::mutex reload_mutex_;
+  Config reloaded_config_ = config_;
 
   // Each of these uses only the ones before it, once run() has stopped the RPC server.
   std::unique_ptr<PoolMember> pool_member_;
@@ -496,19 +630,22 @@ class NodeRuntime::Implementation {
   std::optional<ReloadListener> reload_listener_;
   std::unique_ptr<TaskRunner> reload_runner_;
   std::unique_ptr<TaskRunner> placement_runner_;
+  std::unique_ptr<TaskRunner> discovery_runner_;
 };
 
 Result<std::unique_ptr<NodeRuntime>> NodeRuntime::create(const Config& config,
                                                          std::string_view name,
-                                                         const StateMachine& state_machine) {
+                                                         const StateMachine& state_machine,
+                                                         std::optional<uint32_t> founder_count) {
   CIDREL_ASSIGN_OR_RETURN(NodeConfig node, config.find_node(name));
   CIDREL_ASSIGN_OR_RETURN(ClusterSettings settings,
                           load_cluster_settings(config, name, state_machine));
   CIDREL_ASSIGN_OR_RETURN(Descriptor signal_descriptor, open_signal_descriptor());
   expand_descriptor_table(raise_open_file_limit());
   auto implementation = std::make_unique<Implementation>(
-      config, std::move(node), std::move(settings), std::move(signal_descriptor));
-  CIDREL_RETURN_IF_ERROR(implementation->open_components());
+      config, std::move(node), std::move(settings), get_supported_versions(state_machine),
+      std::move(signal_descriptor));
+  CIDREL_RETURN_IF_ERROR(implementation->open_components(founder_count));
   return std::unique_ptr<NodeRuntime>(new NodeRuntime(std::move(implementation)));
 }
 
@@ -522,7 +659,15 @@ const Config& NodeRuntime::get_config() const { return implementation_->config_;
 const NodeConfig& NodeRuntime::get_node_config() const { return implementation_->node_; }
 
 const ClusterSettings& NodeRuntime::get_cluster_settings() const {
-  return implementation_->settings_;
+  return implementation_->gate_->get_settings();
+}
+
+const Membership& NodeRuntime::get_membership() const {
+  return implementation_->gate_->get_membership();
+}
+
+void NodeRuntime::set_membership(const Membership& membership) {
+  implementation_->set_membership(membership);
 }
 
 uint64_t NodeRuntime::get_open_file_limit() const { return implementation_->open_file_limit_; }

@@ -14,6 +14,7 @@
 #include "config/cluster_settings.h"
 #include "config/config.h"
 #include "net/event_loop.h"
+#include "protocol/types/membership.h"
 
 namespace cidrel {
 
@@ -40,6 +41,8 @@ class NodeService : public StatusSource {
   // On the first SIGTERM or SIGINT. The service drains, then calls NodeRuntime::stop(). A second
   // signal stops the loop at once.
   virtual void begin_shutdown(ClockReading now) = 0;
+  // Gets a newer Membership from another node. To adopt it, call NodeRuntime::set_membership().
+  virtual void handle_membership(const Membership& /*membership*/) {}
   // On SIGHUP and the `reload` method, with the file's new contents.
   virtual Status reload_config(const Config& /*config*/) { return {}; }
 };
@@ -58,8 +61,11 @@ class NodeRuntime {
 
   // Binds the sockets of the node `name`. It also blocks the handled signals, ignores SIGPIPE,
   // raises the open-file limit and installs the log sink, so call it before starting any thread.
-  static Result<std::unique_ptr<NodeRuntime>> create(const Config& config, std::string_view name,
-                                                     const StateMachine& state_machine);
+  // A replica's `founder_count` is that of its directory's identity, if it has one. The call waits
+  // while the replica is not a member.
+  static Result<std::unique_ptr<NodeRuntime>> create(
+      const Config& config, std::string_view name, const StateMachine& state_machine,
+      std::optional<uint32_t> founder_count = kMaxReplicas);
   ~NodeRuntime();
 
   // As at the start; a reload does not change them.
@@ -67,6 +73,9 @@ class NodeRuntime {
   const NodeConfig& get_node_config() const;
   // The service gets messages and calls only from nodes that have the same settings.
   const ClusterSettings& get_cluster_settings() const;
+  const Membership& get_membership() const;
+  // The service then gets messages only from nodes of that generation and those versions.
+  void set_membership(const Membership& membership);
   // The soft RLIMIT_NOFILE after it was raised.
   uint64_t get_open_file_limit() const;
 

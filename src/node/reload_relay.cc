@@ -113,7 +113,7 @@ bool ReloadRelay::admit_replica_message(MonotonicTime now, PeerId source, ByteVi
 }
 
 bool ReloadRelay::admit_message(MonotonicTime now, PeerId source, ByteView message) {
-  if (source.value < kMaxReplicas) return admit_replica_message(now, source, message);
+  if (source.value < kMaxMembers) return admit_replica_message(now, source, message);
   if (confirmed_ids_.size() == kMaxConfirmationCount) confirmed_ids_.clear();
   ReloadId& confirmed_id = confirmed_ids_[source.value];
   if (const std::optional<ReloadId> id = decode_reload_message(message)) {

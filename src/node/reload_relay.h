@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 
+#include "base/member_slot.h"
 #include "base/result.h"
 #include "base/task_runner.h"
 #include "node/agreement_gate.h"
@@ -47,7 +48,7 @@ class ReloadRelay {
   AgreementGate& gate_;
   std::map<std::string, ReloadId, std::less<>> ids_;  // By proxy name, or "" for all others.
   boost::unordered_flat_map<uint32_t, ReloadId> confirmed_ids_;  // By PeerId.
-  std::array<MonotonicTime, kMaxReplicas> next_exchange_times_{};
+  std::array<MonotonicTime, kMaxMembers> next_exchange_times_{};
   std::unique_ptr<TaskRunner> runner_;
 };
 

@@ -55,11 +55,13 @@ std::string ReplicaDirectory::find_numeric_address(const std::string& address) {
 void ReplicaDirectory::resolve_addresses() {
   const std::lock_guard lock(resolution_mutex_);
   for (ReplicaIndex index = 0; index < last_outcomes_.size(); ++index) {
-    host_resolver_.start_lookup(get_replica(index).address);
+    if (const NodeConfig replica = get_replica(index); !replica.name.empty())
+      host_resolver_.start_lookup(replica.address);
   }
   const MonotonicTime deadline = read_monotonic_time() + kResolutionTimeout;
   for (ReplicaIndex index = 0; index < last_outcomes_.size(); ++index) {
     const NodeConfig replica = get_replica(index);
+    if (replica.name.empty()) continue;
     const Result<SocketAddress> address = host_resolver_.resolve_address(replica.address, deadline);
     const std::string outcome = address ? address->to_string() : "unresolved";
     if (address) {
@@ -95,6 +97,7 @@ void ReplicaDirectory::update_source_address(const SocketAddress& own_address) {
 Result<Bytes> ReplicaDirectory::call(ReplicaIndex replica, std::string_view method,
                                      ByteView request) {
   const NodeConfig peer = get_replica(replica);
+  if (peer.name.empty()) return make_system_error(EHOSTUNREACH, "no member has slot {}", replica);
   CIDREL_RETURN_IF_ERROR(fault_injector_.emulate_request(peer.name));
   rpc_client_.limit_packet_size(transport_.get_probed_size());
   Result<Bytes> response =

@@ -14,8 +14,8 @@
 
 namespace cidrel {
 
-// Knows where the replicas are. It keeps the transport's addresses current, by resolving host
-// names again every few seconds on a thread of its own, and routes calls. Thread-safe.
+// Knows where the members are, by slot. It keeps the transport's addresses current, by resolving
+// host names again every few seconds on a thread of its own, and routes calls. Thread-safe.
 class ReplicaDirectory final : public PeerRpcClient {
  public:
   // On the loop's thread. A name that does not resolve is logged, and tried again later.
@@ -23,7 +23,7 @@ class ReplicaDirectory final : public PeerRpcClient {
                    UdpTransport& transport, const FaultInjector& fault_injector,
                    ByteView caller_settings = {});
 
-  // Blocks while it resolves the addresses. `replicas` has the same names in the same order.
+  // Blocks while it resolves the addresses. `replicas` is as from list_slot_configs().
   void set_replicas(std::vector<NodeConfig> replicas);
   void set_key_ring(const KeyRing& key_ring) { rpc_client_.set_key_ring(key_ring); }
 

@@ -35,9 +35,17 @@ Replica::Replica(const ReplicaIdentity& identity, const ProtocolOptions& options
       divergence_detector_(context_),
       incarnation_recorder_(context_),
       polled_log_id_(context_.get_log_id()),
+      generation_(identity.generation),
+      epoch_(identity.epoch),
       next_tick_time_(now.monotonic),
       scheduled_tick_time_(now.monotonic) {
+  if (identity.index == kLearnerIndex) {
+    inputs_.state = ReplicaState::kLearning;
+    learner_.emplace(context_, inputs_.peers, identity.is_entering);
+    return;
+  }
   if (!context_.metadata.get().is_complete()) start_recovery("the disk is empty or incomplete");
+  if (identity.is_entering) resume_from_metadata();
   // The disk may have answered for this replica from another machine.
   if (identity.lacks_high_water_mark) context_.peer_tokens.replace_all_tokens();
   if (options.fast_quorum == FastQuorum::kDesignated && !uses_designated_quorum(context_)) {
@@ -62,7 +70,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   divergence_detector_.record_own_progress();
   proxies_.set_results_withheld(divergence_detector_.find_disputed_index().has_value());
   executor_.collect_results(leader_.has_value());
-  if (now.monotonic >= next_tick_time_) tick();
+  if (now.monotonic >= next_tick_time_) context_.self == kLearnerIndex ? tick_learner() : tick();
   if (std::exchange(polled_log_id_, get_log_id()) != get_log_id()) [[unlikely]] {
     // A peer may take part in the new log without a Registration or a Recovery.
     context_.peer_tokens.replace_all_tokens();
@@ -72,6 +80,8 @@ MonotonicTime Replica::poll(ClockReading now) {
   if (zone_relay_) zone_relay_->submit_groups();
   deliver_own_messages();
   poll_role();
+  // The owner stores the next generation before a checkpoint can replace the seal's payload.
+  if (find_committed_seal()) return now.monotonic;
   poll_catch_up();
   if (is_participating()) poll_gap();
   if (lineage_tracker_.confirm_renewal(is_role_durable())) needs_heartbeat_round_ = true;
@@ -87,6 +97,7 @@ MonotonicTime Replica::poll(ClockReading now) {
   proxies_.flush();
   poll_zone_relay();
   compactor_.poll(executor_.get_final_index());
+  if (context_.self == kLearnerIndex) return std::min(context_.wake_time, next_tick_time_);
 
   if (std::exchange(needs_heartbeat_round_, false)) {
     last_heartbeat_time_ = now.monotonic;
@@ -150,7 +161,7 @@ void Replica::tick() {
   }
   detect_own_pause();
 
-  update_membership();
+  update_lineage();
   if (!is_disk_classified() && lineage_tracker_.describe_bootstrap_conflict().empty()) {
     finish_restart();
   }
@@ -260,6 +271,7 @@ void Replica::end_role(ReplicaState next_state) {
   follower_.reset();
   view_change_.reset();
   recovery_.reset();
+  learner_.reset();
   registration_.reset();
   proxies_.reset_view();
   zone_relay_.reset();
@@ -357,7 +369,10 @@ void Replica::adopt_trimmed_prefixes() {
     commit_if_held(published.point.index, published.point.hash, published.view);
   }
 
-  if (is_executing_committed_entries()) return;
+  const auto& transferred = context_.execution.get_summary().transferred_checkpoint;
+  if (is_executing_committed_entries() ||
+      (transferred && is_of_later_generation(transferred->view)))
+    return;
   // This ends a leader's role. It cannot wait for a successor, which may need the same checkpoint.
   if (const auto checkpoint = context_.execution.adopt_transferred_checkpoint()) {
     adopt_checkpoint(*checkpoint);
@@ -373,7 +388,8 @@ void Replica::commit_if_held(LogIndex index, Hash128 hash, View commit_view) {
   ReplicaLog& log = context_.log;
   if (index <= log.get_commit_point() || index > log.get_last_index() ||
       log.get_point(index).hash != hash ||
-      get_epoch(commit_view) != get_epoch(context_.get_view())) {
+      get_epoch(commit_view) != get_epoch(context_.get_view()) ||
+      is_of_later_generation(commit_view)) {
     return;
   }
   // In this case the role holds nothing that depends on the commit point.
@@ -383,13 +399,7 @@ void Replica::commit_if_held(LogIndex index, Hash128 hash, View commit_view) {
     return log.advance_commit_point(index);
   }
   CIDREL_PROBE("protocol.held_prefix_committed");
-  restart_role(commit_view, [&] {
-    while (log.get_sync_point() < index) {
-      const KeyedBatch entry = log.get_keyed_batch(log.get_sync_point() + 1);
-      log.append_synced(entry.key, entry.batch);
-    }
-    log.advance_commit_point(index);
-  });
+  restart_role(commit_view, [&] { log.commit_held_prefix(index); });
 }
 
 void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
@@ -405,6 +415,7 @@ void Replica::adopt_checkpoint(const CheckpointPoint& checkpoint) {
 }
 
 void Replica::poll_catch_up() {
+  if (learner_ && has_abandoned_entries()) return;
   std::optional<LogPage> page;
   if (!catch_up_.has_contradiction())
     page = catch_up_.poll((follower_ && follower_->get_fetcher().lacks_many_payloads()) ||
@@ -412,6 +423,7 @@ void Replica::poll_catch_up() {
                           is_executing_committed_entries());
   if (catch_up_.has_contradiction()) return discard_abandoned_state();
   if (!page) return;
+  if (is_of_later_generation(page->range.view)) return catch_up_.cancel();
   const auto append_page = [&] { context_.log.append_page(*std::move(page)); };
   if (page->range.view > context_.get_view() || context_.get_leader() == context_.self) {
     return restart_role(page->range.view, append_page);
@@ -440,7 +452,7 @@ void Replica::poll_gap() {
 
 void Replica::restart_role(View commit_view, const std::function<void()>& change_log) {
   const bool was_recovering = recovery_.has_value();
-  end_role(context_.state);
+  if (!learner_) end_role(context_.state);
   context_.raise_commit_view(commit_view);
   // The prefix need not be in the log of an earlier view's leader, so the replica must leave that
   // view before its disk has a sync marker for the prefix.
@@ -450,7 +462,7 @@ void Replica::restart_role(View commit_view, const std::function<void()>& change
   change_log();
   if (was_recovering) {
     recovery_.emplace(context_, ++recovery_count_);
-  } else {
+  } else if (!learner_) {
     resume_from_metadata();
   }
 }
@@ -502,11 +514,12 @@ void Replica::discard_abandoned_state() {
             "the committed entries through index {} are not known to be in the log of view {}",
             context_.log.get_commit_point(), context_.get_view());
   // A replica that has never been normal in this epoch has voted for nothing in it.
-  const bool stays_complete = !recovery_ && get_epoch(context_.metadata.get().last_normal_view) <
-                                                get_epoch(context_.get_view());
+  const bool stays_complete =
+      !recovery_ && !learner_ &&
+      get_epoch(context_.metadata.get().last_normal_view) < get_epoch(context_.get_view());
   if (stays_complete) {
     end_role(ReplicaState::kViewChange);
-  } else {
+  } else if (!learner_) {
     start_recovery("the state has been discarded");
   }
   context_.metadata.set_checkpoint_index({});

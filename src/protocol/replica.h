@@ -12,6 +12,7 @@
 #include "protocol/commit/loopback_sender.h"
 #include "protocol/election/leadership_policy.h"
 #include "protocol/election/view_change.h"
+#include "protocol/membership/learner.h"
 #include "protocol/recovery/disk_marks.h"
 #include "protocol/recovery/divergence_detector.h"
 #include "protocol/recovery/id_loss_survey.h"
@@ -22,6 +23,7 @@
 #include "protocol/sync/catch_up.h"
 #include "protocol/sync/gap_voter.h"
 #include "protocol/tracker/lag_tracker.h"
+#include "protocol/types/membership.h"
 
 namespace cidrel {
 
@@ -33,6 +35,8 @@ class ZoneRelay;
 //   restarting ----------> follower <--> view change <--> leader
 //        +-> registration ---^
 //        +-> recovery -------^
+//
+// It lasts for one generation at most. With kLearnerIndex, its only role is the learner.
 class Replica {
  public:
   Replica(const ReplicaIdentity& identity, const ProtocolOptions& options, RestoredReplica restored,
@@ -90,7 +94,27 @@ class Replica {
   // log lacks. It writes no sync marker while that would hide later fragments from a restart.
   void extend_incomplete_log(const LogFragments& fragments, LogIndex readable_index);
 
+  // Makes the leader append the seal that begins `next`. A view change may drop it.
+  Status propose_seal(ClockReading now, Membership next);
+  // Returns the next generation once its seal has committed. The replica then does nothing more.
+  std::optional<Membership> find_committed_seal();
+  bool holds_seal_of(const Membership& membership) const;
+  bool has_learner_source() const { return learner_ && learner_->has_source(); }
+  uint64_t get_view_epoch() const { return get_epoch(context_.get_view()); }
+  // Returns what the next Replica starts from, whose pool must outlive this one. Only
+  // inherit_measurements() and destruction may follow.
+  RestoredReplica release_state();
+  void inherit_measurements(const Replica& predecessor);
+
  private:
+  // Returns whether `message` needs no further handling.
+  bool handle_learner_message(PeerId source, const Message& message);
+  void answer_learner(PeerId learner, const LearnerRequest& request);
+  void tick_learner();
+  bool has_abandoned_entries() const;
+  void follow_log(const LearnerReply& source);
+  bool is_of_later_generation(View commit_view) const;
+
   // Messages from proxies and zone relays. `source` is empty if a follower has relayed them.
   void handle_from_proxy(std::optional<PeerId> source, const Submit& submit);
   void handle_from_proxy(std::optional<PeerId> source, const Probe& probe);
@@ -124,7 +148,7 @@ class Replica {
   void detect_own_pause();
   void update_buffers();
   void update_leadership();
-  void update_membership();
+  void update_lineage();
   void renew_log_id(const LogLineage& lineage);
   bool is_role_durable() const;
   // Whether its log or its execution is too far behind for a prompt vote or for leading.
@@ -183,15 +207,19 @@ class Replica {
   DivergenceDetector divergence_detector_;
   IncarnationRecorder incarnation_recorder_;
   LogId polled_log_id_;
+  const uint32_t generation_;
+  const uint64_t epoch_;  // See Membership::epoch.
 
   // At most one role is present.
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   std::optional<ViewChange> view_change_;
   std::optional<Recovery> recovery_;
+  std::optional<Learner> learner_;
   std::optional<Registration> registration_;  // The state is still kRestarting.
   std::unique_ptr<ZoneRelay> zone_relay_;     // From a leader's or follower's first relayed batch.
   uint64_t zone_relay_count_ = 0;
+  bool has_learner_discarded_ = false;  // Since it last joined a log.
   bool is_confirmed_by_operator_ = false;
   ReplicaMask bootstrap_peers_ = 0;  // They have answered this process before their first entry.
   uint64_t recovery_count_ = 0;

@@ -114,6 +114,7 @@ void Replica::resume_after_restart() {
 
 Status Replica::confirm_disk(ClockReading now) {
   inputs_.now = now;
+  if (learner_) return make_error("a learner does not vote, so its disk needs no confirmation");
   const DiskState disk_state = context_.get_disk_state();
   if (context_.state == ReplicaState::kDiverged)
     return make_error("replica {} has diverged: {}", context_.self, contradiction_);
@@ -168,7 +169,8 @@ void Replica::prepare_shutdown() {
 }
 
 bool Replica::has_resumed_directory() const {
-  return is_participating() || (registration_ && context_.metadata.is_disk_state_durable());
+  return is_participating() || learner_ ||
+         (registration_ && context_.metadata.is_disk_state_durable());
 }
 
 bool Replica::would_view_change_stall() const {

@@ -13,7 +13,7 @@ LogId Replica::get_stored_log_id() const {
   return is_verified ? context_.get_log_id() : LogId{};
 }
 
-void Replica::update_membership() {
+void Replica::update_lineage() {
   if (context_.state == ReplicaState::kDiverged) return;
   lineage_tracker_.update_establishment();
   if (const auto renewed = lineage_tracker_.find_renewed_log()) {
@@ -75,6 +75,8 @@ void Replica::renew_log_id(const LogLineage& lineage) {
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
     return make_error("replica {} is discarding its state; try again", context_.self);
+  if (context_.self == kLearnerIndex || get_generation(plan.view) != generation_)
+    return make_error("this member is not a voter of generation {}", get_generation(plan.view));
   inputs_.now = now;
   const Metadata& metadata = context_.metadata.get();
   const LogId log_id = context_.get_log_id();

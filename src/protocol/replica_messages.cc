@@ -46,6 +46,7 @@ void Replica::handle_message(ClockReading now, PeerId source, ByteView message) 
   current_message_ = message;
   LogId log_id;
   std::optional<Message> decoded = decode_message(message, &log_id);
+  if (decoded && handle_learner_message(source, *decoded)) return;
   if (id_loss_survey_ && decoded) [[unlikely]] {
     const auto* heartbeat = std::get_if<Heartbeat>(&*decoded);
     if (heartbeat != nullptr && source.value < kMaxReplicas)

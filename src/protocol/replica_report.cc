@@ -39,7 +39,7 @@ ReplicaStatus Replica::get_status() const {
       commit_epoch > get_epoch(status.last_normal_view))
     status.last_normal_view = View{commit_epoch << kEpochShift};
   // A log that was last normal before the view of a committed entry lacks it, whatever its length.
-  if (recovery_ && status.commit_point.value > 0) {
+  if ((recovery_ || learner_) && status.commit_point.value > 0) {
     const View entry_view = context_.log.get_point(status.commit_point).key.view;
     status.last_normal_view = std::max(status.last_normal_view, entry_view);
     // The entry proves a majority in its epoch, even if damage has left an earlier lineage.
@@ -56,6 +56,12 @@ ReplicaStatus Replica::get_status() const {
     status.reason =
         "the history is being copied out of the write-ahead log, which an accepted loss has "
         "replaced; this needs free disk space";
+  } else if (learner_) {
+    if (!learner_->is_current()) {
+      status.reason = fmt::format(
+          "{} commands behind; not known to have executed what the voters had stored 1 s ago",
+          status.lag_commands);
+    }
   } else if (recovery_) {
     status.reason = recovery_->describe_progress();
   } else if (registration_) {
@@ -111,7 +117,8 @@ ReplicaStatus Replica::get_status() const {
   } else if (is_unconfirmed(context_.metadata.get_durable_disk_state())) {
     status.reason = "the machine has rebooted; the disk is confirmed once it has the leader's log";
   }
-  report_disk_state(status);
+  status.disk_state = metadata.disk_state;
+  if (context_.self != kLearnerIndex) report_disk_state(status);
   return status;
 }
 
@@ -143,6 +150,9 @@ void Replica::report_metrics(MetricSink& sink) const {
           : 0);
   sink.add_gauge({"configured_replicas", "The number of replicas in the cluster."},
                  context_.quorums.get_replica_count());
+  sink.add_gauge({"replica_is_learner", "1 on a member that does not vote."}, learner_ ? 1 : 0);
+  sink.add_gauge({"replica_generation", "The number of changes of the members or the versions."},
+                 generation_);
   sink.add_gauge({"replica_is_diverged", "1 if the state hash differs from a majority's."},
                  context_.state == ReplicaState::kDiverged ? 1 : 0);
   sink.add_gauge({"replica_view", "The current view."},
@@ -153,7 +163,10 @@ void Replica::report_metrics(MetricSink& sink) const {
                  static_cast<double>(lag_tracker_.count_lag_commands()));
   sink.add_gauge(
       {"replica_is_behind", "1 while the replica is over a second behind the leader."},
-      catch_up_.is_active() || !lag_tracker_.is_current() || is_backlogged_leader() ? 1 : 0);
+      (learner_ ? !learner_->is_current()
+                : catch_up_.is_active() || !lag_tracker_.is_current() || is_backlogged_leader())
+          ? 1
+          : 0);
   sink.add_counter({"replica_catch_up_bytes_total", "Log fetched from the other replicas' disks."},
                    counters.streamed_bytes);
   sink.add_duration_counter(

@@ -145,7 +145,8 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
   Request& request = connections_.allocate_request();
   Status status = commands_.encode_command(spec, words, request.bytes);
   if (status) status = check_batch_capacity(spec, request.bytes.size());
-  if (status && spec.is_write() && !authorize_arguments(connection, request.bytes, writer)) {
+  if (status && ((spec.is_write() && !authorize_arguments(connection, request.bytes, writer)) ||
+                 !check_execution_version(request.bytes, writer))) {
     connections_.release_request(request);
     return {};
   }
@@ -163,6 +164,26 @@ Status CommandDispatcher::queue_request(MonotonicTime now, Connection& connectio
                            std::max(request.bytes.size(), get_max_result_bytes(spec)));
   batcher_.enqueue_request(now, request);
   return {};
+}
+
+bool CommandDispatcher::check_execution_version(ByteView canonical, RespWriter& writer) const {
+  if (execution_version_ >= commands_.get_max_execution_version()) [[likely]]
+    return true;
+  ParsedCommand command;
+  CIDREL_ASSERT(commands_.decode_command(canonical, command));
+  const uint32_t required_version = get_min_execution_version(command);
+  if (required_version <= execution_version_) return true;
+  if (is_execution_version_confirmed_) {
+    writer.write_error("ERR",
+                       fmt::format("this {} needs execution version {}, but the cluster has {}; "
+                                   "run `cidrel upgrade finalize`",
+                                   command.spec->name, required_version, execution_version_));
+  } else {
+    writer.write_error(
+        "OVERLOADED",
+        "the proxy has yet to learn the cluster's execution version; retry after a delay");
+  }
+  return false;
 }
 
 Status CommandDispatcher::check_batch_capacity(const CommandSpec& spec,

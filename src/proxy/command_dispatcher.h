@@ -18,6 +18,9 @@ class CommandDispatcher {
 
   // Continues with the connection's buffered input followed by `new_input`, which may be empty.
   void process_input(MonotonicTime now, Connection& connection, ByteView new_input);
+  // Newer commands are refused. Until a majority has answered, the version may be outdated.
+  void set_execution_version(uint32_t version) { execution_version_ = version; }
+  void confirm_execution_version() { is_execution_version_confirmed_ = true; }
 
  private:
   // Returns the number of bytes consumed.
@@ -29,6 +32,8 @@ class CommandDispatcher {
                                 RespWriter& writer);
   Status queue_request(MonotonicTime now, Connection& connection, const CommandSpec& spec,
                        std::span<const ByteView> words, RespWriter& writer);
+  // Returns false, after writing an error, if `canonical` needs a newer execution version.
+  bool check_execution_version(ByteView canonical, RespWriter& writer) const;
   // A command that does not fit an empty batch would block the queue until its timeout.
   Status check_batch_capacity(const CommandSpec& spec, size_t command_bytes) const;
   // Returns false, after writing NOPERM, unless the user may use every option and operation of
@@ -44,6 +49,8 @@ class CommandDispatcher {
   LogReader& log_reader_;
   std::vector<ByteView> arguments_;
   Bytes immediate_reply_;
+  uint32_t execution_version_ = UINT32_MAX;
+  bool is_execution_version_confirmed_ = false;
 };
 
 }  // namespace cidrel

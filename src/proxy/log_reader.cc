@@ -66,9 +66,8 @@ constexpr std::string_view kEmptyArray = "*0\r\n";
 
 LogReader::LogReader(const ProxyOptions& options, const CommandTable& commands,
                      ConnectionTable& connections, PeerRpcClient& rpc_client,
-                     TaskRunnerFactory& runner_factory, uint32_t replica_count)
+                     TaskRunnerFactory& runner_factory)
     : options_(options),
-      majority_(replica_count / 2 + 1),
       commands_(commands),
       connections_(connections),
       rpc_client_(rpc_client),
@@ -367,7 +366,7 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
 std::vector<ReplicaIndex> LogReader::list_required_deniers(const Group& group,
                                                            const Submitter& submitter) const {
   std::vector<ReplicaIndex> sources = submitter.list_read_sources();
-  if (!submitter.has_quorum() || sources.size() < majority_) return {};
+  if (!submitter.has_quorum() || sources.size() < submitter.get_majority()) return {};
   std::vector<ReplicaIndex> direct_sources = sources;
   std::erase_if(direct_sources, [&](ReplicaIndex source) {
     if (contains_replica(unresponsive_sources_, source) && !submitter.is_reachable(source))
@@ -376,7 +375,7 @@ std::vector<ReplicaIndex> LogReader::list_required_deniers(const Group& group,
            group.range.from < submitter.get_oldest_position(source) &&
            group.fetch->get_archive_failure().empty();
   });
-  return direct_sources.size() >= majority_ ? direct_sources : sources;
+  return direct_sources.size() >= submitter.get_majority() ? direct_sources : sources;
 }
 
 // A call that hangs keeps its thread. So if the first of `sources` is responsive, this removes each

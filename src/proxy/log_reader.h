@@ -23,7 +23,7 @@ namespace cidrel {
 class LogReader {
  public:
   LogReader(const ProxyOptions& options, const CommandTable& commands, ConnectionTable& connections,
-            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory, uint32_t replica_count);
+            PeerRpcClient& rpc_client, TaskRunnerFactory& runner_factory);
 
   // Parses the `words` after the command's name. Unless it fails, the caller then orders a LOG.TAIL
   // as `connection.log_read`.
@@ -145,7 +145,6 @@ class LogReader {
   void erase_read(ClientId client_id);
 
   const ProxyOptions options_;
-  const uint32_t majority_;
   const CommandTable& commands_;
   ConnectionTable& connections_;
   PeerRpcClient& rpc_client_;

@@ -4,7 +4,9 @@
 #include "base/logging.h"
 #include "base/prefetch.h"
 #include "protocol/client/submitter.h"
+#include "protocol/membership/peer_router.h"
 #include "protocol/types/log_rpc.h"
+#include "protocol/types/membership.h"
 #include "proxy/command_dispatcher.h"
 
 namespace cidrel {
@@ -47,11 +49,11 @@ class ProxyCore::Implementation {
                     log_reader.handle_tail(current_time, connection, tail);
                   }
                 }),
-        submitter(identity.replica_count, identity.incarnation, protocol_options, sender,
+        router(sender, &rpc_client),
+        submitter(identity.replica_count, identity.incarnation, protocol_options, router,
                   batcher.get_commit_listener(), now),
-        log_rpc_client(rpc_client),
-        log_reader(options, commands, connections, log_rpc_client, runner_factory,
-                   identity.replica_count),
+        log_rpc_client(router),
+        log_reader(options, commands, connections, log_rpc_client, runner_factory),
         authenticator(runner_factory, std::bind_front(&Implementation::end_password_check, this)),
         connection_commands(identity, catalog, connections, authenticator, batcher.get_slow_log(),
                             [this] { return get_status(); }),
@@ -94,10 +96,11 @@ class ProxyCore::Implementation {
   void handle_message(ClockReading now, PeerId source, ByteView message) {
     set_time(now.monotonic);
     const LogId previous_log_id = submitter.get_log_id();
-    submitter.handle_message(now, source, message);
+    submitter.handle_message(now, router.translate_source(source), message);
     batcher.get_tracer().record_reply(submitter.get_reply_delay());
     if (submitter.get_log_id() == previous_log_id) return;
     log_rpc_client.set_log_id(submitter.get_log_id());
+    dispatcher.confirm_execution_version();
     if (previous_log_id == LogId{}) return;
     // All replies on one connection come from one log, so a client need ask for log_id only once.
     log_event(LogLevel::kWarning, "log_changed", "log_id is now {:?}; closing {} connections",
@@ -152,6 +155,7 @@ class ProxyCore::Implementation {
   ConnectionTable connections;
   FlowController flow;
   Batcher batcher;
+  PeerRouter router;
   Submitter submitter;
   LogRpcClient log_rpc_client;
   LogReader log_reader;
@@ -286,6 +290,12 @@ bool ProxyCore::is_finished(ConnectionId id) const {
 std::optional<ConnectionId> ProxyCore::take_changed_connection() {
   const Connection* connection = implementation_->connections.take_changed_connection();
   return connection != nullptr ? std::optional(connection->id) : std::nullopt;
+}
+
+void ProxyCore::set_membership(ClockReading now, const Membership& membership) {
+  implementation_->dispatcher.set_execution_version(membership.versions.execution);
+  implementation_->router.set_routes(membership.list_voter_slots());
+  implementation_->submitter.enter_generation(now, membership.get_voter_count());
 }
 
 void ProxyCore::handle_message(ClockReading now, PeerId source, ByteView message) {

@@ -20,12 +20,13 @@ namespace cidrel {
 class CommandTracer;
 class StateMachine;
 struct Connection;
+struct Membership;
 
 struct ProxyIdentity {
   std::string name;
-  std::string cluster_id;  // For INFO.
-  uint32_t replica_count = 0;
-  uint64_t incarnation = 0;  // Random for each start.
+  std::string cluster_id;      // For INFO.
+  uint32_t replica_count = 0;  // Until set_membership().
+  uint64_t incarnation = 0;    // Random for each start.
 };
 
 struct ProxyStatus {
@@ -80,6 +81,9 @@ class ProxyCore {
   // Returns an open connection that has new output, has finished, or accepts input again.
   std::optional<ConnectionId> take_changed_connection();
 
+  // From now on, the owner passes only the messages of that generation. Before the first call,
+  // every command is allowed.
+  void set_membership(ClockReading now, const Membership& membership);
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Returns the time of the next call; one at or before `now` means that more work is ready.
   MonotonicTime poll(ClockReading now);

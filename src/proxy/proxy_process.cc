@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/logging.h"
+#include "config/release.h"
 #include "node/node_runtime.h"
 #include "os/entropy.h"
 #include "os/resource_usage.h"
@@ -23,7 +24,7 @@ constexpr Duration kDrainGracePeriod = 2s;
 ProxyIdentity create_identity(const NodeRuntime& runtime) {
   return {.name = runtime.get_node_config().name,
           .cluster_id = runtime.get_config().cluster_id,
-          .replica_count = static_cast<uint32_t>(runtime.get_config().replicas.size()),
+          .replica_count = runtime.get_membership().get_voter_count(),
           .incarnation = generate_random_integer()};
 }
 
@@ -51,12 +52,14 @@ class ProxyService : public NodeService {
                const StateMachine& state_machine)
       : runtime_(runtime),
         address_(address),
+        supported_versions_(get_supported_versions(state_machine)),
         core_(create_identity(runtime), make_core_options(runtime.get_config(), state_machine),
               runtime.get_config().protocol, state_machine, runtime.get_message_sender(),
               runtime.get_peer_rpc_client(), runtime.get_task_runner_factory(),
               runtime.read_clock()),
         server_(runtime, core_,
                 fit_buffers_to_memory(runtime.get_config().proxy).max_client_buffer_bytes / 2) {
+    core_.set_membership(runtime.read_clock(), runtime.get_membership());
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }
 
@@ -68,6 +71,13 @@ class ProxyService : public NodeService {
 
   void handle_message(ClockReading now, PeerId source, ByteView message) override {
     core_.handle_message(now, source, message);
+  }
+
+  void handle_membership(const Membership& membership) override {
+    if (Status status = check_version_support(membership.versions, supported_versions_); !status)
+      return runtime_.stop(std::move(status));
+    runtime_.set_membership(membership);
+    core_.set_membership(runtime_.read_clock(), membership);
   }
 
   MonotonicTime poll(ClockReading now) override {
@@ -137,6 +147,7 @@ class ProxyService : public NodeService {
 
   NodeRuntime& runtime_;
   const SocketAddress address_;
+  const Versions supported_versions_;
   ProxyCore core_;
   ClientServer server_;
   MonotonicTime drain_end_time_ = kNever;

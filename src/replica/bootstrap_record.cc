@@ -1,6 +1,7 @@
 #include "replica/bootstrap_record.h"
 
 #include "base/logging.h"
+#include "base/member_slot.h"
 #include "disk/block_file.h"
 #include "protocol/types/quorum.h"
 #include "state/argument_layout.h"
@@ -76,7 +77,7 @@ void BootstrapRecord::omit_request_id_key() {
 }
 
 void BootstrapRecord::write_if_agreed(PeerId node) {
-  if (node.value < kMaxReplicas) agreeing_replicas_ |= get_mask(node.value);
+  if (is_member(node)) agreeing_replicas_ |= get_mask(node.value);
   if (2 * count_replicas(agreeing_replicas_) <= replica_count_) return;
   is_write_pending_ = false;
   ClusterSettings settings = stored_settings_;

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "disk/block_file.h"
 #include "disk/data_layout.h"
+#include "node/membership_file.h"
 #include "protocol/log/wal_replay.h"
 #include "replica/bootstrap_record.h"
 #include "storage/repair/queued_task_runner.h"
@@ -33,7 +34,7 @@ bool is_expected_name(std::string_view name) {
          name == kWalDirectoryName || name == kCheckpointDirectoryName ||
          name == kHistoryDirectoryName || name == kStagingDirectoryName ||
          name == kFilterDirectoryName || name == kLostAndFoundName ||
-         name.starts_with(kStateHashFilePrefix);
+         name.starts_with(kMembershipFileName) || name.starts_with(kStateHashFilePrefix);
 }
 
 }  // namespace
@@ -65,20 +66,26 @@ Status write_directory_identity(FileSystem& file_system, const std::string& dire
                              encode_values(identity));
 }
 
+Status check_directory_identity(const std::string& directory, DirectoryIdentity stored,
+                                const DirectoryIdentity& identity, uint32_t generation) {
+  if (generation > 0) stored.replica_count = identity.replica_count;
+  if (stored == identity) return {};
+  return make_error("{} belongs to {}, but the configuration describes {}", directory,
+                    describe_identity(stored), describe_identity(identity));
+}
+
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,
-                            const DirectoryIdentity& identity) {
+                            const DirectoryIdentity& identity, uint32_t generation) {
   CIDREL_RETURN_IF_ERROR(file_system.create_directories(directory));
   const Result<DirectoryIdentity> stored = read_directory_identity(file_system, directory);
-  if (stored && *stored == identity) {
+  if (stored) {
+    CIDREL_RETURN_IF_ERROR(check_directory_identity(directory, *stored, identity, generation));
     const std::string path = join_path(directory, kIdentityFileName);
     // This is an upgrade's first write. An earlier release would leave the later ones outdated.
-    if (read_metadata_file(file_system, path, {kIdentityFormat.kind, kIdentityFormat.version}))
+    if (*stored == identity &&
+        read_metadata_file(file_system, path, {kIdentityFormat.kind, kIdentityFormat.version}))
       return {};
     return write_directory_identity(file_system, directory, identity);
-  }
-  if (stored) {
-    return make_error("{} belongs to {}, but the configuration describes {}", directory,
-                      describe_identity(*stored), describe_identity(identity));
   }
   if (!indicates_damage(stored.get_error())) return stored.get_error();
 

@@ -13,8 +13,8 @@ namespace cidrel {
 
 struct DirectoryIdentity {
   std::string cluster_id;
-  ReplicaIndex replica_index = 0;
-  uint32_t replica_count = 1;
+  ReplicaIndex replica_index = 0;  // The MemberSlot.
+  uint32_t replica_count = 1;      // Of the voters at the last start.
   CIDREL_FIELDS(cluster_id, replica_index, replica_count)
   bool operator==(const DirectoryIdentity&) const = default;
 
@@ -37,7 +37,10 @@ Status write_directory_identity(FileSystem& file_system, const std::string& dire
 // Refuses a directory of another cluster, replica or format version, and one with foreign content.
 // An empty or missing one gets the identity, and nothing that would let it found a cluster.
 Status claim_data_directory(FileSystem& file_system, const std::string& directory,
-                            const DirectoryIdentity& identity);
+                            const DirectoryIdentity& identity, uint32_t generation = 0);
+// The comparison of that function. The count of voters is fixed only in generation 0.
+Status check_directory_identity(const std::string& directory, DirectoryIdentity stored,
+                                const DirectoryIdentity& identity, uint32_t generation);
 
 // Makes a claimed directory without a write-ahead log a founding member of its cluster. It waits
 // for no task. `boot_nonce` is random.

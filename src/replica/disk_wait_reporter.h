@@ -32,7 +32,7 @@ class DiskWaitReporter {
 
   std::vector<std::string> list_names(ReplicaMask replicas) const;
 
-  const std::vector<std::string> replica_names_;
+  std::vector<std::string> replica_names_;
   MonotonicTime next_check_time_;
   std::optional<Wait> previous_wait_;
   std::optional<Wait> logged_wait_;

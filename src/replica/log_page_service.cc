@@ -51,15 +51,17 @@ Result<LogPage> LogPageService::fetch_page(ReplicaIndex replica,
 
 void LogPageService::read_page(ReplicaIndex replica, const LogPageRequest& request,
                                std::function<void(Result<LogPage>)> completion) {
-  Reader& reader = *std::ranges::min_element(readers_[replica], {}, &Reader::pending_count);
+  const bool is_local = replica == peer_list_.get_own_index();
+  Reader& reader = *std::ranges::min_element(readers_[is_local ? kLearnerIndex : replica], {},
+                                             &Reader::pending_count);
   // The own log is read for execution, which must leave a slow disk to the log.
-  const TaskPriority priority = replica == self_ ? TaskPriority::kLookup : TaskPriority::kCatchUp;
+  const TaskPriority priority = is_local ? TaskPriority::kLookup : TaskPriority::kCatchUp;
   if (!reader.runner) reader.runner = runner_factory_.create_runner("log-read", priority);
   ++reader.pending_count;
   submit_with_result(
       *reader.runner,
-      [this, replica, request] {
-        return replica == self_ ? read_local_page(request) : fetch_page(replica, request);
+      [this, is_local, replica, request] {
+        return is_local ? read_local_page(request) : fetch_page(replica, request);
       },
       [&reader, completion = std::move(completion)](Result<LogPage> page) {
         --reader.pending_count;
@@ -68,6 +70,7 @@ void LogPageService::read_page(ReplicaIndex replica, const LogPageRequest& reque
 }
 
 size_t LogPageService::count_pending_reads(ReplicaIndex replica) const {
+  if (replica == peer_list_.get_own_index()) replica = kLearnerIndex;
   size_t count = 0;
   for (const Reader& reader : readers_[replica]) count += reader.pending_count;
   return count;

@@ -3,6 +3,8 @@
 #include <array>
 #include <memory>
 
+#include "base/member_slot.h"
+#include "base/peer_order.h"
 #include "base/peer_rpc.h"
 #include "base/task_runner.h"
 #include "protocol/log/log_page_source.h"
@@ -16,9 +18,12 @@ inline constexpr std::string_view kReadLogPageMethod = "log.read_page";
 class LogPageService final : public LogPageSource {
  public:
   // The references outlive the service. `runner_factory` delivers to the ordering thread.
-  LogPageService(ReplicaIndex self, const StoredLog& log, PeerRpcClient& peers,
+  LogPageService(PeerList peer_list, const StoredLog& log, PeerRpcClient& peers,
                  TaskRunnerFactory& runner_factory)
-      : self_(self), log_(log), peers_(peers), runner_factory_(runner_factory) {}
+      : peer_list_(std::move(peer_list)),
+        log_(log),
+        peers_(peers),
+        runner_factory_(runner_factory) {}
 
   void register_methods(RpcRegistry& registry);
 
@@ -27,7 +32,8 @@ class LogPageService final : public LogPageSource {
   size_t count_pending_reads(ReplicaIndex replica) const override;
 
  private:
-  // Each replica has its own, so that a call to one that does not answer delays no other.
+  // Each replica has its own, and the last are for local reads, so that a call to one that does not
+  // answer delays no other.
   struct Reader {
     size_t pending_count = 0;
     std::unique_ptr<TaskRunner> runner;  // Created on first use.
@@ -36,11 +42,11 @@ class LogPageService final : public LogPageSource {
   Result<LogPage> read_local_page(const LogPageRequest& request) const;
   Result<LogPage> fetch_page(ReplicaIndex replica, const LogPageRequest& request) const;
 
-  const ReplicaIndex self_;
+  const PeerList peer_list_;
   const StoredLog& log_;
   PeerRpcClient& peers_;
   TaskRunnerFactory& runner_factory_;
-  std::array<std::array<Reader, kMaxPageReadsPerReplica>, kMaxReplicas> readers_;
+  std::array<std::array<Reader, kMaxPageReadsPerReplica>, kLearnerIndex + 1> readers_;
 };
 
 }  // namespace cidrel

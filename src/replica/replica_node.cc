@@ -25,9 +25,15 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
     const ReplicaNodeEnvironment& environment, const ReplicaNodeOptions& options,
     const std::function<ClockReading()>& read_clock) {
   const StorageEnvironment& storage = environment.storage;
-  const DirectoryIdentity identity{storage.cluster_id, storage.replica_index,
-                                   storage.replica_count};
-  CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity));
+  const MemberEnvironment& member = environment.member;
+  const Membership& membership = member.membership;
+  CIDREL_RETURN_IF_ERROR(check_version_support(membership.versions, member.supported_versions));
+  const DirectoryIdentity identity{storage.cluster_id, membership.find_member(member.name)->slot,
+                                   membership.get_voter_count()};
+  CIDREL_RETURN_IF_ERROR(claim_data_directory(storage.file_system, storage.directory, identity,
+                                              membership.get_generation()));
+  const PeerList peer_list(membership.find_voter_index(member.name).value_or(kLearnerIndex),
+                           membership.get_voter_count());
 
   std::unique_ptr<ReplicaNode> node(new ReplicaNode());
   node->io_scheduler_ = &storage.file_system.get_io_scheduler();
@@ -39,7 +45,11 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
                           LogOrigin::open(storage.file_system, storage.directory));
   StorageEnvironment scoped_storage = storage;
   scoped_storage.stored_log = node->stored_log_.get();
-  scoped_storage.peers = node->peers_.emplace(storage.peers.get());
+  scoped_storage.replica_index = identity.replica_index;
+  scoped_storage.peer_list = peer_list;
+  node->router_.emplace(environment.message_sender, &storage.peers.get())
+      .set_routes(membership.list_voter_slots());
+  scoped_storage.peers = node->peers_.emplace(*node->router_);
   scoped_storage.get_log_identity = [&node = *node] {
     const std::scoped_lock lock(node.log_identity_mutex_);
     return node.log_identity_;
@@ -81,8 +91,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
       DirectoryOrigin::open(storage.file_system, storage.directory, identity.get_instance_name(),
                             node->wal_->get_last_sequence(), restored, storage.boot_nonce));
   const ReplicaIdentity replica_identity{
-      storage.replica_index,
-      storage.replica_count,
+      peer_list.get_own_index(),
+      membership.get_voter_count(),
       storage.boot_nonce,
       compute_checksum(encode_values(options.storage.dedup_retention)),
       node->origin_.get_trust(),
@@ -104,10 +114,18 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
         std::max(node->storage_->get_disk_reserve_bytes() / 8, options.wal.segment_bytes / 2));
   }
   node->page_service_ = std::make_unique<LogPageService>(
-      storage.replica_index, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
-  node->replica_ = std::make_unique<Replica>(replica_identity, protocol, std::move(restored),
-                                             environment.message_sender, *node->wal_,
-                                             *node->page_service_, *node->execution_, read_clock());
+      peer_list, *node->stored_log_, *node->peers_, environment.wal_runner_factory);
+  const auto create_replica = [&node = *node, protocol](const ReplicaIdentity& role,
+                                                        RestoredReplica state, ClockReading now) {
+    return std::make_unique<Replica>(role, protocol, std::move(state), *node.router_, *node.wal_,
+                                     *node.page_service_, *node.execution_, now);
+  };
+  CIDREL_ASSIGN_OR_RETURN(
+      node->generations_,
+      GenerationManager::open({member, storage.file_system, storage.directory, *node->wal_,
+                               *node->execution_, *node->router_, peer_list, replica_identity,
+                               protocol.trust_rebooted_disks, create_replica},
+                              std::move(restored), read_clock()));
   LogRpcRegistry registry(environment.rpc_registry, node->stored_log_id_,
                           ReadCheckpointFileRequest::kMethod);
   node->storage_->register_methods(registry);
@@ -116,7 +134,8 @@ Result<std::unique_ptr<ReplicaNode>> ReplicaNode::open(
 }
 
 void ReplicaNode::handle_message(ClockReading now, PeerId source, ByteView message) {
-  if (fatal_status_) replica_->handle_message(now, source, message);
+  if (fatal_status_ && !generations_->is_suspended())
+    get_replica().handle_message(now, router_->translate_source(source), message);
 }
 
 Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
@@ -128,17 +147,17 @@ Result<MonotonicTime> ReplicaNode::poll(ClockReading now) {
 
 Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   CIDREL_RETURN_IF_ERROR(wal_->collect_completions(now.monotonic));
-  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->has_resumed_directory());
-  if (log_repairer_) log_repairer_->poll(now.monotonic, *replica_);
-  const MonotonicTime protocol_time = replica_->poll(now);
-  io_scheduler_->set_in_majority(replica_->is_in_committing_majority());
+  update_high_water_mark(wal_->get_durable_sequence());
+  if (log_repairer_) log_repairer_->poll(now.monotonic, get_replica());
+  CIDREL_ASSIGN_OR_RETURN(const MonotonicTime protocol_time, generations_->poll(now));
+  io_scheduler_->set_in_majority(get_replica().is_in_committing_majority());
   // With Durability::kMemory, a record is durable as soon as it is appended.
-  origin_.set_high_water_mark(wal_->get_durable_sequence(), replica_->has_resumed_directory());
+  update_high_water_mark(wal_->get_durable_sequence());
   publish_log_id();
-  log_origin_.update_file(*replica_, *wal_, get_history(), cluster_id_);
+  log_origin_.update_file(get_replica(), *wal_, get_history(), cluster_id_);
   stored_log_->set_discarding(execution_->is_discarding());
   const MonotonicTime wal_time = wal_->start_writes(now.monotonic);
-  const ReplicaLog& log = replica_->get_log();
+  const ReplicaLog& log = get_replica().get_log();
   stored_log_->set_durable_index(log.get_stored_index());
   // No checkpoint can release a log that waits for its execution.
   if (wal_->get_retained_bytes() > max_retained_wal_bytes_ &&
@@ -148,13 +167,18 @@ Result<MonotonicTime> ReplicaNode::run_iteration(ClockReading now) {
   return std::min(protocol_time, wal_time);
 }
 
+void ReplicaNode::update_high_water_mark(WalSequence sequence) {
+  origin_.set_high_water_mark(
+      sequence, !generations_->is_suspended() && get_replica().has_resumed_directory());
+}
+
 void ReplicaNode::publish_log_id() {
-  peers_->set_log_id(replica_->get_log_id());
-  const LogId id = replica_->get_stored_log_id();
+  peers_->set_log_id(get_replica().get_log_id());
+  const LogId id = get_replica().get_stored_log_id();
   if (id != stored_log_id_.load()) stored_log_id_ = id;
   // No checkpoint or archive object may name an ID that can still change.
-  const LogLineage& lineage = replica_->get_lineage();
-  if (!bootstrap_sequence_ && !replica_->is_newly_formatted())
+  const LogLineage& lineage = get_replica().get_lineage();
+  if (!bootstrap_sequence_ && !get_replica().is_newly_formatted())
     bootstrap_sequence_ = wal_->get_last_sequence();
   const bool is_founded =
       bootstrap_sequence_ && wal_->get_durable_sequence() >= *bootstrap_sequence_;
@@ -176,16 +200,16 @@ void ReplicaNode::receive_storage_events() {
 
 Status ReplicaNode::close() {
   CIDREL_RETURN_IF_ERROR(fatal_status_);
-  replica_->prepare_shutdown();
+  get_replica().prepare_shutdown();
   CIDREL_RETURN_IF_ERROR(wal_->close());
-  origin_.set_high_water_mark(wal_->get_flushed_sequence(), replica_->has_resumed_directory());
+  update_high_water_mark(wal_->get_flushed_sequence());
   origin_.record_clean_stop(wal_->get_last_sequence());
   return {};
 }
 
 ReplicaStatus ReplicaNode::get_status() const {
-  ReplicaStatus status = replica_->get_status();
-  if (replica_->is_recovering()) status.held_index = held_index_;
+  ReplicaStatus status = generations_->get_status();
+  if (get_replica().is_recovering()) status.held_index = held_index_;
   return status;
 }
 
@@ -195,7 +219,7 @@ void ReplicaNode::report_metrics(MetricSink& sink) const {
 }
 
 void ReplicaNode::report_ordering_metrics(MetricSink& sink) const {
-  replica_->report_metrics(sink);
+  get_replica().report_metrics(sink);
   wal_->report_metrics(sink);
 }
 

@@ -12,6 +12,7 @@
 #include "protocol/types/options.h"
 #include "replica/data_directory.h"
 #include "replica/directory_origin.h"
+#include "replica/generation_manager.h"
 #include "replica/log_origin.h"
 #include "replica/log_page_service.h"
 #include "replica/log_repairer.h"
@@ -43,6 +44,7 @@ struct ReplicaNodeEnvironment {
   std::function<void()> wake_owner = [] {};
   // See StorageClient's `wake_server`.
   std::function<void(bool is_urgent)> wake_execution = [](bool) {};
+  MemberEnvironment member;  // It determines the index and the count of `storage`.
 };
 
 // One replica without its sockets, threads and clock: the protocol, the write-ahead log and the
@@ -67,7 +69,7 @@ class ReplicaNode {
   // Flushes the log and marks a clean shutdown. Blocks. Only destruction may follow.
   Status close();
 
-  Status confirm_disk(ClockReading now) { return replica_->confirm_disk(now); }
+  Status confirm_disk(ClockReading now) { return get_replica().confirm_disk(now); }
 
   ReplicaStatus get_status() const;
   // Both of the following.
@@ -76,7 +78,9 @@ class ReplicaNode {
   // For the execution thread.
   void report_storage_metrics(MetricSink& sink) const;
 
-  Replica& get_replica() const { return *replica_; }
+  GenerationManager& get_generations() const { return *generations_; }
+  // The result is valid until the next poll().
+  Replica& get_replica() const { return generations_->get_replica(); }
   SegmentedWal& get_wal() const { return *wal_; }
   const StoredLog& get_stored_log() const { return *stored_log_; }
   // For the execution thread.
@@ -88,6 +92,7 @@ class ReplicaNode {
  private:
   ReplicaNode() = default;
   Result<MonotonicTime> run_iteration(ClockReading now);
+  void update_high_water_mark(WalSequence sequence);
   void publish_log_id();
 
   uint64_t max_retained_wal_bytes_ = 0;
@@ -100,6 +105,7 @@ class ReplicaNode {
   std::optional<WalSequence> bootstrap_sequence_;
   std::mutex log_identity_mutex_;
   std::optional<LogIdentity> log_identity_;  // Of `final_log_id_`.
+  std::optional<PeerRouter> router_;
   std::optional<LogRpcClient> peers_;
   std::shared_ptr<SegmentedLog> stored_log_;
   std::unique_ptr<StorageEngine> storage_;
@@ -109,7 +115,7 @@ class ReplicaNode {
   DirectoryOrigin origin_;
   LogOrigin log_origin_;
   std::unique_ptr<LogPageService> page_service_;
-  std::unique_ptr<Replica> replica_;
+  std::unique_ptr<GenerationManager> generations_;
   std::optional<LogRepairer> log_repairer_;
   LogIndex held_index_;  // See RestoredReplica.
 };

@@ -4,6 +4,7 @@
 
 #include "base/huge_page_allocator.h"
 #include "base/logging.h"
+#include "config/release.h"
 #include "config/secrets.h"
 #include "disk/data_layout.h"
 #include "disk/file_util.h"
@@ -39,7 +40,7 @@ class ReplicaService final : public NodeService {
         execution_thread_(execution_thread),
         bootstrap_record_(bootstrap_record),
         file_system_(file_system),
-        disk_wait_reporter_(list_replica_names(runtime.get_config())),
+        disk_wait_reporter_(list_member_names(runtime.get_membership().voters)),
         heap_prefaulter_(runtime.get_task_runner_factory()) {
     const Config& config = runtime.get_config();
     if (config.durability == Durability::kDisk && (config.network.poll_mode == PollMode::kAuto ||
@@ -54,6 +55,12 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::get_log_hash, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
+    runtime.register_admin_method("issue_tokens",
+                                  std::bind_front(&ReplicaService::issue_tokens, this));
+    runtime.register_admin_method("propose_seal",
+                                  std::bind_front(&ReplicaService::propose_seal, this));
+    runtime.register_admin_method("force_membership",
+                                  std::bind_front(&ReplicaService::force_membership, this));
   }
 
   Status detect_id_loss_plan() {
@@ -69,6 +76,10 @@ class ReplicaService final : public NodeService {
     node_.handle_message(now, source, message);
   }
 
+  void handle_membership(const Membership& membership) override {
+    node_.get_generations().offer_membership(membership);
+  }
+
   MonotonicTime poll(ClockReading now) override {
     node_.receive_storage_events();
     const Result<MonotonicTime> wake_time = node_.poll(now);
@@ -81,6 +92,10 @@ class ReplicaService final : public NodeService {
       execution_thread_.get_event_loop().wake();
     }
     heap_prefaulter_.poll();
+    if (const Membership& membership = runtime_.get_membership();
+        std::exchange(first_view_, membership.first_view) != membership.first_view) [[unlikely]] {
+      disk_wait_reporter_ = DiskWaitReporter(list_member_names(membership.voters));
+    }
     if (disk_wait_reporter_.is_check_due(now.monotonic)) [[unlikely]] {
       disk_wait_reporter_.check_status(now.monotonic, node_.get_status());
     }
@@ -114,7 +129,8 @@ class ReplicaService final : public NodeService {
   std::optional<std::string> describe_unreadiness() const override {
     if (handover_deadline_ != kNever) return "the replica is shutting down";
     const ReplicaStatus status = node_.get_status();
-    if (status.state != ReplicaState::kNormal || !status.reason.empty()) {
+    if ((status.state != ReplicaState::kNormal && status.state != ReplicaState::kLearning) ||
+        !status.reason.empty()) {
       return disk_wait_reporter_.format_reason(status);
     }
     return std::nullopt;
@@ -174,8 +190,8 @@ class ReplicaService final : public NodeService {
   Result<json> transfer_leadership(const json& request) {
     std::optional<ReplicaIndex> successor;
     if (const json& name = request.at("successor"); !name.is_null()) {
-      CIDREL_ASSIGN_OR_RETURN(successor,
-                              runtime_.get_config().find_replica_index(name.get<std::string>()));
+      successor = runtime_.get_membership().find_voter_index(name.get<std::string>());
+      if (!successor) return make_error("{:?} is not a voter", name.get<std::string>());
     }
     CIDREL_RETURN_IF_ERROR(
         node_.get_replica().transfer_leadership(runtime_.read_clock(), successor));
@@ -193,6 +209,24 @@ class ReplicaService final : public NodeService {
     return json::object();
   }
 
+  Result<json> issue_tokens(const json& /*request*/) {
+    CIDREL_ASSIGN_OR_RETURN(const EntryTokens tokens, node_.get_generations().issue_tokens());
+    return json{{"disk_id", tokens.disk_id}, {"boot_id", tokens.boot_id}};
+  }
+
+  Result<json> propose_seal(const json& request) {
+    CIDREL_ASSIGN_OR_RETURN(Membership next, parse_membership_request(request));
+    CIDREL_RETURN_IF_ERROR(
+        node_.get_generations().propose_seal(runtime_.read_clock(), std::move(next)));
+    return json::object();
+  }
+
+  Result<json> force_membership(const json& request) {
+    CIDREL_ASSIGN_OR_RETURN(const Membership membership, parse_membership_request(request));
+    handle_membership(membership);
+    return json::object();
+  }
+
   NodeRuntime& runtime_;
   EventLoop& loop_;
   ReplicaNode& node_;
@@ -201,6 +235,7 @@ class ReplicaService final : public NodeService {
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
   DiskWaitReporter disk_wait_reporter_;
+  View first_view_;  // Of the generation whose names it has.
   HeapPrefaulter heap_prefaulter_;
   std::optional<InterruptCorePoller> interrupt_core_poller_;
   LogIndex last_index_;
@@ -217,7 +252,14 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_RETURN_IF_ERROR(check_archive_credentials(config));
   const std::string& directory = config.replicas[index].data_directory;
   CIDREL_ASSIGN_OR_RETURN(const auto directory_lock, lock_directory(directory));
-  CIDREL_ASSIGN_OR_RETURN(const auto runtime, NodeRuntime::create(config, name, state_machine));
+  const Result<DirectoryIdentity> identity =
+      read_directory_identity(*create_posix_file_system(), directory);
+  const bool is_claimed = identity && identity->cluster_id == config.cluster_id;
+  CIDREL_ASSIGN_OR_RETURN(
+      const auto runtime,
+      NodeRuntime::create(config, name, state_machine,
+                          is_claimed ? std::optional(identity->replica_count) : std::nullopt));
+  const Membership membership = runtime->get_membership();
   CIDREL_RETURN_IF_ERROR(wait_for_orphaned_writes(join_path(directory, kWalDirectoryName)));
   ReplicaNodeOptions options = extract_replica_options(config);
   CIDREL_ASSIGN_OR_RETURN(const MemoryBudget budget,
@@ -237,7 +279,7 @@ Status run_replica_process(const Config& config, std::string_view name,
   CIDREL_ASSIGN_OR_RETURN(
       BootstrapRecord bootstrap_record,
       BootstrapRecord::open(*file_system, directory, runtime->get_cluster_settings(), state_machine,
-                            static_cast<uint32_t>(config.replicas.size())));
+                            membership.get_voter_count()));
 
   CIDREL_ASSIGN_OR_RETURN(const auto execution_thread,
                           ExecutionThread::create(config.network.poll_mode));
@@ -249,8 +291,6 @@ Status run_replica_process(const Config& config, std::string_view name,
                   .directory = directory,
                   .cluster_id = config.cluster_id,
                   .request_id_key = std::move(request_id_key),
-                  .replica_index = index,
-                  .replica_count = static_cast<uint32_t>(config.replicas.size()),
                   .boot_nonce = generate_random_integer(),
                   .probe_memory =
                       std::bind_front(measure_memory_space_under_limit, budget.limit_bytes)},
@@ -259,7 +299,9 @@ Status run_replica_process(const Config& config, std::string_view name,
       .rpc_registry = runtime->get_rpc_registry(),
       .wake_owner = [&loop] { loop.wake(); },
       .wake_execution =
-          std::bind_front(&ExecutionThread::announce_requests, execution_thread.get())};
+          std::bind_front(&ExecutionThread::announce_requests, execution_thread.get()),
+      .member = {std::string(name), membership, get_supported_versions(state_machine),
+                 std::bind_front(&NodeRuntime::set_membership, runtime.get())}};
   CIDREL_ASSIGN_OR_RETURN(const auto node, ReplicaNode::open(environment, options, [&] {
                             return runtime->read_clock();
                           }));
@@ -268,7 +310,7 @@ Status run_replica_process(const Config& config, std::string_view name,
       !node->get_application().get_checkpoint_store().pin_published()) {
     bootstrap_record.omit_request_id_key();
   }
-  bootstrap_record.record_agreeing_node(PeerId{index});
+  bootstrap_record.record_agreeing_node(PeerId{membership.find_member(name)->slot});
   ReplicaService service(*runtime, *node, *execution_thread, bootstrap_record, *file_system);
   CIDREL_RETURN_IF_ERROR(service.detect_id_loss_plan());
   const StorageStatusSource storage_status(*node);

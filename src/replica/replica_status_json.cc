@@ -8,18 +8,19 @@ namespace cidrel {
 namespace {
 
 // Indexed by ReplicaState.
-constexpr std::array<std::string_view, 5> kStateNames{"normal", "view_change", "restarting",
-                                                      "recovering", "diverged"};
+constexpr std::array<std::string_view, 6> kStateNames{"normal",     "view_change", "restarting",
+                                                      "recovering", "diverged",    "learning"};
 
 // The first state of a name is the one that it is parsed as.
 using DiskStateName = std::pair<DiskState, std::string_view>;
-constexpr std::array<DiskStateName, 7> kDiskStateNames{{{DiskState::kIncomplete, "incomplete"},
+constexpr std::array<DiskStateName, 8> kDiskStateNames{{{DiskState::kIncomplete, "incomplete"},
                                                         {DiskState::kConfirmed, "confirmed"},
                                                         {DiskState::kUnregistered, "unconfirmed"},
                                                         {DiskState::kRegistered, "unconfirmed"},
                                                         {DiskState::kCopied, "copied"},
                                                         {DiskState::kResumedCopy, "copied"},
-                                                        {DiskState::kNewlyFormatted, "new"}}};
+                                                        {DiskState::kNewlyFormatted, "new"},
+                                                        {DiskState::kLearner, "learner"}}};
 
 // Calls `visit_field` with the name of and a reference to each integer field.
 template <typename StatusType, typename Visitor>
@@ -82,8 +83,10 @@ void add_replica_status_fields(const ReplicaStatus& status, nlohmann::json& outp
   const std::string_view state_name = kStateNames.at(static_cast<size_t>(status.state));
   const bool is_participating =
       status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange;
-  output["role"] = status.is_leader ? "leader" : "follower";
+  const bool is_learner = status.disk_state == DiskState::kLearner;
+  output["role"] = status.is_leader ? "leader" : is_learner ? "learner" : "follower";
   output["state"] = is_participating && status.is_recovery_durable ? state_name : "recovering";
+  if (is_learner && status.reason.empty()) output["state"] = "normal";
   output["protocol_state"] = state_name;
   const auto* disk_state =
       std::ranges::find(kDiskStateNames, status.disk_state, &DiskStateName::first);
@@ -121,6 +124,18 @@ Result<ReplicaStatus> parse_replica_status(const nlohmann::json& input) {
   } catch (const nlohmann::json::exception& exception) {
     return make_error("malformed replica status: {}", exception.what());
   }
+}
+
+nlohmann::json make_membership_request(const Membership& membership) {
+  const Bytes encoded = encode_values(membership);
+  return {{"membership", std::vector<uint8_t>(encoded.begin(), encoded.end())}};
+}
+
+Result<Membership> parse_membership_request(const nlohmann::json& request) {
+  const auto encoded = request.at("membership").get<std::vector<uint8_t>>();
+  std::optional<Membership> membership = decode_membership(Bytes(encoded.begin(), encoded.end()));
+  if (!membership) return make_error("the membership of {} bytes is invalid", encoded.size());
+  return *std::move(membership);
 }
 
 }  // namespace cidrel

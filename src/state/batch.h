@@ -90,6 +90,7 @@ enum class BatchKind : uint8_t {
   kNormal,
   kLookupOnly,  // A write is answered if its ID has committed, and otherwise gets NOSPACE.
   kControl,     // Proposed by the leader. The body is a DedupRetention, and maybe a ForcedExpiry.
+  kSeal,        // Ends a generation. The body is the protocol's, and has no effect on the state.
 };
 
 struct BatchHeader {
@@ -123,8 +124,7 @@ struct BatchAttributes {
 // `reader` is just after `header`. Returns false for an unknown or truncated attribute.
 inline bool read_batch_attributes(const BatchHeader& header, ByteReader& reader,
                                   BatchAttributes& attributes) {
-  while (header.version >= kOldestBatchVersionWithAttributes &&
-         header.kind != BatchKind::kControl &&
+  while (header.version >= kOldestBatchVersionWithAttributes && header.kind < BatchKind::kControl &&
          reader.get_remainder().starts_with(kAttributeMarker)) {
     reader.read_raw(sizeof(kAttributeMarker));
     AttributeTag tag = AttributeTag::kProgram;
@@ -140,7 +140,7 @@ inline std::optional<ProgramFingerprint> find_batch_program(ByteView payload) {
   BatchHeader header;
   BatchAttributes attributes;
   if (!reader.read(header) || header.version < kOldestBatchVersionWithAttributes ||
-      header.kind == BatchKind::kControl || !read_batch_attributes(header, reader, attributes)) {
+      header.kind >= BatchKind::kControl || !read_batch_attributes(header, reader, attributes)) {
     return std::nullopt;
   }
   return attributes.program;

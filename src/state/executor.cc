@@ -105,7 +105,7 @@ BatchOutcome Executor::classify_batch(const PreparedMember& batch, Deduplication
   const bool has_foreign_proof =
       batch.has_new_id_proof && batch.header.known_position > executed_.position;
   if (may_execute_retry || has_foreign_proof ||
-      (batch.header.kind != BatchKind::kControl &&
+      (batch.header.kind < BatchKind::kControl &&
        window_.is_void(batch.header.known_position, executed_.position))) {
     CIDREL_PROBE("state.void_batch");
     ++void_batch_count_;

@@ -9,6 +9,8 @@ namespace cidrel {
 namespace {
 
 static_assert(static_cast<char>(BatchKind::kControl) == kControlPayloadKind);
+static_assert(static_cast<char>(BatchKind::kSeal) == kSealPayloadKind &&
+              kSealHeader.size() == kBatchHeaderBytes);
 
 // Another core wrote the payload, and each command's address depends on the previous command.
 constexpr size_t kPrefetchBytes = 2048;
@@ -161,9 +163,10 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
 
   ByteReader reader(payload);
   if (!reader.read(member.header) || member.header.version < kOldestBatchFormatVersion ||
-      member.header.version > kBatchFormatVersion || member.header.kind > BatchKind::kControl) {
+      member.header.version > kBatchFormatVersion || member.header.kind > BatchKind::kSeal) {
     return false;
   }
+  if (member.header.kind == BatchKind::kSeal) return true;
   if (member.header.kind == BatchKind::kControl) {
     if (reader.read(member.retention) && !reader.get_remainder().empty() &&
         member.header.version > kLastBatchVersionWithoutTrailer) {

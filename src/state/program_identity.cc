@@ -12,13 +12,14 @@ namespace {
 
 constexpr std::string_view kBuiltinName = "builtin";
 constexpr size_t kFingerprintDigits = kProgramFingerprintBits / 4;
-constexpr int kCodeBits = 32;  // The higher bits of a fingerprint depend on the commands alone.
+constexpr int kCodeBits =
+    32;  // The higher bits of a fingerprint depend on the commands of version 1.
 
 ProgramFingerprint compute_program_fingerprint(const StateMachine& state_machine) {
   const std::optional<uint64_t> code_checksum = state_machine.compute_code_checksum();
   if (!code_checksum) return kBuiltinProgram;
   const uint64_t command_bits =
-      compute_command_fingerprint(state_machine) >> (64 - (kProgramFingerprintBits - kCodeBits));
+      compute_command_fingerprint(state_machine, 1) >> (64 - (kProgramFingerprintBits - kCodeBits));
   const auto code_bits = static_cast<uint32_t>(compute_checksum(encode_values(*code_checksum)));
   return command_bits << kCodeBits | std::max(code_bits, 1U);
 }

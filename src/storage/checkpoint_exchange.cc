@@ -16,9 +16,8 @@ DownloadEnvironment select_subdirectory(DownloadEnvironment environment, std::st
 
 }  // namespace
 
-CheckpointExchange::CheckpointExchange(const DownloadEnvironment& environment,
-                                       std::vector<ReplicaIndex> peers, History& history,
-                                       TaskRunnerFactory& runner_factory)
+CheckpointExchange::CheckpointExchange(const DownloadEnvironment& environment, PeerList peers,
+                                       History& history, TaskRunnerFactory& runner_factory)
     : options_(environment.options),
       peers_(std::move(peers)),
       source_(options_, environment.store),
@@ -59,9 +58,9 @@ void CheckpointExchange::update_transfer(const LocalState& state) {
     is_replacing_ = true;
     is_repairing_ = state.is_repairing;
     is_pausing_ |= is_repairing_;
-    transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX}, peers_,
-                       is_pausing_ || is_first_round, scrubber_.list_damaged_names(),
-                       max_gap_position});
+    transfer_.request({is_pausing_ ? state.executed_index : LogIndex{UINT64_MAX},
+                       peers_.list_peers(), is_pausing_ || is_first_round,
+                       scrubber_.list_damaged_names(), max_gap_position});
   } else {
     return cancel_transfer();
   }

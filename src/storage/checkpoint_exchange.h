@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/peer_order.h"
 #include "storage/repair/scrubber.h"
 #include "storage/transfer/checkpoint_source.h"
 #include "storage/transfer/state_transfer.h"
@@ -32,14 +33,14 @@ class CheckpointExchange {
   };
 
   // `environment.staging_directory` is the parent of the directories that it uses.
-  CheckpointExchange(const DownloadEnvironment& environment, std::vector<ReplicaIndex> peers,
-                     History& history, TaskRunnerFactory& runner_factory);
+  CheckpointExchange(const DownloadEnvironment& environment, PeerList peers, History& history,
+                     TaskRunnerFactory& runner_factory);
 
   CheckpointSource& get_source() { return source_; }
   Scrubber& get_scrubber() { return scrubber_; }
   const Status& get_fatal_status() const { return transfer_.get_fatal_status(); }
   const Scrubber& get_scrubber() const { return scrubber_; }
-  bool has_peers() const { return !peers_.empty(); }
+  bool has_peers() const { return !peers_.is_empty(); }
 
   // See Application::request_state_transfer().
   void request_transfer(LogIndex minimum_index, std::vector<ReplicaIndex> sources,
@@ -69,7 +70,7 @@ class CheckpointExchange {
   void update_transfer(const LocalState& state);
 
   const TransferOptions options_;
-  const std::vector<ReplicaIndex> peers_;
+  const PeerList peers_;
   LogIndex requested_index_;
   std::vector<ReplicaIndex> requested_sources_;
   Position requested_max_gap_position_ = kMaxPosition;

@@ -35,7 +35,7 @@ Result<CheckpointPin> find_stored_checkpoint(const StorageEnvironment& environme
   const Error& error = manifest.get_error();
   if (error.error_number == ENOENT) return CheckpointPin();
   if (!indicates_damage(error)) return error;
-  if (environment.replica_count == 1) {
+  if (environment.get_peer_list().is_empty()) {
     return make_error(
         "the manifest and its copy are damaged, and there is no peer to recover from; use "
         "`cidrel restore` with a backup, or with this directory's history: {}",
@@ -144,7 +144,7 @@ Result<std::unique_ptr<StorageEngine>> StorageEngine::open(const StorageEnvironm
            .directory = join_path(environment.directory, kHistoryDirectoryName),
            .cluster_id = environment.cluster_id,
            .replica_index = environment.replica_index,
-           .replica_count = environment.replica_count,
+           .peer_list = environment.get_peer_list(),
            .archive_store = environment.archive_store,
            .staging_directory = join_path(join_path(environment.directory, kStagingDirectoryName),
                                           kHistoryDirectoryName),
@@ -201,11 +201,10 @@ StorageEngine::StorageEngine(const StorageEnvironment& environment, const Storag
                      environment.runner_factory, environment.stored_log}),
       exchange_({options_.transfer, *store_, environment.peers,
                  join_path(environment.directory, kStagingDirectoryName), environment.boot_nonce},
-                list_peers(environment.replica_index, environment.replica_count), *history_,
-                environment.runner_factory),
+                environment.get_peer_list(), *history_, environment.runner_factory),
       rebuilder_(
           {*store_, commands_, hasher_, dedup_options, environment.peers,
-           list_peers(environment.replica_index, environment.replica_count)},
+           environment.get_peer_list()},
           *history_,
           [&store = *store_, parameters =
                                  OfflineStorage::Parameters{

@@ -12,8 +12,8 @@
 
 namespace cidrel {
 
-// Covers the manifest and the blocks. An older log is continued with blocks of this version.
-inline constexpr uint32_t kWalFormatVersion = 3;
+// Covers the manifest, the blocks and the kinds of records. An older log is continued in place.
+inline constexpr uint32_t kWalFormatVersion = 4;
 // Matches no memory tail, because their tokens are odd.
 inline constexpr uint64_t kLostManifestToken = 2;
 

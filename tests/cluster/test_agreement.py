@@ -229,7 +229,8 @@ def test_config_check_compares_the_file_with_the_data_directories(start_cluster)
         data_dir = "data/replica-{index}"
         """ for index in (3, 4))
     for text, expected_error in [
-            (config_text + added_replicas, "belongs to replica 0 of 3"),
+            (keep_first_replicas(config_text, 1), "belongs to replica 0 of 3"),
+            (config_text + added_replicas, ""),
             (config_text.replace('"replica-2"', '"renamed"'), "founded with other settings"),
             (config_text, "")]:
         cluster.config_path.write_text(text)

@@ -103,5 +103,7 @@ def test_accept_loss_needs_a_lost_majority_and_a_confirmation(cluster):
     assert result.returncode == 1 and "--confirm-data-loss" in result.stderr
     assert cluster.get_node_status(names[0])["state"] == "recovering"
     cluster.run_with_config("accept-loss", "--confirm-data-loss")
+    # A proxy stays ready for a second, and closes its connections when it joins the new log.
+    wait_until(lambda: len({status.get("log_id") for status in cluster.get_status().values()}) == 1)
     cluster.wait_until_ready()
     traffic.check_replies()

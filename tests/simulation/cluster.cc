@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "check/checker.h"
 #include "check/resp.h"
@@ -26,13 +27,16 @@ Result<Bytes> read_stored_entries(History& history) {
 
 Cluster::Cluster(World& world, const ClusterOptions& options) : world_(world), options_(options) {
   network_.set_conditions(options.network);
-  for (ReplicaIndex index = 0; index < options.replica_count; ++index) {
+  environment_.membership = make_founders(options.replica_count);
+  for (ReplicaIndex index = 0; index < options.replica_count + options.spare_replica_count;
+       ++index) {
     const std::shared_ptr<ObjectStore> archive_store =
         options.has_archive ? archive_stores_.emplace_back(std::make_shared<MountableStore>(
                                   archive_disk_, get_host_name(index)))
                             : nullptr;
     ReplicaHost& host = replicas_.emplace_back(environment_, index, options.replica_count,
                                                options.replica, archive_store);
+    host.set_supported_versions(options.versions);
     host.add_poll_observer([this, &host] {
       if (has_unrelated_log(host)) return;
       if (const ReplicaNode* node = host.get_node();
@@ -130,14 +134,16 @@ void Cluster::heal() {
 }
 
 bool Cluster::accept_loss(ReplicaMask unreachable) {
-  std::vector<std::optional<ReplicaStatus>> statuses(replicas_.size());
-  for (const ReplicaHost& replica : replicas_) {
-    if (contains_replica(unreachable, replica.get_index())) continue;
-    if (replica.get_node()) statuses[replica.get_index()] = replica.get_status();
+  const std::vector<MemberSlot> voters = get_membership().list_voter_slots();
+  std::vector<std::optional<ReplicaStatus>> statuses;
+  for (const MemberSlot voter : voters) {
+    if (!replicas_[voter].get_node()) unreachable |= get_mask(voter);
+    statuses.emplace_back();
+    if (!contains_replica(unreachable, voter)) statuses.back() = replicas_[voter].get_status();
   }
   const Result<LossPlan> plan = plan_loss_acceptance(
       statuses, world_.get_random().draw_bits(), [&](ReplicaIndex replica, LogIndex index) {
-        return replicas_[replica].get_node()->get_replica().get_log_hash(index);
+        return replicas_[voters[replica]].get_node()->get_replica().get_log_hash(index);
       });
   if (!plan) {
     world_.trace("no loss is accepted: {}", plan.get_error().message);
@@ -150,10 +156,10 @@ bool Cluster::accept_loss(ReplicaMask unreachable) {
   if (get_epoch(plan->view) <= std::exchange(environment_.epoch, get_epoch(plan->view))) {
     invariants_.emplace(world_, options_.replica_count);
   }
-  return std::ranges::all_of(replicas_, [&](ReplicaHost& replica) {
-    if (!statuses[replica.get_index()]) return true;
+  return std::ranges::all_of(voters, [&](MemberSlot voter) {
+    if (contains_replica(unreachable, voter)) return true;
     world_.run_for(world_.get_random().draw_log_uniform(10us, 5ms));
-    return replica.accept_loss(*plan);
+    return replicas_[voter].accept_loss(*plan);
   });
 }
 
@@ -188,8 +194,13 @@ bool Cluster::is_converged() {
   const ReplicaStatus expected = leader->get_status();
   const auto has_converged = [&](const ReplicaHost& replica) {
     const ReplicaStatus status = replica.get_status();
-    return status.state == ReplicaState::kNormal && status.view == expected.view &&
-           status.commit_point == expected.last_index &&
+    if (!is_member(replica)) return true;
+    const bool has_role =
+        get_membership().find_voter_index(replica.get_name())
+            ? status.state == ReplicaState::kNormal && status.view == expected.view
+            : status.state == ReplicaState::kLearning && status.reason.empty() &&
+                  replica.get_node()->get_replica().get_stored_log_id() == expected.lineage.id;
+    return has_role && status.commit_point == expected.last_index &&
            status.executed_index == expected.last_index &&
            replica.get_node()->get_application().get_commit_position() ==
                leader->get_node()->get_application().get_commit_position() &&
@@ -251,8 +262,10 @@ void Cluster::verify_history() {
 }
 
 void Cluster::compare_replicas() {
-  const StateSummary expected = replicas_[0].get_node()->get_application().get_committed_summary();
-  for (const ReplicaHost& replica : replicas_) {
+  auto members = replicas_ | std::views::filter(std::bind_front(&Cluster::is_member, this));
+  const StateSummary expected =
+      members.front().get_node()->get_application().get_committed_summary();
+  for (const ReplicaHost& replica : members) {
     const StateSummary& summary = replica.get_node()->get_application().get_committed_summary();
     if (summary.table_hash != expected.table_hash ||
         summary.request_hash != expected.request_hash) {
@@ -260,7 +273,7 @@ void Cluster::compare_replicas() {
     }
   }
   std::optional<Bytes> expected_entries;
-  for (const ReplicaHost& replica : replicas_) {
+  for (const ReplicaHost& replica : members) {
     // A read may be the first to find a flipped bit, which the replica must then repair.
     Result<Bytes> entries;
     for (int attempt_count = 0; attempt_count < 200 && replica.get_node(); ++attempt_count) {

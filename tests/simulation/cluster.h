@@ -13,12 +13,14 @@
 namespace cidrel::simulation {
 
 struct ClusterOptions {
-  uint32_t replica_count = 5;
+  uint32_t replica_count = 5;  // Of the founders.
   uint32_t proxy_count = 3;
   ReplicaNodeOptions replica = ReplicaNodeOptions::make_tiny();
   ProxyOptions proxy;
   NetworkConditions network;
   bool has_archive = false;
+  uint32_t spare_replica_count = 0;  // They wait until they are added.
+  Versions versions;                 // That the replicas support at first.
 };
 
 // The production replicas and proxies on simulated machines, and the record of what their clients
@@ -38,6 +40,9 @@ class Cluster {
   std::deque<ProxyHost>& get_proxies() { return proxies_; }
   const std::vector<Host*>& get_hosts() const { return hosts_; }
   size_t get_view_count() const { return invariants_->get_view_count(); }
+  // The newest that any replica has adopted.
+  const Membership& get_membership() const { return environment_.membership; }
+  bool is_member(const Host& host) const { return get_membership().find_member(host.get_name()); }
   // The normal leader with the highest view, or null.
   ReplicaHost* find_leader();
   uint64_t count_fast_commits() const;
@@ -71,8 +76,8 @@ class Cluster {
   bool has_unrelated_logs() const { return !unrelated_log_ids_.empty(); }
   bool require(std::string_view expectation, const std::function<bool()>& condition,
                Duration timeout = 20s);
-  // Waits until all replicas are normal in one view with the same log, all of it committed and
-  // executed, and until every proxy is ready. No client may be sending.
+  // Waits until all voters are normal in one view, and all members have the same log, all of it
+  // committed and executed, and until every proxy is ready. No client may be sending.
   bool wait_for_convergence();
   // For a converged cluster. Reads the log through a proxy, checks the history against it, and
   // compares each replica's state and stored entries.

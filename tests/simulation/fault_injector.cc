@@ -14,12 +14,14 @@ constexpr MessageTypeMask kRepairMessageTypes =
 
 }  // namespace
 
-FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
+FaultInjector::FaultInjector(Cluster& cluster, Workload& workload,
+                             MembershipOperator* membership_operator)
     : cluster_(cluster),
       workload_(workload),
+      membership_operator_(membership_operator),
       world_(cluster.get_world()),
       random_(world_.get_random()),
-      quorums_(cluster.get_options().replica_count),
+      quorums_(static_cast<uint32_t>(cluster.get_replicas().size())),
       old_disks_(cluster),
       mean_gap_(random_.draw_log_uniform(4ms, 60ms)),
       max_duration_(random_.draw_choice({2, 4, 8}) * mean_gap_ + 40ms) {
@@ -61,6 +63,11 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
   }
   if (random_.draw_chance(probability)) enabled_faults_.push_back(&Self::misconfigure_node);
   if (cluster.get_options().has_archive) enabled_faults_.push_back(&Self::unmount_archive);
+  // These take a host's index for its replica index.
+  for (const Fault fault :
+       {&Self::damage_only_executed_copy, &Self::restore_old_disk, &Self::misconfigure_node}) {
+    if (membership_operator_) std::erase(enabled_faults_, fault);
+  }
   // Every run has a fault that can depose the leader.
   enabled_faults_.push_back(
       random_.draw_choice({&Self::partition_network, &Self::crash_replicas, &Self::cut_power}));
@@ -123,7 +130,8 @@ void FaultInjector::inject_fault(std::optional<ReplicaIndex> sender) {
     for (ReplicaHost& replica : cluster_.get_replicas()) {
       view = std::max(view, replica.get_status().view);
     }
-    target = &cluster_.get_replica(quorums_.get_leader(view));
+    const std::vector<Member>& voters = cluster_.get_membership().voters;
+    target = &cluster_.get_replica(voters[view.value % voters.size()].slot);
   }
   ++fault_count_;
   (this->*random_.draw_element(enabled_faults_))(*target);
@@ -189,6 +197,7 @@ HostMask FaultInjector::draw_peers(const ReplicaHost& target, uint32_t count) {
 }
 
 bool FaultInjector::may_lose_data(ReplicaHost& target) {
+  if (membership_operator_) return membership_operator_->tolerates_loss(target);
   const auto count = std::ranges::count_if(cluster_.get_replicas(), [&](ReplicaHost& replica) {
     return &replica == &target || replica.may_be_incomplete();
   });

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulation/membership_operator.h"
 #include "simulation/old_disk_tracker.h"
 #include "simulation/workload.h"
 
@@ -17,7 +18,9 @@ namespace cidrel::simulation {
 // leader.
 class FaultInjector {
  public:
-  FaultInjector(Cluster& cluster, Workload& workload);
+  // With a `membership_operator`, those promises hold for each generation.
+  FaultInjector(Cluster& cluster, Workload& workload,
+                MembershipOperator* membership_operator = nullptr);
 
   void start();
   // Injects nothing more. The faults in force no longer end by themselves.
@@ -91,6 +94,7 @@ class FaultInjector {
 
   Cluster& cluster_;
   Workload& workload_;
+  MembershipOperator* membership_operator_;
   World& world_;
   Random& random_;
   Quorums quorums_;

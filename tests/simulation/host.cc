@@ -9,6 +9,13 @@ constexpr size_t kSocketBufferMessages = 1000;
 
 }  // namespace
 
+Membership make_founders(uint32_t replica_count) {
+  Membership membership;
+  for (MemberSlot slot = 0; slot < replica_count; ++slot)
+    membership.voters.push_back({.name = get_host_name(slot), .slot = slot});
+  return membership;
+}
+
 Host::Host(HostEnvironment& environment, HostIndex index)
     : environment_(environment),
       world_(environment.world),
@@ -26,7 +33,7 @@ Host::Host(HostEnvironment& environment, HostIndex index)
                   }),
       index_(index),
       name_(get_host_name(index)),
-      peer_id_{index} {
+      peer_id_{index < kMaxReplicas ? index : index + kMaxHosts} {
   environment.hosts.at(index) = this;
   reset_monotonic_clock();
   environment.network.attach_host(
@@ -56,16 +63,31 @@ void Host::start() {
   if (create_process()) request_poll();
 }
 
-MessageSender& Host::create_gate(ClusterDefinition definition, uint32_t replica_count) {
-  for (ReplicaIndex replica = 0; replica < replica_count; ++replica) {
-    definition.replica_names.push_back(get_host_name(replica));
-  }
+MessageSender& Host::create_gate(const ClusterDefinition& definition,
+                                 const Membership& membership) {
   MessageSender& transport = *this;
   return gate_.emplace(
       AgreementGate::Parameters{
-          name_, "zone", index_ < kMaxReplicas, replica_count, list_cluster_settings(definition),
-          [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); }},
+          name_, "zone", index_ < kMaxReplicas, membership, list_cluster_settings(definition),
+          [](PeerId peer) { return fmt::format("host-{}", get_host_index(peer)); }, "",
+          [this](const Membership& newer) { handle_membership(newer); }},
       transport);
+}
+
+void Host::discover_membership() {
+  if (!is_running_ || is_crashing_ || is_paused() ||
+      gate_->get_agreement_time() > read_clock().monotonic - 400ms) {
+    return;
+  }
+  for (const Host* seed : std::span(environment_.hosts).first(kMaxReplicas)) {
+    if (seed && seed->is_running_ && seed->get_membership().supersedes(get_membership()) &&
+        seed->get_membership().get_generation() > 0 &&
+        !environment_.network.is_cut(index_, seed->index_)) {
+      world_.set_running_host(name_);
+      handle_membership(seed->get_membership());
+      request_poll();
+    }
+  }
 }
 
 void Host::crash() {

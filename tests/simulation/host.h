@@ -12,12 +12,16 @@ namespace cidrel::simulation {
 
 class Host;
 
+Membership make_founders(uint32_t replica_count);
+
 // What the hosts of one cluster share.
 struct HostEnvironment {
   World& world;
   Network& network;
   SimulatedRpcServers rpc_servers;
   std::array<const Host*, kMaxHosts> hosts{};
+  // The newest that a replica has published. It stands for the answers to a discovery.
+  Membership membership;
   uint64_t epoch = 0;  // Of the newest loss that the operator has accepted.
 };
 
@@ -40,6 +44,9 @@ class Host : protected MessageSender {
   std::vector<std::string> list_mismatches() const {
     return gate_->list_mismatches(read_clock().monotonic, true);
   }
+  const Membership& get_membership() const { return gate_->get_membership(); }
+  // Does what NodeRuntime does when no member has agreed with the process for long.
+  void discover_membership();
 
   // Each does nothing if the process is already in that state.
   void start();
@@ -61,6 +68,7 @@ class Host : protected MessageSender {
   virtual bool create_process() = 0;
   virtual void destroy_process() = 0;
   virtual void handle_message(PeerId source, ByteView message) = 0;
+  virtual void handle_membership(const Membership& membership) = 0;
   // Returns the time of the next poll, on the host's monotonic clock.
   virtual MonotonicTime poll_process() = 0;
 
@@ -68,7 +76,8 @@ class Host : protected MessageSender {
   void multicast(ReplicaMask destinations, ByteView message) override;
 
   // Returns the sender for a new process, which then gets only messages that match `definition`.
-  MessageSender& create_gate(ClusterDefinition definition, uint32_t replica_count);
+  MessageSender& create_gate(const ClusterDefinition& definition, const Membership& membership);
+  void set_membership(const Membership& membership) { gate_->set_membership(membership); }
   void request_poll();
   // For a failure inside the process: it sends nothing more, and is destroyed by the next event.
   void begin_crash(std::function<void()> finish_crash);

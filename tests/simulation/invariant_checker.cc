@@ -23,7 +23,7 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
       status.disk_state != record.status.disk_state) {
     world_.trace("{} is {}", host.get_name(), describe_status(status));
   }
-  disk_states_.check_replica(host, status);
+  if (host.get_membership().get_generation() == 0) disk_states_.check_replica(host, status);
   record.status = std::move(status);
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
@@ -36,7 +36,9 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
     votes_.check_replica(host, record.status, views_.rbegin()->first);
   }
   // Until it is normal, a replica may still hold the log of an earlier epoch.
-  if (record.status.state != ReplicaState::kNormal) {
+  const bool is_learning = record.status.state == ReplicaState::kLearning &&
+                           host.get_node()->get_replica().get_stored_log_id() != LogId{};
+  if (record.status.state != ReplicaState::kNormal && !is_learning) {
     record.checked_index = {};
     return;
   }
@@ -54,6 +56,9 @@ void InvariantChecker::check_committed_prefix(const ReplicaHost& host, ReplicaRe
   for (LogIndex index = std::max(record.checked_index + 1, log.get_base_index());
        index <= commit_point; ++index) {
     record_commit(host, record.status.view, log.get_point(index));
+    if (index > log.get_base_index() &&
+        seals_generation(log.get_point(index - 1).key, log.get_point(index).key.view))
+      world_.report_violation("{} committed index {} after a seal", host.get_name(), index);
   }
   record.checked_index = commit_point;
 }
@@ -81,14 +86,17 @@ void InvariantChecker::check_digest(const ReplicaHost& host, ReplicaRecord& reco
 }
 
 void InvariantChecker::check_message(const ReplicaHost& source, const Message& message) {
-  disk_states_.record_message(source.get_index(), message);
+  const Membership& membership = source.get_membership();
+  const uint32_t fault_limit = membership.get_voter_count() / 2;
+  if (membership.get_generation() == 0) disk_states_.record_message(source.get_index(), message);
   if (const auto* log = std::get_if<ViewChangeLog>(&message)) {
     check_promise(source, log->view, true);
   } else if (const auto* ack = std::get_if<SyncAck>(&message)) {
     check_promise(source, ack->view, false);
     votes_.record_sync_point(source.get_index(), ack->view, ack->durable_sync_point);
   } else if (const auto* reply = std::get_if<Reply>(&message)) {
-    if (reply->replica != source.get_index()) return;  // It is being relayed.
+    if (reply->replica != membership.find_voter_index(source.get_name()))
+      return;  // It is being relayed.
     if (!reply->votes.empty()) check_promise(source, reply->view, false);
     // A follower passes on the results of batch groups, which have no hash.
     if (std::ranges::any_of(reply->results, [&](const BatchResult& result) {
@@ -98,14 +106,15 @@ void InvariantChecker::check_message(const ReplicaHost& source, const Message& m
     }
     for (const BatchResult& result : reply->results) {
       const ReplicaMask members = result.designated_quorum;
-      if (members != 0 && (count_replicas(members) != majority_ ||
-                           !contains_replica(members, source.get_index()))) {
+      if (members != 0 && (count_replicas(members) != fault_limit + 1 ||
+                           !contains_replica(members, reply->replica))) {
         world_.report_violation(
             "the designated quorum {:b} of view {} is not a majority with its leader", members,
             reply->view);
       }
     }
-    for (const LogPoint& point : votes_.record_reply(source, *reply, fast_quorum_)) {
+    for (const LogPoint& point :
+         votes_.record_reply(source, *reply, fault_limit + (fault_limit + 1) / 2 + 1)) {
       record_commit(source, reply->view, point);
     }
   } else if (const auto* results = std::get_if<GroupResults>(&message)) {

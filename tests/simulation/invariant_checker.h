@@ -13,12 +13,10 @@ namespace cidrel::simulation {
 class InvariantChecker {
  public:
   InvariantChecker(World& world, uint32_t replica_count)
-      : world_(world),
-        majority_(replica_count / 2 + 1),
-        fast_quorum_(replica_count / 2 + (replica_count / 2 + 1) / 2 + 1),
-        disk_states_(world, replica_count) {}
+      : world_(world), disk_states_(world, replica_count) {}
 
-  // Committed prefixes and state digests agree on all replicas and never change.
+  // Committed prefixes and state digests agree on all replicas and never change. No entry follows a
+  // seal in its generation.
   void check_replica(const ReplicaHost& host);
   // One process leads each view, with one log. A replica keeps the views that it has promised.
   void check_message(const ReplicaHost& source, const Message& message);
@@ -48,9 +46,7 @@ class InvariantChecker {
   ViewRecord& check_leader(const ReplicaHost& source, View view);
 
   World& world_;
-  uint32_t majority_;
-  uint32_t fast_quorum_;
-  DiskStateChecker disk_states_;
+  DiskStateChecker disk_states_;  // For generation 0, whose replica indexes are host indexes.
   VoteChecker votes_{world_};
   PerReplica<ReplicaRecord> replicas_;
   std::map<View, ViewRecord> views_;

@@ -24,6 +24,7 @@ namespace {
 struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
+  uint64_t seed_step = 1;
   std::optional<uint64_t> config_seed;
   uint64_t job_count = 1;
   uint64_t max_failure_count = 10;
@@ -95,8 +96,8 @@ class SeedRunner {
     const auto counts_before = get_probe_hit_counts();
     const std::clock_t start_clock = std::clock();
     const SeedResult result =
-        run_seed(arguments_.first_seed + index, static_cast<TraceLevel>(arguments_.trace_level),
-                 arguments_.config_seed);
+        run_seed(arguments_.first_seed + index * arguments_.seed_step,
+                 static_cast<TraceLevel>(arguments_.trace_level), arguments_.config_seed);
     size_t probe_index = 0;
     for (const auto& [name, count] : get_probe_hit_counts()) {
       probe_seed_counts_[probe_index++] += count > counts_before.at(name);
@@ -114,7 +115,7 @@ class SeedRunner {
 
   void report_failure(uint64_t index, std::string_view cause) {
     ++failure_count_;
-    fmt::print("seed {} FAILED: {}\n", arguments_.first_seed + index, cause);
+    fmt::print("seed {} FAILED: {}\n", arguments_.first_seed + index * arguments_.seed_step, cause);
     std::fflush(stdout);
   }
 
@@ -143,7 +144,8 @@ class SeedRunner {
     fmt::print("CPU time of a seed: median {} ms, mean {} ms\n", get_median(&SeedRecord::cpu_ms),
                total_cpu_ms / passed.size());
     fmt::print("the slowest seed, {}, took {} ms of CPU time\n",
-               arguments_.first_seed + (slowest - records_.begin()), slowest->cpu_ms);
+               arguments_.first_seed + (slowest - records_.begin()) * arguments_.seed_step,
+               slowest->cpu_ms);
     return 2 * substantial_count > passed.size();
   }
 
@@ -181,6 +183,7 @@ int main(int argument_count, char** argument_values) {
       ->check(CLI::PositiveNumber);
   app.add_option("--config-seed", arguments.config_seed,
                  "Give every seed the configuration of this one");
+  app.add_option("--step", arguments.seed_step, "Between seeds. Multiples of 5 change the members");
   app.add_option("--jobs", arguments.job_count, "Worker processes")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", arguments.max_failure_count, "Stop after this many failures")
       ->check(CLI::PositiveNumber);

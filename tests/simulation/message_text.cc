@@ -118,7 +118,8 @@ std::string describe_message_types(uint32_t types) {
 }
 
 std::string_view get_state_name(ReplicaState state) {
-  constexpr std::array kNames{"normal", "view_change", "restarting", "recovering", "diverged"};
+  constexpr std::array kNames{"normal",     "view_change", "restarting",
+                              "recovering", "diverged",    "learning"};
   return kNames.at(static_cast<size_t>(state));
 }
 

@@ -52,7 +52,8 @@ bool ProxyHost::create_process() {
   const StateMachine& state_machine = state_machine_override_ ? *state_machine_override_ : ledger_;
   const ProxyIdentity identity{get_name(), "simulation", replica_count,
                                world_.get_random().draw_bits()};
-  MessageSender& sender = create_gate({.state_machine = &state_machine}, replica_count);
+  MessageSender& sender =
+      create_gate({.state_machine = &state_machine}, make_founders(replica_count));
   core_.emplace(identity, options_, protocol_options_, state_machine, sender, rpc_client_,
                 *runner_factory_, read_clock());
   return true;
@@ -66,6 +67,14 @@ void ProxyHost::destroy_process() {
   }
   for (const auto& [id, connection] : std::exchange(connections_, {}))
     close_connection(*connection);
+}
+
+void ProxyHost::handle_membership(const Membership& membership) {
+  set_membership(membership);
+  // The workload uses every command.
+  Membership unrestricted = membership;
+  unrestricted.versions.execution = UINT32_MAX;
+  core_->set_membership(read_clock(), unrestricted);
 }
 
 void ProxyHost::handle_message(PeerId source, ByteView message) {

@@ -59,6 +59,7 @@ class ProxyHost final : public Host {
  private:
   bool create_process() override;
   void destroy_process() override;
+  void handle_membership(const Membership& membership) override;
   void handle_message(PeerId source, ByteView message) override;
   MonotonicTime poll_process() override;
 

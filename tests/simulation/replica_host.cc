@@ -34,8 +34,8 @@ ReplicaHost::ReplicaHost(HostEnvironment& environment, ReplicaIndex index, uint3
       options_(options),
       archive_store_(std::move(archive_store)),
       disk_(world_.get_scheduler()) {
-  format_disk();
-  has_unrepaired_loss_ = false;
+  if (index < replica_count) format_disk();
+  has_unrepaired_loss_ = index >= replica_count;
   loss_count_ = 0;
 }
 
@@ -88,6 +88,13 @@ bool ReplicaHost::create_process() {
   failure_count_at_start_ = disk_.get_failure_count();
   was_space_limited_ = is_space_limited_;
   recovery_end_sequence_ = kUnrecovered;
+  const std::optional<Membership> membership = load_membership();
+  MessageSender& sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
+                                      membership.value_or(make_founders(replica_count_)));
+  if (!membership) {
+    exit_and_restart(false);
+    return false;
+  }
   const ReplicaNodeEnvironment environment{
       .storage = {.file_system = disk_,
                   .runner_factory = *runner_factory_,
@@ -96,18 +103,18 @@ bool ReplicaHost::create_process() {
                   .directory = kDataDirectory,
                   .cluster_id = std::string(kClusterId),
                   .request_id_key = "0123456789abcdef",
-                  .replica_index = get_index(),
-                  .replica_count = replica_count_,
                   .boot_nonce = world_.get_random().draw_bits(),
                   .archive_store = archive_store_},
       .wal_runner_factory = *runner_factory_,
-      .message_sender = create_gate({.state_machine = &ledger_, .durability = options.durability},
-                                    replica_count_),
+      .message_sender = sender,
       .rpc_registry = environment_.rpc_servers.get_server(get_index()),
-      .wake_owner = [this] {
-        has_storage_events_ = true;
-        request_poll();
-      }};
+      .wake_owner =
+          [this] {
+            has_storage_events_ = true;
+            request_poll();
+          },
+      .member = {get_name(), *membership, supported_versions_,
+                 std::bind_front(&ReplicaHost::publish_membership, this)}};
   auto node = ReplicaNode::open(environment, options, [this] { return read_clock(); });
   if (!node) {
     handle_fatal_error(node.get_error());
@@ -115,6 +122,31 @@ bool ReplicaHost::create_process() {
   }
   node_ = *std::move(node);
   return true;
+}
+
+std::optional<Membership> ReplicaHost::load_membership() {
+  const auto stored = read_membership(disk_, kDataDirectory);
+  if (!stored) return std::nullopt;
+  if (*stored) return *stored;
+  // A founder may get no answer, and then assumes generation 0.
+  const Membership& discovered = environment_.membership;
+  if (get_index() < replica_count_ &&
+      (discovered.get_generation() == 0 || world_.get_random().draw_chance(0.5))) {
+    const auto identity = read_directory_identity(disk_, kDataDirectory);
+    if (!identity || identity->replica_count == replica_count_)
+      return make_founders(replica_count_);
+  }
+  return discovered.find_member(get_name()) ? std::optional(discovered) : std::nullopt;
+}
+
+void ReplicaHost::publish_membership(const Membership& membership) {
+  set_membership(membership);
+  if (!is_crashing() && membership.supersedes(environment_.membership))
+    environment_.membership = membership;
+}
+
+void ReplicaHost::handle_membership(const Membership& membership) {
+  node_->get_generations().offer_membership(membership);
 }
 
 void ReplicaHost::destroy_process() {
@@ -171,16 +203,19 @@ MonotonicTime ReplicaHost::poll_process() {
     return kNever;
   }
   // A replica is normal as soon as it has caught up, and complete once that is on its disk.
-  if (has_unrepaired_loss_ && recovery_end_sequence_ == kUnrecovered && is_normal() &&
+  if (has_unrepaired_loss_ && recovery_end_sequence_ == kUnrecovered && has_caught_up() &&
       get_epoch(get_status().view) == environment_.epoch) {
     recovery_end_sequence_ = node_->get_wal().get_last_sequence();
   }
   has_history_gap_ = node_->get_history().get_missing_count() > 0;
   for (const auto& observer : poll_observers_) observer();
-  if (is_rebooted_ || is_rolled_back()) {
+  if ((is_rebooted_ || is_rolled_back()) && is_in_newest_generation()) {
     const ReplicaStatus status = get_status();
-    if (status.disk_state == DiskState::kConfirmed && status.is_recovery_durable &&
-        (status.state == ReplicaState::kNormal || status.state == ReplicaState::kViewChange)) {
+    if (status.state == ReplicaState::kLearning
+            ? has_caught_up()
+            : status.disk_state == DiskState::kConfirmed && status.is_recovery_durable &&
+                  (status.state == ReplicaState::kNormal ||
+                   status.state == ReplicaState::kViewChange)) {
       is_rebooted_ = false;
       rollback_evidence_.reset();
     }
@@ -188,10 +223,22 @@ MonotonicTime ReplicaHost::poll_process() {
   return *wake_time;
 }
 
+bool ReplicaHost::is_in_newest_generation() const {
+  return get_membership().is_same_generation(environment_.membership);
+}
+
+bool ReplicaHost::has_caught_up() const {
+  const ReplicaStatus status = get_status();
+  return (status.state == ReplicaState::kNormal ||
+          (status.state == ReplicaState::kLearning && status.reason.empty())) &&
+         is_in_newest_generation();
+}
+
 void ReplicaHost::handle_fatal_error(const Error& error) {
   if (is_crashing()) return;
   world_.trace("{} exits: {}", get_name(), error.message);
-  const bool is_injected = disk_.get_failure_count() > failure_count_at_start_ ||
+  const bool is_injected = error.error_number == EIDRM || error.error_number == EPROTONOSUPPORT ||
+                           disk_.get_failure_count() > failure_count_at_start_ ||
                            (was_space_limited_ && error.error_number == ENOSPC) ||
                            (!damaged_files_.empty() && error.error_number == EBADMSG);
   if (!is_injected) world_.report_violation("{} exited: {}", get_name(), error.message);
@@ -226,6 +273,24 @@ bool ReplicaHost::confirm_disk() {
   is_confirmed_by_operator_ = true;
   request_poll();
   return get_node() && node_->confirm_disk(read_clock()).is_ok();
+}
+
+bool ReplicaHost::propose_seal(const Membership& next) {
+  world_.trace("{} is asked to begin generation {} with the voters {}", get_name(),
+               next.get_generation(), fmt::join(list_member_names(next.voters), ","));
+  request_poll();
+  return get_node() && node_->get_generations().propose_seal(read_clock(), next).is_ok();
+}
+
+void ReplicaHost::force_membership(const Membership& membership) {
+  request_poll();
+  if (get_node()) handle_membership(membership);
+}
+
+std::optional<EntryTokens> ReplicaHost::issue_tokens() {
+  if (!get_node() || is_paused()) return std::nullopt;
+  const Result<EntryTokens> tokens = node_->get_generations().issue_tokens();
+  return tokens ? std::optional(*tokens) : std::nullopt;
 }
 
 void ReplicaHost::stop_cleanly() {
@@ -374,7 +439,8 @@ bool ReplicaHost::is_still_damaged(const DamagedFile& file) {
 }
 
 bool ReplicaHost::may_be_incomplete() {
-  if (has_unrepaired_loss_ && is_normal() && node_->get_application().describe_damage().empty() &&
+  if (has_unrepaired_loss_ && has_caught_up() &&
+      node_->get_application().describe_damage().empty() &&
       node_->get_history().get_missing_count() == 0 &&
       node_->get_wal().get_flushed_sequence() >= recovery_end_sequence_) {
     std::erase_if(damaged_files_, [this](const auto& file) { return !is_still_damaged(file); });

@@ -19,8 +19,8 @@ enum class RestoreEvidence {
   kInodeNumbers,   // The files are copied back, across a reboot.
 };
 
-// A replica's machine, with a formatted disk. A supervisor restarts a process that exits by itself
-// or at an armed crash. An exit without an injected cause is a violation.
+// A replica's machine. A founder's disk is formatted. A supervisor restarts a process that exits by
+// itself or at an armed crash. An exit without an injected cause is a violation.
 class ReplicaHost final : public Host {
  public:
   ReplicaHost(HostEnvironment& environment, ReplicaIndex index, uint32_t replica_count,
@@ -43,6 +43,9 @@ class ReplicaHost final : public Host {
   bool transfer_leadership(std::optional<ReplicaIndex> successor);
   bool accept_loss(const LossPlan& plan);
   bool confirm_disk();
+  bool propose_seal(const Membership& next);
+  void force_membership(const Membership& membership);
+  std::optional<EntryTokens> issue_tokens();
 
   // Each of these ends the process, if it runs.
   void stop_cleanly();
@@ -57,6 +60,8 @@ class ReplicaHost final : public Host {
   // Does nothing without an override.
   void repair_configuration();
   // For later processes.
+  void set_supported_versions(const Versions& versions) { supported_versions_ = versions; }
+  const Versions& get_supported_versions() const { return supported_versions_; }
   void set_dedup_retention(const DedupRetention& retention) {
     options_.storage.dedup_retention = retention;
   }
@@ -100,9 +105,16 @@ class ReplicaHost final : public Host {
 
   bool create_process() override;
   void destroy_process() override;
+  void handle_membership(const Membership& membership) override;
+  void publish_membership(const Membership& membership);
+  // Returns nothing while the replica is not a member.
+  std::optional<Membership> load_membership();
   void handle_message(PeerId source, ByteView message) override;
   MonotonicTime poll_process() override;
 
+  bool is_in_newest_generation() const;
+  // Normal, or a current learner.
+  bool has_caught_up() const;
   Duration draw_queue_delay(StorageQueue queue);
   Result<MonotonicTime> poll_ordering_thread();
   Result<MonotonicTime> poll_threads();
@@ -112,7 +124,8 @@ class ReplicaHost final : public Host {
   // False also if the previous check is too recent.
   bool verify_stored_history();
 
-  uint32_t replica_count_;
+  uint32_t replica_count_;  // Of the founders.
+  Versions supported_versions_;
   ReplicaNodeOptions options_;
   std::optional<ReplicaNodeOptions> options_override_;
   std::shared_ptr<ObjectStore> archive_store_;

@@ -325,6 +325,75 @@ void require_full_recovery(Cluster& cluster, Workload& workload, DiskOperator& d
   }
 }
 
+SeedResult finish_run(Cluster& cluster, Workload& workload, const FaultInjector& faults,
+                      const HistoryDamageCounter& damage_counter) {
+  World& world = cluster.get_world();
+  workload.stop();
+  if (cluster.wait_for_convergence()) cluster.verify_history();
+  // A repair from peers would hide that the write-ahead log has dropped referenced commands.
+  if (!faults.has_damaged_files() && damage_counter.get_count() > 0) {
+    world.report_violation("a history segment was damaged, although no fault damaged a file");
+  }
+  return {world.get_violation(),
+          workload.get_acknowledged_count(),
+          std::max<size_t>(cluster.get_view_count(), 1) - 1,
+          faults.get_fault_count(),
+          world.get_scheduler().get_event_count(),
+          world.get_elapsed_time()};
+}
+
+// Cuts the voters off, and resumes on three learners.
+void lose_region(Cluster& cluster, Workload& workload, MembershipOperator& membership_operator) {
+  const std::vector<Member> learners = cluster.get_membership().learners;
+  const std::vector<HostIndex> standby{learners[0].slot, learners[1].slot, learners[2].slot};
+  cluster.get_network().isolate_hosts(get_mask(standby[0]) | get_mask(standby[1]) |
+                                      get_mask(standby[2]));
+  workload.require_progress(10);
+  workload.stop();
+  if (!membership_operator.force_voters(standby))
+    cluster.get_world().report_violation("accept-loss was refused");
+  cluster.get_world().run_for(cluster.get_world().get_random().draw_log_uniform(10us, 200ms));
+  cluster.heal();
+  cluster.wait_for_convergence();
+  cluster.exclude_attempts(0, cluster.get_history().size());
+  workload.change_namespace();
+  workload.start();
+  workload.require_progress(20);
+}
+
+SeedResult run_membership_changes(World& world, ClusterOptions options,
+                                  std::optional<uint64_t> reseed) {
+  Random& random = world.get_random();
+  options.spare_replica_count = kMaxReplicas - options.replica_count;
+  options.versions.cluster = random.draw_between(1, 2);
+  Cluster cluster(world, options);
+  configure_machines(cluster, random);
+  Workload workload(cluster, draw_workload_options(random));
+  MembershipOperator membership_operator(cluster);
+  FaultInjector faults(cluster, workload, &membership_operator);
+  DiskOperator disk_operator(cluster);
+  HistoryDamageCounter damage_counter(cluster);
+  if (reseed) random = Random(*reseed);
+
+  cluster.start_all();
+  workload.start();
+  membership_operator.start();
+  world.run_for(random.draw_log_uniform(1ms, 600ms));
+  run_with_faults(cluster, faults, kCommandsUnderFaults);
+  membership_operator.stop();
+  cluster.heal();
+  for (Host* host : cluster.get_hosts()) host->stop_clock_drift();
+  workload.require_progress(20);
+  workload.stop();
+  if (cluster.wait_for_convergence() && cluster.get_membership().learners.size() >= 3 &&
+      !faults.has_damaged_files() && random.draw_chance(0.4)) {
+    workload.start();
+    workload.require_progress(20);
+    lose_region(cluster, workload, membership_operator);
+  }
+  return finish_run(cluster, workload, faults, damage_counter);
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_t> config_seed) {
@@ -339,6 +408,8 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
       std::array{"auto", "deadline", "leader"}.at(
           static_cast<size_t>(options.replica.protocol.ordering)),
       options.replica.storage.dedup_retention.window_commands, options.replica.wal.catch_up_bytes);
+  if (config_seed.value_or(seed) % 5 == 0)
+    return run_membership_changes(world, options, config_seed ? std::optional(seed) : std::nullopt);
   Cluster cluster(world, options);
   configure_machines(cluster, random);
   Workload workload(cluster, draw_workload_options(random));
@@ -375,18 +446,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
     if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
     if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
   }
-  workload.stop();
-  if (cluster.wait_for_convergence()) cluster.verify_history();
-  // A repair from peers would hide that the write-ahead log has dropped referenced commands.
-  if (!faults.has_damaged_files() && damage_counter.get_count() > 0) {
-    world.report_violation("a history segment was damaged, although no fault damaged a file");
-  }
-  return {world.get_violation(),
-          workload.get_acknowledged_count(),
-          std::max<size_t>(cluster.get_view_count(), 1) - 1,
-          faults.get_fault_count(),
-          world.get_scheduler().get_event_count(),
-          world.get_elapsed_time()};
+  return finish_run(cluster, workload, faults, damage_counter);
 }
 
 }  // namespace cidrel::simulation

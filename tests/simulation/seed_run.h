@@ -21,6 +21,7 @@ struct SeedResult {
 // Draws a cluster and a workload from `seed`, and runs three phases under load: random faults; a
 // healthy majority, which must commit while the other faults stay; and no fault, in which every
 // replica must return and the fast path must work. Then it checks the history.
+// In every fifth seed, the members and the versions change during the faults instead.
 // With `config_seed`, the options of the cluster, the workload and the faults are those of that
 // seed.
 SeedResult run_seed(uint64_t seed, TraceLevel trace_level = TraceLevel::kOff,

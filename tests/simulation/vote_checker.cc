@@ -18,7 +18,7 @@ std::vector<LogPoint> VoteChecker::record_reply(const ReplicaHost& source, const
                      : count_replicas(ballot.voters) >= fast_quorum) {
       committed_points.push_back(*ballot.point);
     }
-    for_each_replica(ballot.voters, [&](ReplicaIndex voter) {
+    for_each_replica(ballot.hosts, [&](ReplicaIndex voter) {
       Obligation* obligation = find_obligation(voter, reply.view);
       if (obligation && obligation->voted_point.index < ballot.point->index) {
         obligation->voted_point = *ballot.point;
@@ -35,7 +35,8 @@ std::vector<LogPoint> VoteChecker::record_reply(const ReplicaHost& source, const
   }
   for (const Vote& vote : reply.votes) {
     Ballot& ballot = ballots_[vote.hash.low];
-    ballot.voters |= source.get_host_mask();
+    ballot.voters |= get_mask(reply.replica);
+    ballot.hosts |= source.get_host_mask();
     bind_voters(ballot);
   }
   record_sync_point(source.get_index(), reply.view, reply.durable_sync_point);
@@ -53,7 +54,8 @@ void VoteChecker::check_replica(const ReplicaHost& host, const ReplicaStatus& st
                                 View newest_view) {
   const auto& [view, sync_point, voted_point] = obligations_.at(host.get_index());
   if (view < newest_view || status.last_normal_view > view ||
-      get_epoch(status.view) > get_epoch(view)) {
+      get_epoch(status.view) > get_epoch(view) ||
+      get_generation(status.view) != get_generation(view)) {
     return;
   }
   const ReplicaLog& log = host.get_node()->get_replica().get_log();

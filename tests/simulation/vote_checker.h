@@ -23,6 +23,7 @@ class VoteChecker {
   struct Ballot {
     std::optional<LogPoint> point;  // Once the leader has sent a result with this hash.
     ReplicaMask voters = 0;
+    HostMask hosts = 0;  // Of the voters.
     ReplicaMask designated_quorum = 0;
   };
   struct Obligation {

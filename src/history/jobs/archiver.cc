@@ -39,7 +39,7 @@ std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveO
 Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
                    const ArchiveChecker& checker, const HistoryRepair& repair,
                    LogIdentitySource get_log_identity, const HistoryOptions& options,
-                   ReplicaIndex replica_index, TaskRunnerFactory& runner_factory)
+                   PeerList peers, TaskRunnerFactory& runner_factory)
     : archive_(archive),
       catalog_(catalog),
       local_source_(std::move(local_source)),
@@ -48,7 +48,7 @@ Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySour
       get_log_identity_(std::move(get_log_identity)),
       options_(options),
       object_bytes_(std::min(options.segment_bytes, options.archive_object_bytes)),
-      takeover_round_count_(replica_index * kTakeoverRoundsPerReplica),
+      peers_(std::move(peers)),
       inheritance_(archive, catalog, local_source_, options.archive.has_expiry),
       scrub_job_(runner_factory, "archive-scrub", "history_archive_failed", options.scrub_interval,
                  options.archive_delay, TaskPriority::kScrub) {
@@ -248,9 +248,10 @@ bool Archiver::is_takeover_due(Position first, Position due_position) {
     takeover_position_ = due_position;
     lagging_round_count_ = 0;
   }
-  if (lagging_round_count_ >= takeover_round_count_ + kSlowUploaderRounds)
-    waited_round_count_ = takeover_round_count_;
-  if (waited_round_count_ >= takeover_round_count_) return true;
+  const uint64_t takeover_round_count = peers_.get_own_index() * kTakeoverRoundsPerReplica;
+  if (lagging_round_count_ >= takeover_round_count + kSlowUploaderRounds)
+    waited_round_count_ = takeover_round_count;
+  if (waited_round_count_ >= takeover_round_count) return true;
   ++waited_round_count_;
   ++lagging_round_count_;
   return false;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/peer_order.h"
 #include "disk/io_scheduler.h"
 #include "history/archive/archive_checker.h"
 #include "history/archive/archive_inheritance.h"
@@ -25,8 +26,8 @@ class Archiver {
   // `local_source` is thread-safe, and never reads the archive.
   Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
            const ArchiveChecker& checker, const HistoryRepair& repair,
-           LogIdentitySource get_log_identity, const HistoryOptions& options,
-           ReplicaIndex replica_index, TaskRunnerFactory& runner_factory);
+           LogIdentitySource get_log_identity, const HistoryOptions& options, PeerList peers,
+           TaskRunnerFactory& runner_factory);
 
   // Entries after `durable_position` wait for `archive_delay`. Returns the time of the next call.
   MonotonicTime poll(MonotonicTime now, Position durable_position, Position last_position);
@@ -81,7 +82,7 @@ class Archiver {
   const LogIdentitySource get_log_identity_;
   const HistoryOptions options_;
   const uint64_t object_bytes_;
-  const uint64_t takeover_round_count_;
+  const PeerList peers_;
   // These four are used by the planner's thread.
   ArchiveInheritance inheritance_;
   uint64_t waited_round_count_ = 0;   // Since the last new object.

@@ -47,9 +47,8 @@ Position find_range_end(PositionRange range, const std::function<bool(Position)>
 }
 
 HistoryRepair::HistoryRepair(SegmentCatalog& catalog, HistorySource own_source,
-                             PeerRpcClient& client, std::vector<ReplicaIndex> peers,
-                             const HistoryOptions& options, HistorySource archive_source,
-                             ArchiveChecker* checker)
+                             PeerRpcClient& client, PeerList peers, const HistoryOptions& options,
+                             HistorySource archive_source, ArchiveChecker* checker)
     : catalog_(catalog),
       own_source_(std::move(own_source)),
       client_(client),
@@ -114,7 +113,7 @@ void HistoryRepair::clear_gaps() {
 
 // A failed read proves nothing: the peer may have the entry in its write-ahead log or in an orphan.
 PositionRange HistoryRepair::confirm_absence(PositionRange range) {
-  for (const ReplicaIndex peer : peers_) {
+  for (const ReplicaIndex peer : peers_.list_peers()) {
     if (range.get_count() == 0) break;
     const Result<Bytes> reply =
         client_.call(peer, kHistoryAbsenceMethod, encode_values(range.first));
@@ -323,10 +322,7 @@ Result<Bytes> HistoryRepair::handle_block_request(ByteView request) const {
   return encode_values(reply);
 }
 
-void HistoryRepair::prefer_peer(ReplicaIndex peer) {
-  const auto found = std::ranges::find(peers_, peer);
-  if (found != peers_.end()) preferred_index_ = found - peers_.begin();
-}
+void HistoryRepair::prefer_peer(ReplicaIndex peer) { preferred_peer_ = peer; }
 
 void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
   uint64_t live_mask = 0;
@@ -336,15 +332,15 @@ void HistoryRepair::set_live_peers(const std::vector<ReplicaIndex>& peers) {
 }
 
 std::vector<ReplicaIndex> HistoryRepair::order_peers(uint64_t silent_mask) const {
-  std::vector<ReplicaIndex> peers = peers_;
-  std::ranges::rotate(peers, peers.begin() + static_cast<ptrdiff_t>(preferred_index_.load()));
+  std::vector<ReplicaIndex> peers = peers_.list_peers();
+  std::ranges::rotate(peers, std::ranges::find(peers, preferred_peer_.load()));
   std::ranges::stable_partition(peers,
                                 [=](ReplicaIndex peer) { return (silent_mask >> peer & 1) == 0; });
   return peers;
 }
 
 std::vector<CopiedBlock> HistoryRepair::read_blocks_from_peer(PositionRange range) {
-  if (peers_.empty()) return {};
+  if (peers_.is_empty()) return {};
   const Result<Bytes> reply =
       client_.call(order_peers(silent_mask_).front(), kHistoryBlocksMethod,
                    encode_values(BlockRequest{.first = range.first, .last = range.last}));
@@ -398,14 +394,13 @@ Result<HistoryPage> HistoryRepair::read_from_peers(const HistoryReadRequest& req
       ++lagging_count;
     }
   }
-  const bool has_all_answers = damaged_count + lagging_count == peers_.size();
-  const bool has_majority = 2 * (lacking_peers.size() + 1) > peers_.size() + 1;
+  const bool has_all_answers = damaged_count + lagging_count == peers.size();
+  const bool has_majority = 2 * (lacking_peers.size() + 1) > peers.size() + 1;
   if (gap_peers != nullptr && damaged_count > 0 && (has_all_answers || has_majority))
     *gap_peers = std::move(lacking_peers);
-  if (peers_.empty() || (damaged_count > 0 && has_all_answers))
-    return make_lost_error(request.from);
+  if (peers.empty() || (damaged_count > 0 && has_all_answers)) return make_lost_error(request.from);
   if (oldest_positions.empty() ||
-      (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers_.size())) {
+      (options_.retention_bytes == 0 && 2 * oldest_positions.size() < peers.size())) {
     return failure;
   }
   return HistoryPage{.is_trimmed = true,

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/peer_order.h"
 #include "history/archive/archive_checker.h"
 
 namespace cidrel {
@@ -22,8 +23,8 @@ class HistoryRepair {
   // `own_source` reads this replica's intact blocks. Without an archive, `checker` is null and
   // `archive_source` is not used.
   HistoryRepair(SegmentCatalog& catalog, HistorySource own_source, PeerRpcClient& client,
-                std::vector<ReplicaIndex> peers, const HistoryOptions& options,
-                HistorySource archive_source, ArchiveChecker* checker);
+                PeerList peers, const HistoryOptions& options, HistorySource archive_source,
+                ArchiveChecker* checker);
 
   // Every position through `durable_position` should be in the catalog. Returns true if the step
   // made progress. A range that no source supplies is *absent* if `adopt_orphans`, called with its
@@ -91,9 +92,9 @@ class HistoryRepair {
   SegmentCatalog& catalog_;
   const HistorySource own_source_;
   PeerRpcClient& client_;
-  const std::vector<ReplicaIndex> peers_;
-  std::atomic<size_t> preferred_index_ = 0;  // In `peers_`.
-  std::atomic<uint64_t> silent_mask_ = 0;    // By ReplicaIndex.
+  const PeerList peers_;
+  std::atomic<ReplicaIndex> preferred_peer_ = kMaxReplicas;  // None at first.
+  std::atomic<uint64_t> silent_mask_ = 0;                    // By ReplicaIndex.
   // The peers whose last read since set_live_peers() has timed out.
   std::atomic<uint64_t> timed_out_mask_ = 0;
   std::atomic<uint64_t> lost_count_ = 0;

@@ -5,8 +5,7 @@
 namespace cidrel {
 
 GuardedStore::GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_system,
-                           std::string marker_path, PeerRpcClient& client,
-                           std::vector<ReplicaIndex> peers)
+                           std::string marker_path, PeerRpcClient& client, PeerList peers)
     : store_(std::move(store)),
       file_system_(file_system),
       marker_path_(std::move(marker_path)),
@@ -45,7 +44,8 @@ Status GuardedStore::check_prefix(const std::string& prefix) {
   if (status) return {};
   bool is_used = has_marker();
   size_t answer_count = 0;
-  for (auto peer = peers_.begin(); peer != peers_.end() && !is_used; ++peer) {
+  const std::vector<ReplicaIndex> peers = peers_.list_peers();
+  for (auto peer = peers.begin(); peer != peers.end() && !is_used; ++peer) {
     const Result<Bytes> location = client_.call(*peer, kArchiveMarkerMethod, {});
     answer_count += location.is_ok();
     is_used = location && *location == get_location();
@@ -60,9 +60,9 @@ Status GuardedStore::check_prefix(const std::string& prefix) {
         "to give up the archived entries",
         status.get_error().message);
   }
-  if (2 * answer_count >= peers_.size()) return {};
+  if (2 * answer_count >= peers.size()) return {};
   return make_error("{}, and only {} of {} peers confirm that the archive is new",
-                    status.get_error().message, answer_count, peers_.size());
+                    status.get_error().message, answer_count, peers.size());
 }
 
 void GuardedStore::register_methods(RpcRegistry& registry) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/peer_order.h"
 #include "base/peer_rpc.h"
 #include "history/object_store/object_store.h"
 
@@ -16,7 +17,7 @@ inline constexpr std::string_view kArchiveMarkerMethod = "history.archive_marker
 class GuardedStore final : public ObjectStore {
  public:
   GuardedStore(std::shared_ptr<ObjectStore> store, FileSystem& file_system, std::string marker_path,
-               PeerRpcClient& client, std::vector<ReplicaIndex> peers);
+               PeerRpcClient& client, PeerList peers);
 
   std::string get_location() const override { return store_->get_location(); }
   Status put_object(const std::string& key, ByteView content, TaskRunner* runner) override;
@@ -37,7 +38,7 @@ class GuardedStore final : public ObjectStore {
   FileSystem& file_system_;
   const std::string marker_path_;
   PeerRpcClient& client_;
-  const std::vector<ReplicaIndex> peers_;
+  const PeerList peers_;
   std::mutex marker_mutex_;
   std::atomic<bool> has_marker_ = false;
 };

@@ -24,6 +24,10 @@ class LogSelector {
     log_id_ = log_id;
     return true;
   }
+  void forget_replicas() {
+    served_ids_ = {};
+    answered_times_ = {};
+  }
 
  private:
   LogId log_id_;

@@ -19,6 +19,12 @@ class ReplicaMonitor {
   ReplicaMonitor(const Quorums& quorums, Duration leader_timeout)
       : quorums_(quorums), probe_timeout_(leader_timeout * 3 / 5) {}
 
+  // Forgets everything but the cluster time.
+  void replace_replicas(const Quorums& quorums) {
+    quorums_ = quorums;
+    replicas_ = {};
+    far_behind_replicas_ = 0;
+  }
   // `is_direct`: the reply did not come through a relay.
   void record_reply(ClockReading now, const Reply& reply, bool is_direct);
   // `known_position` is the newest position that any replica has reported.

@@ -247,6 +247,23 @@ void Submitter::enter_log() {
   send_probe(quorums_.get_all_replicas(), false);
 }
 
+void Submitter::enter_generation(ClockReading now, uint32_t replica_count) {
+  now_ = now;
+  quorums_ = Quorums(replica_count);
+  monitor_.replace_replicas(quorums_);
+  log_selector_.forget_replicas();
+  rollback_detector_.enter_view(view_);
+  disk_marks_ = {};
+  policy_.designated_quorum = 0;
+  relay_.reset();
+  zone_relay_ = responder_ = get_leader();
+  grouping_replica_.reset();
+  suspicion_times_ = {};
+  answers_ = {};
+  overdue_probe_timer_.reset();
+  send_probe(quorums_.get_all_replicas(), false);
+}
+
 void Submitter::enter_view(View view) {
   view_ = view;
   rollback_detector_.enter_view(view);

@@ -54,6 +54,10 @@ class Submitter {
   uint64_t submit(ClockReading now, ByteView payload);
   // Stops resending the batch and waiting for it. It may still commit.
   void abandon(uint64_t sequence);
+  // From now on, indexes refer to the `replica_count` voters of another generation, and only its
+  // messages arrive. The pending batches are resent in its first view.
+  void enter_generation(ClockReading now, uint32_t replica_count);
+  uint32_t get_majority() const { return quorums_.get_majority(); }
 
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Like handle_message(), for a decoded message. It may modify `reply`.
@@ -146,7 +150,7 @@ class Submitter {
   void record_relayed_reply(ReplicaIndex relay, const Reply& reply);
   void update_relay();
 
-  const Quorums quorums_;
+  Quorums quorums_;
   const uint64_t incarnation_;
   const ProtocolOptions options_;
   MessageOutbox outbox_;

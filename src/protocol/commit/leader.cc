@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "protocol/election/designated_quorum.h"
+#include "protocol/types/generation.h"
 
 namespace cidrel {
 namespace {
@@ -104,6 +105,32 @@ void Leader::order_batch(const Submit& submit) {
   context_.log.accept(key, batch);
 }
 
+Status Leader::append_seal(ByteView payload) {
+  if (is_sealed()) return make_error("an earlier change has yet to commit");
+  if (!has_capacity()) return make_error("the leader's log is full");
+  // A replica with a gap acknowledges no seal, and nothing commits after an uncommitted one.
+  const ReplicaMask complete_followers = context_.peers.select([&](const Peer& peer) {
+    return peer.is_voting(context_.now.monotonic, context_.get_view()) &&
+           !peer.heartbeat.gap_anchor;
+  });
+  if (count_replicas(complete_followers) + 1 < context_.quorums.get_majority())
+    return make_error("fewer than a majority of the current voters follow without a gap");
+  context_.clock.update_reference(context_.now);
+  const BatchId id{kSealIncarnation,
+                   compute_checksum(encode_values(context_.boot_nonce, context_.get_view(),
+                                                  ++control_batch_count_))};
+  const BatchPointer seal = context_.pool->intern(id, payload);
+  seal->skipped_replicas = context_.peers.get_all();
+  context_.log.accept(restamp(id, 0ns), seal);
+  request_prompt_syncs();
+  return {};
+}
+
+bool Leader::is_sealed() const {
+  return seals_generation(context_.log.get_point(context_.log.get_sync_point()).key,
+                          context_.get_view());
+}
+
 bool Leader::has_capacity() const {
   return context_.wal.has_capacity() &&
          executor_.get_final_index() >= context_.log.get_base_index() &&
@@ -175,11 +202,11 @@ void Leader::release_batches() {
   const MonotonicTime now = context_.now.monotonic;
   const ClusterTime cluster_now = context_.get_cluster_time();
   const bool uses_deadlines = get_policy().uses_deadlines;
-  while (lag_tracker_.get_release_time() <= now && log.release_next(cluster_now)) {
+  while (lag_tracker_.get_release_time() <= now && !is_sealed() && log.release_next(cluster_now)) {
     const KeyedBatch entry = log.get_keyed_batch(log.get_last_index());
     log.append_synced(entry.key, entry.batch);
     lag_tracker_.record_release(entry.batch->payload->size());
-    bool needs_all_followers = now < prompt_sync_end_time_;
+    bool needs_all_followers = now < prompt_sync_end_time_ || is_sealed();
     if (grouper_.record_entry(entry.key.batch_id, log.get_last_index())) {
       last_group_index_ = log.get_last_index();
       sync_sender_.await_sync(active_quorum_.get_active_followers());
@@ -192,7 +219,7 @@ void Leader::release_batches() {
     }
     if (needs_all_followers) sync_sender_.await_sync(context_.peers.get_all());
   }
-  if (const auto deadline = log.get_next_deadline()) {
+  if (const auto deadline = log.get_next_deadline(); deadline && !is_sealed()) {
     context_.wake_at(std::max(now + (*deadline - cluster_now), lag_tracker_.get_release_time()));
   }
 }

@@ -26,6 +26,8 @@ class Leader {
   void tick();
   // See SyncSender::send_to_all().
   void send_sync();
+  // Orders a seal. Once one is in the log, nothing more is.
+  Status append_seal(ByteView payload);
 
   LogIndex get_view_start_index() const { return view_start_index_; }
   const SubmitPolicy& get_policy() const { return controller_.get_policy(); }
@@ -33,6 +35,7 @@ class Leader {
   bool needs_new_view() const;
 
  private:
+  bool is_sealed() const;
   bool has_capacity() const;
   // Returns the first key for `batch_id` that can be accepted with a deadline `delay` from now.
   OrderKey restamp(BatchId batch_id, Duration delay) const;

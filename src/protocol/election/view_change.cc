@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "protocol/election/copied_logs.h"
 #include "protocol/election/designated_quorum.h"
+#include "protocol/types/generation.h"
 
 namespace cidrel {
 namespace {
@@ -423,6 +424,11 @@ void ViewChange::record_view_start() {
 bool ViewChange::stage_suffix() {
   std::deque<OrderKey>& keys = rebuild_->chosen_keys;
   for (; !keys.empty(); keys.pop_front(), rebuild_->chosen_holders.pop_front()) {
+    // No leader has executed a later entry, so none has committed.
+    if (seals_generation(context_.log.get_last_staged_point().key, context_.get_view())) {
+      CIDREL_PROBE("membership.rebuilt_log_cut_at_seal");
+      break;
+    }
     const BatchPointer batch = context_.pool->find(keys.front().batch_id);
     if (!batch) {
       CIDREL_PROBE("protocol.rebuilt_payload_fetched");

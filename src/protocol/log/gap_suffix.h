@@ -37,6 +37,8 @@ class GapSuffix {
   // Stores the suffix again, so that the pages after its first record can be released.
   void rewrite_records();
   void clear();
+  // For the next GapSuffix on the same write-ahead log.
+  RestoredGapSuffix release_entries() && { return {anchor_, std::move(entries_)}; }
 
  private:
   static constexpr WalSequence kNoSequence{UINT64_MAX};

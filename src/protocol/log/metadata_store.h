@@ -50,6 +50,8 @@ class MetadataStore {
     modify().last_normal_view = view;
     modify().designated_quorum = designated_quorum;
   }
+  // For a learner, whose log is known to belong to the epoch of its view.
+  void install_learner_view() { modify().last_normal_view = metadata_.view; }
   void set_disk_state(DiskState disk_state) {
     CIDREL_ASSERT(disk_state != DiskState::kCopied && disk_state != DiskState::kNewlyFormatted,
                   "disk state {}", static_cast<int>(disk_state));

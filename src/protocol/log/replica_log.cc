@@ -165,6 +165,14 @@ void ReplicaLog::advance_commit_point(LogIndex index) {
   commit_point_ = std::max(commit_point_, std::min(index, get_sync_point()));
 }
 
+void ReplicaLog::commit_held_prefix(LogIndex index) {
+  while (get_sync_point() < index) {
+    const KeyedBatch entry = get_keyed_batch(get_sync_point() + 1);
+    append_synced(entry.key, entry.batch);
+  }
+  advance_commit_point(index);
+}
+
 void ReplicaLog::write_commit_marker() {
   if (commit_point_ <= std::max(marked_commit_point_, base_.index)) return;
   needs_truncation_marker_ = true;

@@ -106,6 +106,8 @@ class ReplicaLog {
   // Records the sync point, and returns the record that a sync acknowledgement must wait for.
   WalSequence write_sync_marker();
   void advance_commit_point(LogIndex index);
+  // The same for an `index` that may lie in the unsynced suffix.
+  void commit_held_prefix(LogIndex index);
   // Records the commit point, if no sync marker has. A restart then knows which entries it must
   // never drop.
   void write_commit_marker();

@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/types/generation.h"
 
 namespace cidrel {
 namespace {
@@ -257,6 +258,12 @@ Result<RestoredReplica> WalReplay::finish() {
     metadata_.checkpoint_index = checkpoint_.point.index;
   }
   if (!metadata_.is_complete()) gap_suffix_ = {};
+  // A transferred checkpoint may be of a later generation, whose indexes name other replicas.
+  if (stored_.view > metadata_.view &&
+      get_generation(stored_.view) != get_generation(metadata_.view)) {
+    metadata_.incarnations = {};
+    metadata_.peer_marks = {};
+  }
   metadata_.view = std::max(metadata_.view, stored_.view);
   const View commit_view =
       std::max(stored_.view, metadata_.is_complete() ? metadata_.last_normal_view : View{});

@@ -33,6 +33,7 @@ struct RestoredReplica {
   ViewHistory view_history;
   ShutdownRecord shutdown_record;
   RestoredGapSuffix gap_suffix;
+  std::unique_ptr<ReplicaLog> open_log;  // Replaces `log` between two generations.
 };
 
 // Rebuilds a replica from its write-ahead log, on top of its checkpoint: the marked prefix, then

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "protocol/types/generation.h"
 #include "protocol/types/log_description.h"
 #include "protocol/types/quorum.h"
 
@@ -104,7 +105,9 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   uint32_t complete_count = 0;
   for (ReplicaIndex replica = 0; replica < statuses.size(); ++replica) {
     const std::optional<ReplicaStatus>& status = statuses[replica];
-    if (!status || status->state == ReplicaState::kDiverged) continue;
+    if (!status || status->state == ReplicaState::kDiverged ||
+        status->state == ReplicaState::kLearning)
+      continue;
     reachable.push_back(replica);
     if (is_complete(*status)) {
       const ReplicaMask members = complete_replicas[status->lineage.id] |= get_mask(replica);
@@ -154,8 +157,9 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
   std::ranges::stable_sort(reachable, std::greater(),
                            [&](ReplicaIndex replica) { return statuses[replica]->view; });
   CIDREL_RETURN_IF_ERROR(check_logs_are_related(statuses, reachable));
-  const uint64_t epoch = get_epoch(statuses[reachable.front()]->view) + 1;
-  LossPlan plan{.view = quorums.get_next_view_of(source, View{epoch << kEpochShift}),
+  const View newest_view = statuses[reachable.front()]->view;
+  const View first_view = make_first_view(get_epoch(newest_view) + 1, get_generation(newest_view));
+  LossPlan plan{.view = quorums.get_next_view_of(source, first_view),
                 .lineage = {.id = make_log_id(random_bits),
                             .origin_hash = statuses[source]->lineage.origin_hash}};
   for_each_replica(holders, [&](ReplicaIndex replica) {

@@ -90,14 +90,15 @@ void CatchUp::track_transfer_progress() {
 std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_committed_entries) {
   track_transfer_progress();
   const LogIndex commit_point = context_.log.get_commit_point();
-  const bool is_required = commit_point < context_.catch_up_index;
+  const bool is_learner = context_.state == ReplicaState::kLearning;  // Its stream never ends.
+  const bool is_required = is_learner || commit_point < context_.catch_up_index;
   if (!stream_) {
     if (!is_required && (!is_requested || context_.now.monotonic < next_request_time_))
       return std::nullopt;
     log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
               commit_point, find_stored_end());
     stream_.emplace(context_, commit_point + 1);
-    context_.wal.set_bulk_mode(true);
+    context_.wal.set_bulk_mode(!is_learner);
     log_id_ = context_.get_log_id();
     start_index_ = commit_point;
     start_time_ = progress_time_ = context_.now.monotonic;
@@ -115,7 +116,8 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     return std::nullopt;
   }
   // For an empty disk a checkpoint costs the size of the state, and the log that of its whole past.
-  const bool is_empty = commit_point.value == 0 && context_.state == ReplicaState::kRecovering;
+  const bool is_empty =
+      commit_point.value == 0 && (is_learner || context_.state == ReplicaState::kRecovering);
   needs_checkpoint_ = is_empty || is_stuck;
   // A checkpoint from before an accepted loss is kept only if the leader's keys can verify it.
   const bool is_in_epoch = get_epoch(context_.get_commit_view()) == get_epoch(context_.get_view());

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/types/generation.h"
 
 namespace cidrel {
 namespace {
@@ -71,8 +72,15 @@ void GapVoter::start_fetcher() {
   fetcher_.emplace(context_, context_.get_leader(), last_index + 1);
   fetcher_->keep_fetching_beside_stream();
   fetcher_->extend_target(leader_last_index_);
-  if (suffix.get_anchor())
-    pending_indexes_.emplace_back(context_.wal.get_last_sequence(), last_index);
+  if (suffix.get_anchor()) record_pending_index(context_.wal.get_last_sequence());
+}
+
+// A seal is not acknowledged. Once it commits, the replicas that lack it drop their uncommitted
+// entries, which may be those of the gap.
+void GapVoter::record_pending_index(WalSequence sequence) {
+  const GapSuffix& suffix = context_.gap_suffix;
+  const bool ends_with_seal = seals_generation(suffix.get_entries().back().key, anchor_.view);
+  pending_indexes_.emplace_back(sequence, suffix.get_last_index() - (ends_with_seal ? 1 : 0));
 }
 
 void GapVoter::poll(bool may_start) {
@@ -115,8 +123,7 @@ void GapVoter::store_entries() {
               anchor_.index, context_.log.get_commit_point());
     anchor_.hash = *fetcher_->get_previous_hash();
   }
-  const WalSequence sequence = suffix.append_entries(anchor_, std::move(entries));
-  pending_indexes_.emplace_back(sequence, suffix.get_last_index());
+  record_pending_index(suffix.append_entries(anchor_, std::move(entries)));
   context_.wake_at(context_.now.monotonic);
 }
 

@@ -31,6 +31,7 @@ class GapVoter {
   bool is_needed();
   void start_fetcher();
   void store_entries();
+  void record_pending_index(WalSequence sequence);
   void send_acknowledgement();
 
   ReplicaContext& context_;

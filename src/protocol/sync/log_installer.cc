@@ -1,5 +1,7 @@
 #include "protocol/sync/log_installer.h"
 
+#include "protocol/types/generation.h"
+
 namespace cidrel {
 namespace {
 
@@ -74,6 +76,7 @@ void install_view(ReplicaContext& context, uint8_t designated_quorum) {
 void stage_own_entries(ReplicaContext& context, LogIndex last_index) {
   context.log.discard_staged();
   for (LogIndex index = context.log.get_commit_point() + 1; index <= last_index; ++index) {
+    if (seals_generation(context.log.get_last_staged_point().key, context.get_view())) return;
     const KeyedBatch& entry = context.log.get_keyed_batch(index);
     context.log.stage(entry.key, entry.batch);
   }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/histogram.h"
+#include "base/member_slot.h"
 #include "protocol/execution/storage_client.h"
 #include "protocol/log/late_buffer.h"
 #include "protocol/log/log_admission.h"
@@ -25,15 +26,19 @@ enum class DiskTrust : uint8_t {
 };
 
 struct ReplicaIdentity {
-  ReplicaIndex index = 0;
-  uint32_t replica_count = 0;
-  uint64_t boot_nonce = 0;  // Random at each start.
+  ReplicaIndex index = 0;      // Or kLearnerIndex.
+  uint32_t replica_count = 0;  // Of the voters, or of a learner's sources.
+  uint64_t boot_nonce = 0;     // Random at each start.
   // Of the settings behind Application::propose_control_payload(). A leader proposes only what a
   // majority has, so that one replica's file cannot make the cluster forget request IDs.
   uint64_t control_fingerprint = 0;
   DiskTrust disk_trust = DiskTrust::kOriginal;
   bool lacks_high_water_mark = false;  // As after a reboot, which hides a rollback of the disk.
   std::span<uint64_t> shared_tokens;   // See PeerTokens.
+  uint32_t generation = 0;
+  uint64_t epoch = 0;  // See Membership::epoch.
+  // It is a voter that has not acted in `generation`, so no peer can expose its disk as an old one.
+  bool is_entering = false;
 };
 
 struct ReplicaCounters {
@@ -86,10 +91,13 @@ struct ReplicaContext {
         // A smaller buffer could drop a payload before the next poll uses it.
         late_buffer(std::max(options.max_uncommitted_bytes, 4 * kMaxPayloadBytes)),
         fetched_buffer(late_buffer),
-        log(wal, std::move(restored.log)),
+        log(restored.open_log ? std::move(*restored.open_log)
+                              : ReplicaLog(wal, std::move(restored.log))),
         gap_suffix(wal, std::move(restored.gap_suffix)),
-        metadata(wal, self, restored.metadata, restored.lineage.value_or(LogLineage{}),
-                 std::move(restored.view_history), restored.shutdown_record),
+        // A learner has no incarnation, and its vector stays zero.
+        metadata(wal, self == kLearnerIndex ? 0 : self, restored.metadata,
+                 restored.lineage.value_or(LogLineage{}), std::move(restored.view_history),
+                 restored.shutdown_record),
         peer_tokens(replica_identity.shared_tokens, boot_nonce),
         may_be_rolled_back(replica_identity.lacks_high_water_mark &&
                            !restored.metadata.is_newly_formatted()),

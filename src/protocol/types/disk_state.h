@@ -19,12 +19,14 @@ enum class DiskState : uint16_t {
   kCopied = 4,
   // A copy that takes part in a renewal, and has installed no view since.
   kResumedCopy = 5,
+  // It holds only committed entries, and the member has not entered its generation as a voter.
+  kLearner = 6,
   // Formatted for a new cluster, and not yet checked against the peers.
   kNewlyFormatted = 0x101,
 };
 
 constexpr bool is_known_disk_state(DiskState state) {
-  return state <= DiskState::kResumedCopy || state == DiskState::kNewlyFormatted;
+  return state <= DiskState::kLearner || state == DiskState::kNewlyFormatted;
 }
 constexpr bool is_unconfirmed(DiskState state) {
   return state == DiskState::kUnregistered || state == DiskState::kRegistered;

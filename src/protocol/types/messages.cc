@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/types/generation.h"
 #include "protocol/types/options.h"
 
 namespace cidrel {
@@ -57,7 +58,7 @@ bool is_valid(const T& value) {
 }
 
 bool is_valid(const Submit& submit) {
-  return are_fields_valid(submit) &&
+  return are_fields_valid(submit) && submit.header.incarnation != kSealIncarnation &&
          submit.payload.size() <=
              (submit.responder || submit.is_for_zone_relay ? kMaxForwardedBytes : kMaxPayloadBytes);
 }

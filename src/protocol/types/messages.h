@@ -8,6 +8,7 @@
 #include "base/message_sender.h"
 #include "clock/cluster_clock.h"
 #include "protocol/types/gap_anchor.h"
+#include "protocol/types/learner_messages.h"
 #include "protocol/types/quorum.h"
 #include "protocol/types/replica_status.h"
 #include "protocol/types/tagged_variant.h"
@@ -388,10 +389,10 @@ struct ZoneCopy {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message =
-    std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
-                 PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest, RecoveryReply,
-                 Relayed, ForwardedBatch, GroupResults, SupplyRequest, ViewHistory, ZoneCopy>;
+using Message = std::variant<Submit, Probe, Reply, Heartbeat, Sync, SyncAck, Restamp, KeyRequest,
+                             PayloadRequest, PayloadReply, ViewChangeLog, RecoveryRequest,
+                             RecoveryReply, Relayed, ForwardedBatch, GroupResults, SupplyRequest,
+                             ViewHistory, ZoneCopy, LearnerRequest, LearnerReply>;
 
 // Returns nothing for another version, a malformed message, or a field outside its range. Every
 // message ends with its sender's LogId, which is stored in `log_id` unless that is null.

@@ -14,6 +14,7 @@ enum class ReplicaState : uint8_t {
   kRestarting,  // The disk looks complete; peers have yet to confirm that it is not an old one.
   kRecovering,  // The disk is empty or incomplete.
   kDiverged,    // The state contradicts a majority's. The replica keeps it, and takes no part.
+  kLearning,    // The member is not a voter. No message has this state.
 };
 
 struct ReplicaStatus {

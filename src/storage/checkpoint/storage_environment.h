@@ -30,6 +30,12 @@ struct StorageEnvironment {
   // False while the stored entries may be ones that an accepted loss has abandoned. The peers'
   // checkpoints then cannot replace a damaged one.
   std::function<bool()> is_log_verified = [] { return true; };
+  // Replaces `replica_index` and `replica_count` in a member whose peers can change.
+  std::optional<PeerList> peer_list;
+
+  PeerList get_peer_list() const {
+    return peer_list.value_or(PeerList(replica_index, replica_count));
+  }
 };
 
 }  // namespace cidrel

@@ -40,7 +40,7 @@ class RunRepairer {
               const Manifest& manifest, PositionRange positions, RunWriter& writer)
       : preparer_(environment.commands, environment.hasher),
         client_(environment.client),
-        peers_(environment.peers),
+        peers_(environment.peers.list_peers()),
         history_(history),
         checkpoint_position_(manifest.summary.position),
         dedup_floor_(manifest.summary.dedup_floor),

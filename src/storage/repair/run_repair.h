@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/peer_order.h"
 #include "history/types/history_read.h"
 #include "state/prepared_batch.h"
 #include "storage/checkpoint/checkpoint_store.h"
@@ -12,7 +13,7 @@ struct RunRepairEnvironment {
   const KeyHasher& hasher;
   DedupOptions dedup_options;
   PeerRpcClient& client;
-  std::vector<ReplicaIndex> peers;
+  PeerList peers;
 };
 
 // The keys of the records that repaired runs may lack.

@@ -40,7 +40,7 @@ Status combine_damaged_copies(const DownloadEnvironment& environment, const Chec
 
 }  // namespace
 
-Scrubber::Scrubber(DownloadEnvironment environment, std::vector<ReplicaIndex> peers,
+Scrubber::Scrubber(DownloadEnvironment environment, PeerList peers,
                    TaskRunnerFactory& runner_factory)
     : environment_(std::move(environment)),
       peers_(std::move(peers)),
@@ -168,7 +168,7 @@ Scrubber::RepairOutcome Scrubber::repair_file(const CheckpointFile& file,
   const StagedFile staged = make_staged_file(environment_, file.digest);
   const DownloadPlan plan{.renames = {{staged.path, environment_.store.get_path(file.name)}}};
   std::vector<ReplicaIndex> damaged_peers;
-  const bool has_intact_copy = std::ranges::any_of(peers_, [&](ReplicaIndex peer) {
+  const bool has_intact_copy = std::ranges::any_of(peers_.list_peers(), [&](ReplicaIndex peer) {
     if (!repair_runner_->pause_for({})) return false;
     const Status status = FileDownload(environment_, peer, staged).download_all();
     if (!status && status.get_error().error_number == EBADMSG) damaged_peers.push_back(peer);

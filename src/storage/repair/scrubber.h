@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/metrics.h"
+#include "base/peer_order.h"
 #include "storage/transfer/checkpoint_download.h"
 
 namespace cidrel {
@@ -17,8 +18,7 @@ namespace cidrel {
 class Scrubber {
  public:
   // `environment.staging_directory` is not shared with a transfer.
-  Scrubber(DownloadEnvironment environment, std::vector<ReplicaIndex> peers,
-           TaskRunnerFactory& runner_factory);
+  Scrubber(DownloadEnvironment environment, PeerList peers, TaskRunnerFactory& runner_factory);
 
   // Has `file` verified at once, if the published checkpoint names it.
   void report_suspected_damage(const CheckpointFile& file);
@@ -57,7 +57,7 @@ class Scrubber {
   RepairOutcome repair_file(const CheckpointFile& file, bool is_damage_confirmed) const;
 
   const DownloadEnvironment environment_;
-  const std::vector<ReplicaIndex> peers_;
+  const PeerList peers_;
   MonotonicTime now_;
   std::weak_ptr<const Manifest> tracked_manifest_;
   std::map<std::string, FileRecord> files_;

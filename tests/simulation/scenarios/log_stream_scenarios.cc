@@ -1,5 +1,7 @@
 // A replica with an intact disk catches up from the logs on its peers' disks.
 
+#include "protocol/membership/membership_change.h"
+#include "simulation/membership_operator.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace cidrel::simulation {
@@ -92,6 +94,7 @@ class LogStreamScenario : public Scenario {
   }
 
   uint64_t entry_count_ = 0;
+  std::optional<MembershipOperator> membership_operator_;
 };
 INSTANTIATE_TEST_SUITE_P(, LogStreamScenario, testing::Values(1),
                          testing::PrintToStringParamName());
@@ -280,6 +283,58 @@ TEST_P(LogStreamScenario, EntriesAfterAGapSurviveARestartAndTheLossOfTheLeadersD
   ASSERT_TRUE(has_gap(2));
   EXPECT_EQ(read_balance(), 5);
   set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, LeaderRefusesASealWhileItsMajorityHasAGap) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  commit_credits_after_a_gap();
+  world_.run_for(kPeerTimeout);
+  ASSERT_TRUE(has_gap(2));
+  EXPECT_FALSE(get_replica(0).propose_seal(*plan_version_change(cluster_->get_membership(), {})));
+  set_read_time_per_byte({});
+}
+
+TEST_P(LogStreamScenario, ReplicaWithAGapAcknowledgesNoSeal) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  get_replica(2).crash();
+  append_entries_for(2s);
+  get_replica(0).get_disk().set_read_time_per_byte(300ns);
+  get_replica(1).crash();
+  get_replica(2).start();
+  Membership next = *plan_version_change(cluster_->get_membership(), {});
+  for (const ReplicaIndex index : {0, 2}) next.voters[index].tokens = *get_replica(index).issue_tokens();
+  ASSERT_TRUE(get_replica(0).propose_seal(next));
+  wait_until("a gap vote", [&] { return has_gap(2); });
+  world_.run_for(100ms);
+  ASSERT_TRUE(has_gap(2));
+  EXPECT_EQ(cluster_->get_membership().get_generation(), 0);
+  set_read_time_per_byte({});
+  wait_for_leader_after(next.first_view);
+  commit_credits(0, "alice", 5);
+}
+
+TEST_P(LogStreamScenario, SealOfTheOtherReplicasEndsTheEntriesAfterAGap) {
+  options_.replica_count = 3;
+  start_cluster_for_appends();
+  commit_credits_after_a_gap();
+  get_replica(2).crash();
+  get_replica(1).start();
+  set_read_time_per_byte({});
+  commit_credits(0, "bob", 1);
+  MembershipOperator& membership_operator = membership_operator_.emplace(*cluster_);
+  const Membership next = *plan_version_change(cluster_->get_membership(), {});
+  wait_until("the leader to accept the seal",
+             [&] { return membership_operator.propose_change(next); });
+  wait_for_leader_after(next.first_view);
+  get_replica(2).start();
+  ASSERT_TRUE(has_gap(2));
+  wait_for_convergence();
+  get_replica(2).crash();
+  get_replica(2).start();
+  EXPECT_FALSE(has_gap(2));
+  EXPECT_EQ(read_balance(), 5);
 }
 
 TEST_P(LogStreamScenario, EntriesAfterAGapDoNotPinTheWriteAheadLog) {

@@ -87,7 +87,7 @@ TEST(ConfigTest, ErrorsNameTheLineAndTheCause) {
            {"= 40", "= '40'", 4, "got '40'"},
            {"cluster_id = \"test\"", "", 1, "cluster_id: required"},
            {"[[replicas]]", "[replicas]", 5, "[[replicas]]"},
-           {"[[proxies]]", "[[replicas]]", 5, "1, 3, 5 or 7 replicas, got 2"},
+           {"[[proxies]]", "[[replicas]]", 14, "unknown key client_address"},
            {"data_dir = \"data/0\"", "", 5, "data_dir: required"},
            {"data_dir", "client_address", 9, "unknown key client_address"},
            {"replica-0", "../x", 6, "ASCII letters"},

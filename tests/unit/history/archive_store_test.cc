@@ -74,7 +74,7 @@ TEST(GuardedStoreTest, ArchiveThatAPeerCreatesDuringTheCheckIsNotTakenForUnmount
   ASSERT_TRUE(disk.create_directories("/archive"));
   const std::shared_ptr<ObjectStore> store = create_directory_store(disk, "/archive", "peer");
   UploadingPeer peer(*store);
-  const auto keys = GuardedStore(store, disk, "/marker", peer, {1, 2})
+  const auto keys = GuardedStore(store, disk, "/marker", peer, PeerList(0, 3))
                         .list_keys("cluster", "cluster/", /*max_count=*/10, nullptr);
   ASSERT_TRUE(keys) << keys.get_error().message;
   EXPECT_THAT(*keys, testing::ElementsAre("cluster/first.fork"));

@@ -90,8 +90,9 @@ class HistoryHarness {
         replica.history,
         History::open(
             {replica.disk, replica.runners, client, "/history", "cluster", index,
-             static_cast<uint32_t>(replicas.size()), archive_store, "/history.staging",
-             [&replica] { return replica.log; }, replica.stored_log,
+             static_cast<uint32_t>(replicas.size()), PeerList(index, replicas.size()),
+             archive_store, "/history.staging", [&replica] { return replica.log; },
+             replica.stored_log,
              /*untagged_segments=*/{}, hasher, /*write_untagged_segments=*/{}, find_write_hash},
             options, replica.checkpoint_position, replica.branches, replica.inherited_ranges,
             replica.request_hash));

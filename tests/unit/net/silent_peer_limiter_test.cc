@@ -7,7 +7,7 @@ namespace {
 
 constexpr MonotonicTime kStartTime{1h};
 constexpr PeerId kReplica{1};
-constexpr PeerId kProxy{kMaxReplicas};
+constexpr PeerId kProxy = kFirstProxyPeer;
 
 TEST(SilentPeerLimiterTest, FullBufferDoesNotLimitAnActivePeer) {
   SilentPeerLimiter limiter([] { return -1; });

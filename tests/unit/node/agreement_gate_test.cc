@@ -10,11 +10,15 @@ using testing::IsEmpty;
 
 constexpr MonotonicTime kStartTime{1h};
 constexpr PeerId kReplica{0};
-constexpr PeerId kProxy{kMaxReplicas};
+constexpr PeerId kProxy = kFirstProxyPeer;
 
 struct TestNode : MessageSender {
   TestNode(std::string name, bool is_replica)
-      : gate({std::move(name), "a", is_replica, 1, list_cluster_settings({{"replica-0"}}),
+      : gate({std::move(name),
+              "a",
+              is_replica,
+              {.voters = {{"replica-0"}}},
+              list_cluster_settings({{"replica-0"}}),
               [](PeerId) { return "127.0.0.1:1"; }},
              *this) {}
   void send(PeerId, ByteView message) override { sent_messages.emplace_back(message); }

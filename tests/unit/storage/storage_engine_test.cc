@@ -145,7 +145,7 @@ TEST_F(StorageEngineTest, MissingRunInsideTheRangeOfAnotherIsRebuilt) {
 
   const KeyHasher hasher(kRequestIdKey);
   const RepairedRun repaired =
-      *repair_run({store, commands, hasher, options.dedup, peers},
+      *repair_run({store, commands, hasher, options.dedup, peers, PeerList(0, 1)},
                   std::bind_front(&History::read, &storage->get_history()), "/data/checkpoint",
                   manifest, manifest.dedup_files.back());
   const auto run = *cidrel::Run::open(file_system, store.get_directory(), repaired.file);

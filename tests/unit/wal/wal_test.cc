@@ -139,8 +139,8 @@ TEST_F(WalTest, BulkModeLosesNothingWhenTheDiskFillsSuddenly) {
 
 TEST_F(WalTest, RefusesUnknownVersion) {
   write_log(1);
-  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 4}));
-  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 4"));
+  ASSERT_TRUE(write_wal_manifest(disk, "/wal/manifest", {.version = 5}));
+  EXPECT_THAT(open_log().get_error().message, HasSubstr("format version 5"));
 }
 
 TEST_F(WalTest, FailedFlushIsFatalAndNeverAcknowledged) {

@@ -1,0 +1,36 @@
+# Generations: changing members and versions without a stop
+
+## Problem
+
+Every release and every new command needed a stop of all nodes, the number of replicas was permanent, and a lost region
+meant a restore. `replica_count` appeared in 47 files, and stored arrays and masks have seven slots.
+
+## Design
+
+One entry, the seal, ends a generation and names the next ([manual](../docs/membership.md)). The alternatives below were
+rejected on paper, not built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does the protocol name a replica? | By its index among the generation's voters. `PeerRouter` maps that to a transport slot | A voter mask over permanent IDs: it widens every stored array, mask and heartbeat |
+| How is `Replica` reset? | It is rebuilt around the same log | Resetting its 19 parts: each later field would need a reset too |
+| How are generations kept apart? | The agreement fingerprint covers the generation, at no further byte | A check of the view in each message: several have none |
+| Where is the list stored? | In one file, before the entry record | The write-ahead log and checkpoints: a node needs its slot before it opens either |
+| How does the first leader start? | By an ordinary view change from a view that nobody leads | Leading at once: it saves a round trip, but needs its own rules for restarts and reboots |
+| How does a learner get entries? | It polls, and streams log pages like a replica that catches up | Pushes from the leader: state and bandwidth on the critical path |
+| How is a learner added? | By a seal | An ordinary entry: a second mechanism, to save one short pause |
+| What identifies a member? | Its name. A slot is reused after a removal | IDs that are never reused: generations and tokens already exclude a predecessor |
+| How does a standby take over? | A forced generation of incomplete voters, then the existing `accept-loss` | A second planner for learners |
+
+The batch format has no version attribute. Version 2 only adds commands and options, and the proxy refuses those before
+it submits them. A version that changes an existing command will need one.
+
+## Failures and wrong guesses
+
+- I assumed that mismatching messages would always spread a generation. After an accepted loss, the old region serves
+  itself and sends nothing to the standby, so it was never fenced; the simulator's first 100 seeds showed it. Replicas now
+  announce to silent members twice a second, and ask for an answer.
+- A learner took a checkpoint with a view from before an accepted loss for abandoned state, and discarded it in a loop. It
+  now discards once for each epoch.
+- `seal.pml` with three views and the fast path had not finished after 17 minutes and 17 GB. It runs two views with the
+  fast path and three without.

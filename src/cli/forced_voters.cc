@@ -1,0 +1,95 @@
+#include "cli/forced_voters.h"
+
+#include <thread>
+
+#include "cli/membership_client.h"
+#include "clock/software_clock.h"
+#include "config/member_config.h"
+#include "os/entropy.h"
+#include "protocol/membership/membership_change.h"
+#include "replica/replica_status_json.h"
+
+namespace cidrel {
+namespace {
+
+Status check_voters_are_lost(const MembershipClient& client) {
+  const std::vector<Member>& voters = client.get_membership().voters;
+  const auto complete_count =
+      std::ranges::count_if(client.fetch_statuses(voters), [](const nlohmann::json& status) {
+        const std::string state = status.value("protocol_state", "");
+        return state == "normal" || state == "view_change" || state == "restarting";
+      });
+  if (2 * complete_count < std::ssize(voters)) return {};
+  return make_error(
+      "nothing was changed: {} of {} voters have complete disks, so `cidrel member set-voters` can "
+      "switch without a loss",
+      complete_count, voters.size());
+}
+
+// Prints what each voter holds.
+Result<Membership> plan_generation(const MembershipClient& client,
+                                   const std::vector<std::string>& names) {
+  const Membership& current = client.get_membership();
+  CIDREL_ASSIGN_OR_RETURN(const Membership proposal, plan_voter_change(current, names));
+  uint32_t generation = current.get_generation();
+  std::vector<LogId> log_ids;
+  for (const nlohmann::json& fields : client.fetch_statuses(proposal.voters)) {
+    const std::string name = fields.value("name", "");
+    if (!is_node_reachable(fields)) {
+      fmt::print("{}: unreachable\n", name);
+      continue;
+    }
+    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
+    fmt::print("{} would vote, and has executed position {}\n", name, status.commit_position);
+    generation = std::max(generation, get_generation(status.view));
+    log_ids.push_back(status.lineage.id);
+  }
+  if (2 * log_ids.size() < names.size())
+    return make_error("nothing was changed: only {} of the {} new voters answer", log_ids.size(),
+                      names.size());
+  CIDREL_ASSIGN_OR_RETURN(Membership forced, plan_forced_voters(current, names, generation + 1,
+                                                                generate_random_integer()));
+  forced.log_ids.insert(forced.log_ids.end(), log_ids.begin(), log_ids.end());
+  return forced;
+}
+
+Status wait_for_entry(const MembershipClient& client, const Membership& forced) {
+  const auto has_entered = [&](const nlohmann::json& status) {
+    return !is_node_reachable(status) ||
+           get_generation(View{status.value("view", uint64_t{0})}) == forced.get_generation();
+  };
+  const MonotonicTime deadline = read_monotonic_time() + kActionStatusTimeout;
+  do {
+    client.get_admin_client().call_all(list_member_configs(client.get_config(), forced.voters),
+                                       "force_membership", make_membership_request(forced),
+                                       kStatusTimeout);
+    if (std::ranges::all_of(client.fetch_statuses(forced.voters), has_entered)) return {};
+    std::this_thread::sleep_for(20ms);
+  } while (read_monotonic_time() < deadline);
+  return make_error(
+      "not all new voters have entered generation {}; see `cidrel status`, and repeat the command",
+      forced.get_generation());
+}
+
+}  // namespace
+
+Result<Config> force_voters(const std::string& config_path, const std::string& voter_names,
+                            const Status& confirmation) {
+  CIDREL_ASSIGN_OR_RETURN(const auto names, parse_voter_names(voter_names));
+  CIDREL_ASSIGN_OR_RETURN(const MembershipClient client, MembershipClient::connect(config_path));
+  Membership membership = client.get_membership();
+  // An interrupted command has done this step. Sealed voters may instead lack their seal.
+  const bool is_done = std::ranges::is_permutation(names, list_member_names(membership.voters)) &&
+                       membership.seal.index == LogIndex{};
+  if (!is_done) {
+    CIDREL_RETURN_IF_ERROR(check_voters_are_lost(client));
+    CIDREL_ASSIGN_OR_RETURN(membership, plan_generation(client, names));
+    CIDREL_RETURN_IF_ERROR(confirmation);
+    CIDREL_RETURN_IF_ERROR(wait_for_entry(client, membership));
+  }
+  Config config = client.get_config();
+  config.replicas = list_member_configs(config, membership.voters);
+  return config;
+}
+
+}  // namespace cidrel

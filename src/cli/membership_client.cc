@@ -1,0 +1,203 @@
+#include "cli/membership_client.h"
+
+#include <sstream>
+#include <thread>
+
+#include "clock/software_clock.h"
+#include "config/member_config.h"
+#include "node/membership_discovery.h"
+#include "protocol/membership/membership_change.h"
+#include "replica/replica_status_json.h"
+
+namespace cidrel {
+namespace {
+
+constexpr Duration kChangePollInterval = 20ms;
+constexpr Duration kSealTimeout = 15s;
+constexpr Duration kMemberProgressTimeout = 30s;
+
+Config replace_replicas(Config config, const std::vector<Member>& members) {
+  config.replicas = list_member_configs(config, members);
+  return config;
+}
+
+// The file may list only members that are behind, so the members that they name are asked too.
+std::optional<Membership> fetch_membership(AdminClient& client, const Config& config) {
+  std::optional<Membership> membership =
+      discover_membership(client.get_rpc_client(), config, kStatusTimeout);
+  while (membership) {
+    std::vector<Member> unlisted = membership->list_members();
+    std::erase_if(unlisted, [&](const Member& member) {
+      return config.find_replica_index(member.name).is_ok();
+    });
+    std::optional<Membership> other = discover_membership(
+        client.get_rpc_client(), replace_replicas(config, unlisted), kStatusTimeout);
+    if (!other || !other->supersedes(*membership)) break;
+    membership = std::move(other);
+  }
+  return membership;
+}
+
+}  // namespace
+
+Result<Config> load_voter_config(const std::string& path) {
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
+  CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
+  if (const std::optional<Membership> membership = fetch_membership(*client, config))
+    return replace_replicas(config, membership->voters);
+  if (check_replica_count(config.replicas.size())) return config;
+  return make_error("no replica of {} answers; see `cidrel status`", config.path);
+}
+
+Result<std::vector<std::string>> parse_voter_names(const std::string& text) {
+  std::vector<std::string> names;
+  std::istringstream stream(text);
+  for (std::string name; std::getline(stream, name, ',');) names.push_back(name);
+  if (names.size() > 1 && check_replica_count(names.size())) return names;
+  return make_error("expected 3, 5 or 7 voters, got {}", names.size());
+}
+
+Result<MembershipClient> MembershipClient::connect(const std::string& config_path) {
+  MembershipClient client;
+  CIDREL_ASSIGN_OR_RETURN(client.config_, load_config(config_path));
+  CIDREL_ASSIGN_OR_RETURN(client.client_, AdminClient::create(client.config_));
+  std::optional<Membership> membership = fetch_membership(*client.client_, client.config_);
+  if (!membership) {
+    return make_error(
+        "no replica of {} answers, or the file does not begin with the founding replicas; see "
+        "`cidrel status`",
+        client.config_.path);
+  }
+  client.membership_ = *std::move(membership);
+  return client;
+}
+
+std::vector<nlohmann::json> MembershipClient::fetch_statuses(
+    const std::vector<Member>& members) const {
+  return fetch_node_statuses(*client_, list_member_configs(config_, members), kStatusTimeout);
+}
+
+Status MembershipClient::prepare_voters(const Membership& next, bool allows_absent_voters) const {
+  const Status status =
+      wait_until_ready(next.voters, allows_absent_voters ? next.voters.size() / 2 : 0);
+  if (!status) return make_error("nothing was changed: {}", status.get_error().message);
+  return {};
+}
+
+Status MembershipClient::wait_until_ready(const std::vector<Member>& members,
+                                          size_t max_absent_count) const {
+  const MonotonicTime start_time = read_monotonic_time();
+  MonotonicTime progress_time = start_time;
+  MonotonicTime report_time = start_time + 1s;
+  for (std::string previous_progress;; std::this_thread::sleep_for(kChangePollInterval)) {
+    std::vector<std::string> absences;
+    std::vector<std::string> waits;
+    std::string progress;
+    for (const nlohmann::json& status : fetch_statuses(members)) {
+      const bool is_in_generation = status.value("generation", 0U) >= membership_.get_generation();
+      if (is_node_ready(status) && is_in_generation) continue;
+      (is_node_reachable(status) ? waits : absences)
+          .push_back(fmt::format(
+              "{}: {}", status.value("name", ""),
+              is_node_ready(status) ? "it is in an earlier generation" : get_node_reason(status)));
+      // The lag also grows without progress, so only the end of the reason counts.
+      const std::string reason = get_node_reason(status);
+      progress +=
+          fmt::format("{} {} {}", status.value("commit_position", uint64_t{0}),
+                      status.value("state_transfer", ""), reason.substr(reason.rfind(';') + 1));
+    }
+    const MonotonicTime now = read_monotonic_time();
+    if (absences.size() > max_absent_count) {
+      if (now > start_time + kActionStatusTimeout)
+        return make_error("cannot reach {}", fmt::join(absences, "; "));
+      continue;
+    }
+    if (waits.empty()) return {};
+    if (std::exchange(previous_progress, progress) != progress) progress_time = now;
+    if (now > progress_time + kMemberProgressTimeout) {
+      return make_error("no progress for {} s at {}", kMemberProgressTimeout / 1s,
+                        fmt::join(waits, "; "));
+    }
+    if (now >= report_time) {
+      report_time = now + 5s;
+      fmt::print(stderr, "waiting for {}\n", waits.front());
+    }
+  }
+}
+
+// A voter that does not answer keeps the tokens of the previous seal, which may still be valid.
+std::vector<Member> MembershipClient::collect_tokens(Membership& next) const {
+  const auto answers = client_->call_all(list_member_configs(config_, next.voters), "issue_tokens",
+                                         nlohmann::json::object(), kActionStatusTimeout);
+  std::vector<Member> voters;
+  for (size_t index = 0; index < answers.size(); ++index) {
+    Member& voter = next.voters[index];
+    if (!answers[index]) {
+      fmt::print(stderr, "{}: {}\n", voter.name, answers[index].get_error().message);
+      continue;
+    }
+    voter.tokens = {answers[index]->value("disk_id", uint64_t{0}),
+                    answers[index]->value("boot_id", uint64_t{0})};
+    if (voters.empty()) next.first_leader = index;
+    voters.push_back(voter);
+  }
+  return voters;
+}
+
+Status MembershipClient::commit_change(Membership next) {
+  // Nodes whose files lack a member use the address in the log.
+  for (std::vector<Member>* members : {&next.voters, &next.learners}) {
+    for (Member& member : *members) member.address = find_member_config(config_, member).address;
+  }
+  const std::vector<Member> voters = collect_tokens(next);
+  if (2 * voters.size() < next.voters.size()) {
+    return make_error("nothing was changed: {} of {} voters answer, which could not serve",
+                      voters.size(), next.voters.size());
+  }
+  CIDREL_RETURN_IF_ERROR(propose_until_committed(next));
+  if (const Status status = wait_until_ready(voters, 0); !status) {
+    return make_error("the change has committed as generation {}, but not all voters serve: {}",
+                      next.get_generation(), status.get_error().message);
+  }
+  return {};
+}
+
+Status MembershipClient::add_learner(const NodeConfig& replica) {
+  if (membership_.find_member(replica.name)) return {};
+  CIDREL_ASSIGN_OR_RETURN(Membership next,
+                          plan_learner_addition(membership_, make_member(replica)));
+  return commit_change(std::move(next));
+}
+
+// A view change may drop the seal. A leader refuses it while its log has one.
+Status MembershipClient::propose_until_committed(const Membership& next) {
+  const MonotonicTime deadline = read_monotonic_time() + kSealTimeout;
+  const std::vector<Member> voters = membership_.voters;
+  std::string failure = "no reachable voter is the leader";
+  for (; read_monotonic_time() < deadline; std::this_thread::sleep_for(kChangePollInterval)) {
+    const std::vector<nlohmann::json> statuses = fetch_statuses(voters);
+    for (size_t index = 0; index < voters.size(); ++index) {
+      if (statuses[index].value("generation", 0U) >= next.get_generation()) {
+        const std::optional<Membership> committed = discover_membership(
+            client_->get_rpc_client(), replace_replicas(config_, {voters[index]}));
+        if (!committed) continue;
+        membership_ = *committed;
+        if (list_member_names(committed->voters) == list_member_names(next.voters) &&
+            list_member_names(committed->learners) == list_member_names(next.learners) &&
+            committed->versions == next.versions) {
+          return {};
+        }
+        return make_error("another change has committed meanwhile; repeat the command");
+      }
+      if (statuses[index].value("role", "") != "leader") continue;
+      const auto answer = client_->call(find_member_config(config_, voters[index]), "propose_seal",
+                                        make_membership_request(next), kActionStatusTimeout);
+      failure = answer ? "a majority has yet to store it" : answer.get_error().message;
+    }
+  }
+  return make_error(
+      "the change has not committed within {} s, but still may: {}; repeat the command",
+      kSealTimeout / 1s, failure);
+}
+
+}  // namespace cidrel

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "cli/cluster_status.h"
+#include "protocol/types/membership.h"
+
+namespace cidrel {
+
+// Like load_config(), but Config::replicas are the current voters, by ReplicaIndex. If no member
+// answers, they are those of the file.
+Result<Config> load_voter_config(const std::string& path);
+// `text` has 3, 5 or 7 names between commas.
+Result<std::vector<std::string>> parse_voter_names(const std::string& text);
+
+// Changes the members or the versions of a running cluster. Blocking.
+class MembershipClient {
+ public:
+  // Fails unless a member answers.
+  static Result<MembershipClient> connect(const std::string& config_path);
+
+  const Config& get_config() const { return config_; }
+  AdminClient& get_admin_client() const { return *client_; }
+  const Membership& get_membership() const { return membership_; }
+
+  std::vector<nlohmann::json> fetch_statuses(const std::vector<Member>& members) const;
+  // Waits until the voters of `next` have the log and the history. With `allows_absent_voters`, a
+  // minority of them may be unreachable.
+  Status prepare_voters(const Membership& next, bool allows_absent_voters) const;
+  // Commits the seal that begins `next`, and waits until its reachable voters serve.
+  Status commit_change(Membership next);
+  // Does nothing for a member.
+  Status add_learner(const NodeConfig& replica);
+
+ private:
+  MembershipClient() = default;
+  // Waits for as long as `members` make progress.
+  Status wait_until_ready(const std::vector<Member>& members, size_t max_absent_count) const;
+  // Returns the voters of `next` that have answered.
+  std::vector<Member> collect_tokens(Membership& next) const;
+  Status propose_until_committed(const Membership& next);
+
+  Config config_;
+  std::unique_ptr<AdminClient> client_;
+  Membership membership_;
+};
+
+}  // namespace cidrel

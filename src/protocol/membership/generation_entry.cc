@@ -1,0 +1,117 @@
+#include "protocol/membership/generation_entry.h"
+
+#include "base/coverage.h"
+#include "protocol/log/metadata_store.h"
+
+namespace cidrel {
+
+bool holds_seal(const Membership& membership, const LogLineage& lineage, LogIndex commit_point,
+                View commit_view) {
+  return commit_point >= membership.seal.index &&
+         get_epoch(commit_view) == get_epoch(membership.first_view) &&
+         !membership.log_ids.empty() &&
+         (lineage.id == membership.log_ids.front() ||
+          lineage.replaces_log(membership.log_ids.front()));
+}
+
+MemberRole GenerationEntry::assume_role(const Parameters& parameters) {
+  if (get_generation(metadata_.view) > membership_.get_generation() &&
+      get_epoch(metadata_.view) >= membership_.epoch) {
+    return MemberRole::kSuspended;
+  }
+  const std::optional<ReplicaIndex> index = membership_.find_voter_index(parameters.name);
+  if (index && has_entered()) return MemberRole::kVoter;
+  commit_held_seal();
+
+  // With another disk, it may have voted in this generation, and then recovered in an earlier one.
+  // After an accepted loss, the log may lack the seal.
+  const EntryTokens sealed_tokens = index ? membership_.voters[*index].tokens : EntryTokens{};
+  if (index && (sealed_tokens.disk_id == 0 || sealed_tokens.disk_id != parameters.tokens.disk_id ||
+                membership_.epoch > get_epoch(membership_.first_view))) {
+    CIDREL_PROBE("membership.entered_incomplete");
+    leave_previous_generation(DiskState::kIncomplete);
+    return MemberRole::kVoter;
+  }
+  leave_previous_generation(DiskState::kLearner);
+  if (!index) return MemberRole::kLearner;
+  if (get_epoch(metadata_.view) != membership_.epoch ||
+      !holds_seal(membership_, replica_.lineage.value_or(LogLineage{}),
+                  open_log().get_commit_point(), replica_.commit_view)) {
+    CIDREL_PROBE("membership.voter_lacks_seal");
+    return MemberRole::kPendingVoter;
+  }
+
+  const bool is_same_boot =
+      sealed_tokens.boot_id != 0 && sealed_tokens.boot_id == parameters.tokens.boot_id;
+  const bool is_confirmed =
+      is_same_boot || parameters.trusts_rebooted_disks || membership_.voters.size() == 1;
+  if (!is_confirmed) CIDREL_PROBE("membership.entered_unconfirmed");
+  metadata_.disk_state = is_confirmed ? DiskState::kConfirmed : DiskState::kUnregistered;
+  // An ordinary view change elects the first leader, so its rules cover every restart.
+  metadata_.last_normal_view = membership_.first_view;
+  metadata_.view = std::max(
+      metadata_.view, Quorums(membership_.get_voter_count())
+                          .get_next_view_of(membership_.first_leader, membership_.first_view));
+  open_log().install_staged(metadata_);
+  return is_same_boot ? MemberRole::kEnteringVoter : MemberRole::kVoter;
+}
+
+bool GenerationEntry::has_entered() const {
+  if (metadata_.disk_state == DiskState::kLearner ||
+      get_generation(metadata_.view) != membership_.get_generation()) {
+    return false;
+  }
+  // Only a voter takes part in an accepted loss, which makes any disk complete.
+  const View normal_view = metadata_.last_normal_view;
+  return !metadata_.is_complete() ||
+         (normal_view >= membership_.first_view &&
+          get_generation(normal_view) == membership_.get_generation()) ||
+         (get_epoch(metadata_.view) > get_epoch(membership_.first_view) &&
+          get_epoch(metadata_.view) > get_epoch(normal_view));
+}
+
+ReplicaLog& GenerationEntry::open_log() {
+  if (!replica_.open_log)
+    replica_.open_log = std::make_unique<ReplicaLog>(wal_, std::exchange(replica_.log, {}));
+  return *replica_.open_log;
+}
+
+void GenerationEntry::commit_held_seal() {
+  ReplicaLog& log = open_log();
+  const LogPoint& seal = membership_.seal;
+  log.discard_staged();
+  if (seal.index <= log.get_commit_point() || seal.index > log.get_last_index() ||
+      log.get_point(seal.index) != seal ||
+      get_epoch(metadata_.view) != get_epoch(membership_.first_view)) {
+    return;
+  }
+  log.commit_held_prefix(seal.index);
+  replica_.commit_view = std::max(replica_.commit_view, membership_.first_view);
+}
+
+void GenerationEntry::leave_previous_generation(DiskState disk_state) {
+  // A replay takes the last normal view of a complete disk for one that knew its commit point.
+  metadata_ = {
+      .view = std::max(make_first_view(get_epoch(metadata_.view), membership_.get_generation()),
+                       replica_.commit_view),
+      .last_normal_view = std::min(metadata_.last_normal_view, replica_.commit_view),
+      .disk_state = disk_state,
+      .checkpoint_index = metadata_.checkpoint_index};
+  // The majority that committed the seal has no gap; see GapVoter::record_pending_index().
+  GapSuffix(wal_, std::exchange(replica_.gap_suffix, {})).clear();
+  // Nothing can commit in the previous generation any more. An incomplete disk keeps its entries,
+  // for an accepted loss.
+  if (metadata_.is_complete()) open_log().install_staged(metadata_);
+  write_metadata();
+  // The other members fetch only indexed entries.
+  open_log().index_committed_entries(replica_.commit_view);
+}
+
+void GenerationEntry::write_metadata() {
+  MetadataStore store(wal_, 0, metadata_, {}, {}, std::exchange(replica_.shutdown_record, {}));
+  store.set_lineage(replica_.lineage.value_or(LogLineage{}));
+  store.persist();
+  store.clear_shutdown_record();
+}
+
+}  // namespace cidrel

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "protocol/log/wal_replay.h"
+#include "protocol/types/membership.h"
+
+namespace cidrel {
+
+// What a member does in a generation.
+enum class MemberRole : uint8_t {
+  // Its log belongs to a later generation, whose Membership it must learn before it acts.
+  kSuspended,
+  kLearner,
+  kPendingVoter,   // A learner until it holds the log through the seal.
+  kVoter,          // It starts as after a restart.
+  kEnteringVoter,  // It has just entered, and cannot have acted in the generation before.
+};
+
+// Moves a replica's durable state into a generation, between two Replica objects. The records that
+// it appends precede all that the next Replica's votes and logs wait for.
+class GenerationEntry {
+ public:
+  struct Parameters {
+    std::string_view name;
+    EntryTokens tokens;
+    bool trusts_rebooted_disks = false;
+  };
+
+  // `membership` is already durable, so a restart repeats an interrupted entry.
+  GenerationEntry(const Membership& membership, RestoredReplica& replica, WriteAheadLog& wal)
+      : membership_(membership), replica_(replica), metadata_(replica.metadata), wal_(wal) {}
+
+  // Idempotent.
+  MemberRole assume_role(const Parameters& parameters);
+
+ private:
+  bool has_entered() const;
+  ReplicaLog& open_log();
+  void commit_held_seal();
+  void leave_previous_generation(DiskState disk_state);
+  void write_metadata();
+
+  const Membership& membership_;
+  RestoredReplica& replica_;
+  Metadata& metadata_;
+  WriteAheadLog& wal_;
+};
+
+// Whether a log of `lineage` whose `commit_point` was committed in `commit_view` has the seal.
+bool holds_seal(const Membership& membership, const LogLineage& lineage, LogIndex commit_point,
+                View commit_view);
+
+}  // namespace cidrel

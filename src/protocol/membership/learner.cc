@@ -1,0 +1,77 @@
+#include "protocol/membership/learner.h"
+
+namespace cidrel {
+namespace {
+
+constexpr Duration kPendingRequestInterval = 2ms;
+constexpr Duration kBusyRequestInterval = 10ms;
+constexpr Duration kMaxLearnerLag = 1s;
+
+}  // namespace
+
+void Learner::handle_reply(ReplicaIndex source, const LearnerReply& reply) {
+  const MonotonicTime now = context_.now.monotonic;
+  const MonotonicTime sent = reply.request.sent;
+  Peer& peer = peers_[source];
+  if (reply.request.boot_nonce != context_.boot_nonce || sent < peer.heartbeat.sent || sent > now)
+    return;
+  const LogLineage& lineage = reply.lineage;
+  if (lineage.id != context_.get_log_id() ||
+      get_epoch(reply.commit_view) != get_epoch(context_.get_view())) {
+    peer.last_receive_time.reset();
+    const LogId own_id = context_.metadata.get_lineage().get_stable_id();
+    const bool is_successor = own_id == LogId{} || context_.log.get_last_index() == LogIndex{} ||
+                              lineage.id == own_id || lineage.replaces_log(own_id);
+    if (is_successor && get_epoch(reply.commit_view) >= get_epoch(context_.get_view()) &&
+        (lineage.is_established || get_epoch(reply.commit_view) == 0)) {
+      successor_log_ = reply;
+    }
+    return;
+  }
+
+  peer.last_receive_time = now;
+  peer.has_answered = true;
+  peer.round_trip.add_sample(std::min(now - sent, kMaxLearnerLag));
+  Heartbeat& heartbeat = peer.heartbeat;
+  heartbeat.sent = sent;
+  heartbeat.state = ReplicaState::kNormal;
+  heartbeat.view = heartbeat.last_normal_view = heartbeat.commit_view = reply.commit_view;
+  heartbeat.is_lagging = reply.is_leading;  // It is asked for pages last.
+  heartbeat.reachable_replicas = get_mask(context_.self);
+  heartbeat.checkpoint_index = reply.checkpoint_index;
+  heartbeat.stored_index = reply.stored_index;
+  heartbeat.commit_position = reply.commit_position;
+
+  if (reply.stored_index > highest_stored_index_) {
+    highest_stored_index_ = reply.stored_index;
+    busy_until_ = now + kPeerTimeout;
+  }
+  if (reply.is_normal && (samples_.empty() || samples_.back().time < sent))
+    samples_.push_back({sent, highest_stored_index_});
+}
+
+MonotonicTime Learner::tick(LogIndex final_index) {
+  const MonotonicTime now = context_.now.monotonic;
+  for (; !samples_.empty(); samples_.pop_front()) {
+    if (samples_.front().stored_index <= final_index) {
+      current_time_ = std::max(current_time_, std::optional(samples_.front().time));
+    } else if (now - samples_.front().time < kMaxLearnerLag) {
+      break;
+    }
+  }
+  context_.outbox.multicast(peers_.get_all(), LearnerRequest{context_.boot_nonce, now});
+  return now + (is_pending_voter_   ? kPendingRequestInterval
+                : now < busy_until_ ? kBusyRequestInterval
+                                    : kIdleHeartbeatInterval);
+}
+
+bool Learner::has_source() const {
+  return peers_.select([&](const Peer& peer) {
+    return peer.is_alive(context_.now.monotonic) &&
+           peer.heartbeat.stored_index > context_.log.get_commit_point();
+  }) != 0;
+}
+
+bool Learner::is_current() const { return current_time_ > context_.now.monotonic - kMaxLearnerLag; }
+
+}  // namespace cidrel

@@ -1,0 +1,140 @@
+// The end of a replica's generation, and its role as a learner.
+
+#include "base/coverage.h"
+#include "base/logging.h"
+#include "protocol/membership/generation_entry.h"
+#include "protocol/membership/membership_change.h"
+#include "protocol/replica.h"
+
+namespace cidrel {
+
+Status Replica::propose_seal(ClockReading now, Membership next) {
+  inputs_.now = now;
+  if (!leader_) return make_error("replica {} is not the leader", context_.self);
+  const LogLineage& lineage = get_lineage();
+  if (lineage.is_renewal_pending()) return make_error("a majority has yet to store the new log_id");
+  next.log_ids = lineage.replaced_ids;
+  next.log_ids.insert(next.log_ids.begin(), lineage.id);
+  return leader_->append_seal(encode_seal(next));
+}
+
+std::optional<Membership> Replica::find_committed_seal() {
+  ReplicaLog& log = context_.log;
+  const LogIndex index = log.get_commit_point();
+  if (index == log.get_base_index() || learner_ || context_.state == ReplicaState::kDiverged ||
+      !seals_generation(log.get_entry(index).key, context_.get_view())) [[likely]] {
+    return std::nullopt;
+  }
+  // An accepted loss may have abandoned it.
+  if (get_epoch(context_.get_commit_view()) < std::max(epoch_, get_epoch(context_.get_view())))
+    return std::nullopt;
+  return decode_seal(log.get_entry(index).get_payload(), log.get_point(index),
+                     context_.get_commit_view());
+}
+
+bool Replica::holds_seal_of(const Membership& membership) const {
+  return get_epoch(context_.get_view()) == membership.epoch &&
+         holds_seal(membership, get_lineage(), context_.log.get_commit_point(),
+                    context_.get_commit_view());
+}
+
+// Such entries would move the replica into a view whose voters it does not know.
+bool Replica::is_of_later_generation(View commit_view) const {
+  return commit_view > context_.get_view() && get_generation(commit_view) > generation_;
+}
+
+RestoredReplica Replica::release_state() {
+  catch_up_.cancel();
+  return {.pool = std::move(context_.pool),
+          .metadata = context_.metadata.get(),
+          .commit_view = context_.get_commit_view(),
+          .lineage = get_lineage(),
+          .view_history = context_.metadata.get_view_history(),
+          .shutdown_record = context_.metadata.get_shutdown_record(),
+          .gap_suffix = std::move(context_.gap_suffix).release_entries(),
+          .open_log = std::make_unique<ReplicaLog>(std::move(context_.log))};
+}
+
+void Replica::inherit_measurements(const Replica& predecessor) {
+  context_.counters = predecessor.context_.counters;
+  context_.clock = predecessor.context_.clock;
+  inputs_.last_policy = predecessor.inputs_.last_policy;
+  inputs_.last_policy.designated_quorum = 0;
+}
+
+bool Replica::handle_learner_message(PeerId source, const Message& message) {
+  if (const auto* request = std::get_if<LearnerRequest>(&message)) {
+    answer_learner(source, *request);
+    return true;
+  }
+  const auto* reply = std::get_if<LearnerReply>(&message);
+  if (reply && learner_ && source.value < context_.quorums.get_replica_count())
+    learner_->handle_reply(source.value, *reply);
+  return reply != nullptr || context_.self == kLearnerIndex;
+}
+
+void Replica::answer_learner(PeerId learner, const LearnerRequest& request) {
+  const LogLineage& lineage = get_lineage();
+  if (get_stored_log_id() == LogId{} || is_newly_formatted() || lineage.is_renewal_pending())
+    return;
+  context_.outbox.send(learner,
+                       LearnerReply{.request = request,
+                                    .is_normal = context_.state == ReplicaState::kNormal,
+                                    .is_leading = leader_.has_value(),
+                                    .lineage = lineage,
+                                    .commit_view = context_.get_commit_view(),
+                                    .checkpoint_index = compactor_.get_checkpoint_index(),
+                                    .stored_index = context_.log.get_stored_index(),
+                                    .commit_position = context_.execution.get_commit_position()});
+}
+
+void Replica::tick_learner() {
+  const MonotonicTime now = context_.now.monotonic;
+  next_tick_time_ = now + kIdleHeartbeatInterval;
+  if (!learner_) return;  // It has diverged.
+  next_tick_time_ = learner_->tick(executor_.get_final_index());
+  compactor_.update(executor_.get_final_index());
+  context_.admission.update(now,
+                            compactor_.get_checkpoint_index() >= context_.log.get_commit_point());
+  if (const std::optional<LearnerReply> successor = learner_->take_successor_log())
+    return follow_log(*successor);
+  // Without the leader's keys, a learner cannot tell which entries an accepted loss has kept.
+  if (has_abandoned_entries()) {
+    if (!has_learner_discarded_) {
+      discard_abandoned_state();
+      has_learner_discarded_ = context_.execution.is_discarding();
+      return;
+    }
+    // Whatever it fetches from now on is of the new log, even a checkpoint with an earlier view.
+    context_.raise_commit_view(context_.get_view());
+    context_.metadata.install_learner_view();
+    context_.metadata.persist();
+  }
+  adopt_trimmed_prefixes();
+}
+
+bool Replica::has_abandoned_entries() const {
+  return get_epoch(context_.get_commit_view()) < get_epoch(context_.get_view());
+}
+
+void Replica::follow_log(const LearnerReply& source) {
+  const uint64_t epoch = get_epoch(source.commit_view);
+  const RenewalPoint* point = source.lineage.find_renewal_point(get_lineage().get_stable_id());
+  if (point != nullptr && epoch == get_epoch(context_.get_commit_view()) &&
+      point->index < context_.log.get_commit_point()) {
+    return stop_on_contradiction(fmt::format(
+        "the voters resumed from older copies at index {}, but this learner has committed index "
+        "{}, so it may have the only copy of acknowledged writes",
+        point->index, context_.log.get_commit_point()));
+  }
+  log_event(LogLevel::kInfo, "log_joined", "following log_id {:?} as a learner",
+            format_log_id(source.lineage.id));
+  catch_up_.cancel();
+  has_learner_discarded_ = false;
+  lineage_tracker_.join_log(source.lineage);
+  context_.metadata.set_view(std::max(context_.get_view(), make_first_view(epoch, generation_)));
+  context_.metadata.persist();
+  next_tick_time_ = context_.now.monotonic;
+}
+
+}  // namespace cidrel

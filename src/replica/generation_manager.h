@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/peer_order.h"
+#include "node/membership_file.h"
+#include "protocol/membership/generation_entry.h"
+#include "protocol/membership/peer_router.h"
+#include "protocol/replica.h"
+
+namespace cidrel {
+
+// What a member's owner supplies.
+struct MemberEnvironment {
+  std::string name;
+  Membership membership;  // The stored one, or else the best guess.
+  Versions supported_versions;
+  // Called before the first message under a new Membership. From then on, the owner must exchange
+  // messages only with nodes of that generation and those versions.
+  std::function<void(const Membership&)> publish_membership;
+};
+
+// Keeps a member in the newest generation that it knows of. It stores the Membership, and builds a
+// Replica for each role, which inherits the log. For the ordering thread.
+class GenerationManager {
+ public:
+  using ReplicaFactory = std::function<std::unique_ptr<Replica>(const ReplicaIdentity&,
+                                                                RestoredReplica, ClockReading)>;
+  // The references outlive the manager.
+  struct Parameters {
+    MemberEnvironment member;
+    FileSystem& file_system;
+    std::string directory;
+    WriteAheadLog& wal;
+    const StorageClient& execution;
+    PeerRouter& router;
+    PeerList peer_list;
+    ReplicaIdentity identity;  // What the machine knows. The manager supplies the role.
+    bool trusts_rebooted_disks = false;
+    ReplicaFactory create_replica;
+  };
+
+  static Result<std::unique_ptr<GenerationManager>> open(Parameters parameters,
+                                                         RestoredReplica restored,
+                                                         ClockReading now);
+
+  // The result is valid until the next poll().
+  Replica& get_replica() const { return *replica_; }
+  const Membership& get_membership() const { return membership_; }
+  // While true, the replica must get no message and no command.
+  bool is_suspended() const { return role_ == MemberRole::kSuspended || needs_rebuild_; }
+  ReplicaStatus get_status() const;
+
+  // Polls the replica. An Error is fatal: the member was removed, or lacks a version.
+  Result<MonotonicTime> poll(ClockReading now);
+  // The next poll() adopts `membership` if it is newer, and belongs to this replica's log.
+  void offer_membership(const Membership& membership);
+  // Returns the tokens for a seal that makes this member a voter. Blocks.
+  Result<EntryTokens> issue_tokens() { return token_files_.issue_tokens(random_); }
+  // See Replica::propose_seal(). The leader stays if it is among the new voters.
+  Status propose_seal(ClockReading now, Membership next);
+
+ private:
+  GenerationManager(Parameters parameters, EntryTokenFiles token_files);
+
+  bool is_own_log(const Membership& membership) const;
+  void offer_own_knowledge();
+  Status adopt_offer();
+  void store_membership(MonotonicTime now);
+  bool needs_other_sources(MonotonicTime now);
+  std::vector<MemberSlot> choose_sources() const;
+  void build_replica(RestoredReplica restored, ClockReading now);
+
+  Parameters parameters_;
+  EntryTokenFiles token_files_;
+  Random random_;
+  Membership membership_;
+  std::optional<Membership> offer_;
+  MemberRole role_ = MemberRole::kSuspended;
+  bool needs_rebuild_ = false;  // `replica_` belongs to an earlier generation.
+  // Of the next attempt to store `membership_`. kNever once it is stored.
+  MonotonicTime store_time_ = kNever;
+  std::string store_error_;
+  bool is_founding_ = false;
+  bool prefers_previous_voters_ = true;
+  MonotonicTime source_time_;  // When a pending voter last had a source.
+  std::unique_ptr<Replica> replica_;
+};
+
+}  // namespace cidrel
