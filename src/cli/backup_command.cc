@@ -20,10 +20,14 @@
 namespace cidrel {
 namespace {
 
+constexpr Duration kBarrierTimeout = 10s;
+constexpr Duration kBarrierPollInterval = 20ms;
+
 struct BackupArguments {
   std::string config_path;
   std::string directory;
   std::optional<uint64_t> history_from;
+  std::string source_name;  // Empty for any voter.
 };
 
 class ConfiguredReplicas final : public PeerRpcClient {
@@ -69,9 +73,8 @@ std::vector<ReplicaIndex> choose_sources(const std::vector<ReplicaProgress>& rep
 // Sets the sources and the least position of `request`.
 Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
                                     BackupRequest& request) {
-  constexpr Duration kTimeout = 10s;
-  const MonotonicTime deadline = read_monotonic_time() + kTimeout;
-  for (ReadBarrier barrier;; std::this_thread::sleep_for(20ms)) {
+  const MonotonicTime deadline = read_monotonic_time() + kBarrierTimeout;
+  for (ReadBarrier barrier;; std::this_thread::sleep_for(kBarrierPollInterval)) {
     CIDREL_ASSIGN_OR_RETURN(const auto replicas, fetch_progress(config, client));
     const Result<Position> position = barrier.find_position(replicas);
     if (position) {
@@ -82,9 +85,37 @@ Status wait_for_acknowledged_writes(const Config& config, AdminClient& client,
     if (read_monotonic_time() >= deadline) {
       return make_error(
           "a backup could lack acknowledged writes: after {} s, {}; see `cidrel status`",
-          kTimeout / 1s, position.get_error().message);
+          kBarrierTimeout / 1s, position.get_error().message);
     }
   }
+}
+
+// A learner, or a voter that lags, has yet to execute the acknowledged writes.
+Status wait_for_position(AdminClient& client, const NodeConfig& source, Position position) {
+  const MonotonicTime deadline = read_monotonic_time() + kBarrierTimeout;
+  for (;; std::this_thread::sleep_for(kBarrierPollInterval)) {
+    const nlohmann::json status = fetch_node_statuses(client, {source}).front();
+    if (status.value("commit_position", uint64_t{0}) >= position.value && is_node_ready(status)) return {};
+    if (read_monotonic_time() >= deadline) {
+      return make_error("after {} s, the source {} is not ready at position {}: {}", kBarrierTimeout / 1s,
+                        source.name, position, get_node_reason(status));
+    }
+  }
+}
+
+// Returns the replicas that `request.sources` refers to.
+Result<Config> select_sources(const BackupArguments& arguments, const Config& voter_config,
+                              AdminClient& client, BackupRequest& request) {
+  if (arguments.source_name.empty()) {
+    CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(voter_config, client, request));
+    return voter_config;
+  }
+  CIDREL_ASSIGN_OR_RETURN(Config config, load_config(arguments.config_path));
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(arguments.source_name));
+  CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(voter_config, client, request));
+  CIDREL_RETURN_IF_ERROR(wait_for_position(client, config.replicas[index], request.min_position));
+  request.sources = {index};
+  return config;
 }
 
 Status run_backup(const BackupArguments& arguments) {
@@ -99,13 +130,13 @@ Status run_backup(const BackupArguments& arguments) {
   if (arguments.history_from) request.history_from = Position{*arguments.history_from};
   // This names a replica of release 0.1.0, which the wait would take for an unreachable one.
   CIDREL_RETURN_IF_ERROR(fetch_replica_statuses(*client, config));
-  CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(config, *client, request));
+  CIDREL_ASSIGN_OR_RETURN(const Config source_config, select_sources(arguments, config, *client, request));
 
   const auto file_system = create_posix_file_system();
   CIDREL_ASSIGN_OR_RETURN(const auto lock,
                           create_output_directory(*file_system, arguments.directory));
   CIDREL_RETURN_IF_ERROR(write_text_file(get_backup_key_path(arguments.directory), key_text, 0600));
-  ConfiguredReplicas all_replicas(config, client->get_rpc_client());
+  ConfiguredReplicas all_replicas(source_config, client->get_rpc_client());
   // After an accept-loss the backup fails, instead of continuing with another log.
   LogRpcClient replicas(all_replicas);
   CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses, fetch_replica_statuses(*client, config));
@@ -114,7 +145,7 @@ Status run_backup(const BackupArguments& arguments) {
   request.log_id = log_id.value;
   CIDREL_ASSIGN_OR_RETURN(const BackupDescription backup,
                           create_backup(*file_system, replicas, request));
-  std::ignore = client->call(config.replicas[request.sources.front()], "backup",
+  std::ignore = client->call(source_config.replicas[request.sources.front()], "backup",
                              nlohmann::json::object(), 1s);
   fmt::print("backed up through position {}, with the log from position {}, to {}\n",
              backup.history.last, backup.history.first, arguments.directory);
@@ -132,6 +163,8 @@ void register_backup_command(CliCommand& root, const CliContext&) {
       .add_option("--log-from", &arguments->history_from,
                   "The oldest position of the log to include (default: all that replicas store)")
       .restrict_to_range(1, 1e18);
+  command.add_option("--source", &arguments->source_name,
+                     "The member to copy from, such as a learner (default: the voters)");
   command.set_action([arguments] { return run_backup(*arguments); });
 }
 

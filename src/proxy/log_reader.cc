@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+#include "base/member_slot.h"
 #include "history/types/history_read.h"
 #include "state/client_words.h"
 
@@ -37,6 +39,9 @@ constexpr uint64_t kMaxOverduePageBytes = kMaxHistoryPageBytes / 8;
 // Each timeout during a call divides the size of the retry's page by this.
 constexpr uint64_t kTimeoutPageDivisor = 8;
 constexpr size_t kMaxPageLimitCount = 4096;
+constexpr Duration kLearnerPollInterval = 5ms;
+// A learner that has failed, or lagged for a fetch's overdue age, is not asked for this long.
+constexpr Duration kLearnerRetryDelay = 30s;
 
 EncodedEntries::Reply make_reply_without_entries(ByteView bytes) {
   auto reply = std::make_shared<SharedReply>();
@@ -340,10 +345,15 @@ void LogReader::abandon_stalled_fetches(MonotonicTime now, const Submitter& subm
   for (Worker& worker : workers_) {
     if (!worker.group || now < worker.start_time + kStalledFetchAge) continue;
     const bool is_overdue = now >= worker.start_time + compute_overdue_age(*worker.group);
-    if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
-    if ((worker.group->is_replacement || submitter.is_reachable(worker.source)) &&
-        !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_alternative))) {
-      continue;
+    if (worker.source == kLearnerIndex) {
+      if (!is_overdue) continue;
+      learner_retry_time_ = std::max(learner_retry_time_, now + kLearnerRetryDelay);
+    } else {
+      if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
+      if ((worker.group->is_replacement || submitter.is_reachable(worker.source)) &&
+          !(is_overdue && std::ranges::any_of(submitter.list_read_sources(), is_alternative))) {
+        continue;
+      }
     }
     const GroupPointer group = worker.group;
     detach_group(worker);
@@ -385,7 +395,7 @@ void LogReader::limit_unresponsive_calls(MonotonicTime now, const Submitter& sub
                                          std::vector<ReplicaIndex>& sources) {
   if (sources.empty() || !is_responsive(sources.front(), submitter)) return;
   for (const Worker& worker : workers_) {
-    if (!worker.is_busy || is_responsive(worker.source, submitter)) continue;
+    if (!worker.is_busy || worker.source == kLearnerIndex || is_responsive(worker.source, submitter)) continue;
     const bool is_overdue = now >= worker.start_time + compute_overdue_age({});
     if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
     if (!is_overdue || !submitter.is_reachable(worker.source)) std::erase(sources, worker.source);
@@ -455,7 +465,9 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
     fetched_groups_.push_back(group);
     return;
   }
-  const ReplicaIndex source = choose_source(now, *group, std::move(sources));
+  group->skips_learner = !can_ask_learner(now, *group);
+  const ReplicaIndex source =
+      group->skips_learner ? choose_source(now, *group, std::move(sources)) : kLearnerIndex;
   std::unique_ptr<TaskRunner>& runner = group->is_feed ? worker.feed_runner : worker.runner;
   if (!runner) {
     runner = runner_factory_.create_runner(
@@ -477,8 +489,30 @@ void LogReader::start_fetch(MonotonicTime now, const GroupPointer& group, Worker
       });
 }
 
+bool LogReader::can_ask_learner(MonotonicTime now, const Group& group) const {
+  return now >= learner_retry_time_ && !group.skips_learner && !group.is_replacement &&
+         group.range.from >= first_local_position_;
+}
+
+// Only the voters decide that a range is trimmed or unreadable.
+void LogReader::retry_learner_fetch(MonotonicTime now, const GroupPointer& group) {
+  const bool is_lagging = group->outcome == LogFetch::Outcome::kLagging;
+  if (is_lagging && now < group->first_start_time + compute_overdue_age(*group))
+    return schedule_group(now + kLearnerPollInterval, group);
+  CIDREL_PROBE("proxy.learner_source_skipped");
+  if (is_lagging || group->outcome == LogFetch::Outcome::kFailed)
+    learner_retry_time_ = std::max(learner_retry_time_, now + kLearnerRetryDelay);
+  group->skips_learner = true;
+  group->fetch.reset();
+  schedule_group(now, group);
+}
+
 void LogReader::handle_outcome(MonotonicTime now, const GroupPointer& group,
                                const Submitter& submitter) {
+  if (group->source == kLearnerIndex && group->start_time != kNever) {
+    if (group->outcome != LogFetch::Outcome::kComplete) return retry_learner_fetch(now, group);
+    ++learner_page_count_;
+  }
   LogFetch& fetch = *group->fetch;
   if (group->outcome != LogFetch::Outcome::kFailed) {
     group->failed_sources &= ~get_mask(group->source);
@@ -581,6 +615,8 @@ void LogReader::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"proxy_blocked_readers", "LOG.READ commands that wait for an entry."},
                  static_cast<double>(blocked_positions_.size()));
   sink.add_counter({"proxy_log_entries_total", "Entries that LOG.READ returned."}, entry_count_);
+  sink.add_counter({"proxy_learner_pages_total", "Pages for LOG.READ that a learner supplied."},
+                   learner_page_count_);
 }
 
 }  // namespace cidrel

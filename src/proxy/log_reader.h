@@ -35,6 +35,9 @@ class LogReader {
   // For a change of the log, once every connection has been detached.
   void drop_cached_pages();
 
+  // Whether to ask kLearnerIndex before the voters.
+  void set_uses_learner(bool uses_learner) { learner_retry_time_ = uses_learner ? MonotonicTime::min() : kNever; }
+
   bool has_blocked_readers() const { return !blocked_positions_.empty(); }
   MonotonicTime poll(MonotonicTime now, const Submitter& submitter);
   void report_metrics(MetricSink& sink) const;
@@ -55,6 +58,7 @@ class LogReader {
     bool is_replacement = false;  // Of a group whose fetch has stalled.
     bool is_overdue = false;      // That fetch was overdue, so this one takes a smaller page.
     bool is_feed = false;         // It extends a feed, and its readers have their own ranges.
+    bool skips_learner = false;   // The learner could not supply the range.
     // The rest is set by the first fetch.
     std::unique_ptr<LogFetch> fetch;
     MonotonicTime first_start_time;
@@ -139,6 +143,8 @@ class LogReader {
                                     std::vector<ReplicaIndex> sources);
   void start_fetch(MonotonicTime now, const GroupPointer& group, Worker& worker,
                    const Submitter& submitter);
+  bool can_ask_learner(MonotonicTime now, const Group& group) const;
+  void retry_learner_fetch(MonotonicTime now, const GroupPointer& group);
   void handle_outcome(MonotonicTime now, const GroupPointer& group, const Submitter& submitter);
   void deliver_replies(MonotonicTime now);
   void finish_read(ClientId client_id, const EncodedEntries::Reply& reply);
@@ -172,7 +178,9 @@ class LogReader {
   Duration fetch_duration_{};  // Of the slowest recent calls that were answered.
   MonotonicTime fetch_duration_expiry_time_;
   MonotonicTime last_quorum_time_;
+  MonotonicTime learner_retry_time_ = kNever;
   uint64_t entry_count_ = 0;
+  uint64_t learner_page_count_ = 0;
   size_t active_fetch_count_ = 0;   // The workers that have a `group`.
   std::array<Worker, 16> workers_;  // An abandoned fetch keeps its thread until its call times out.
 };

@@ -292,7 +292,12 @@ std::optional<ConnectionId> ProxyCore::take_changed_connection() {
   return connection != nullptr ? std::optional(connection->id) : std::nullopt;
 }
 
-void ProxyCore::set_membership(ClockReading now, const Membership& membership) {
+void ProxyCore::set_membership(ClockReading now, const Membership& membership, std::string_view zone) {
+  const auto learner = std::ranges::find(membership.learners, zone, &Member::zone);
+  const bool uses_learner = learner != membership.learners.end() &&
+                            std::ranges::count(membership.voters, zone, &Member::zone) == 0;
+  implementation_->router.set_learner_route(uses_learner ? learner->slot : kMaxMembers);
+  implementation_->log_reader.set_uses_learner(uses_learner);
   implementation_->dispatcher.set_execution_version(membership.versions.execution);
   implementation_->router.set_routes(membership.list_voter_slots());
   implementation_->submitter.enter_generation(now, membership.get_voter_count());

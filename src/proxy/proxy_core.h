@@ -83,7 +83,8 @@ class ProxyCore {
 
   // From now on, the owner passes only the messages of that generation. Before the first call,
   // every command is allowed.
-  void set_membership(ClockReading now, const Membership& membership);
+  // LOG.READ prefers a learner in `zone`, unless that has a voter.
+  void set_membership(ClockReading now, const Membership& membership, std::string_view zone);
   void handle_message(ClockReading now, PeerId source, ByteView message);
   // Returns the time of the next call; one at or before `now` means that more work is ready.
   MonotonicTime poll(ClockReading now);

@@ -59,7 +59,7 @@ class ProxyService : public NodeService {
               runtime.read_clock()),
         server_(runtime, core_,
                 fit_buffers_to_memory(runtime.get_config().proxy).max_client_buffer_bytes / 2) {
-    core_.set_membership(runtime.read_clock(), runtime.get_membership());
+    core_.set_membership(runtime.read_clock(), runtime.get_membership(), runtime.get_node_config().zone);
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }
 
@@ -77,7 +77,7 @@ class ProxyService : public NodeService {
     if (Status status = check_version_support(membership.versions, supported_versions_); !status)
       return runtime_.stop(std::move(status));
     runtime_.set_membership(membership);
-    core_.set_membership(runtime_.read_clock(), membership);
+    core_.set_membership(runtime_.read_clock(), membership, runtime_.get_node_config().zone);
   }
 
   MonotonicTime poll(ClockReading now) override {

@@ -122,3 +122,21 @@ def test_standby_region_takes_over_and_fences_the_lost_one(start_cluster):
     set_voters(cluster, 0, 1, 2)
     entries = cluster.connect_client().execute_command("LOG.READ", 1, 10)
     assert [command[1] for _, command, _ in entries] == [b"kept", b"new"]
+
+
+def test_learner_serves_the_feed_and_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster("--replicas", 3, "--proxies", 3, "--set", "network.polling=off")
+    cluster.run_with_directory("add-replica")
+    set_voters(cluster, 0, 1, 3)  # This leaves the zone of proxy-2 with only a learner.
+    cluster.wait_until_ready()
+    client = cluster.connect_client(2)
+    for position in range(1, 21):
+        client.execute_command("LEDGER.CREDIT", f"id-{position}", ACCOUNT, 1)
+        assert client.execute_command("LOG.READ", position, 1)[0][0] == position
+    assert cluster.get_metric("proxy-2", "proxy_learner_pages_total") > 0
+    output = cluster.run_with_config("backup", "--to", tmp_path / "backup", "--source", "replica-2")
+    assert "through position 20," in output.stdout
+
+    cluster.kill_nodes("replica-2")
+    client.execute_command("LEDGER.CREDIT", "id-21", ACCOUNT, 1)
+    assert len(client.execute_command("LOG.READ", 1, 30)) == 21

@@ -74,7 +74,9 @@ void ProxyHost::handle_membership(const Membership& membership) {
   // The workload uses every command.
   Membership unrestricted = membership;
   unrestricted.versions.execution = UINT32_MAX;
-  core_->set_membership(read_clock(), unrestricted);
+  // Every second proxy reads the log from a learner.
+  for (Member& learner : unrestricted.learners) learner.zone = "standby";
+  core_->set_membership(read_clock(), unrestricted, get_index() % 2 == 0 ? "standby" : "");
 }
 
 void ProxyHost::handle_message(PeerId source, ByteView message) {

@@ -14,6 +14,7 @@ PeerRouter::PeerRouter(MessageSender& sender, PeerRpcClient* client)
   PerReplica<MemberSlot> slots{};
   std::iota(slots.begin(), slots.end(), 0);
   set_routes(slots);
+  set_learner_route(kMaxMembers);
 }
 
 void PeerRouter::set_routes(std::span<const MemberSlot> slots) {

@@ -19,6 +19,8 @@ class PeerRouter final : public MessageSender, public PeerRpcClient {
 
   // `slots` has the slot of each ReplicaIndex.
   void set_routes(std::span<const MemberSlot> slots);
+  // Makes call() reach that member as kLearnerIndex.
+  void set_learner_route(MemberSlot slot) { slots_[kLearnerIndex] = slot; }
   // A member without an index gets a PeerId that no replica or proxy has, and that send() accepts.
   PeerId translate_source(PeerId source) const {
     return is_member(source) ? sources_[source.value] : source;
@@ -31,7 +33,8 @@ class PeerRouter final : public MessageSender, public PeerRpcClient {
  private:
   MessageSender& sender_;
   PeerRpcClient* client_;
-  PerReplica<std::atomic<MemberSlot>> slots_;  // kMaxMembers for an unused index.
+  // kMaxMembers for an unused index.
+  std::array<std::atomic<MemberSlot>, kLearnerIndex + 1> slots_;
   std::array<PeerId, kMaxMembers> sources_;
 };
 
