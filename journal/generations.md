@@ -19,7 +19,8 @@ rejected on paper, not built.
 | How does the first leader start? | By an ordinary view change from a view that nobody leads | Leading at once: it saves a round trip, but needs its own rules for restarts and reboots |
 | How does a learner get entries? | It polls, and streams log pages like a replica that catches up | Pushes from the leader: state and bandwidth on the critical path |
 | How is a learner added? | By a seal | An ordinary entry: a second mechanism, to save one short pause |
-| What identifies a member? | Its name. A slot is reused after a removal | IDs that are never reused: generations and tokens already exclude a predecessor |
+| What identifies a member? | Its slot plus the first view of the generation that added it, which is never reused | The name alone: a removed member's old directory would rejoin under it |
+| May a replica with a [gap](gap-votes.md) acknowledge a seal? | No, and the leader refuses a seal while its majority needs such a replica | Carrying the suffix into the next generation: replicas that lack the seal drop their uncommitted entries, which may be the gap's second copy |
 | How does a standby take over? | A forced generation of incomplete voters, then the existing `accept-loss` | A second planner for learners |
 
 The batch format has no version attribute. Version 2 only adds commands and options, and the proxy refuses those before

@@ -95,10 +95,11 @@ Status wait_for_position(AdminClient& client, const NodeConfig& source, Position
   const MonotonicTime deadline = read_monotonic_time() + kBarrierTimeout;
   for (;; std::this_thread::sleep_for(kBarrierPollInterval)) {
     const nlohmann::json status = fetch_node_statuses(client, {source}).front();
-    if (status.value("commit_position", uint64_t{0}) >= position.value && is_node_ready(status)) return {};
+    if (status.value("commit_position", uint64_t{0}) >= position.value && is_node_ready(status))
+      return {};
     if (read_monotonic_time() >= deadline) {
-      return make_error("after {} s, the source {} is not ready at position {}: {}", kBarrierTimeout / 1s,
-                        source.name, position, get_node_reason(status));
+      return make_error("after {} s, the source {} is not ready at position {}: {}",
+                        kBarrierTimeout / 1s, source.name, position, get_node_reason(status));
     }
   }
 }
@@ -111,7 +112,8 @@ Result<Config> select_sources(const BackupArguments& arguments, const Config& vo
     return voter_config;
   }
   CIDREL_ASSIGN_OR_RETURN(Config config, load_config(arguments.config_path));
-  CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index, config.find_replica_index(arguments.source_name));
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index,
+                          config.find_replica_index(arguments.source_name));
   CIDREL_RETURN_IF_ERROR(wait_for_acknowledged_writes(voter_config, client, request));
   CIDREL_RETURN_IF_ERROR(wait_for_position(client, config.replicas[index], request.min_position));
   request.sources = {index};
@@ -130,7 +132,8 @@ Status run_backup(const BackupArguments& arguments) {
   if (arguments.history_from) request.history_from = Position{*arguments.history_from};
   // This names a replica of release 0.1.0, which the wait would take for an unreachable one.
   CIDREL_RETURN_IF_ERROR(fetch_replica_statuses(*client, config));
-  CIDREL_ASSIGN_OR_RETURN(const Config source_config, select_sources(arguments, config, *client, request));
+  CIDREL_ASSIGN_OR_RETURN(const Config source_config,
+                          select_sources(arguments, config, *client, request));
 
   const auto file_system = create_posix_file_system();
   CIDREL_ASSIGN_OR_RETURN(const auto lock,

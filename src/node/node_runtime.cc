@@ -377,8 +377,10 @@ class NodeRuntime::Implementation {
     status["learners"] = list_member_names(membership.learners);
     if (kind_ == NodeKind::kProxy || membership.get_generation() == 0) return;
     for (const Member& member : membership.list_members()) {
-      status["known_members"].push_back(
-          {{"id", member.get_id()}, {"name", member.name}, {"zone", member.zone}, {"address", member.address}});
+      status["known_members"].push_back({{"id", member.get_id()},
+                                         {"name", member.name},
+                                         {"zone", member.zone},
+                                         {"address", member.address}});
     }
   }
 

@@ -395,7 +395,9 @@ void LogReader::limit_unresponsive_calls(MonotonicTime now, const Submitter& sub
                                          std::vector<ReplicaIndex>& sources) {
   if (sources.empty() || !is_responsive(sources.front(), submitter)) return;
   for (const Worker& worker : workers_) {
-    if (!worker.is_busy || worker.source == kLearnerIndex || is_responsive(worker.source, submitter)) continue;
+    if (!worker.is_busy || worker.source == kLearnerIndex ||
+        is_responsive(worker.source, submitter))
+      continue;
     const bool is_overdue = now >= worker.start_time + compute_overdue_age({});
     if (is_overdue) unresponsive_sources_ |= get_mask(worker.source);
     if (!is_overdue || !submitter.is_reachable(worker.source)) std::erase(sources, worker.source);

@@ -36,7 +36,9 @@ class LogReader {
   void drop_cached_pages();
 
   // Whether to ask kLearnerIndex before the voters.
-  void set_uses_learner(bool uses_learner) { learner_retry_time_ = uses_learner ? MonotonicTime::min() : kNever; }
+  void set_uses_learner(bool uses_learner) {
+    learner_retry_time_ = uses_learner ? MonotonicTime::min() : kNever;
+  }
 
   bool has_blocked_readers() const { return !blocked_positions_.empty(); }
   MonotonicTime poll(MonotonicTime now, const Submitter& submitter);

@@ -292,7 +292,8 @@ std::optional<ConnectionId> ProxyCore::take_changed_connection() {
   return connection != nullptr ? std::optional(connection->id) : std::nullopt;
 }
 
-void ProxyCore::set_membership(ClockReading now, const Membership& membership, std::string_view zone) {
+void ProxyCore::set_membership(ClockReading now, const Membership& membership,
+                               std::string_view zone) {
   const auto learner = std::ranges::find(membership.learners, zone, &Member::zone);
   const bool uses_learner = learner != membership.learners.end() &&
                             std::ranges::count(membership.voters, zone, &Member::zone) == 0;

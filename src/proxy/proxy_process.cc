@@ -59,7 +59,8 @@ class ProxyService : public NodeService {
               runtime.read_clock()),
         server_(runtime, core_,
                 fit_buffers_to_memory(runtime.get_config().proxy).max_client_buffer_bytes / 2) {
-    core_.set_membership(runtime.read_clock(), runtime.get_membership(), runtime.get_node_config().zone);
+    core_.set_membership(runtime.read_clock(), runtime.get_membership(),
+                         runtime.get_node_config().zone);
     runtime.register_admin_method("trace", std::bind_front(&ProxyService::restart_tracing, this));
   }
 

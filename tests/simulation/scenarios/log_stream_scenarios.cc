@@ -304,7 +304,8 @@ TEST_P(LogStreamScenario, ReplicaWithAGapAcknowledgesNoSeal) {
   get_replica(1).crash();
   get_replica(2).start();
   Membership next = *plan_version_change(cluster_->get_membership(), {});
-  for (const ReplicaIndex index : {0, 2}) next.voters[index].tokens = *get_replica(index).issue_tokens();
+  for (const ReplicaIndex index : {0, 2})
+    next.voters[index].tokens = *get_replica(index).issue_tokens();
   ASSERT_TRUE(get_replica(0).propose_seal(next));
   wait_until("a gap vote", [&] { return has_gap(2); });
   world_.run_for(100ms);
