@@ -22,6 +22,10 @@ def collect_field(cluster, field):
     return {status[field] for status in cluster.get_status().values()}
 
 
+def has_logged(cluster, event):
+    return any(event in cluster.read_log(name) for name in cluster.list_node_names("replicas"))
+
+
 def test_roll_forward_back_and_forward_then_finalize(start_cluster):
     cluster = start_cluster("--replicas", 3, "--proxies", 2, "--set", "network.polling=off")
     version, = collect_field(cluster, "cluster_version")
@@ -41,8 +45,11 @@ def test_roll_forward_back_and_forward_then_finalize(start_cluster):
         replace_binary(cluster, last_name, NEXT_BINARY, is_killed=False)
         assert collect_field(cluster, "release") == {"next"}
         assert collect_field(cluster, "cluster_version") == {version}
+        assert not has_logged(cluster, "next_message_received")
+        assert not has_logged(cluster, "next_record_replayed")
         cluster.run_with_config("upgrade", "finalize")
         wait_until(lambda: collect_field(cluster, "cluster_version") == {version + 1})
+        wait_until(lambda: has_logged(cluster, "next_message_received"))
         first_reply = cluster.connect_client().execute_command("NEXT.COUNT", "first")
 
         leader = cluster.wait_for_leader()
@@ -53,6 +60,7 @@ def test_roll_forward_back_and_forward_then_finalize(start_cluster):
         cluster.command = (NEXT_BINARY,)
         cluster.start_node(leader)
         cluster.wait_until_ready()
+        assert has_logged(cluster, "next_record_replayed")
         traffic.wait_for_replies()
     traffic.check_replies()
     client = cluster.connect_client()

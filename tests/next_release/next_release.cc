@@ -1,13 +1,23 @@
 // A stand-in for the next release, for tests/cluster/test_rolling_upgrade.py. It has a further
-// cluster version, and a further execution version with a command and a kind of stored record.
+// cluster version with a message and a write-ahead log record, and a further execution version with
+// a command and a kind of state record.
 
+#include "base/logging.h"
 #include "cli/cli.h"
 #include "config/release.h"
 #include "ledger/ledger.h"
+#include "next_formats.h"
+#include "protocol/log/wal_records.h"
+#include "protocol/types/messages.h"
 #include "state/command_table.h"
 
 namespace cidrel {
 namespace {
+
+constexpr uint32_t kNextClusterVersion = kMaxClusterVersion + 1;
+constexpr uint8_t kNextMessageVersion = kMessageVersion + 1;
+constexpr uint8_t kNextRecordVersion = kWalRecordVersion + 1;
+constexpr Duration kEmitInterval = 50ms;
 
 class NextLedger final : public Ledger {
  public:
@@ -39,11 +49,36 @@ class NextLedger final : public Ledger {
 
 }  // namespace
 
+void emit_next_formats(MonotonicTime now, const Versions& versions, PeerId peer,
+                       MessageSender& sender, WriteAheadLog& wal) {
+  static MonotonicTime next_time;
+  if (versions.cluster < kNextClusterVersion || now < next_time) return;
+  next_time = now + kEmitInterval;
+  sender.send(peer, encode_values(kNextMessageVersion));
+  wal.append(encode_values(kNextRecordVersion), "");
+}
+
+bool handle_next_message(ByteView bytes) {
+  static bool is_logged = false;
+  if (!bytes.starts_with(static_cast<char>(kNextMessageVersion))) return false;
+  if (!std::exchange(is_logged, true))
+    log_event(LogLevel::kInfo, "next_message_received", "version {}", kNextMessageVersion);
+  return true;
+}
+
+bool replay_next_record(ByteView bytes) {
+  static bool is_logged = false;
+  if (!bytes.starts_with(static_cast<char>(kNextRecordVersion))) return false;
+  if (!std::exchange(is_logged, true))
+    log_event(LogLevel::kInfo, "next_record_replayed", "version {}", kNextRecordVersion);
+  return true;
+}
+
 // These two precede the libraries, so the linker does not extract config/release.cc.
 std::string_view get_release_name() { return "next"; }
 
 Versions get_supported_versions(const StateMachine& state_machine) {
-  return {kMaxClusterVersion + 1, CommandTable(state_machine).get_max_execution_version()};
+  return {kNextClusterVersion, CommandTable(state_machine).get_max_execution_version()};
 }
 
 }  // namespace cidrel
