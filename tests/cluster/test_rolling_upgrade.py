@@ -72,6 +72,9 @@ def test_cluster_of_release_0_3_0_gets_new_commands_by_finalize(create_cluster, 
     case_directory, expected = extract_case("0.3.0", "killed-disk", tmp_path)
     cluster = create_cluster()
     install_case(cluster, case_directory, expected)
+    # Another test's node may listen at the address of the recorded proxy.
+    for path in cluster.directory.glob("data/*/settings-proxies"):
+        path.unlink()
     cluster.start()
     client = cluster.connect_client()
     commands = [("LEDGER.SETACCOUNT", "new-1", "new", "OVERDRAFT", 5),
