@@ -23,7 +23,9 @@ void InvariantChecker::check_replica(const ReplicaHost& host) {
       status.disk_state != record.status.disk_state) {
     world_.trace("{} is {}", host.get_name(), describe_status(status));
   }
-  if (host.get_membership().get_generation() == 0) disk_states_.check_replica(host, status);
+  // A host that has crashed during this poll reports the default status.
+  if (host.get_node() && host.get_membership().get_generation() == 0)
+    disk_states_.check_replica(host, status);
   record.status = std::move(status);
   if (record.status.state == ReplicaState::kDiverged) {
     world_.report_violation("{} has diverged: {}", host.get_name(), record.status.reason);
