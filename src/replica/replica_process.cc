@@ -53,6 +53,8 @@ class ReplicaService final : public NodeService {
                                   std::bind_front(&ReplicaService::confirm_disk, this));
     runtime.register_admin_method("get_log_hash",
                                   std::bind_front(&ReplicaService::get_log_hash, this));
+    runtime.register_admin_method("preview_loss",
+                                  std::bind_front(&ReplicaService::preview_loss, this));
     runtime.register_admin_method("accept_loss",
                                   std::bind_front(&ReplicaService::accept_loss, this));
     runtime.register_admin_method("issue_tokens",
@@ -203,9 +205,15 @@ class ReplicaService final : public NodeService {
     return json::object();
   }
 
+  Result<json> preview_loss(const json& request) {
+    return json{{"previous_source",
+                 std::exchange(previewed_source_, request.value("source", previewed_source_))}};
+  }
+
   Result<json> accept_loss(const json& request) {
     const LossPlan plan{View{request.at("view").get<uint64_t>()}, parse_lineage_fields(request)};
     CIDREL_RETURN_IF_ERROR(node_.get_replica().accept_loss(runtime_.read_clock(), plan));
+    previewed_source_.clear();
     return json::object();
   }
 
@@ -232,6 +240,7 @@ class ReplicaService final : public NodeService {
   ReplicaNode& node_;
   ExecutionThread& execution_thread_;
   BootstrapRecord& bootstrap_record_;
+  std::string previewed_source_;  // Of the last plan that accept-loss has shown.
   FileSystem& file_system_;
   bool has_id_loss_plan_file_ = false;
   DiskWaitReporter disk_wait_reporter_;

@@ -58,11 +58,6 @@ def test_accept_loss_waits_for_a_replica_that_is_loading_its_disk(start_cluster)
     assert refusal.returncode == 1 and f"{SURVIVOR} is running" in refusal.stderr
 
 
-class KnownIssue(Exception):
-    """Raised only by a test's last check, so that a failure of its setup is not expected."""
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the confirmation computes a new plan")
 def test_accept_loss_does_not_replace_the_previewed_log_with_an_empty_one(start_cluster):
     cluster = start_cluster(*SHAPE, SMALL_CHECKPOINTS)
     replies = commit_and_stop(cluster)
@@ -71,8 +66,7 @@ def test_accept_loss_does_not_replace_the_previewed_log_with_an_empty_one(start_
     assert f"resume from the log of {SURVIVOR}" in plan
     cluster.kill_nodes(SURVIVOR)
     result = cluster.run_with_config("accept-loss", "--confirm-data-loss", check=False)
-    if result.returncode == 0:
-        raise KnownIssue(result.stdout)
+    assert result.returncode == 1 and f"{SURVIVOR}, which is now unreachable" in result.stderr
     cluster.start_node(SURVIVOR)
     cluster.get_node_status(SURVIVOR)
     accept_loss(cluster)
