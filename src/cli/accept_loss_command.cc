@@ -216,6 +216,8 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(check_stored_logs_are_related(node_statuses));
   add_replaced_stored_logs(node_statuses, plan.lineage);
   const ReplicaIndex source = Quorums(static_cast<uint32_t>(statuses.size())).get_leader(plan.view);
+  if (!arguments.voter_names)
+    CIDREL_RETURN_IF_ERROR(check_learners_hold_no_more(arguments.config_path));
   print_plan(config, statuses, source);
   CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
   print_losses(config, statuses, source, plan.commit_point);

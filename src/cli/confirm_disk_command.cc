@@ -96,7 +96,7 @@ Result<DiskStatus> wait_for_confirmation(AdminClient& client, const NodeConfig& 
 Status confirm_disk(const ConfirmDiskArguments& arguments) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_voter_config(arguments.config_path));
   CIDREL_ASSIGN_OR_RETURN(const ReplicaIndex index,
-                          config.find_replica_index(arguments.replica_name));
+                          find_voter_index(config, arguments.replica_name));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   const NodeConfig& replica = config.replicas[index];
   CIDREL_ASSIGN_OR_RETURN(DiskStatus status,

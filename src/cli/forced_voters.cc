@@ -26,6 +26,39 @@ Status check_voters_are_lost(const MembershipClient& client) {
       complete_count, voters.size());
 }
 
+// Prints what the members outside `voters` hold. They discard it once the loss is accepted.
+Status check_omitted_members(const MembershipClient& client, const std::vector<Member>& voters) {
+  const std::vector<std::string> voter_names = list_member_names(voters);
+  using Progress = std::pair<uint64_t, LogIndex>;  // An epoch, and a commit point in it.
+  Progress kept_progress;
+  Progress omitted_progress;
+  std::string omitted_name;
+  for (const nlohmann::json& fields :
+       client.fetch_statuses(client.get_membership().list_members())) {
+    const std::string name = fields.value("name", "");
+    const bool is_omitted = std::ranges::count(voter_names, name) == 0;
+    if (!is_node_reachable(fields)) {
+      if (is_omitted) fmt::print("{}: unreachable; writes that only it holds will be lost\n", name);
+      continue;
+    }
+    CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
+    const Progress progress{get_epoch(status.last_normal_view), status.commit_point};
+    if (!is_omitted) {
+      kept_progress = std::max(kept_progress, progress);
+      continue;
+    }
+    fmt::print("{} would not vote, and has executed position {}\n", name, status.commit_position);
+    if (progress <= omitted_progress) continue;
+    omitted_progress = progress;
+    omitted_name = name;
+  }
+  if (omitted_progress <= kept_progress) return {};
+  return make_error(
+      "nothing was changed: {} has committed index {}, but the voters only index {}; name it in "
+      "--voters, or stop it to give its writes up",
+      omitted_name, omitted_progress.second, kept_progress.second);
+}
+
 // Prints what each voter holds.
 Result<Membership> plan_generation(const MembershipClient& client,
                                    const std::vector<std::string>& names) {
@@ -73,6 +106,13 @@ Status wait_for_entry(const MembershipClient& client, const Membership& forced) 
 
 }  // namespace
 
+Status check_learners_hold_no_more(const std::string& config_path) {
+  // The founders, which load_voter_config() then assumes, have no learners.
+  const Result<MembershipClient> client = MembershipClient::connect(config_path);
+  if (!client || client->get_membership().learners.empty()) return {};
+  return check_omitted_members(*client, client->get_membership().voters);
+}
+
 Result<Config> force_voters(const std::string& config_path, const std::string& voter_names,
                             const Status& confirmation) {
   CIDREL_ASSIGN_OR_RETURN(const auto names, parse_voter_names(voter_names));
@@ -84,6 +124,7 @@ Result<Config> force_voters(const std::string& config_path, const std::string& v
   if (!is_done) {
     CIDREL_RETURN_IF_ERROR(check_voters_are_lost(client));
     CIDREL_ASSIGN_OR_RETURN(membership, plan_generation(client, names));
+    CIDREL_RETURN_IF_ERROR(check_omitted_members(client, membership.voters));
     CIDREL_RETURN_IF_ERROR(confirmation);
     CIDREL_RETURN_IF_ERROR(wait_for_entry(client, membership));
   }

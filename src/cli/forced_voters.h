@@ -9,5 +9,7 @@ namespace cidrel {
 // Config of load_voter_config(). It changes nothing unless `confirmation` is a success.
 Result<Config> force_voters(const std::string& config_path, const std::string& voter_names,
                             const Status& confirmation);
+// Fails if a reachable learner has committed more than every reachable voter.
+Status check_learners_hold_no_more(const std::string& config_path);
 
 }  // namespace cidrel

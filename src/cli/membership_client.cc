@@ -49,6 +49,13 @@ Result<Config> load_voter_config(const std::string& path) {
   return make_error("no replica of {} answers; see `cidrel status`", config.path);
 }
 
+Result<ReplicaIndex> find_voter_index(const Config& voter_config, const std::string& name) {
+  if (const Result<ReplicaIndex> index = voter_config.find_replica_index(name)) return index;
+  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(voter_config.path));
+  CIDREL_RETURN_IF_ERROR(config.find_replica_index(name));
+  return make_error("{} is not a voter; see `cidrel status`", name);
+}
+
 Result<std::vector<std::string>> parse_voter_names(const std::string& text) {
   std::vector<std::string> names;
   std::istringstream stream(text);

@@ -10,6 +10,8 @@ namespace cidrel {
 // Like load_config(), but Config::replicas are the current voters, by ReplicaIndex. If no member
 // answers, they are those of the file.
 Result<Config> load_voter_config(const std::string& path);
+// `voter_config` is a result of load_voter_config().
+Result<ReplicaIndex> find_voter_index(const Config& voter_config, const std::string& name);
 // `text` has 3, 5 or 7 names between commas.
 Result<std::vector<std::string>> parse_voter_names(const std::string& text);
 

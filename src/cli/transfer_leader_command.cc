@@ -37,7 +37,7 @@ Status transfer_leader(const TransferArguments& arguments, int attempt_count = 1
   std::optional<ReplicaIndex> successor;
   nlohmann::json request{{"successor", nullptr}};
   if (arguments.successor_name) {
-    CIDREL_ASSIGN_OR_RETURN(successor, config.find_replica_index(*arguments.successor_name));
+    CIDREL_ASSIGN_OR_RETURN(successor, find_voter_index(config, *arguments.successor_name));
     request["successor"] = *arguments.successor_name;
   }
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));

@@ -140,3 +140,28 @@ def test_learner_serves_the_feed_and_a_backup(start_cluster, tmp_path):
     cluster.kill_nodes("replica-2")
     client.execute_command("LEDGER.CREDIT", "id-21", ACCOUNT, 1)
     assert len(client.execute_command("LOG.READ", 1, 30)) == 21
+
+
+def test_accept_loss_keeps_the_writes_that_only_a_learner_holds(start_cluster):
+    cluster = start_with_learners(start_cluster, 1)
+    result = cluster.run_with_config("transfer-leader", "replica-3", check=False)
+    assert "replica-3 is not a voter" in result.stderr
+    cluster.kill_nodes("replica-2")
+    cluster.connect_client().execute_command("LEDGER.CREDIT", "kept", ACCOUNT, 7)
+    wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 1)
+    cluster.kill_nodes(*list_names(0, 1))
+    for name in list_names(0, 1):
+        shutil.rmtree(cluster.get_data_directory(name))
+    for name in list_names(0, 1, 2):
+        cluster.start_node(name)
+    wait_until(lambda: all(cluster.get_node_status(name).get("generation") == 1
+                           for name in list_names(0, 1, 2)))
+
+    accept_loss = ("accept-loss", "--confirm-data-loss")
+    for options in (), ("--voters", ",".join(list_names(2, 1, 0))):
+        result = cluster.run_with_config(*accept_loss, *options, check=False)
+        assert result.returncode == 1 and "replica-3 has committed index" in result.stderr
+    output = cluster.run_with_config(*accept_loss, "--voters", ",".join(list_names(1, 2, 3))).stdout
+    log_id = re.search(r"new log_id is (\w+)", output)[1]
+    wait_until(lambda: cluster.get_node_status("proxy-0")["log_id"] == log_id)
+    assert cluster.connect_client().execute_command("LEDGER.BALANCE", ACCOUNT)[2] == 7
