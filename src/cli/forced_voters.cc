@@ -128,6 +128,7 @@ Result<Config> force_voters(const std::string& config_path, const std::string& v
     CIDREL_RETURN_IF_ERROR(confirmation);
     CIDREL_RETURN_IF_ERROR(wait_for_entry(client, membership));
   }
+  publish_replica_names(membership, membership.list_voter_slots());
   Config config = client.get_config();
   config.replicas = list_member_configs(config, membership.voters);
   return config;

@@ -43,8 +43,10 @@ std::optional<Membership> fetch_membership(AdminClient& client, const Config& co
 Result<Config> load_voter_config(const std::string& path) {
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
-  if (const std::optional<Membership> membership = fetch_membership(*client, config))
+  if (const std::optional<Membership> membership = fetch_membership(*client, config)) {
+    publish_replica_names(*membership, membership->list_voter_slots());
     return replace_replicas(config, membership->voters);
+  }
   if (check_replica_count(config.replicas.size())) return config;
   return make_error("no replica of {} answers; see `cidrel status`", config.path);
 }

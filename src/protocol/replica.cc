@@ -4,6 +4,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/commit/zone_relay.h"
 #include "protocol/election/designated_quorum.h"
 
@@ -327,8 +328,8 @@ void Replica::join_view_if_later(View view) {
 }
 
 void Replica::start_view_change(View view) {
-  log_event(LogLevel::kInfo, "view_change", "changing from view {} to view {}, led by replica {}",
-            context_.get_view(), view, context_.quorums.get_leader(view));
+  log_event(LogLevel::kInfo, "view_change", "changing from view {} to view {}, led by {}",
+            context_.get_view(), view, describe_replica(context_.quorums.get_leader(view)));
   ++context_.counters.view_changes;
   context_.metadata.set_view(view);
   resume_from_metadata();
@@ -533,7 +534,7 @@ void Replica::discard_abandoned_state() {
 
 Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex> successor) {
   inputs_.now = now;
-  if (!leader_) return make_error("replica {} is not the leader", context_.self);
+  if (!leader_) return make_error("{} is not the leader", describe_replica(context_.self));
   if (successor == context_.self) return {};
   if (would_view_change_stall())
     return make_error("a view change would wait until a rebooted replica's disk is confirmed");
@@ -542,7 +543,8 @@ Status Replica::transfer_leadership(ClockReading now, std::optional<ReplicaIndex
       [](const Peer& peer) { return peer.heartbeat.state == ReplicaState::kNormal; });
   const std::optional<ReplicaIndex> chosen = leadership_.choose_successor(candidates & followers);
   if (!chosen) {
-    return successor ? make_error("replica {} is not a follower that is ready to lead", *successor)
+    return successor ? make_error("{} is not a follower that is ready to lead",
+                                  describe_replica(*successor))
                      : make_error("no follower is ready to lead");
   }
   leader_->send_sync();

@@ -4,15 +4,17 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
 namespace {
 
 std::string format_replicas(ReplicaMask replicas) {
-  std::vector<ReplicaIndex> indexes;
-  for_each_replica(replicas, [&](ReplicaIndex replica) { indexes.push_back(replica); });
-  return fmt::format("replica{} {}", indexes.size() == 1 ? "" : "s", fmt::join(indexes, ", "));
+  std::vector<std::string> names;
+  for_each_replica(replicas,
+                   [&](ReplicaIndex replica) { names.push_back(describe_replica(replica)); });
+  return fmt::format("{}", fmt::join(names, ", "));
 }
 
 // In both directions.
@@ -117,9 +119,9 @@ Status Replica::confirm_disk(ClockReading now) {
   if (learner_) return make_error("a learner does not vote, so its disk needs no confirmation");
   const DiskState disk_state = context_.get_disk_state();
   if (context_.state == ReplicaState::kDiverged)
-    return make_error("replica {} has diverged: {}", context_.self, contradiction_);
+    return make_error("{} has diverged: {}", describe_replica(context_.self), contradiction_);
   if (context_.execution.is_discarding())
-    return make_error("replica {} is discarding its state; try again", context_.self);
+    return make_error("{} is discarding its state; try again", describe_replica(context_.self));
   if (registration_ &&
       (find_replaced_shutdown_peers(context_) & find_connected_peers(context_)) != 0) {
     log_event(LogLevel::kWarning, "shutdown_peer_replaced",
@@ -129,11 +131,12 @@ Status Replica::confirm_disk(ClockReading now) {
   }
   if (disk_state == DiskState::kConfirmed) return {};
   if (!is_unconfirmed(disk_state)) {
-    return make_error(
-        "the disk of replica {} is {}; only a complete original can be confirmed", context_.self,
-        is_copied_disk(disk_state)             ? "a copy"
-        : disk_state == DiskState::kIncomplete ? "empty, incomplete or known to be old"
-                                               : "newly formatted");
+    return make_error("the disk of {} is {}; only a complete original can be confirmed",
+                      describe_replica(context_.self),
+                      is_copied_disk(disk_state) ? "a copy"
+                      : disk_state == DiskState::kIncomplete
+                          ? "empty, incomplete or known to be old"
+                          : "newly formatted");
   }
   log_event(LogLevel::kWarning, "disk_confirmed",
             "the operator confirms that the disk was not rolled back");

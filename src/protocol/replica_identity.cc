@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
@@ -74,7 +75,7 @@ void Replica::renew_log_id(const LogLineage& lineage) {
 
 Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
   if (context_.execution.is_discarding())
-    return make_error("replica {} is discarding its state; try again", context_.self);
+    return make_error("{} is discarding its state; try again", describe_replica(context_.self));
   if (context_.self == kLearnerIndex || get_generation(plan.view) != generation_)
     return make_error("this member is not a voter of generation {}", get_generation(plan.view));
   inputs_.now = now;
@@ -90,15 +91,14 @@ Status Replica::accept_loss(ClockReading now, const LossPlan& plan) {
       get_epoch(metadata.view) < get_epoch(plan.view) &&
       (log_id == LogId{} || metadata.is_newly_formatted() || plan.lineage.replaces_log(log_id));
   if (context_.state == ReplicaState::kDiverged || !(has_joined || is_planned)) {
-    return make_error("replica {} has log_id {:?} and view {}, which the plan does not replace",
-                      context_.self, format_log_id(log_id), metadata.view);
+    return make_error("{} has log_id {:?} and view {}, which the plan does not replace",
+                      describe_replica(context_.self), format_log_id(log_id), metadata.view);
   }
   // The plan may come from a survey in the middle of another accept-loss, or before a disk
   // returned.
   if (!has_joined && lineage_tracker_.can_log_serve()) {
-    return make_error(
-        "replica {} is connected to a majority of log_id {:?}, which recovers without a loss",
-        context_.self, format_log_id(log_id));
+    return make_error("{} is connected to a majority of log_id {:?}, which recovers without a loss",
+                      describe_replica(context_.self), format_log_id(log_id));
   }
   // Their tokens would confirm a rollback to the ShutdownRecord, and so revive the replaced log.
   if (find_awaited_shutdown_peers() != 0) return describe_missing_shutdown_peer(context_.self);

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/membership/generation_entry.h"
 #include "protocol/membership/membership_change.h"
 #include "protocol/replica.h"
@@ -10,7 +11,7 @@ namespace cidrel {
 
 Status Replica::propose_seal(ClockReading now, Membership next) {
   inputs_.now = now;
-  if (!leader_) return make_error("replica {} is not the leader", context_.self);
+  if (!leader_) return make_error("{} is not the leader", describe_replica(context_.self));
   const LogLineage& lineage = get_lineage();
   if (lineage.is_renewal_pending()) return make_error("a majority has yet to store the new log_id");
   next.log_ids = lineage.replaced_ids;

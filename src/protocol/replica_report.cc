@@ -1,5 +1,6 @@
 // The replica's status and metrics.
 
+#include "base/replica_names.h"
 #include "protocol/replica.h"
 
 namespace cidrel {
@@ -13,8 +14,8 @@ Result<Hash128> Replica::get_log_hash(LogIndex index) const {
   const ReplicaLog& log = context_.log;
   if (index >= log.get_base_index() && index <= log.get_sync_point())
     return log.get_point(index).hash;
-  return make_error("the log of replica {} has changed, and lacks index {}; repeat the command",
-                    context_.self, index);
+  return make_error("the log of {} has changed, and lacks index {}; repeat the command",
+                    describe_replica(context_.self), index);
 }
 
 ReplicaStatus Replica::get_status() const {

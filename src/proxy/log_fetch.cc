@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 #include "history/types/history_read.h"
 #include "proxy/reply_renderer.h"
 #include "state/command_words.h"
@@ -33,7 +34,7 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
     CIDREL_PROBE("proxy.log_source_failed");
     has_failed_ = true;
     if (indicates_absent_entry(page.get_error())) denying_sources_.insert(replica);
-    failure_ = fmt::format("replica {}: {}", replica, page.get_error().message);
+    failure_ = fmt::format("{}: {}", describe_replica(replica), page.get_error().message);
     if (page.get_error().error_number == kUnavailableObjectError) {
       if (entry_count_ > 0) return Outcome::kComplete;
       denying_sources_.insert(replica);
@@ -43,7 +44,7 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
   }
   if (page->is_loading) {
     first_local_position_ = page->oldest_position;
-    if (!has_failed_) failure_ = fmt::format("replica {} waits for the archive", replica);
+    if (!has_failed_) failure_ = fmt::format("{} waits for the archive", describe_replica(replica));
     return Outcome::kLoading;
   }
   if (page->is_trimmed) {
@@ -54,7 +55,8 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
     return Outcome::kTrimmed;
   }
   if (!render_entries(page->entries, page->entry_count, commands)) {
-    failure_ = fmt::format("replica {} sent an entry that this proxy cannot decode", replica);
+    failure_ =
+        fmt::format("{} sent an entry that this proxy cannot decode", describe_replica(replica));
     return Outcome::kFailed;
   }
   remaining_bytes_ -= std::min(remaining_bytes_, page->entries.size());
@@ -63,8 +65,8 @@ LogFetch::Outcome LogFetch::fetch_page(PeerRpcClient& client, ReplicaIndex repli
   if (is_cut_short || range_.from + entry_count_ > required_position_) return Outcome::kComplete;
   CIDREL_PROBE("proxy.log_source_lagging");
   denying_sources_.insert(replica);
-  failure_ = fmt::format("replica {} has committed only through position {}, not {}", replica,
-                         page->last_position, required_position_);
+  failure_ = fmt::format("{} has committed only through position {}, not {}",
+                         describe_replica(replica), page->last_position, required_position_);
   return Outcome::kLagging;
 }
 

@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/prefetch.h"
 #include "protocol/client/submitter.h"
+#include "protocol/membership/membership_change.h"
 #include "protocol/membership/peer_router.h"
 #include "protocol/types/log_rpc.h"
 #include "protocol/types/membership.h"
@@ -301,6 +302,7 @@ void ProxyCore::set_membership(ClockReading now, const Membership& membership,
   implementation_->log_reader.set_uses_learner(uses_learner);
   implementation_->dispatcher.set_execution_version(membership.versions.execution);
   implementation_->router.set_routes(membership.list_voter_slots());
+  publish_replica_names(membership, membership.list_voter_slots());
   implementation_->submitter.enter_generation(now, membership.get_voter_count());
 }
 

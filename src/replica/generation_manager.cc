@@ -218,6 +218,7 @@ void GenerationManager::build_replica(RestoredReplica restored, ClockReading now
     identity.lacks_high_water_mark = role_ == MemberRole::kVoter;
   }
   parameters_.router.set_routes(routes);
+  publish_replica_names(membership_, routes);
   parameters_.peer_list.update(identity.index, identity.replica_count);
   std::unique_ptr<Replica> replica = parameters_.create_replica(identity, std::move(restored), now);
   if (replica_) replica->inherit_measurements(*replica_);

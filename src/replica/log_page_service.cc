@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/background_task.h"
+#include "base/replica_names.h"
 #include "protocol/log/write_ahead_log.h"
 #include "protocol/types/options.h"
 
@@ -43,8 +44,8 @@ Result<LogPage> LogPageService::fetch_page(ReplicaIndex replica,
   if (!page || page->range.previous.index + 1 != request.first_index ||
       page->range.last.index > request.last_index || page->entries.empty() ||
       page->entries.size() > kMaxReceivedBytes || !page->decode_entries()) {
-    return make_system_error(EBADMSG, "replica {} sent an invalid page for the entries {} to {}",
-                             replica, request.first_index, request.last_index);
+    return make_system_error(EBADMSG, "{} sent an invalid page for the entries {} to {}",
+                             describe_replica(replica), request.first_index, request.last_index);
   }
   return *std::move(page);
 }

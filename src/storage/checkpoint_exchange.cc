@@ -1,6 +1,7 @@
 #include "storage/checkpoint_exchange.h"
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 
 namespace cidrel {
 namespace {
@@ -115,8 +116,8 @@ std::string CheckpointExchange::describe_transfer() const {
   const TransferProgress& progress = transfer_.get_progress();
   std::string description = "waiting for a peer's checkpoint";
   if (progress.source) {
-    description = fmt::format("fetching checkpoint {} from replica {}: {} of {} bytes",
-                              progress.checkpoint_index, *progress.source,
+    description = fmt::format("fetching checkpoint {} from {}: {} of {} bytes",
+                              progress.checkpoint_index, describe_replica(*progress.source),
                               progress.total_bytes - progress.missing_bytes, progress.total_bytes);
     if (progress.is_fetching_history) description += ", and the log before it";
   }

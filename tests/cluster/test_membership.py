@@ -57,6 +57,7 @@ def test_voters_grow_shrink_and_move_to_new_machines(start_cluster, tmp_path):
         cluster.start()
         cluster.wait_until_ready()
         cluster.run_with_config("transfer-leader", "replica-4")
+        assert "led by replica-4" in cluster.read_log("replica-5")
         cluster.kill_nodes("replica-4")
         traffic.wait_for_replies()
     cluster.kill_nodes(*list_names(3, 5, 6))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/replica_names.h"
+
 namespace cidrel {
 namespace {
 
@@ -27,7 +29,8 @@ Result<HistoryPage> read_history_from_replica(PeerRpcClient& client, ReplicaInde
   CIDREL_ASSIGN_OR_RETURN(HistoryPage page, decode_message<HistoryPage>(response));
   if (page.entry_count > request.max_count || count_entries(page.entries) != page.entry_count ||
       (!page.request_hashes.empty() && page.request_hashes.size() - 1 != page.entry_count)) {
-    return make_error("replica {} sent a malformed page for position {}", replica, request.from);
+    return make_error("{} sent a malformed page for position {}", describe_replica(replica),
+                      request.from);
   }
   return page;
 }

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/tracker/lag_tracker.h"
 #include "protocol/types/link_quality.h"
 
@@ -81,8 +82,8 @@ std::optional<View> LeadershipPolicy::update(const Activity& activity) {
   suspects_leader_ =
       context_.get_leader() == context_.self ? should_resign(activity) : has_lost_leader();
   if (suspects_leader_ && !was_suspecting) {
-    log_event(LogLevel::kWarning, "leader_suspected", "replica {} does not serve view {}",
-              context_.get_leader(), context_.get_view());
+    log_event(LogLevel::kWarning, "leader_suspected", "{} does not serve view {}",
+              describe_replica(context_.get_leader()), context_.get_view());
   }
   if (const std::optional<View> view = run_election(activity.is_lagging)) return view;
   if (const std::optional<View> view = hand_over_if_backlogged(activity.is_leading)) return view;
@@ -364,9 +365,9 @@ std::optional<View> LeadershipPolicy::hand_over_if_backlogged(bool is_leading) {
     return std::nullopt;
   }
   log_event(LogLevel::kWarning, "leader_slow",
-            "handing over to replica {}, which has executed the log through index {} instead of {}",
-            *successor, context_.peers[*successor].heartbeat.execution.final_index,
-            execution_.final_index);
+            "handing over to {}, which has executed the log through index {} instead of {}",
+            describe_replica(*successor),
+            context_.peers[*successor].heartbeat.execution.final_index, execution_.final_index);
   return get_next_view_of(*successor);
 }
 
@@ -400,9 +401,10 @@ std::optional<View> LeadershipPolicy::hand_over_if_slow() {
 
   CIDREL_PROBE("leadership.slow_leader_replaced");
   log_event(LogLevel::kWarning, "leader_slow",
-            "handing over to replica {}, whose service delay is {} us; this replica needs {} us to "
+            "handing over to {}, whose service delay is {} us; this replica needs {} us to "
             "reach a majority, {} us to get a processor and {} us to flush",
-            *successor, context_.peers[*successor].heartbeat.delays.service_delay / 1us,
+            describe_replica(*successor),
+            context_.peers[*successor].heartbeat.delays.service_delay / 1us,
             delay_meter_.get_delivery_time() / 1us, delay_meter_.get_processor_wait() / 1us,
             delay_meter_.get_flush_time() / 1us);
   delay_meter_.record_handover();

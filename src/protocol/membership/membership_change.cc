@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/replica_names.h"
 #include "protocol/types/leader_payload.h"
 
 namespace cidrel {
@@ -124,6 +125,16 @@ std::optional<Membership> decode_seal(ByteView payload, const LogPoint& seal, Vi
   next->epoch = get_epoch(commit_view);
   next->first_view = make_first_view(next->epoch, next->get_generation());
   return next;
+}
+
+void publish_replica_names(const Membership& membership, const std::vector<MemberSlot>& routes) {
+  if (membership.get_generation() == 0) return set_replica_names({});
+  const std::vector<Member> members = membership.list_members();
+  std::vector<std::string> names(routes.size());
+  std::ranges::transform(routes, names.begin(), [&](MemberSlot slot) {
+    return std::ranges::find(members, slot, &Member::slot)->name;
+  });
+  set_replica_names(std::move(names));
 }
 
 }  // namespace cidrel

@@ -28,4 +28,7 @@ Bytes encode_seal(const Membership& next);
 // Returns the generation that the entry at `seal` begins, which committed in `commit_view`.
 std::optional<Membership> decode_seal(ByteView payload, const LogPoint& seal, View commit_view);
 
+// Makes describe_replica() name the members of `routes`, which has the slot of each ReplicaIndex.
+void publish_replica_names(const Membership& membership, const std::vector<MemberSlot>& routes);
+
 }  // namespace cidrel

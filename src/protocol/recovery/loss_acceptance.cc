@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/replica_names.h"
 #include "protocol/types/generation.h"
 #include "protocol/types/log_description.h"
 #include "protocol/types/quorum.h"
@@ -48,10 +49,11 @@ Status check_logs_are_related(const Statuses& statuses, std::vector<ReplicaIndex
       continue;
     }
     return make_error(
-        "replica {} holds {}, and replica {} the unrelated {}; move away the data directories of "
+        "{} holds {}, and {} the unrelated {}; move away the data directories of "
         "the log to give up",
-        replicas.front(),
-        describe_stored_log(newest.lineage.id, newest.last_index, newest.commit_position), replica,
+        describe_replica(replicas.front()),
+        describe_stored_log(newest.lineage.id, newest.last_index, newest.commit_position),
+        describe_replica(replica),
         describe_stored_log(other.lineage.id, other.last_index, other.commit_position));
   }
   return {};
@@ -91,9 +93,9 @@ bool continues_by_renewal(const LogLineage& lineage, LogId ancestor, View view,
 
 Error describe_missing_shutdown_peer(ReplicaIndex replica) {
   return make_error(
-      "replica {} first needs a replica that it reached at its last clean stop; start one of its "
+      "{} first needs a replica that it reached at its last clean stop; start one of its "
       "awaited_shutdown_peers, with an empty data directory if necessary",
-      replica);
+      describe_replica(replica));
 }
 
 Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_bits,
@@ -149,9 +151,9 @@ Result<LossPlan> plan_loss_acceptance(const Statuses& statuses, uint64_t random_
     if (status && status->state == ReplicaState::kDiverged &&
         status->last_index > statuses[source]->last_index) {
       return make_error(
-          "replica {} has diverged, but holds a longer log than the others; restart it, or stop it "
+          "{} has diverged, but holds a longer log than the others; restart it, or stop it "
           "to give that log up",
-          replica);
+          describe_replica(replica));
     }
   }
   std::ranges::stable_sort(reachable, std::greater(),

@@ -1,6 +1,7 @@
 #include "protocol/recovery/recovery.h"
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 
 namespace cidrel {
 
@@ -102,8 +103,8 @@ void Recovery::restart_copy() {
 std::string Recovery::describe_progress() const {
   if (installer_) {
     return fmt::format(
-        "the disk was empty or incomplete; copying the log from replica {} (at index {} of {})",
-        context_.get_leader(), context_.log.get_last_staged_point().index,
+        "the disk was empty or incomplete; copying the log from {} (at index {} of {})",
+        describe_replica(context_.get_leader()), context_.log.get_last_staged_point().index,
         installer_->get_target_index());
   }
   return fmt::format(

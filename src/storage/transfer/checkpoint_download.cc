@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 
 namespace cidrel {
 namespace {
@@ -47,8 +48,8 @@ Result<Bytes> FileDownload::fetch_chunk(uint64_t offset) const {
       environment_.peers, source_,
       ReadCheckpointFileRequest{environment_.lease_id, target_.digest, offset, size});
   if (!chunk || chunk->size() == size) return chunk;
-  return make_system_error(EBADMSG, "replica {} sent {} bytes, expected {}", source_, chunk->size(),
-                           size);
+  return make_system_error(EBADMSG, "{} sent {} bytes, expected {}", describe_replica(source_),
+                           chunk->size(), size);
 }
 
 Status FileDownload::copy_chunk(Result<Bytes> response) {
@@ -97,7 +98,7 @@ Status FileDownload::finish_file() {
   std::ignore =
       call_checkpoint_source(environment_.peers, source_, ReportDamageRequest{target_.digest});
   CIDREL_RETURN_IF_ERROR(remove_file_gradually(file_system, get_partial_path()));
-  return make_system_error(EBADMSG, "the copy from replica {} is invalid ({})", source_,
+  return make_system_error(EBADMSG, "the copy from {} is invalid ({})", describe_replica(source_),
                            digest ? "another checksum" : digest.get_error().message);
 }
 

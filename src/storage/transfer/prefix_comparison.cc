@@ -1,15 +1,16 @@
 #include "storage/transfer/prefix_comparison.h"
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 #include "storage/transfer/transfer_messages.h"
 
 namespace cidrel {
 namespace {
 
 Error make_foreign_prefix_error(ReplicaIndex source, Position position) {
-  return {fmt::format("this replica's history differs from that of replica {} at position {}; move "
+  return {fmt::format("this replica's history differs from that of {} at position {}; move "
                       "its data directory away and start it again",
-                      source, position),
+                      describe_replica(source), position),
           kForeignPrefixError};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "base/replica_names.h"
 
 namespace cidrel {
 namespace {
@@ -53,7 +54,7 @@ Result<SourceSelector::Choice> SourceSelector::pin_checkpoint(const TransferRequ
       lagging_sources.insert(
           source == current_source_ ? lagging_sources.begin() : lagging_sources.end(), source);
     }
-    error = make_error("replica {}: {}", source, manifest.get_error().message);
+    error = make_error("{}: {}", describe_replica(source), manifest.get_error().message);
   }
   for (const ReplicaIndex source : lagging_sources) {
     if (auto manifest = pin_useful_checkpoint(source))

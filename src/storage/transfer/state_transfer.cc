@@ -5,6 +5,7 @@
 #include "base/background_task.h"
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "base/replica_names.h"
 #include "protocol/types/quorum.h"
 #include "storage/transfer/prefix_comparison.h"
 
@@ -304,8 +305,8 @@ void StateTransfer::finish_round(MonotonicTime now) {
           return;
         }
         log_event(LogLevel::kInfo, "transfer_finished",
-                  "fetched the checkpoint at index {} ({} bytes) from replica {}",
-                  downloaded_index_, progress_.total_bytes, plan_->source);
+                  "fetched the checkpoint at index {} ({} bytes) from {}", downloaded_index_,
+                  progress_.total_bytes, describe_replica(plan_->source));
         ++finished_count_;
         fetched_index_ = downloaded_index_;
         cancel();
