@@ -5,6 +5,7 @@
 
 #include "clock/software_clock.h"
 #include "config/member_config.h"
+#include "node/fault_injector.h"
 #include "node/membership_discovery.h"
 #include "protocol/membership/membership_change.h"
 #include "replica/replica_status_json.h"
@@ -36,6 +37,29 @@ std::optional<Membership> fetch_membership(AdminClient& client, const Config& co
     membership = std::move(other);
   }
   return membership;
+}
+
+// A proxy that does not serve now has nothing to lose.
+Status check_proxies_reach_voters(AdminClient& client, const Config& config,
+                                  const std::vector<Member>& voters, size_t max_absent_count) {
+  std::vector<NodeConfig> proxies;
+  for (const SurveyedNode& node : survey_cluster(client, config, kStatusTimeout)) {
+    if (!node.config.is_replica() && is_node_ready(node.status)) proxies.push_back(node.config);
+  }
+  std::vector<std::vector<std::string>> failures(proxies.size());
+  for (const Member& voter : voters) {
+    const auto answers = client.call_all(proxies, "reach_member", {{"name", voter.name}},
+                                         kPeerCallTimeout + kStatusTimeout);
+    for (size_t index = 0; index < proxies.size(); ++index) {
+      if (answers[index] || answers[index].get_error().error_number != 0) continue;
+      failures[index].push_back(
+          fmt::format("{}: {}", voter.name, answers[index].get_error().message));
+      if (failures[index].size() > max_absent_count)
+        return make_error("{} cannot reach {}", proxies[index].name,
+                          fmt::join(failures[index], "; "));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -87,8 +111,10 @@ std::vector<nlohmann::json> MembershipClient::fetch_statuses(
 }
 
 Status MembershipClient::prepare_voters(const Membership& next, bool allows_absent_voters) const {
-  const Status status =
-      wait_until_ready(next.voters, allows_absent_voters ? next.voters.size() / 2 : 0);
+  const size_t max_absent_count = allows_absent_voters ? next.voters.size() / 2 : 0;
+  Status status = wait_until_ready(next.voters, max_absent_count);
+  if (status && next.list_voter_slots() != membership_.list_voter_slots())
+    status = check_proxies_reach_voters(*client_, config_, next.voters, max_absent_count);
   if (!status) return make_error("nothing was changed: {}", status.get_error().message);
   return {};
 }

@@ -179,6 +179,7 @@ class NodeRuntime::Implementation {
         reload_runner_->submit([this] { reload_and_log_failure(); },
                                [this, id] { reload_listener_->finish_reload(id); });
       });
+      register_json_method("reach_member", std::bind_front(&Implementation::reach_member, this));
     }
     register_common_methods();
     return {};
@@ -483,6 +484,18 @@ class NodeRuntime::Implementation {
           static_cast<double>(list_mismatches(read_monotonic_time(), true).size()));
     }
     return snapshot;
+  }
+
+  Result<json> reach_member(const json& request) {
+    const Membership membership = copy_membership();
+    const auto name = request.find("name");
+    const Member* member = name != request.end() && name->is_string()
+                               ? membership.find_member(name->get<std::string>())
+                               : nullptr;
+    if (member == nullptr)
+      return make_error("generation {} has no such member", membership.get_generation());
+    CIDREL_RETURN_IF_ERROR(replica_directory_->call(member->slot, kMembershipMethod, {}));
+    return json::object();
   }
 
   void register_common_methods() {
