@@ -10,11 +10,6 @@ from test_membership import list_names, start_with_learners
 pytestmark = pytest.mark.release_only
 
 
-class KnownIssue(Exception):
-    """Raised only by a test's last check, so that a failure of its setup is not expected."""
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="the plan considers only voters")
 def test_accept_loss_keeps_a_write_that_only_learners_have(start_cluster):
     cluster = start_with_learners(start_cluster, 3)
     voters, learners = list_names(0, 1, 2), list_names(3, 4, 5)
@@ -36,8 +31,6 @@ def test_accept_loss_keeps_a_write_that_only_learners_have(start_cluster):
         cluster.get_node_status(name)
 
     plan = cluster.run_with_config("accept-loss", check=False)
-    if "repeat the command with --confirm-data-loss" in plan.stderr:
-        raise KnownIssue(plan.stdout)
     assert plan.returncode == 1 and "--voters" in plan.stderr
     cluster.run_with_config("accept-loss", "--voters", ",".join(learners), check=False)
     cluster.run_with_config("accept-loss", "--voters", ",".join(learners), "--confirm-data-loss")
