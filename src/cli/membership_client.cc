@@ -39,24 +39,29 @@ std::optional<Membership> fetch_membership(AdminClient& client, const Config& co
   return membership;
 }
 
-// A proxy that does not serve now has nothing to lose.
-Status check_proxies_reach_voters(AdminClient& client, const Config& config,
+// Fails if one of `voters`, or a proxy, cannot reach more than `max_absent_count` of `voters`.
+// Learners exchange no message before the seal. A node that is not ready is not asked.
+Status check_voters_are_reachable(AdminClient& client, const Config& config,
                                   const std::vector<Member>& voters, size_t max_absent_count) {
-  std::vector<NodeConfig> proxies;
+  const std::vector<std::string> voter_names = list_member_names(voters);
+  std::vector<NodeConfig> callers;
   for (const SurveyedNode& node : survey_cluster(client, config, kStatusTimeout)) {
-    if (!node.config.is_replica() && is_node_ready(node.status)) proxies.push_back(node.config);
+    if (is_node_ready(node.status) &&
+        (!node.config.is_replica() || std::ranges::count(voter_names, node.config.name) > 0)) {
+      callers.push_back(node.config);
+    }
   }
-  std::vector<std::vector<std::string>> failures(proxies.size());
-  for (const Member& voter : voters) {
-    const auto answers = client.call_all(proxies, "reach_member", {{"name", voter.name}},
+  std::vector<std::vector<std::string>> failures(callers.size());
+  for (const std::string& name : voter_names) {
+    const auto answers = client.call_all(callers, "reach_member", {{"name", name}},
                                          kPeerCallTimeout + kStatusTimeout);
-    for (size_t index = 0; index < proxies.size(); ++index) {
+    for (size_t index = 0; index < callers.size(); ++index) {
       if (answers[index] || answers[index].get_error().error_number != 0) continue;
-      failures[index].push_back(
-          fmt::format("{}: {}", voter.name, answers[index].get_error().message));
-      if (failures[index].size() > max_absent_count)
-        return make_error("{} cannot reach {}", proxies[index].name,
+      failures[index].push_back(fmt::format("{}: {}", name, answers[index].get_error().message));
+      if (failures[index].size() > max_absent_count) {
+        return make_error("{} cannot reach {}", callers[index].name,
                           fmt::join(failures[index], "; "));
+      }
     }
   }
   return {};
@@ -114,7 +119,7 @@ Status MembershipClient::prepare_voters(const Membership& next, bool allows_abse
   const size_t max_absent_count = allows_absent_voters ? next.voters.size() / 2 : 0;
   Status status = wait_until_ready(next.voters, max_absent_count);
   if (status && next.list_voter_slots() != membership_.list_voter_slots())
-    status = check_proxies_reach_voters(*client_, config_, next.voters, max_absent_count);
+    status = check_voters_are_reachable(*client_, config_, next.voters, max_absent_count);
   if (!status) return make_error("nothing was changed: {}", status.get_error().message);
   return {};
 }

@@ -179,7 +179,6 @@ class NodeRuntime::Implementation {
         reload_runner_->submit([this] { reload_and_log_failure(); },
                                [this, id] { reload_listener_->finish_reload(id); });
       });
-      register_json_method("reach_member", std::bind_front(&Implementation::reach_member, this));
     }
     register_common_methods();
     return {};
@@ -494,12 +493,14 @@ class NodeRuntime::Implementation {
                                : nullptr;
     if (member == nullptr)
       return make_error("generation {} has no such member", membership.get_generation());
-    CIDREL_RETURN_IF_ERROR(replica_directory_->call(member->slot, kMembershipMethod, {}));
+    if (member->name != node_.name)
+      CIDREL_RETURN_IF_ERROR(replica_directory_->call(member->slot, kMembershipMethod, {}));
     return json::object();
   }
 
   void register_common_methods() {
     register_json_method("status", [this](const json&) { return fetch_status(kAdminTimeout); });
+    register_json_method("reach_member", std::bind_front(&Implementation::reach_member, this));
     // Its only effect is the audit event.
     register_json_method("backup", [](const json&) { return json::object(); });
     register_json_method("metrics", [this](const json&) -> Result<json> {

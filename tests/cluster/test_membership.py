@@ -72,9 +72,11 @@ def test_voters_grow_shrink_and_move_to_new_machines(start_cluster, tmp_path):
 
 def test_refused_changes_name_their_cause_and_change_nothing(start_cluster):
     cluster = start_with_learners(start_cluster, 1)
-    cluster.inject_fault("partition", "proxy-1", "replica-3")
-    assert "proxy-1 cannot reach replica-3" in set_voters(cluster, 0, 1, 3, check=False).stderr
-    cluster.inject_fault("heal")
+    for name, cause in (("proxy-1", "proxy-1 cannot reach replica-3"),
+                        ("replica-1", "replica-3 cannot reach replica-1")):
+        cluster.inject_fault("partition", name, "replica-3")
+        assert cause in set_voters(cluster, 0, 1, 3, check=False).stderr
+        cluster.inject_fault("heal")
     cluster.kill_nodes("replica-3")
     for arguments, cause in [
             (("set-voters", "replica-0,replica-1"), "expected 3, 5 or 7 voters, got 2"),
