@@ -1,30 +1,75 @@
-# One flow controller in a proxy
+# One admission and congestion control
 
 ## Problem
 
-Seven rules in three classes could delay a command, each added for one incident. A batch's size was the least of
-three limits, and its time the latest of two, so no test of one rule could show that it was the one that acted.
+A proxy had three limiters, each added for one incident: a window halved by loss, a window reset by clients' timeouts, and
+a bound on the queueing delay that began after a second of redundant commits. They reacted seconds late, and to each other.
 
-| Rule | Signal | Now |
+- Forty windows of 1 MiB hold 0.7 s of the peak's log, and commands could queue for 4.5 s more. Clients retry after 150 ms.
+- The evidence of retries came from write replies. Reads, full pipelines and loads near the capacity gave none
+  ([the three limits](bugs/overload_outlasts_its_cause.md)).
+- A loss never reduced the window below 128 KiB, and resends ignored it. So a pause of 2 s congested a link that had been
+  57% used until the load ended.
+
+## Design
+
+Every limit is a multiple of one target delay, 20 ms, and no rule needs evidence of what the clients do.
+
+| Mechanism | Signal | Effect |
 |---|---|---|
-| `protocol.max_in_flight_bytes` | None | The window's maximum |
-| Congestion window, on bytes without a result | Loss | A loss halves the window |
-| Admission window, on uncommitted bytes | Timeouts | Timeouts reduce the window to 4 KiB |
-| Batch spacing | Queueing on the path to the leader | One term of the spacing |
-| Backlog spacing | Over 32 batches in flight | The other term |
-| At most four writes after reads on a connection | None | Removed with [pipelining](pipelining.md) |
-| Backoff of deferred commands | A disk read at the leader | Kept in `Batcher`. It is a retry timer of one command, and delays no other connection |
+| Spacing | Queueing on the path, and the age of the awaited commit | Fewer and larger batches |
+| Window | The least commit latency in 100 ms, and loss | The backlog waits in the proxy, where it can be refused |
+| Refusal | A late backlog that has not shrunk during 400 ms of commits | Commands that have waited for 20 ms get `OVERLOADED` |
+| Coalescing | An equal write has been in flight for 60 ms | The retry shares its commit |
 
-## What merging the windows changed
+| Option | Verdict |
+|---|---|
+| The leader grants credits | Not built. The leader sees neither a proxy's link nor a relay's queue, and each proxy already measures all of them in its commit latency |
+| Refusal after a fixed delay, always | Not built. Each failover would refuse a backlog that drains in a few hundred ms |
+| Refusal by standing delay, once the backlog does not shrink | Chosen |
 
-- The window counts uncommitted bytes after a loss too. With forwarding, a result arrives only at the commit, so
-  the two counts had become the same.
-- There is one slow growth rate, an eighth in a round trip. The admission window had a sixteenth.
-- A window reduced by a loss is also restored once it has delayed no command for a second. Before, a lightly loaded
-  proxy kept it until it had sent 7 MB.
-- After timeouts, a batch takes a quarter of the window, as after a loss, instead of all that is free.
+## Each change by itself
 
-The congestion and overload scenarios pass with unchanged bounds. Of 300 random seeds, 294 halved the window, 210
-reduced it after timeouts, and 44 restored it. No gain in speed was expected, and none was measured for it.
+Simulated, unless a script is named. Those are single runs on a busy machine.
 
-The two terms of the spacing were not merged. A stall yields no round trip, so only the count of batches shows it.
+| Change | Before | After |
+|---|---|---|
+| Refusal and window: backlog some seconds after a peak, in three `RetryStormScenario` tests | 851 to 4,391 commands | 6 to 55 |
+| A window for resends, down to one datagram: a pause of 2 s on a link that is 57% used | 50 to 65% of the commands fail until the load ends | 9% of all fail; the median is then 0.8 ms |
+| Newest TLS handshake first: commands/s after a pause, of 7,532 before it | Near 0 | 7,339 |
+
+The controls of the first row now retry after an error, so the two columns differ by that too.
+
+`StarvedReplicasGetNoDuplicatesAndRecoverWithTheirProcessors` counts the replies in the 750 ms after a starvation, and
+expects over 3,000. It failed for one seed in 12. The first guess was that the reported losses were false. They fit an
+overflow of the starved leader's socket instead, which holds 1,000 messages: with commits of 300 ms, each proxy still sent a
+small batch every 1 to 2 ms. So the spacing now follows the age of the oldest batch after the newest committed one. That
+needs no round trip, and replaced the rule that counted the batches in flight. Sixty seeds each:
+
+| Variant | Four lowest counts | Median |
+|---|---|---|
+| Neither change | 2,867, 3,142, 3,400, 3,459 | 4,377 |
+| The window doubles in a round trip without loss or queues | 1,892, 2,692, 2,710, 2,711 | 4,381 |
+| Spacing by age | 2,838, 3,095, 3,316, 3,482 | 4,584 |
+| Both | 3,290, 3,296, 3,414, 3,483 | 4,454 |
+
+## Receive livelock
+
+On real processes, the design above still let an overload sustain itself. Three replicas and four proxies shared three busy
+cores, and got 300,000 commands/s for 2 s and then 40,000/s, from clients that retry after 150 ms. One pass over a proxy's
+sockets then took 60 to 100 ms and read megabytes.
+
+- Each pass submitted one batch of 128 KiB, although the window was open, and the next pass refused the remainder.
+- The pass itself counted as commit latency, which reduced the window to 4 KiB, and as queueing delay. One proxy then took
+  27 commands in 290 ms, and refused 11,693.
+
+A poll now fills the window, and a pause of the proxy's own thread counts for at most 10 ms in both delays. The two were not
+measured apart. The runs' averages were 34,000 and 75,000 acknowledged commands/s before, and 59,000, 75,000 and 77,000
+after, of 77,000 offered. Their slowest seconds rose from 6,000 to 33,000. Other load on the cores varied.
+
+## Failures
+
+- Raising the target delay after one ineffective reduction let the proxies raise each other's targets, from 20 to 120 ms.
+  It now also needs a fall of the cluster's write rate, or eight reductions.
+- Subtracting every lost batch of one flight collapsed the window to 1 KiB. A round trip now at most halves it, and a resent
+  batch gives no latency sample.

@@ -1,5 +1,7 @@
 # An overload outlasted its cause
 
+[One admission and congestion control](../flow-control.md) has since replaced this fix, and removed its three limits.
+
 - **Found by:** Benchmarks under CPU contention, and again [at full load](execution_backlog_stalls_failover.md).
 - **Symptom:** After a peak, the cluster acknowledged no more than the offered rate, with a latency of seconds, and kept
   answering `OVERLOADED` and `TIMEOUT`.

@@ -16,6 +16,8 @@ struct ProxyOptions {
   uint64_t max_pipelined_commands = 1024;
   // Not in the file. The simulator sets a power of two, so that streams displace each other.
   uint64_t stream_id_increment = 1;
+  // Not in the file. Tests set 0, so that each command is a batch of its own.
+  Duration max_batch_spacing = 5ms;
   uint64_t logged_program = 0;  // Not in the file: ProgramIdentity::get_logged_program().
 
   std::string tls_certificate_file;

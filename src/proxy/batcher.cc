@@ -23,8 +23,10 @@ constexpr Duration kFirstDeferralDelay = 500us;
 constexpr Duration kDeferralSpacing = 50us;
 constexpr Duration kMaxDeferralDelay = 500ms;
 
-// The proxy reads the rest of a paused pipeline within this time.
-constexpr Duration kBacklogRefusalPeriod = 500ms;
+// A proxy without a quorum refuses new commands once an earlier one has waited for this fraction of
+// the request timeout. It continues until none has arrived for kRefusalPeriod.
+constexpr int kQuorumWaitDivisor = 5;
+constexpr Duration kRefusalPeriod = 500ms;
 
 constexpr std::string_view kUnknownOutcome =
     "the outcome is unknown, so retry with the same request ID";
@@ -62,30 +64,21 @@ Batcher::Batcher(const ProxyOptions& options, uint64_t first_stream_id,
 void Batcher::enqueue_request(MonotonicTime now, Request& request) {
   request.state = Request::State::kQueued;
   request.arrival_time = now;
-  request.arrival_position = known_position_;
   unanswered_requests_.push_back(request);
   Connection& connection = *request.connection;
   request.stream_sequence = connection.stream.next_sequence++;
   connection.stream.record_arrival(connection.request_count > 1);
-  request.may_be_retry = connection.bursts.record_arrival(
-      now, connection.request_count > 1, !connections_.accepts_command(connection));
+  if (connection.request_count > connection.peak_request_count) {
+    connection.peak_request_count = connection.request_count;
+    connection.is_open_loop |=
+        now - connection.requests.front().arrival_time > 2 * flow_.get_target_delay();
+  }
+  if (!connections_.accepts_command(connection)) connection.peak_request_count = UINT32_MAX;
   connection.queued_requests.push_back(request);
   update_readiness(connection);
 }
 
-void Batcher::record_input_end(const Connection& connection) {
-  const auto submitted =
-      std::ranges::find(connection.requests, Request::State::kSubmitted, &Request::state);
-  if (submitted != connection.requests.end()) record_timeout(*submitted);
-}
-
-void Batcher::record_timeout(const Request& request) {
-  flow_.record_timeout(now_, request.arrival_time, find_batch(request.batch_sequence)->submit_time);
-}
-
 void Batcher::detach_connection(Connection& connection) {
-  if (!connection.has_input_ended) record_input_end(connection);
-  backlogs_.erase(connection.client_id);
   connection.queued_requests.clear();
   connection.backoff_hook.unlink();
   update_readiness(connection);
@@ -95,16 +88,10 @@ void Batcher::update_readiness(Connection& connection) {
   const bool is_ready = (connection.submitted_count == 0 || connection.stream.accepts_dependents) &&
                         !connection.queued_requests.empty() && !connection.backoff_hook.is_linked();
   if (is_ready == connection.ready_hook.is_linked()) return;
-  if (is_ready && connection.queued_requests.front().was_requeued) {
-    resubmitting_connections_.push_back(connection);
-    ++ready_count_;
-  } else if (is_ready) {
-    // The back is then served first, where a backlog of old commands would starve new ones.
-    const bool is_older = flow_.prefers_newest_commands() && !ready_connections_.empty() &&
-                          connection.queued_requests.front().arrival_time <
-                              ready_connections_.back().queued_requests.front().arrival_time;
-    ready_connections_.insert(is_older ? ready_connections_.begin() : ready_connections_.end(),
-                              connection);
+  if (is_ready) {
+    const bool is_resubmission = connection.queued_requests.front().was_requeued;
+    (is_resubmission ? resubmitting_connections_ : ready_connections_).push_back(connection);
+    connection.ready_time = now_;
     ++ready_count_;
   } else {
     connection.ready_hook.unlink();
@@ -114,24 +101,32 @@ void Batcher::update_readiness(Connection& connection) {
 
 bool Batcher::poll(ClockReading now, Submitter& submitter) {
   now_ = now.monotonic;
-  known_position_ = submitter.get_known_position();
   log_id_ = submitter.get_log_id();
   slow_log_.set_wall_time(now.local.time_since_epoch());
   while (!unanswered_requests_.empty() &&
          unanswered_requests_.front().arrival_time + request_timeout_ <= now_) {
     expire_request(unanswered_requests_.front(), submitter);
   }
-  if (!backlogs_.empty()) refuse_backlogs(submitter);
+  if (!unanswered_requests_.empty() && !submitter.has_quorum()) refuse_without_quorum(submitter);
   while (!backoff_connections_.empty() && backoff_connections_.begin()->backoff_end_time <= now_) {
     Connection& connection = *backoff_connections_.begin();
     connection.backoff_hook.unlink();
     update_readiness(connection);
   }
   const SubmitLoad load = submitter.get_load();
-  flow_.update_window(now_, ready_count_ > 0, load);
+  flow_.update_state(
+      now_, {connections_.get_request_bytes(), ready_count_ > 0, submitter.get_known_position()},
+      load);
   if (ready_count_ == 0 || flow_.get_next_submit_time(load) > now_) return false;
-  const bool has_resubmitted = submit_batch(now, submitter, true);
-  return submit_batch(now, submitter, false) || has_resubmitted;
+  index_overdue_batches();
+  // One pass over the sockets can read many batches, and what remained would be refused.
+  bool has_submitted = false;
+  do {
+    const bool has_resubmitted = submit_batch(now, submitter, true);
+    if (!submit_batch(now, submitter, false) && !has_resubmitted) break;
+    has_submitted = true;
+  } while (flow_.get_next_submit_time(submitter.get_load()) <= now_);
+  return has_submitted;
 }
 
 MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
@@ -151,16 +146,19 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
              .wall_time_us = now.local.time_since_epoch() / 1us};
   trailer_ = {.known_index = submitter.get_commit_point()};
   RequestQueue requests;
-  const size_t end_size = builder_.get_payload_size() + flow_.get_target_batch_bytes();
+  const size_t target_bytes = flow_.get_target_batch_bytes();
+  const size_t end_size = builder_.get_payload_size() + target_bytes;
   const size_t byte_quota =
-      std::max(kMinByteQuota, std::min(end_size, kMaxPayloadBytes) / ready_count_);
+      std::max(std::min(kMinByteQuota, target_bytes), target_bytes / ready_count_);
   while (!connections.empty() && builder_.get_payload_size() < end_size) {
-    Connection& connection =
-        flow_.prefers_newest_commands() ? connections.back() : connections.front();
-    if (!take_requests(connection, byte_quota, is_resubmission, requests)) break;
+    if (!take_requests(connections.front(), byte_quota, is_resubmission, requests)) break;
   }
   if (requests.empty()) return false;
 
+  const auto awaited =
+      std::ranges::upper_bound(batches_, last_committed_sequence_, {}, &Batch::sequence);
+  flow_.record_submission(!connections.empty(),
+                          awaited == batches_.end() ? 0ns : now_ - awaited->submit_time);
   builder_.add_trailer(trailer_);
   const size_t payload_bytes = builder_.get_payload_size();
   if (header_.kind == BatchKind::kLookupOnly) CIDREL_PROBE("proxy.lookup_only_batch");
@@ -168,7 +166,8 @@ bool Batcher::submit_batch(ClockReading now, Submitter& submitter, bool is_resub
   CIDREL_ASSERT(batches_.empty() || batches_.back().sequence < sequence);
   for (Request& request : requests) request.batch_sequence = sequence;
   batches_.push_back({sequence, now_, header_.kind, header_.known_position, trailer_.known_index,
-                      builder_.get_command_count(), payload_bytes, std::move(requests)});
+                      builder_.get_command_count(), payload_bytes,
+                      submitter.get_load().pending_bytes, std::move(requests)});
   return true;
 }
 
@@ -183,13 +182,13 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
     update_readiness(connection);
     return true;
   }
+  if (!joinable_requests_.empty() && join_equal_request(connection)) return true;
   if (!has_capacity_for(queue.front())) return false;
 
   const size_t end_size = builder_.get_payload_size() + byte_quota;
   const bool is_segment = begin_segment(connection);
   const bool accepts_dependents = is_segment && header_.kind == BatchKind::kNormal &&
-                                  !connection.stream.needs_new_id() &&
-                                  flow_.allows_dependent_segments();
+                                  !connection.stream.needs_new_id() && !flow_.is_overloaded();
   bool has_capacity = true;
   const uint64_t first_sequence = queue.front().stream_sequence;
   for (uint64_t sequence = first_sequence;
@@ -218,6 +217,7 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
       }
     } else {
       queue_latency_.record(now_ - request.arrival_time);
+      flow_.record_queue_delay(compute_queue_delay(request));
     }
     queue.pop_front();
     requests.push_back(request);
@@ -232,19 +232,75 @@ bool Batcher::take_requests(Connection& connection, size_t byte_quota, bool is_r
   return has_capacity;
 }
 
-// A command that is submitted just before its timeout would cost a commit and still be lost to its
-// client. Under a standing queue that would be every command.
+// A pipeline's wait for its own earlier commands is no sign of an overload, so only the wait for
+// the connection's turn counts. An open-loop client is allowed the time of one commit instead.
+Duration Batcher::compute_queue_delay(const Request& request) const {
+  const Connection& connection = *request.connection;
+  const MonotonicTime end_time = flow_.get_delay_end_time();
+  const Duration age = std::max(end_time - request.arrival_time, 0ns);
+  const Duration turn_delay =
+      connection.submitted_count > 0 ? 0ns : std::clamp(end_time - connection.ready_time, 0ns, age);
+  return connection.is_open_loop ? std::max(turn_delay, age - flow_.get_max_commit_latency())
+                                 : turn_delay;
+}
+
 void Batcher::refuse_delayed_requests(Connection& connection) {
-  const Duration max_delay = request_timeout_ * 9 / 10;
-  const Duration max_first_delay =
-      std::min(max_delay, flow_.get_max_queue_delay().value_or(max_delay));
-  RequestQueue& queue = connection.queued_requests;
-  while (!queue.empty() && now_ - queue.front().arrival_time >
-                               (queue.front().was_requeued ? max_delay : max_first_delay)) {
+  while (!connection.queued_requests.empty()) {
+    Request& request = connection.queued_requests.front();
+    // A command that is submitted just before its timeout would cost a commit, and still time out.
+    const bool is_expiring = now_ - request.arrival_time > request_timeout_ * 9 / 10;
+    const bool is_shed = flow_.is_overloaded() && !request.was_requeued &&
+                         compute_queue_delay(request) > flow_.get_target_delay();
+    if (!is_expiring && !is_shed) return;
+    flow_.record_refusal(now_);
     // Execution would skip a segment that depends on the refused command.
     connection.stream.accepts_dependents = false;
-    refuse_request(queue.front());
+    refuse_request(request);
   }
+}
+
+// A client retries only a command that is late, so the others need not be hashed.
+void Batcher::index_overdue_batches() {
+  const MonotonicTime max_submit_time = now_ - 2 * flow_.get_max_commit_latency();
+  if (batches_.empty() || batches_.front().submit_time > max_submit_time) return;
+  for (auto batch =
+           std::ranges::upper_bound(batches_, last_indexed_sequence_, {}, &Batch::sequence);
+       batch != batches_.end() && batch->submit_time <= max_submit_time; ++batch) {
+    last_indexed_sequence_ = batch->sequence;
+    // The NOSPACE of another kind may be outdated when a later attempt arrives.
+    if (batch->kind != BatchKind::kNormal) continue;
+    for (Request& request : batch->requests) {
+      request.is_joinable = request.spec->is_write() && !request.was_requeued &&
+                            joinable_requests_.try_emplace(request.bytes, &request).second;
+    }
+  }
+}
+
+bool Batcher::join_equal_request(Connection& connection) {
+  Request& request = connection.queued_requests.front();
+  // Execution cannot order the shared command after others of this connection.
+  if (connection.submitted_count > 0 || request.was_requeued) return false;
+  const auto found = joinable_requests_.find(request.bytes);
+  if (found == joinable_requests_.end()) return false;
+  Batch& batch = *find_batch(found->second->batch_sequence);
+  // Retries must not keep a batch pending that cannot commit.
+  if (now_ - batch.submit_time > request_timeout_ / 2) return false;
+  CIDREL_PROBE("proxy.retry_coalesced");
+  ++coalesced_count_;
+  request.state = Request::State::kSubmitted;
+  request.batch_sequence = batch.sequence;
+  request.batch_index = found->second->batch_index;
+  connection.queued_requests.pop_front();
+  batch.requests.push_back(request);
+  ++batch.joined_count;
+  ++connection.submitted_count;
+  connection.stream.accepts_dependents = false;
+  update_readiness(connection);
+  return true;
+}
+
+void Batcher::unindex_request(Request& request) {
+  if (std::exchange(request.is_joinable, false)) joinable_requests_.erase(request.bytes);
 }
 
 bool Batcher::has_capacity_for(const Request& request) const {
@@ -275,9 +331,14 @@ bool Batcher::begin_segment(Connection& connection) {
 void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path) {
   Batch* batch = find_batch(sequence);
   if (batch == nullptr || batch->requests.empty()) return;
-  commit_counts_[static_cast<size_t>(path)] += batch->command_count;
+  last_committed_sequence_ = std::max(last_committed_sequence_, sequence);
+  commit_counts_[static_cast<size_t>(path)] += batch->command_count + batch->joined_count;
   commit_latency_.record(now_ - batch->submit_time, batch->command_count);
-  flow_.record_commit(batch->payload_bytes, now_ - batch->submit_time);
+  if (batch->was_lost) {
+    flow_.record_resent_commit(now_, batch->payload_bytes);
+  } else {
+    flow_.record_commit(now_, batch->submit_time, batch->payload_bytes, batch->pending_bytes);
+  }
 
   const std::optional<BatchOutcome> outcome = decode_batch_results(results, encoded_replies_);
   const bool is_executed =
@@ -288,6 +349,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
   }
   while (!batch->requests.empty()) {
     Request& request = batch->requests.front();
+    unindex_request(request);
     if (const auto deferral =
             is_executed ? decode_deferral(encoded_replies_[request.batch_index]) : std::nullopt) {
       --commit_counts_[static_cast<size_t>(path)];
@@ -298,7 +360,7 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     if (is_executed) {
       tracer_.record_commit(commands_, request.bytes,
                             {0, request.arrival_time, batch->submit_time, now_});
-      answer_request(request, encoded_replies_[request.batch_index], *batch);
+      answer_request(request, encoded_replies_[request.batch_index]);
     } else if (outcome == BatchOutcome::kMalformed) {
       connections_.fail_request(
           request, "ERR",
@@ -315,6 +377,13 @@ void Batcher::handle_commit(uint64_t sequence, ByteView results, CommitPath path
     }
   }
   drop_finished_batches();
+}
+
+void Batcher::handle_loss(uint64_t sequence, MonotonicTime send_time) {
+  Batch* batch = find_batch(sequence);
+  if (batch == nullptr) return;
+  batch->was_lost = true;
+  flow_.record_loss(now_, send_time, batch->payload_bytes);
 }
 
 void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& batch) {
@@ -352,15 +421,7 @@ void Batcher::requeue_request(Request& request, Deferral deferral, const Batch& 
   update_readiness(connection);
 }
 
-void Batcher::record_write(const Request& request, Position position, Batch& batch) {
-  const bool is_duplicate =
-      position > request.arrival_position && position <= batch.newest_position;
-  flow_.record_write(batch.submit_time, now_ - request.arrival_time,
-                     is_duplicate && request.may_be_retry);
-  batch.newest_position = std::max(batch.newest_position, position);
-}
-
-void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& batch) {
+void Batcher::answer_request(Request& request, ByteView encoded_reply) {
   request_latency_.record(now_ - request.arrival_time);
   if (!decode_reply(encoded_reply, commands_.get_status_names(), reply_)) {
     return connections_.fail_request(
@@ -383,11 +444,7 @@ void Batcher::answer_request(Request& request, ByteView encoded_reply, Batch& ba
         fmt::format("SINCE left dedup.retention_commands while the command was deferred; {}",
                     kUnknownOutcome));
   }
-  if (request.spec->is_write() && reply_.shape != ReplyShape::kError) {
-    record_write(request, reply_.position, batch);
-  }
   Connection* connection = request.connection;
-  if (connection != nullptr && !connection->has_input_ended) flow_.record_reply();
   if (connection != nullptr && connection->log_read == &request &&
       reply_.shape == ReplyShape::kPosition) {
     request.state = Request::State::kReadingLog;
@@ -410,10 +467,11 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
   if (Connection* connection = request.connection;
       !has_quorum && connection != nullptr && !connections_.accepts_command(*connection) &&
       (connection->log_read == nullptr || !connection->input.empty())) {
-    backlogs_[connection->client_id] = {connection, now_ + kBacklogRefusalPeriod,
-                                        connection->log_read != nullptr};
+    // Each further command of the paused pipeline would otherwise start a timeout of its own.
+    if (now_ > refusal_end_time_) refusal_start_time_ = now_;
+    refusal_end_time_ = now_ + kRefusalPeriod;
   }
-  if (is_submitted) record_timeout(request);
+  unindex_request(request);
   unlink_request(request);
   if (is_submitted && find_batch(request.batch_sequence)->requests.empty()) {
     submitter.abandon(request.batch_sequence);
@@ -422,7 +480,7 @@ void Batcher::expire_request(Request& request, Submitter& submitter) {
   connections_.fail_request(
       request, "TIMEOUT",
       fmt::format("no quorum committed the command within {} ms{}; {}",
-                  convert_to_milliseconds(request_timeout_),
+                  convert_to_milliseconds(std::min(request_timeout_, now_ - request.arrival_time)),
                   has_quorum ? "" : fmt::format(" ({})", submitter.describe_unavailability()),
                   kUnknownOutcome));
 }
@@ -441,26 +499,28 @@ void Batcher::refuse_request(Request& request) {
                   convert_to_milliseconds(now_ - request.arrival_time), kOverloadAdvice));
 }
 
-void Batcher::refuse_backlogs(const Submitter& submitter) {
-  if (submitter.has_quorum()) return backlogs_.clear();
-  std::erase_if(backlogs_, [&](const auto& entry) { return entry.second.end_time < now_; });
-  for (const auto& [client_id, backlog] : backlogs_) {
-    // The commands that were parsed before the pause keep their own timeouts.
-    const MonotonicTime resume_time = backlog.end_time - kBacklogRefusalPeriod;
-    RequestQueue& queue = backlog.connection->queued_requests;
-    while (!queue.empty() && queue.back().arrival_time >= resume_time &&
-           !queue.back().was_requeued) {
-      Request& request = queue.back();
-      unlink_request(request);
-      connections_.fail_request(
-          request, "OVERLOADED",
-          fmt::format("this attempt was refused behind a command that timed out ({}); {}",
-                      submitter.describe_unavailability(), kOverloadAdvice));
-    }
+void Batcher::refuse_without_quorum(Submitter& submitter) {
+  if (now_ > refusal_end_time_) {
+    refusal_start_time_ =
+        unanswered_requests_.front().arrival_time + request_timeout_ / kQuorumWaitDivisor;
   }
-  std::erase_if(backlogs_, [](const auto& entry) {
-    return entry.second.ends_with_input && entry.second.connection->input.empty();
-  });
+  while (!unanswered_requests_.empty()) {
+    Request& request = unanswered_requests_.back();
+    if (request.arrival_time < refusal_start_time_ || request.state != Request::State::kQueued ||
+        request.was_requeued) {
+      return;
+    }
+    refusal_end_time_ = now_ + kRefusalPeriod;
+    // The refusal reaches the client only after the replies to its earlier commands.
+    Connection& connection = *request.connection;
+    while (&connection.requests.front() != &request) {
+      expire_request(connection.requests.front(), submitter);
+    }
+    unlink_request(request);
+    connections_.fail_request(request, "OVERLOADED",
+                              fmt::format("this attempt was refused without a quorum ({}); {}",
+                                          submitter.describe_unavailability(), kOverloadAdvice));
+  }
 }
 
 void Batcher::unlink_request(Request& request) {
@@ -475,7 +535,10 @@ void Batcher::unlink_request(Request& request) {
   request.timeout_hook.unlink();
   if (request.connection == nullptr) return;
   if (request.deferral_count > 0) request.connection->backoff_hook.unlink();
-  if (request.state == Request::State::kSubmitted) --request.connection->submitted_count;
+  if (request.state == Request::State::kSubmitted) {
+    --request.connection->submitted_count;
+    request.connection->ready_time = now_;
+  }
   update_readiness(*request.connection);
 }
 
@@ -498,6 +561,9 @@ void Batcher::report_metrics(MetricSink& sink) const {
   sink.add_counter({"proxy_deferrals_total",
                     "Commands submitted again because their request ID needed a disk read."},
                    deferral_count_);
+  sink.add_counter(
+      {"proxy_coalesced_commands_total", "Retries that shared the commit of an earlier attempt."},
+      coalesced_count_);
   sink.add_histogram({"proxy_queue_seconds", "From parsing a command to submitting its batch."},
                      queue_latency_);
   sink.add_histogram({"proxy_commit_seconds", "From submitting a command to its commit."},

@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <functional>
-#include <map>
+#include <unordered_map>
 
 #include "base/histogram.h"
 #include "protocol/client/submitter.h"
@@ -44,14 +44,11 @@ class Batcher : private CommitListener {
 
   // `request` belongs to a connection, and has its `spec` and canonical `bytes`.
   void enqueue_request(MonotonicTime now, Request& request);
-  // The client has closed or half-closed `connection`, so it may have timed out.
-  void record_input_end(const Connection& connection);
   void detach_connection(Connection& connection);
 
   // Sets the time of the commits that the submitter reports next.
   void set_time(MonotonicTime now) { now_ = now; }
-  // Expires requests, then submits at most one batch of resubmissions and one of new commands.
-  // Returns whether it did.
+  // Expires requests, then submits what flow control allows. Returns whether that was any batch.
   bool poll(ClockReading now, Submitter& submitter);
   MonotonicTime get_next_poll_time(const Submitter& submitter) const;
 
@@ -70,9 +67,10 @@ class Batcher : private CommitListener {
     LogIndex known_index;
     size_t command_count = 0;
     size_t payload_bytes = 0;
-    RequestQueue requests;  // Those that have not timed out.
-    // The highest position before the next reply's. A write that executes gets a higher one.
-    Position newest_position = known_position;
+    uint64_t pending_bytes = 0;  // Of all batches, just after its submission.
+    RequestQueue requests;       // Those that have not timed out.
+    size_t joined_count = 0;     // Requests that share the command of another.
+    bool was_lost = false;
   };
 
   struct BackoffOrder {
@@ -82,26 +80,29 @@ class Batcher : private CommitListener {
   };
 
   void handle_commit(uint64_t sequence, ByteView results, CommitPath path) override;
-  void handle_loss(MonotonicTime send_time, uint64_t pending_bytes) override {
-    flow_.record_loss(now_, send_time, pending_bytes);
-  }
-  void answer_request(Request& request, ByteView encoded_reply, Batch& batch);
-  // Tells flow control whether another attempt has taken `position` since `request` arrived.
-  void record_write(const Request& request, Position position, Batch& batch);
+  void handle_loss(uint64_t sequence, MonotonicTime send_time) override;
+  uint64_t get_window_bytes() const override { return flow_.get_window_bytes(); }
+  void answer_request(Request& request, ByteView encoded_reply);
   void requeue_request(Request& request, Deferral deferral, const Batch& batch);
 
   bool submit_batch(ClockReading now, Submitter& submitter, bool is_resubmission);
   // Returns false if the batch is full.
   bool take_requests(Connection& connection, size_t byte_quota, bool is_resubmission,
                      RequestQueue& requests);
+  // The time that counts toward the refusal of a queued request, whose connection is ready.
+  Duration compute_queue_delay(const Request& request) const;
   void refuse_delayed_requests(Connection& connection);
+  // Makes the writes of overdue batches joinable.
+  void index_overdue_batches();
+  // Returns true if the first queued request now shares the reply of an equal one in flight.
+  bool join_equal_request(Connection& connection);
+  void unindex_request(Request& request);
   bool has_capacity_for(const Request& request) const;
   // Begins a segment with the first queued request, and returns true, unless that needs none.
   bool begin_segment(Connection& connection);
   void expire_request(Request& request, Submitter& submitter);
-  void record_timeout(const Request& request);
   void refuse_request(Request& request);
-  void refuse_backlogs(const Submitter& submitter);
+  void refuse_without_quorum(Submitter& submitter);
 
   // Removes `request` from its queue or batch.
   void unlink_request(Request& request);
@@ -116,8 +117,7 @@ class Batcher : private CommitListener {
   FlowController& flow_;
   TailHandler tail_handler_;
   MonotonicTime now_;
-  LogId log_id_;             // A change closes every connection.
-  Position known_position_;  // At the last poll.
+  LogId log_id_;  // A change closes every connection.
 
   // Connections whose queued requests may be submitted, in the order of their turns.
   IntrusiveList<Connection, &Connection::ready_hook> ready_connections_;
@@ -134,14 +134,12 @@ class Batcher : private CommitListener {
                                     &Connection::backoff_hook>,
       boost::intrusive::compare<BackoffOrder>, boost::intrusive::constant_time_size<false>>
       backoff_connections_;
-  // The connections that were paused when one of their requests timed out without a quorum, by
-  // client ID. Each of their further commands would otherwise start a timeout of its own.
-  struct Backlog {
-    Connection* connection;
-    MonotonicTime end_time;
-    bool ends_with_input;  // The pause was for a LOG.READ, and not for a full pipeline.
-  };
-  std::map<uint64_t, Backlog> backlogs_;
+  std::unordered_map<ByteView, Request*> joinable_requests_;  // By their `bytes`.
+  uint64_t last_indexed_sequence_ = 0;
+  uint64_t last_committed_sequence_ = 0;
+  // Without a quorum, the commands that arrive in this period are refused at once.
+  MonotonicTime refusal_start_time_;
+  MonotonicTime refusal_end_time_;
   const uint64_t stream_id_increment_;
   uint64_t last_stream_id_;
   const BatchBuilder empty_batch_;
@@ -153,6 +151,7 @@ class Batcher : private CommitListener {
 
   std::array<uint64_t, 2> commit_counts_{};
   uint64_t deferral_count_ = 0;
+  uint64_t coalesced_count_ = 0;
   MonotonicTime last_spaced_time_;  // The latest end of a backoff.
   Histogram queue_latency_;
   Histogram commit_latency_;

@@ -70,6 +70,10 @@ bool has_unacknowledged_output(int descriptor) {
 
 }  // namespace
 
+ClientServer::QueueKey ClientServer::Client::get_queue_key() const {
+  return {std::string(get_peer_host(address.to_string())), queue_number};
+}
+
 ClientServer::ClientServer(NodeRuntime& runtime, ProxyCore& core, uint64_t max_buffer_bytes)
     : runtime_(runtime),
       loop_(runtime.get_event_loop()),
@@ -205,9 +209,14 @@ void ClientServer::handle_events(Client& client, uint32_t events) {
     client.deferred_events |= events;
     if (client.has_task) return;
     if (client.handshake_number != 0) return start_handshake_task(client);
-    if (client.deferred_events != EPOLLOUT && !std::exchange(client.is_handshake_queued, true)) {
-      handshake_queues_[std::string(get_peer_host(client.address.to_string()))].push_back(
-          client.descriptor);
+    if ((events & kPeerCloseEvents) != 0) {
+      // It cannot complete the handshake, whose first step costs a signature.
+      ++failed_handshake_count_;
+      return close_client(client);
+    }
+    if (client.deferred_events != EPOLLOUT && client.queue_number == 0) {
+      client.queue_number = ++last_handshake_number_;
+      queued_handshakes_[client.get_queue_key()] = &client;
       start_queued_handshakes();
     }
     return;
@@ -223,21 +232,16 @@ void ClientServer::handle_events(Client& client, uint32_t events) {
   }
 }
 
+// A host's newest client goes first. Under a backlog, its oldest would time out after the
+// signature.
 void ClientServer::start_queued_handshakes() {
-  while (!handshake_queues_.empty() && handshake_task_count_ < kMaxHandshakeTaskCount) {
-    auto queue = handshake_queues_.upper_bound(last_handshake_host_);
-    if (queue == handshake_queues_.end()) queue = handshake_queues_.begin();
-    last_handshake_host_ = queue->first;
-    Client* client = clients_.find_object(queue->second.front());
-    queue->second.pop_front();
-    if (queue->second.empty()) handshake_queues_.erase(queue);
-    if (client == nullptr || !std::exchange(client->is_handshake_queued, false)) continue;
-    // It cannot complete the handshake, whose first step costs a signature.
-    if ((client->deferred_events & kPeerCloseEvents) != 0) {
-      ++failed_handshake_count_;
-      close_client(*client);
-      continue;
-    }
+  while (!queued_handshakes_.empty() && handshake_task_count_ < kMaxHandshakeTaskCount) {
+    auto entry = queued_handshakes_.lower_bound({last_handshake_host_, 0});
+    entry = std::prev(entry == queued_handshakes_.begin() ? queued_handshakes_.end() : entry);
+    last_handshake_host_ = entry->first.first;
+    Client* client = entry->second;
+    client->queue_number = 0;
+    queued_handshakes_.erase(entry);
     if (handshakes_.size() >= max_handshake_count_) {
       ++evicted_handshake_count_;
       if (should_log_refusal()) {
@@ -465,6 +469,7 @@ void ClientServer::handle_close_time(Client& client) {
 
 void ClientServer::close_client(Client& client) {
   set_close_time(client, kNever);
+  if (client.queue_number != 0) queued_handshakes_.erase(client.get_queue_key());
   handshakes_.erase(client.handshake_number);
   if (client.has_task) return;  // Its completion closes the client.
   if (client.phase == Phase::kOpen) core_.close_connection(client.connection);

@@ -50,6 +50,8 @@ class ClientServer {
     kLinger,
   };
 
+  using QueueKey = std::pair<std::string, uint64_t>;  // A client's host and `queue_number`.
+
   // The first cache line has all that a transfer uses.
   struct alignas(kCacheLineBytes) Client final : DescriptorListener {
     Client(ClientServer& owner, Descriptor socket, const SocketAddress& peer)
@@ -57,6 +59,7 @@ class ClientServer {
           descriptor(socket.get()),
           stream(std::move(socket), owner.tls_context_.get()),
           address(peer) {}
+    QueueKey get_queue_key() const;
 
     void handle_events(uint32_t events) override { server.handle_events(*this, events); }
 
@@ -72,11 +75,11 @@ class ClientServer {
     // events accumulate here.
     bool has_task = false;
     bool has_deferred_write = false;
-    bool is_handshake_queued = false;
     bool is_refused = false;  // It exceeds the limit, and gets an error after its handshake.
     uint8_t linger_extension_count = 0;
     uint64_t handshake_number = 0;  // Its key in `handshakes_`, or 0 before its first step.
     uint32_t deferred_events = 0;
+    uint64_t queue_number = 0;  // Rises with the time of queueing. 0 outside `queued_handshakes_`.
     MonotonicTime close_time = kNever;
     SocketAddress address;
   };
@@ -129,8 +132,8 @@ class ClientServer {
   // Descriptors. An entry may outlive its client; serving the successor instead is harmless.
   std::deque<int> read_queue_;
   std::deque<int> write_queue_;
-  // Clients whose first input has arrived, by host. The hosts are served round-robin.
-  std::map<std::string, std::deque<int>> handshake_queues_;
+  // Clients whose first input has arrived. Their hosts are served round-robin.
+  std::map<QueueKey, Client*> queued_handshakes_;
   std::string last_handshake_host_;
   // The descriptors of the clients for which OpenSSL holds the buffers of a handshake, oldest
   // first.

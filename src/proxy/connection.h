@@ -9,7 +9,6 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "base/types.h"
-#include "proxy/burst_tracker.h"
 #include "proxy/connection_id.h"
 #include "proxy/connection_stream.h"
 #include "proxy/resp_parser.h"
@@ -52,13 +51,12 @@ struct Request {
   bool may_execute_later = false;
   // A requeued batch had a known position below `first_known_position`.
   bool had_earlier_window = false;
-  bool may_be_retry = false;  // See BurstTracker.
+  bool is_joinable = false;  // It is in Batcher::joinable_requests_.
   uint32_t charged_bytes = 0;
   uint32_t batch_index = 0;
   uint64_t batch_sequence = 0;
   uint64_t stream_sequence = 0;
   MonotonicTime arrival_time;
-  Position arrival_position;      // The proxy's known position at `arrival_time`.
   Position first_known_position;  // Once requeued: that of its first batch.
   LogIndex first_known_index;     // Likewise.
   Position superseded_position;   // If `is_new_id`: see NewIdProof.
@@ -117,7 +115,11 @@ struct Connection {
   uint32_t request_count = 0;
   uint32_t submitted_count = 0;
   ConnectionStream stream;
-  BurstTracker bursts;
+  // The highest `request_count` so far, or UINT32_MAX once backpressure has paused the connection.
+  uint32_t peak_request_count = 0;
+  // Its pipeline has grown while its replies were late, so the client does not limit its own load.
+  bool is_open_loop = false;
+  MonotonicTime ready_time;  // When `ready_hook` was linked, or a command last committed.
   size_t request_bytes = 0;
 
   ListHook ready_hook;

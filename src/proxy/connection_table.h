@@ -36,6 +36,8 @@ class ConnectionTable {
 
   // False during backpressure, which only a reply to this connection, or its transmission, ends.
   bool accepts_command(const Connection& connection) const;
+  // Of the commands that await their reply.
+  size_t get_request_bytes() const { return request_bytes_; }
   // True when a further replicated command must be refused.
   bool is_queue_full() const { return request_bytes_ >= options_.max_queued_bytes; }
   // True when reads from clients and from the log should be small.

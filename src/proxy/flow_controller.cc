@@ -1,28 +1,43 @@
 #include "proxy/flow_controller.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/coverage.h"
 
 namespace cidrel {
 namespace {
 
-// Random loss must not starve a proxy. This is 14 ms of the busiest proxy's peak load.
-constexpr uint64_t kMinWindowBytesAfterLoss = 128 << 10;
-constexpr uint64_t kWindowBytesAfterTimeouts = 4 << 10;
-// A client that closes sooner has half-closed after its last command, or expects no reply.
-constexpr Duration kMinClientTimeout = 10ms;
-constexpr double kMaxTimeoutShare = 0.25;
-// The window grows by this fraction of the committed bytes.
-constexpr uint64_t kGrowthDivisor = 8;
-// It doubles in each round trip while commits take less than this fraction of the clients' timeout.
-constexpr int kFastGrowthLatencyDivisor = 4;
-constexpr Duration kReductionExpiry = 1s;
-constexpr Duration kMinCommitSampleDuration = 50ms;
-constexpr double kRateSampleWeight = 0.25;
-constexpr uint64_t kMinWindowBytesAfterRetries = 16 << 10;
-// A batch arrives only once each of its datagrams has, and several small ones recover at once.
-constexpr uint64_t kBatchesPerReducedWindow = 4;
+// Scheduling and group commits cause shorter delays without an overload.
+constexpr Duration kMinTargetDelay = 20ms;
+// A command may wait for 2.5 target delays, and its commit may take 1.5.
+constexpr int kTargetDelaysPerRequestTimeout = 8;
+constexpr Duration kSampleDuration = 100ms;
+// The queue of a stall grows for a sample or two, while its clients retry.
+constexpr int kOverloadSampleCount = 4;
+// A queue that loses less than this fraction in a sample would last for seconds.
+constexpr uint64_t kMinShrinkageDivisor = 32;
+// An overload ends this long after the last refusal, when the refused clients have retried.
+constexpr Duration kOverloadExpiry = 500ms;
+
+// A proxy with commands probes the replicas this often, so a longer pause is a stall of its thread.
+constexpr Duration kMaxUpdateInterval = 10ms;
+
+constexpr uint64_t kDatagramPayloadBytes = 1 << 10;
+constexpr uint64_t kMaxBatchBytes = 128 << 10;
+constexpr uint64_t kBatchesPerWindow = 4;
+// Each reduction for latency adds this, so that the proxies' windows converge.
+constexpr uint64_t kWindowIncrementBytes = 4 << 10;
+// A latency that outlasts this many reductions is that of the proxy's own link or processor.
+constexpr int kMaxReductionCount = 8;
+// The window grows by this fraction of the committed bytes, and shrinks by the lost bytes. So the
+// random loss of up to a fifth of the batches does not starve a proxy. Without recent losses or
+// queues, it grows by all committed bytes.
+constexpr uint64_t kGrowthDivisor = 4;
+constexpr uint64_t kSlowGrowthDivisor = 16;
+
+constexpr std::array<std::string_view, 4> kCauseLabels = {
+    R"(cause="no_leader")", R"(cause="max_in_flight")", R"(cause="latency")", R"(cause="loss")"};
 
 // Wake-ups and polling threads cause this much queueing delay at any load.
 constexpr Duration kNormalQueueingDelay = 35us;
@@ -30,127 +45,207 @@ constexpr Duration kNormalQueueingDelay = 35us;
 // it gets no more than this extra spacing (journal/commit-path.md).
 constexpr int kExtraSpacingFactor = 2;
 constexpr Duration kMaxExtraSpacing = 300us;
-constexpr Duration kMaxQueueingSpacing = 5ms;
-// Beyond this many batches in flight, the cluster is stalled or far away. A stall yields no sample
-// of the queueing delay, and its backlog should consist of few large batches too.
-constexpr int64_t kUnspacedBatchCount = 32;
-constexpr Duration kSpacingPerPendingBatch = 4us;
-constexpr Duration kMaxBacklogSpacing = 1ms;
+// While commits are later than this, only a few more batches follow in each commit's time. So a
+// stall or a saturated replica gets few large batches, which cost less for each command.
+constexpr Duration kUnspacedCommitWait = 3ms;
+constexpr int kBatchesPerCommitWait = 4;
 
 // A command waits half the spacing. It also saves time in the queues of client sockets, which the
 // queueing delay does not include.
-Duration compute_spacing(const SubmitLoad& load) {
-  const int64_t excess_count = static_cast<int64_t>(load.pending_count) - kUnspacedBatchCount;
-  const Duration delay = std::max(load.queueing_delay - kNormalQueueingDelay, 0ns);
-  const Duration extra_spacing = std::min(kExtraSpacingFactor * delay, kMaxExtraSpacing);
-  return std::min(delay + extra_spacing, kMaxQueueingSpacing) +
-         std::clamp(excess_count * kSpacingPerPendingBatch, 0ns, kMaxBacklogSpacing);
+Duration compute_queueing_spacing(Duration queueing_delay) {
+  const Duration delay = std::max(queueing_delay - kNormalQueueingDelay, 0ns);
+  return delay + std::min(kExtraSpacingFactor * delay, kMaxExtraSpacing);
+}
+
+uint64_t reduce_size(uint64_t size, uint64_t decrement, uint64_t min_size) {
+  return std::min(size, std::max(size, min_size + decrement) - decrement);
 }
 
 }  // namespace
 
-void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
-                                 uint64_t pending_bytes) {
-  // The losses of one round trip halve the window once.
-  if (send_time < last_loss_reduction_time_) return;
-  CIDREL_PROBE("proxy.window_halved");
-  window_bytes_ = std::min(window_bytes_, std::max(std::min(window_bytes_, pending_bytes) / 2,
-                                                   kMinWindowBytesAfterLoss));
-  last_loss_reduction_time_ = now;
-  // Steady loss must not prolong the preference for new commands.
-  if (!client_timeout_) last_limiting_time_ = now;
+FlowController::FlowController(uint64_t max_window_bytes, const ProxyOptions& options)
+    : max_window_bytes_(max_window_bytes),
+      max_spacing_(options.max_batch_spacing),
+      min_target_delay_(
+          std::min(kMinTargetDelay, options.request_timeout / kTargetDelaysPerRequestTimeout)),
+      target_delay_(min_target_delay_),
+      window_bytes_(max_window_bytes),
+      max_batch_bytes_(kMaxBatchBytes) {}
+
+void FlowController::update_state(MonotonicTime now, const Demand& demand, const SubmitLoad& load) {
+  if (block_cause_) blocked_durations_[static_cast<size_t>(*block_cause_)] += now - update_time_;
+  delay_end_time_ = exclude_own_stall(now);
+  update_time_ = now;
+  pending_bytes_ = load.pending_bytes;
+  known_position_ = demand.known_position;
+  queueing_delay_ = load.queueing_delay;
+  block_cause_.reset();
+  if (demand.has_ready_commands && !load.has_leader) {
+    block_cause_ = BlockCause::kNoLeader;
+  } else if (demand.has_ready_commands && load.pending_bytes >= window_bytes_) {
+    block_cause_ = window_bytes_ == max_window_bytes_ ? BlockCause::kMaxInFlight : window_cause_;
+  }
+  if (now >= queue_sample_.end_time) finish_queue_sample(now, demand.backlog_bytes);
 }
 
-void FlowController::record_timeout(MonotonicTime now, MonotonicTime arrival_time,
-                                    MonotonicTime submit_time) {
-  if (now - arrival_time < kMinClientTimeout) return;
-  timeout_share_ += (1 - timeout_share_) * kOutcomeWeight;
-  // The commands from before the last reduction say nothing about the current window.
-  if (timeout_share_ <= kMaxTimeoutShare || submit_time <= last_timeout_reduction_time_) return;
-  CIDREL_PROBE("proxy.admission_limited");
-  window_bytes_ = std::min(window_bytes_, kWindowBytesAfterTimeouts);
-  client_timeout_ = now - arrival_time;
-  last_timeout_reduction_time_ = last_limiting_time_ = now;
+// A refusal costs the proxy almost as much as a commit. If its own lack of processor time reduced
+// the window or aged the queue, it would soon do nothing but refuse.
+MonotonicTime FlowController::exclude_own_stall(MonotonicTime now) const {
+  return std::min(now, update_time_ + kMaxUpdateInterval);
 }
 
-void FlowController::record_write(MonotonicTime submit_time, Duration latency, bool is_retry) {
-  // Without any queue, a write may wait for its predecessor's commit and for its own.
-  const Duration queue_delay = latency - 2 * base_commit_latency_.value_or(latency);
-  delay_limiter_.record_write(submit_time, queue_delay, is_retry);
+void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes) {
+  if (now - last_refusal_time_ > kOverloadExpiry + 2 * target_delay_) is_overloaded_ = false;
+  // A stall says nothing about the capacity.
+  if (!queue_sample_.has_commit) return;
+  const QueueSample sample = std::exchange(
+      queue_sample_, {now + std::max(kSampleDuration, 2 * target_delay_), backlog_bytes});
+  if (sample.excess_delay <= 0ns && reduction_.sample_count == 0) {
+    standing_sample_count_ = 0;
+  } else if (backlog_bytes + backlog_bytes / kMinShrinkageDivisor < sample.first_backlog_bytes) {
+    standing_sample_count_ = std::max(standing_sample_count_ - 1, 0);
+  } else if (++standing_sample_count_ == kOverloadSampleCount) {
+    CIDREL_PROBE("proxy.admission_limited");
+    standing_sample_count_ = 0;
+    is_overloaded_ = true;
+    last_refusal_time_ = now;
+  }
 }
 
-void FlowController::record_commit(uint64_t payload_bytes, Duration latency) {
-  commit_sample_.byte_count += payload_bytes;
-  commit_sample_.min_latency = std::min(commit_sample_.min_latency.value_or(latency), latency);
-  const bool is_fast = client_timeout_ && latency < *client_timeout_ / kFastGrowthLatencyDivisor;
-  window_bytes_ =
-      std::min(window_bytes_ + payload_bytes / (is_fast ? 1 : kGrowthDivisor), max_window_bytes_);
+void FlowController::record_queue_delay(Duration delay) {
+  queue_sample_.excess_delay += delay - kStandingDelayFactor * target_delay_;
 }
 
-// A pipelined command may have to wait for its predecessor's commit.
-std::optional<Duration> FlowController::get_max_queue_delay() const {
-  const std::optional<Duration> limit = delay_limiter_.get_limit();
-  return limit ? std::optional(*limit + commit_latency_) : std::nullopt;
+void FlowController::record_refusal(MonotonicTime now) { last_refusal_time_ = now; }
+
+void FlowController::record_submission(bool is_batch_full, Duration commit_wait) {
+  const Duration spacing = std::max(compute_queueing_spacing(queueing_delay_),
+                                    (commit_wait - kUnspacedCommitWait) / kBatchesPerCommitWait);
+  spacing_ = is_batch_full ? 0ns : std::min(spacing, max_spacing_);
 }
 
-void FlowController::limit_commit_latency(MonotonicTime now) {
-  // A reduction takes effect after one commit.
-  const Duration duration = now - commit_sample_.start_time;
-  if (!commit_sample_.min_latency ||
-      duration < kMinCommitSampleDuration + *commit_sample_.min_latency) {
+void FlowController::record_commit(MonotonicTime now, MonotonicTime submit_time,
+                                   uint64_t payload_bytes, uint64_t pending_bytes) {
+  // The wait for the end of a stall is no sign of a queue. A reduction may look like a stall.
+  const MonotonicTime wait_start_time =
+      std::max(std::exchange(last_commit_time_, now), submit_time);
+  if (now - wait_start_time > kSampleDuration + target_delay_ && reduction_.sample_count == 0) {
+    stall_end_time_ = now;
+  }
+  const Duration latency =
+      std::max(exclude_own_stall(now) - std::max(submit_time, stall_end_time_), 0ns);
+  queue_sample_.has_commit = true;
+  max_batch_bytes_ =
+      std::min(max_batch_bytes_ + payload_bytes / kSlowGrowthDivisor, kMaxBatchBytes);
+  if (latency <= get_max_commit_latency()) {
+    const bool has_headroom =
+        latency <= target_delay_ / 2 && now - last_loss_time_ > kSampleDuration;
+    const uint64_t divisor = has_headroom                       ? 1
+                             : latency <= target_delay_ * 9 / 8 ? kGrowthDivisor
+                                                                : kSlowGrowthDivisor;
+    window_bytes_ = std::min(window_bytes_ + payload_bytes / divisor, max_window_bytes_);
+  }
+
+  CommitSample& sample = commit_sample_;
+  if (submit_time < sample.min_submit_time) return;
+  if (sample.end_time == kNever) {
+    sample.end_time = now + kSampleDuration;
+    sample.first_position = known_position_;
+  }
+  if (latency <= sample.min_latency) {
+    sample.min_latency = latency;
+    sample.pending_bytes = pending_bytes;
+  }
+  if (now >= sample.end_time) finish_commit_sample(now);
+}
+
+void FlowController::record_resent_commit(MonotonicTime now, uint64_t payload_bytes) {
+  last_commit_time_ = now;
+  queue_sample_.has_commit = true;
+  window_bytes_ = std::min(window_bytes_ + payload_bytes / kGrowthDivisor, max_window_bytes_);
+}
+
+// All proxies see the same queues, so they reduce their windows together, to 3/4 of what commits in
+// the target delay. If that is too high an estimate of the latency without queues, it then falls.
+void FlowController::finish_commit_sample(MonotonicTime now) {
+  const CommitSample sample = std::exchange(commit_sample_, {});
+  if (sample.min_latency <= get_max_commit_latency()) {
+    target_delay_ = std::clamp(sample.min_latency, std::max(min_target_delay_, target_delay_ / 2),
+                               target_delay_);
+    reduction_ = {};
     return;
   }
-  const CommitSample sample = std::exchange(commit_sample_, {.start_time = now});
-  commit_latency_ = *sample.min_latency;
-  base_commit_latency_ = std::min(base_commit_latency_.value_or(commit_latency_), commit_latency_);
-  const Duration max_latency =
-      std::max(delay_limiter_.get_limit().value_or(commit_latency_), 2 * *base_commit_latency_);
-  if (commit_latency_ <= max_latency || window_bytes_ == max_window_bytes_) {
-    const double rate = static_cast<double>(sample.byte_count) / convert_to_seconds(duration);
-    reference_bytes_per_second_ += (rate - reference_bytes_per_second_) * kRateSampleWeight;
+  const double writes_per_second =
+      static_cast<double>(std::max(known_position_, sample.first_position) -
+                          sample.first_position) /
+      convert_to_seconds(now - sample.end_time + kSampleDuration);
+  if (reduction_.sample_count++ == 0) {
+    reduction_ = {1, sample.min_latency, sample.min_latency, sample.pending_bytes,
+                  writes_per_second};
   }
-  if (commit_latency_ <= max_latency) return;
-  // The latency may be that of a slow disk or link, which a smaller window does not lower. So the
-  // window always allows half of the earlier rate. A queue still drains if all proxies do that.
-  const auto half_rate_bytes =
-      static_cast<uint64_t>(reference_bytes_per_second_ / 2 * convert_to_seconds(commit_latency_));
-  const uint64_t scaled_bytes = window_bytes_ * (100 * max_latency / commit_latency_) / 100;
-  window_bytes_ = std::min(window_bytes_,
-                           std::max({scaled_bytes, half_rate_bytes, kMinWindowBytesAfterRetries}));
-  last_limiting_time_ = now;
+  reduction_.min_latency = std::min(reduction_.min_latency, sample.min_latency);
+  // A reduction also has no effect on a queue that other proxies fill, but then the cluster's rate
+  // stays. Taking that queue for a slow disk would let the proxies raise each other's targets.
+  const bool is_cluster_starved = writes_per_second < reduction_.writes_per_second * 2 / 3 &&
+                                  reduction_.min_latency > reduction_.first_latency / 2;
+  if (is_cluster_starved || reduction_.sample_count == kMaxReductionCount) {
+    CIDREL_PROBE("proxy.window_restored");
+    target_delay_ = reduction_.min_latency;
+    window_bytes_ = std::clamp(reduction_.pending_bytes, window_bytes_, max_window_bytes_);
+    reduction_ = {};
+    return;
+  }
+  CIDREL_PROBE("proxy.window_reduced");
+  const double factor =
+      convert_to_seconds(target_delay_ * 3 / 4) / convert_to_seconds(sample.min_latency);
+  const auto bytes = static_cast<uint64_t>(factor * static_cast<double>(sample.pending_bytes));
+  window_bytes_ = std::min(window_bytes_, bytes + kWindowIncrementBytes);
+  window_cause_ = BlockCause::kLatency;
+  commit_sample_.min_submit_time = reduction_time_ = now;
+  min_window_bytes_ = window_bytes_;
 }
 
-void FlowController::update_window(MonotonicTime now, bool has_queued_commands,
-                                   const SubmitLoad& load) {
-  delay_limiter_.update_limit(now);
-  limit_commit_latency(now);
-  if (window_bytes_ == max_window_bytes_ && !client_timeout_) return;
-  if (has_queued_commands && load.pending_bytes >= window_bytes_) last_limiting_time_ = now;
-  if (now - last_limiting_time_ <= kReductionExpiry) return;
-  CIDREL_PROBE("proxy.window_restored");
-  window_bytes_ = max_window_bytes_;
-  client_timeout_.reset();
+void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
+                                 uint64_t payload_bytes) {
+  last_loss_time_ = now;
+  if (send_time >= reduction_time_) {
+    // A loss would have no effect on a window that is mostly unused.
+    window_bytes_ = std::min(window_bytes_, std::max(pending_bytes_, kMaxBatchBytes));
+    min_window_bytes_ = std::max(window_bytes_ / 2, kDatagramPayloadBytes);
+    reduction_time_ = now;
+  }
+  window_bytes_ = reduce_size(window_bytes_, payload_bytes, min_window_bytes_);
+  // A batch arrives only once each of its datagrams has.
+  max_batch_bytes_ = reduce_size(max_batch_bytes_, payload_bytes / 2,
+                                 std::max(payload_bytes / 2, kDatagramPayloadBytes));
+  window_cause_ = BlockCause::kLoss;
 }
 
 MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load) const {
   if (!load.has_leader || load.pending_bytes >= window_bytes_) return kNever;
-  return load.last_submit_time + compute_spacing(load);
+  return load.last_submit_time + spacing_;
 }
 
 uint64_t FlowController::get_target_batch_bytes() const {
-  const bool is_reduced =
-      window_bytes_ < max_window_bytes_ || client_timeout_ || delay_limiter_.get_limit();
-  return is_reduced ? window_bytes_ / kBatchesPerReducedWindow : kMaxPayloadBytes;
+  return std::clamp(window_bytes_ / kBatchesPerWindow, kDatagramPayloadBytes, max_batch_bytes_);
 }
 
-void FlowController::report_metrics(MetricSink& sink, const SubmitLoad& load) const {
+void FlowController::report_metrics(MetricSink& sink) const {
   sink.add_gauge({"proxy_window_bytes", "Bound on the batches in flight."},
                  static_cast<double>(window_bytes_));
-  sink.add_gauge({"proxy_admission_limited",
-                  "1 while timeouts or retries have made the proxy limit the commands in flight."},
-                 prefers_newest_commands() || get_max_queue_delay() ? 1 : 0);
+  sink.add_gauge({"proxy_target_delay_seconds", "Queueing delay that an overloaded proxy allows."},
+                 convert_to_seconds(target_delay_));
+  sink.add_gauge(
+      {"proxy_admission_limited", "1 while the proxy refuses commands that have waited."},
+      is_overloaded_ ? 1 : 0);
+  for (size_t index = 0; index < kCauseLabels.size(); ++index) {
+    sink.add_duration_counter(
+        {"admission_blocked_seconds_total",
+         "Time in which the proxy could not submit its queued commands.", kCauseLabels[index]},
+        blocked_durations_[index]);
+  }
   sink.add_gauge({"proxy_batch_spacing_seconds", "Least time between two batches."},
-                 convert_to_seconds(compute_spacing(load)));
+                 convert_to_seconds(spacing_));
 }
 
 }  // namespace cidrel

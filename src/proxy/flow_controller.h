@@ -1,79 +1,122 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
 #include "base/metrics.h"
+#include "config/proxy_options.h"
 #include "protocol/client/submitter.h"
-#include "proxy/queue_delay_limiter.h"
 
 namespace cidrel {
 
-// Decides when a proxy submits a batch, and how large it is (journal/flow-control.md). It has two
-// controls, and neither delays anything unless a resource is saturated:
+// A proxy's admission and congestion control (journal/flow-control.md). It delays and refuses
+// nothing unless a resource is saturated. Its limits are multiples of one *target delay*: 20 ms, or
+// the latency of a commit without queues if that is longer.
 //
-// - The window bounds the bytes in flight. A loss halves it. Many timeouts reduce it to a minimum,
-//   because a submitted command cannot be recalled: once the replicas' queues are longer than the
-//   clients' timeouts, they work only for clients that have left, whose retries keep them long.
-//   While retries limit the queueing delay, commits that are slower than that limit reduce it too.
-// - The spacing is the least time between two batches. Fewer and larger batches relieve whatever
-//   limits the packet rate.
+// - The window bounds the bytes in flight, so that a backlog waits in the proxy, where it can be
+//   refused. Commits raise it, losses lower it, and a standing commit latency resets it.
+// - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit.
+//   It then refuses the commands that have waited for the target delay. So the backlog of a stall
+//   is served, and no queue stays long enough for retries to multiply the load.
 class FlowController {
  public:
-  explicit FlowController(uint64_t max_window_bytes)
-      : max_window_bytes_(max_window_bytes), window_bytes_(max_window_bytes) {}
+  struct Demand {
+    uint64_t backlog_bytes = 0;  // Of the commands that are queued or in flight.
+    bool has_ready_commands = false;
+    Position known_position;  // It grows with the writes of all proxies.
+  };
 
-  // A batch that was sent at `send_time` is lost.
-  void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t pending_bytes);
-  // A command that was submitted at `submit_time` has lost its client or reached the request
-  // timeout.
-  void record_timeout(MonotonicTime now, MonotonicTime arrival_time, MonotonicTime submit_time);
-  // A command has been answered while its client was waiting.
-  void record_reply() { timeout_share_ -= timeout_share_ * kOutcomeWeight; }
-  // A write has committed, `latency` after its arrival. `is_retry`: so has another attempt since
-  // then.
-  void record_write(MonotonicTime submit_time, Duration latency, bool is_retry);
-  void record_commit(uint64_t payload_bytes, Duration latency);
-  // Restores a window that has delayed no command for a second. Call it before each decision.
-  void update_window(MonotonicTime now, bool has_queued_commands, const SubmitLoad& load);
+  FlowController(uint64_t max_window_bytes, const ProxyOptions& options);
+
+  // Call it before each decision.
+  void update_state(MonotonicTime now, const Demand& demand, const SubmitLoad& load);
+  // A command has left the queue after `delay`.
+  void record_queue_delay(Duration delay);
+  // `commit_wait` is the age of the oldest batch that follows the newest committed one.
+  void record_submission(bool is_batch_full, Duration commit_wait);
+  // `pending_bytes` were in flight just after the batch's submission.
+  void record_commit(MonotonicTime now, MonotonicTime submit_time, uint64_t payload_bytes,
+                     uint64_t pending_bytes);
+  // The same for a batch that was lost before, whose latency is not that of the queues.
+  void record_resent_commit(MonotonicTime now, uint64_t payload_bytes);
+  void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes);
+  void record_refusal(MonotonicTime now);
 
   // It is kNever until a message changes `load`.
   MonotonicTime get_next_submit_time(const SubmitLoad& load) const;
-  // The size at which a batch ends. Its last connection's commands may exceed it.
+  uint64_t get_window_bytes() const { return window_bytes_; }
+  // The size at which a batch ends. Its last command may exceed it.
   uint64_t get_target_batch_bytes() const;
-  // The clients that have waited longest would time out before their replies.
-  bool prefers_newest_commands() const { return client_timeout_.has_value(); }
-  // A new command that has been queued for longer must be refused.
-  std::optional<Duration> get_max_queue_delay() const;
-  // Execution skips the segments in flight behind a retry, and they would commit again.
-  bool allows_dependent_segments() const { return !delay_limiter_.has_redundant_writes(); }
-  void report_metrics(MetricSink& sink, const SubmitLoad& load) const;
+  Duration get_target_delay() const { return target_delay_; }
+  Duration get_max_commit_latency() const { return target_delay_ * 3 / 2; }
+  // The time of update_state(), less a stall of this thread just before it.
+  MonotonicTime get_delay_end_time() const { return delay_end_time_; }
+  bool is_overloaded() const { return is_overloaded_; }
+  void report_metrics(MetricSink& sink) const;
 
  private:
-  static constexpr double kOutcomeWeight = 1.0 / 16;
+  // A mean queueing delay above this multiple of the target delay is a standing one.
+  static constexpr int kStandingDelayFactor = 2;
 
+  enum class BlockCause : uint8_t { kNoLeader, kMaxInFlight, kLatency, kLoss };
+
+  // The fastest of the batches that commit in one period.
   struct CommitSample {
-    MonotonicTime start_time;
-    uint64_t byte_count = 0;
-    std::optional<Duration> min_latency;
+    MonotonicTime min_submit_time;  // Earlier batches do not show the effect of a reduction.
+    MonotonicTime end_time = kNever;
+    Duration min_latency = Duration::max();
+    uint64_t pending_bytes = 0;
+    Position first_position;
+  };
+  // Consecutive samples that have each reduced the window.
+  struct Reduction {
+    int sample_count = 0;
+    Duration min_latency{};
+    // These are of the first sample.
+    Duration first_latency{};
+    uint64_t pending_bytes = 0;
+    double writes_per_second = 0;
+  };
+  struct QueueSample {
+    MonotonicTime end_time;
+    uint64_t first_backlog_bytes = 0;
+    Duration excess_delay{};  // Positive if the delay is a standing one.
+    bool has_commit = false;
   };
 
-  // Shortens the replicas' queues to the limit of `delay_limiter_`.
-  void limit_commit_latency(MonotonicTime now);
+  MonotonicTime exclude_own_stall(MonotonicTime now) const;
+  void finish_commit_sample(MonotonicTime now);
+  void finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes);
 
   const uint64_t max_window_bytes_;
+  const Duration max_spacing_;
+  const Duration min_target_delay_;
+  Duration target_delay_;
   uint64_t window_bytes_;
-  MonotonicTime last_limiting_time_;  // The window was reduced, or delayed a command.
-  MonotonicTime last_loss_reduction_time_;
-  MonotonicTime last_timeout_reduction_time_;
-  double timeout_share_ = 0;  // A moving average over the outcomes of submitted commands.
-  std::optional<Duration>
-      client_timeout_;  // Set from a reduction by timeouts until the window is restored.
-  QueueDelayLimiter delay_limiter_;
+  uint64_t max_batch_bytes_;
+  bool is_overloaded_ = false;
+  BlockCause window_cause_ = BlockCause::kMaxInFlight;  // Of the last reduction.
+  std::optional<BlockCause> block_cause_;               // Since `update_time_`.
+  int standing_sample_count_ = 0;
+  MonotonicTime update_time_;
+  MonotonicTime delay_end_time_;
+  uint64_t pending_bytes_ = 0;  // At `update_time_`.
+  Duration queueing_delay_{};   // At `update_time_`.
+  Duration spacing_{};          // After the last batch.
   CommitSample commit_sample_;
-  Duration commit_latency_{};                    // The minimum of the previous sample.
-  std::optional<Duration> base_commit_latency_;  // The minimum of all samples.
-  double reference_bytes_per_second_ = 0;  // Averages the samples before the current reductions.
+  QueueSample queue_sample_;
+  Reduction reduction_;
+  // The losses of batches that were sent before `reduction_time_` leave `min_window_bytes_`. So
+  // those of one round trip at most halve the window.
+  MonotonicTime reduction_time_;
+  uint64_t min_window_bytes_ = 0;
+  Position known_position_;
+  MonotonicTime last_commit_time_;
+  MonotonicTime last_loss_time_;
+  MonotonicTime stall_end_time_;
+  MonotonicTime last_refusal_time_;
+  std::array<Duration, 4> blocked_durations_{};  // Indexed by BlockCause.
 };
 
 }  // namespace cidrel

@@ -43,7 +43,7 @@ class ProxyCore::Implementation {
         commands(state_machine),
         catalog(commands),
         connections(options, std::bind_front(&Implementation::detach_connection, this)),
-        flow(protocol_options.max_in_flight_bytes),
+        flow(protocol_options.max_in_flight_bytes, options),
         batcher(options, identity.incarnation, commands, connections, flow,
                 [this](Connection& connection, Position tail) {
                   if (reauthorize_log_read(connection)) {
@@ -255,8 +255,6 @@ void ProxyCore::set_tls_input_bytes(ClockReading now, ConnectionId id, size_t si
 }
 
 void ProxyCore::handle_input_end(ClockReading now, ConnectionId id) {
-  implementation_->set_time(now.monotonic);
-  implementation_->batcher.record_input_end(get_connection(id));
   get_connection(id).has_input_ended = true;
   handle_peer_close(now, id);
 }
@@ -354,7 +352,7 @@ ProxyStatus ProxyCore::get_status() const { return implementation_->get_status()
 void ProxyCore::report_metrics(MetricSink& sink) const {
   implementation_->connections.report_metrics(sink);
   implementation_->batcher.report_metrics(sink);
-  implementation_->flow.report_metrics(sink, implementation_->submitter.get_load());
+  implementation_->flow.report_metrics(sink);
   implementation_->log_reader.report_metrics(sink);
   implementation_->submitter.report_metrics(sink);
 }

@@ -89,6 +89,17 @@ void fail_during_catch_up(Cluster& cluster, Workload& workload) {
   cluster.start_all();
 }
 
+void slow_down_all_commits(Cluster& cluster, Workload& workload) {
+  Random& random = cluster.get_world().get_random();
+  const RuleId rule =
+      cluster.get_network().add_rule({.sources = kAllProxies,
+                                      .action = LinkRule::Action::kDelay,
+                                      .delay = random.draw_log_uniform(30ms, 90ms)});
+  cluster.get_world().run_for(2s);
+  cluster.get_network().remove_rule(rule);
+  workload.require_progress(100);
+}
+
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload,
                                  DiskOperator& disk_operator) {
   World& world = cluster.get_world();

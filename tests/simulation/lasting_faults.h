@@ -15,6 +15,8 @@ void fill_logs_with_uncommitted_entries(Cluster& cluster, Workload& workload);
 // Up to f replicas miss a part of the log. While they fetch it from slow disks, others crash, so
 // that commits need them. The caller's random faults then meet their gaps.
 void fail_during_catch_up(Cluster& cluster, Workload& workload);
+// Commits take longer than the proxies' target delay. Their flow control must recover afterwards.
+void slow_down_all_commits(Cluster& cluster, Workload& workload);
 // With f replicas down, others stop cleanly and reboot in turn. Each must return without an
 // operator.
 void reboot_beside_down_replicas(Cluster& cluster, Workload& workload, DiskOperator& disk_operator);

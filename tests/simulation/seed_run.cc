@@ -446,6 +446,7 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
     if (!world.get_violation()) require_majority_progress(cluster, workload, disk_operator);
     if (!world.get_violation()) require_full_recovery(cluster, workload, disk_operator);
   }
+  if (!world.get_violation() && random.draw_chance(0.15)) slow_down_all_commits(cluster, workload);
   return finish_run(cluster, workload, faults, damage_counter);
 }
 

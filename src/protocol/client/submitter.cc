@@ -91,6 +91,8 @@ Submitter::PendingBatch& Submitter::add_batch(uint64_t sequence) {
 Submitter::PendingMap::iterator Submitter::erase_batch(PendingMap::iterator batch) {
   const PendingBatch& content = batch->second;
   pending_bytes_ -= content.payload.size();
+  if (content.awaits_resend) lost_bytes_ -= content.payload.size();
+  if (std::exchange(awaits_window_, false)) next_resend_time_ = now_.monotonic;
   if (spare_nodes_.size() == kMaxSpareNodeCount ||
       content.payload.capacity() + content.tracker.get_results().capacity() > kMaxSpareNodeBytes) {
     return pending_.erase(batch);
@@ -153,6 +155,7 @@ size_t Submitter::get_max_forwarded_bytes() const {
 
 void Submitter::send_batch(uint64_t sequence, PendingBatch& batch, ReplicaMask destinations) {
   batch.send_time = now_.monotonic;
+  if (std::exchange(batch.awaits_resend, false)) lost_bytes_ -= batch.payload.size();
   if (!batch.zone_relay)
     destinations &= ~monitor_.get_far_behind_replicas() | get_mask(get_leader());
   if (relay_) destinations |= get_mask(*relay_);
@@ -236,7 +239,7 @@ void Submitter::refuse_log() {
 void Submitter::enter_log() {
   // Their clients chose these commands by what they had read from the previous log.
   pending_.clear();
-  pending_bytes_ = 0;
+  pending_bytes_ = lost_bytes_ = 0;
   outbox_.set_log_id(get_log_id());
   known_position_ = {};
   disk_marks_ = {};
@@ -395,11 +398,31 @@ void Submitter::choose_routes() {
   zone_relay_ = monitor_.choose_zone_relay(now_.monotonic, get_leader());
 }
 
+bool Submitter::is_batch_lost(uint64_t sequence, const PendingBatch& batch) const {
+  const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
+  return batch.send_time < answer.send_time && sequence < answer.first_buffered_sequence;
+}
+
+// A follower that has not answered may only be lagging, which says nothing about the link.
+void Submitter::report_losses() {
+  for (auto& [sequence, batch] : pending_) {
+    if (batch.awaits_resend || batch.timer.get_due_time() > now_.monotonic ||
+        batch.tracker.has_result() || !is_batch_lost(sequence, batch) ||
+        batch.responder.value_or(get_leader()) != get_leader()) {
+      continue;
+    }
+    batch.awaits_resend = true;
+    lost_bytes_ += batch.payload.size();
+    listener_.handle_loss(sequence, batch.send_time);
+  }
+}
+
 // A timeout alone never resends a payload: it cannot tell a loss from a slow replica, and copies
 // would slow that replica further. It sends a probe, whose answer tells the two apart.
 void Submitter::resend_overdue_batches() {
   const MonotonicTime now = now_.monotonic;
   next_resend_time_ = kNever;
+  report_losses();
   int resend_count = 0;
   ReplicaMask probed_replicas = 0;
   for (auto& [sequence, batch] : pending_) {
@@ -418,14 +441,16 @@ void Submitter::resend_overdue_batches() {
         sequence == pending_.begin()->first &&
         now - batch.send_time >
             release_delay_ + kVoteTimeout + std::ssize(batch.payload) * kVoteTimeoutPerByte;
-    const Answer& answer = answers_[batch.zone_relay.value_or(get_leader())];
-    const bool is_lost =
-        batch.send_time < answer.send_time && sequence < answer.first_buffered_sequence;
+    const bool is_lost = is_batch_lost(sequence, batch);
     const bool needs_new_route =
         batch.zone_relay &&
         (is_lost ? relay_.has_value() : detect_zone_relay_failure(*batch.zone_relay));
-    if (needs_new_route || (is_lost && (!has_result || lacks_votes))) {
-      if (is_lost && !has_result) listener_.handle_loss(batch.send_time, pending_bytes_);
+    // A first resend cannot sustain a congestion, and the others may wait for the oldest batch.
+    const bool fits_window = !batch.awaits_resend || batch.timer.get_attempt_count() == 0 ||
+                             sequence == pending_.begin()->first ||
+                             pending_bytes_ - lost_bytes_ < listener_.get_window_bytes();
+    awaits_window_ |= is_lost && !fits_window;
+    if (needs_new_route || (is_lost && fits_window && (!has_result || lacks_votes))) {
       const bool is_first_loss = !has_result && batch.timer.get_attempt_count() == 0;
       if (batch.responder.value_or(get_leader()) != get_leader()) {
         CIDREL_PROBE("protocol.responder_bypassed");

@@ -20,8 +20,10 @@ class CommitListener {
   virtual ~CommitListener() = default;
   // Called at most once for each batch. It must not call Submitter::submit or Submitter::abandon.
   virtual void handle_commit(uint64_t sequence, ByteView results, CommitPath path) = 0;
-  // A batch that was sent at `send_time`, or its result, is lost. The submitter sends it again.
-  virtual void handle_loss(MonotonicTime /*send_time*/, uint64_t /*pending_bytes*/) {}
+  // A copy of a batch, or its result, is lost.
+  virtual void handle_loss(uint64_t /*sequence*/, MonotonicTime /*send_time*/) {}
+  // A batch that is lost again waits until fewer bytes are pending and not known to be lost.
+  virtual uint64_t get_window_bytes() const { return UINT64_MAX; }
 };
 
 // What flow control needs to know.
@@ -110,6 +112,7 @@ class Submitter {
     std::optional<uint8_t> zone_relay;
     bool has_large_results = false;  // They do not fit those of a relay's group.
     bool follows_slow_commit = false;
+    bool awaits_resend = false;  // Its newest copy is lost.
     MonotonicTime submit_time;
     MonotonicTime send_time;  // Of the newest copy.
     CommitTracker tracker;
@@ -144,6 +147,8 @@ class Submitter {
   void record_answer(const Reply& reply);
   bool detect_zone_relay_failure(ReplicaIndex zone_relay);
   void choose_routes();
+  bool is_batch_lost(uint64_t sequence, const PendingBatch& batch) const;
+  void report_losses();
   void resend_overdue_batches();
   void send_probes(bool is_idle);
   void send_probe(ReplicaMask destinations, bool needs_sync, bool includes_marks = false);
@@ -185,6 +190,8 @@ class Submitter {
   PendingMap pending_;
   std::vector<PendingMap::node_type> spare_nodes_;  // They save three allocations a batch.
   uint64_t pending_bytes_ = 0;
+  uint64_t lost_bytes_ = 0;     // Of the batches that await a resend.
+  bool awaits_window_ = false;  // A lost batch did not fit the listener's window.
   MonotonicTime last_submit_time_;
   MonotonicTime last_probe_time_;
   Duration idle_probe_interval_ = kIdleProbeInterval;

@@ -102,7 +102,7 @@ TEST_P(OverloadScenario, RetriesAfterAnOutageDoNotSustainIt) {
   stall_disks_for(1s);
   EXPECT_GT(count_replies_during(2s), 1500u);
   EXPECT_GT(count_replies_during(1s), 1200u);
-  EXPECT_GT(count_probe_hits("proxy.admission_limited"), 0u);
+  EXPECT_GT(count_probe_hits("proxy.retry_coalesced"), 0u);
 }
 
 TEST_P(OverloadScenario, RequestTimeoutsAfterAnOutageDoNotSustainIt) {

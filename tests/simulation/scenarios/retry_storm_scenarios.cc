@@ -1,7 +1,5 @@
 // Open-loop clients that retry on another proxy without closing their connections.
 
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <functional>
 
@@ -21,6 +19,7 @@ class RetryStormScenario : public Scenario {
     size_t connection_index = 0;
     int pending_count = 0;
     bool is_acknowledged = false;
+    bool has_retry_timer = false;
   };
   struct Outcomes {
     int64_t acknowledged_count = 0;
@@ -73,6 +72,13 @@ class RetryStormScenario : public Scenario {
       }
     }
   }
+  void wait_for_replies() {
+    wait_until("all replies", [&] { return commands_by_attempt_.empty(); }, 10s);
+  }
+  // The clients stop retrying the commands that they have sent so far.
+  void abandon_commands() {
+    for (Command& command : commands_) command.is_acknowledged = true;
+  }
   void expect_no_refusal_after_duplicates(int write_count,
                                           const std::vector<size_t>& connection_indexes) {
     retry_timeout_.reset();
@@ -91,7 +97,7 @@ class RetryStormScenario : public Scenario {
     start_cluster_on_slow_disks();
     for (int pipeline_index = 0; pipeline_index < 3; ++pipeline_index) {
       send_pipeline(800, 1000, connection_indexes);
-      wait_until("the pipeline's replies", [&] { return commands_by_attempt_.empty(); }, 10s);
+      wait_for_replies();
     }
     EXPECT_EQ(outcomes_.error_count, 0);
     EXPECT_EQ(outcomes_.acknowledged_count, 2400);
@@ -100,9 +106,9 @@ class RetryStormScenario : public Scenario {
     start_cluster_on_slow_disks();
     ASSERT_EQ(offer_load(800, 1s).retry_count, 0);
     offer_load(2400, 2s);
-    offer_load(800, 4s);
-    // The backlog has up to 4,500 commands, and only 400/s of the capacity are spare.
-    EXPECT_GT(offer_load(800, 4s).acknowledged_count, 4000);
+    // The backlog has about 2,400 commands, and 400/s of the capacity are spare.
+    offer_load(800, 8s);
+    EXPECT_LT(std::ranges::count(commands_, false, &Command::is_acknowledged), 200);
     offer_load(800, 12s);
     const Outcomes outcomes = offer_load(800, 1s);
     EXPECT_EQ(outcomes.retry_count, 0);
@@ -110,21 +116,21 @@ class RetryStormScenario : public Scenario {
     EXPECT_TRUE(
         std::ranges::all_of(commands_.begin(), commands_.end() - 100, &Command::is_acknowledged));
   }
-  // An expected failure: see journal/bugs/overload_outlasts_its_cause.md.
-  void expect_backlog_only_with_retries(Duration retry_timeout,
-                                        const std::function<void()>& offer_peak_and_base_load) {
+  void expect_no_lasting_backlog(Duration retry_timeout,
+                                 const std::function<void()>& offer_peak_and_base_load) {
     retry_timeout_.reset();
     offer_peak_and_base_load();
     ASSERT_LT(std::ranges::count(commands_, false, &Command::is_acknowledged), 200);
     retry_timeout_ = retry_timeout;
     offer_peak_and_base_load();
     const int64_t backlog_count = std::ranges::count(commands_, false, &Command::is_acknowledged);
-    EXPECT_NONFATAL_FAILURE(EXPECT_LT(backlog_count, 200), "backlog_count");
+    EXPECT_LT(backlog_count, 200);
   }
 
   std::optional<Duration> retry_timeout_ = 150ms;
   bool is_reading_ = false;
   bool is_stopped_ = false;
+  Outcomes outcomes_;
 
  private:
   ProxyHost& get_proxy_of(size_t connection_index) {
@@ -152,6 +158,7 @@ class RetryStormScenario : public Scenario {
                                                  command.bytes)] = &command;
   }
   void schedule_retry(Command& command, Duration delay) {
+    command.has_retry_timer = true;
     const Duration jitter = delay * world_.get_random().draw_between(0, 25) / 100;
     world_.get_scheduler().schedule_after(delay + jitter, [this, &command, delay] {
       if (command.is_acknowledged || is_stopped_) return;
@@ -165,6 +172,8 @@ class RetryStormScenario : public Scenario {
     --command.pending_count;
     if (!check::get_error_code(attempt.reply).empty()) {
       ++outcomes_.error_count;
+      // A client without a timeout still retries after an error, as docs/commands.md requires.
+      if (!command.has_retry_timer) schedule_retry(command, 150ms);
     } else if (!std::exchange(command.is_acknowledged, true)) {
       ++outcomes_.acknowledged_count;
     }
@@ -173,7 +182,6 @@ class RetryStormScenario : public Scenario {
   std::vector<std::shared_ptr<Connection>> connections_;
   std::map<const Attempt*, Command*> commands_by_attempt_;
   std::deque<Command> commands_;
-  Outcomes outcomes_;
 };
 INSTANTIATE_TEST_SUITE_P(, RetryStormScenario, testing::Values(1, 2),
                          testing::PrintToStringParamName());
@@ -189,32 +197,32 @@ TEST_P(RetryStormScenario, QueuesInTheReplicasEndAfterThePeak) {
   expect_recovery_after_peak();
 }
 
-TEST_P(RetryStormScenario, KnownIssueRetriesOfReadsProlongAnOverload) {
+TEST_P(RetryStormScenario, RetriesOfReadsDoNotProlongAnOverload) {
   is_reading_ = true;
   options_.replica.protocol.max_in_flight_bytes = 32 << 10;
   start_cluster_on_slow_disks();
   for (ReplicaHost& replica : cluster_->get_replicas()) replica.get_disk().set_latency(40ms, 5us);
-  expect_backlog_only_with_retries(500ms, [&] {
+  expect_no_lasting_backlog(500ms, [&] {
     offer_load(4000, 2s);
     offer_load(800, 10s);
   });
 }
 
-TEST_P(RetryStormScenario, KnownIssueBacklogOutlastsAPeakNearTheCapacity) {
+TEST_P(RetryStormScenario, BacklogEndsAfterAPeakNearTheCapacity) {
   options_.replica.protocol.max_in_flight_bytes = 32 << 10;
   start_cluster_on_slow_disks();
-  expect_backlog_only_with_retries(150ms, [&] {
+  expect_no_lasting_backlog(150ms, [&] {
     offer_load(2400, 1s);
     offer_load(1000, 6s);
   });
 }
 
-TEST_P(RetryStormScenario, KnownIssueRetriesInFullPipelinesProlongAnOverload) {
+TEST_P(RetryStormScenario, RetriesInFullPipelinesDoNotProlongAnOverload) {
   options_.replica.protocol.max_in_flight_bytes = 32 << 10;
   options_.proxy.max_pipelined_commands = 8;
   start_cluster_on_slow_disks();
   // With the default limit on pipelines, this backlog ends.
-  expect_backlog_only_with_retries(150ms, [&] {
+  expect_no_lasting_backlog(150ms, [&] {
     offer_load(2400, 1s);
     offer_load(800, 7s);
   });
@@ -222,13 +230,30 @@ TEST_P(RetryStormScenario, KnownIssueRetriesInFullPipelinesProlongAnOverload) {
   world_.run_for(20s);
 }
 
-TEST_P(RetryStormScenario, BacklogOfClientsThatDoNotRetryIsNotRefused) {
+TEST_P(RetryStormScenario, TwiceTheCapacityCommitsNineTenthsOfItAndLeavesNoQueue) {
+  start_cluster_on_slow_disks();
+  send_pipeline(1500, 1000, {0});
+  const MonotonicTime start_time = world_.get_time();
+  wait_for_replies();
+  ASSERT_EQ(outcomes_.error_count, 0);
+  const auto capacity = static_cast<int>(1500s / (world_.get_time() - start_time));
+
+  EXPECT_GT(offer_load(2 * capacity, 5s).acknowledged_count, 5 * capacity * 9 / 10);
+  abandon_commands();
+  offer_load(capacity / 2, 1s);
+  const Outcomes outcomes = offer_load(capacity / 2, 1s);
+  EXPECT_EQ(outcomes.retry_count, 0);
+  EXPECT_EQ(outcomes.error_count, 0);
+}
+
+TEST_P(RetryStormScenario, BacklogThatShrinksIsNotRefused) {
   retry_timeout_.reset();
   start_cluster_on_slow_disks();
-  EXPECT_EQ(offer_load(2400, 3s).error_count, 0);
-  const Outcomes outcomes = offer_load(100, 2s);
+  offer_load(700, 1s);
+  for (ReplicaHost& replica : cluster_->get_replicas()) replica.pause_for(900ms);
+  const Outcomes outcomes = offer_load(700, 4s);
   EXPECT_EQ(outcomes.error_count, 0);
-  EXPECT_GT(outcomes.acknowledged_count, 2000);
+  EXPECT_GT(outcomes.acknowledged_count, 2750);
 }
 
 TEST_P(RetryStormScenario, DuplicatesInSmallPipelinesCauseNoRefusalOfOtherClients) {

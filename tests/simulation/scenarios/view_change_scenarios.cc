@@ -124,6 +124,7 @@ class LongLogScenario : public Scenario {
     options_.replica.protocol.fixed_release_delay = 1ms;
     options_.replica.protocol.leader_timeout = 4s;
     options_.proxy.request_timeout = 60s;
+    options_.proxy.max_batch_spacing = 0ns;
     // With the tiny prefixes, some of the counted credits would be deferred.
     options_.replica.dedup.collision_prefix_bits = DedupOptions().collision_prefix_bits;
     options_.replica.dedup.last_tier_prefix_bits = DedupOptions().last_tier_prefix_bits;

@@ -122,6 +122,15 @@ TEST_F(BatchingTest, DeepPipelinesLeaveRoomForOthersAndRespectThePayloadLimit) {
   }
 }
 
+TEST_F(BatchingTest, OnePollFillsTheWindow) {
+  start_proxy();
+  const ConnectionId id = connect_client();
+  for (int index = 0; index < 500; ++index)
+    send_command(id, {"LOG.APPEND", std::to_string(index), Bytes(1000, 'x')});
+  proxy_->poll(scheduler_.read_clock());
+  EXPECT_EQ(collect_metric_table(*proxy_).at("proxy_in_flight_batches"), 4);
+}
+
 TEST_F(BatchingTest, SegmentAtThePayloadLimitIsNeverEmpty) {
   start_proxy();
   std::array<ConnectionId, 4> ids;
@@ -303,15 +312,16 @@ TEST_F(BatchingTest, EachCommandTimesOutByItsOwnArrivalAndIsThenAbandoned) {
   const ConnectionId id = connect_client();
   is_proxy_connected_ = false;
   send_command(id, {"LOG.APPEND", "a", ""});
-  EXPECT_EQ(receive_bytes(id, 1s), "");
+  EXPECT_EQ(receive_bytes(id, 900ms), "");
   send_command(id, {"LOG.READ", "1", "1"});
   send_command(id, {"PING"});
-  EXPECT_EQ(receive_bytes(id, 3999ms), "");
+  EXPECT_EQ(receive_bytes(id, 4099ms), "");
   EXPECT_THAT(receive_bytes(id, 2ms), MatchesRegex("-TIMEOUT [^\n]*5000 ms[^\n]*\n"));
   EXPECT_THAT(receive_bytes(id, 1s), MatchesRegex("-TIMEOUT [^\n]*\n\\+PONG\r\n"));
   is_proxy_connected_ = true;
+  scheduler_.run_for(100ms);
   send_command(id, {"LOG.TAIL"});
-  EXPECT_EQ(receive_bytes(id, 2s), ":0\r\n");
+  EXPECT_EQ(receive_bytes(id), ":0\r\n");
 }
 
 TEST_F(BatchingTest, CommandThatIsAboutToTimeOutIsRefusedAndNeverSubmitted) {
@@ -405,30 +415,51 @@ TEST_F(BatchingTest, PipelineOfAlternatingReadsAndWritesTakesOneBatch) {
   EXPECT_EQ(list_batches().size(), 1u);
 }
 
-TEST_F(BatchingTest, AdmissionLimitServesANewCommandBeforeOlderPipelines) {
+TEST_F(BatchingTest, RetryOfAnOverdueWriteSharesItsCommitAndKeepsItsConnectionsOrder) {
   start_proxy();
+  const std::array ids = {connect_client(), connect_client(), connect_client(), connect_client()};
   is_proxy_connected_ = false;
-  for (int index = 0; index < 8; ++index) {
-    const ConnectionId id = connect_client();
-    send_command(id, {"LOG.APPEND", "abandoned", ""});
-    scheduler_.run_for(30ms);
-    close_client(id);
-  }
+  send_command(ids[0], {"LOG.APPEND", "a", "x"});
+  send_command(ids[0], {"LOG.TAIL"});
+  scheduler_.run_for(150ms);
+  close_client(ids[0]);
+  send_command(ids[1], {"LOG.APPEND", "a", "x"});
+  send_command(ids[1], {"LOG.APPEND", "b", "x"});
+  send_command(ids[2], {"LOG.APPEND", "a", "other"});
+  send_command(ids[3], {"LOG.TAIL"});
+  scheduler_.run_for(1ms);
   is_proxy_connected_ = true;
-  scheduler_.run_for(200ms);
+  EXPECT_EQ(receive_bytes(ids[1], 1s), ":1\r\n:3\r\n");
+  EXPECT_THAT(list_batches(), ElementsAre(ElementsAre("a", "LOG.TAIL"),
+                                          ElementsAre("a", "LOG.TAIL"), ElementsAre("b")));
+}
 
-  for (int connection_index = 0; connection_index < 50; ++connection_index) {
-    const ConnectionId id = connect_client();
-    for (int index = 0; index < 10; ++index) {
-      send_command(id, {"LOG.APPEND", "backlog", Bytes(20'000, 'x')});
-    }
-  }
-  scheduler_.run_for(1us);
-  const size_t earlier_batch_count = get_application().batches.size();
-  send_command(connect_client(), {"LOG.APPEND", "new", ""});
-  scheduler_.run_for(1s);
-  // One batch was in flight already.
-  EXPECT_EQ(get_application().batches.at(earlier_batch_count + 1).commands.front(), "new");
+TEST_F(BatchingTest, CoalescedRetryTimesOutByItsOwnArrival) {
+  start_proxy();
+  const std::array ids = {connect_client(), connect_client()};
+  is_proxy_connected_ = false;
+  send_command(ids[0], {"LOG.APPEND", "a", ""});
+  scheduler_.run_for(150ms);
+  send_command(ids[1], {"LOG.APPEND", "a", ""});
+  EXPECT_EQ(receive_bytes(ids[1], 4999ms), "");
+  EXPECT_THAT(receive_bytes(ids[1], 2ms), StartsWith("-TIMEOUT "));
+  EXPECT_EQ(collect_metric_table(*proxy_).at("proxy_coalesced_commands_total"), 1);
+}
+
+TEST_F(BatchingTest, ProxyWithoutAQuorumRefusesNewCommandsOnceOneHasWaitedForASecond) {
+  start_proxy();
+  const std::array ids = {connect_client(), connect_client()};
+  is_proxy_connected_ = false;
+  send_command(ids[0], {"LOG.TAIL"});
+  scheduler_.run_for(1100ms);
+  send_command(ids[1], {"LOG.APPEND", "a", ""});
+  EXPECT_THAT(receive_bytes(ids[1], 1ms), MatchesRegex("-OVERLOADED .*no leader answers.*"));
+  send_command(ids[0], {"LOG.APPEND", "b", ""});
+  EXPECT_THAT(receive_bytes(ids[0], 1ms), MatchesRegex("-TIMEOUT [^\n]*\n-OVERLOADED [^\n]*\n"));
+  is_proxy_connected_ = true;
+  scheduler_.run_for(100ms);
+  send_command(ids[1], {"LOG.TAIL"});
+  EXPECT_EQ(receive_bytes(ids[1]), ":0\r\n");
 }
 
 TEST_F(BatchingTest, DrainingAnswersAcceptedCommandsAndNoOthers) {

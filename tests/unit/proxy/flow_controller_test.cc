@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-#include <ranges>
+#include "support/metric_table.h"
 
 namespace cidrel {
 namespace {
@@ -12,93 +11,133 @@ class FlowControllerTest : public testing::Test {
  protected:
   static constexpr uint64_t kMaxWindowBytes = 1 << 20;
 
-  // Returns the least pending bytes at which no batch may be submitted.
-  uint64_t measure_window() const {
-    return *std::ranges::partition_point(std::views::iota(0u, 1u << 30), [&](uint32_t bytes) {
-      return flow_.get_next_submit_time({.has_leader = true, .pending_bytes = bytes}) != kNever;
-    });
+  // Commits two batches of `latency`, which complete one sample.
+  void commit_sample(Duration latency, uint64_t pending_bytes,
+                     uint64_t cluster_write_count = 1000) {
+    for (int count = 0; count < 2; ++count) {
+      now_ += latency + 100ms;
+      position_ = position_ + cluster_write_count;
+      flow_.update_state(now_, {.known_position = position_}, {});
+      flow_.record_commit(now_, now_ - latency, 0, pending_bytes);
+    }
+  }
+  void add_queue_sample(Duration delay, uint64_t backlog_bytes) {
+    now_ += 100ms;
+    flow_.record_commit(now_, now_ - 1ms, 0, 0);
+    flow_.record_queue_delay(delay);
+    flow_.update_state(now_, {backlog_bytes, true}, {.has_leader = true});
   }
 
-  // Submits `count` commands, whose clients leave after `timeout`.
-  void time_out_commands(int count, Duration timeout = 100ms) {
-    const MonotonicTime submit_time = now_ + 1ms;
-    now_ = submit_time + timeout;
-    for (int index = 0; index < count; ++index)
-      flow_.record_timeout(now_, submit_time, submit_time);
-  }
-
-  FlowController flow_{kMaxWindowBytes};
+  FlowController flow_{kMaxWindowBytes, ProxyOptions()};
   MonotonicTime now_{1s};
+  Position position_;
 };
 
-TEST_F(FlowControllerTest, RareTimeoutsAndImmediateClosesLeaveTheWindow) {
-  for (int round = 0; round < 100; ++round) {
-    time_out_commands(1);
-    for (int count = 0; count < 9; ++count) flow_.record_reply();
+TEST_F(FlowControllerTest, StandingLatencyReducesTheWindowToWhatCommitsInTheTargetDelay) {
+  commit_sample(30ms, 800 << 10);
+  EXPECT_EQ(flow_.get_window_bytes(), kMaxWindowBytes);
+  commit_sample(120ms, 800 << 10);
+  EXPECT_NEAR(flow_.get_window_bytes(), 104 << 10, 1);
+}
+
+TEST_F(FlowControllerTest, StallLeavesTheWindow) {
+  for (const Duration delay : {0ms, 100ms, 200ms}) {
+    flow_.update_state(now_ + delay, {}, {});
+    flow_.record_commit(now_ + delay, now_ - 500ms, 1000, 1000);
   }
-  time_out_commands(100, 1ms);
-  EXPECT_FALSE(flow_.prefers_newest_commands());
+  now_ += 200ms;
+  commit_sample(2ms, 1000);
+  EXPECT_EQ(flow_.get_window_bytes(), kMaxWindowBytes);
 }
 
-TEST_F(FlowControllerTest, WindowGrowsQuicklyOnlyWhileCommitsAreFast) {
-  time_out_commands(10);
-  EXPECT_EQ(measure_window(), 4096u);
-  flow_.record_commit(1600, 10ms);
-  EXPECT_EQ(measure_window(), 5696u);
-  flow_.record_commit(1600, 50ms);
-  EXPECT_EQ(measure_window(), 5896u);
+TEST_F(FlowControllerTest, StallsOfItsOwnThreadLeaveTheWindowAndAgeNoCommand) {
+  for (int count = 0; count < 6; ++count) {
+    flow_.update_state(now_, {}, {});
+    flow_.record_commit(now_ + 80ms, now_, 0, 1000);
+    now_ += 80ms;
+  }
+  EXPECT_EQ(flow_.get_window_bytes(), kMaxWindowBytes);
+  flow_.update_state(now_, {}, {});
+  EXPECT_EQ(flow_.get_delay_end_time(), now_ - 70ms);
 }
 
-TEST_F(FlowControllerTest, OnlyCommandsSubmittedAfterAReductionRepeatIt) {
-  time_out_commands(10);
-  flow_.record_commit(1000, 1ms);
-  flow_.record_timeout(now_ + 50ms, now_ - 50ms, now_ - 50ms);
-  EXPECT_EQ(measure_window(), 5096u);
-  time_out_commands(1);
-  EXPECT_EQ(measure_window(), 4096u);
+TEST_F(FlowControllerTest, LatencyThatNoReductionLowersBecomesTheTargetUntilItFalls) {
+  commit_sample(110ms, 100 << 10);
+  commit_sample(110ms, 10 << 10, 100);
+  EXPECT_EQ(flow_.get_window_bytes(), 100 << 10);
+  EXPECT_EQ(flow_.get_target_delay(), 110ms);
+  for (int count = 0; count < 4; ++count) commit_sample(1ms, 1000);
+  EXPECT_EQ(flow_.get_target_delay(), 20ms);
 }
 
-TEST_F(FlowControllerTest, TimeoutsReduceTheBatchesOfAWindowThatCannotShrink) {
-  FlowController flow(2048);
-  EXPECT_EQ(flow.get_target_batch_bytes(), kMaxPayloadBytes);
-  for (int count = 0; count < 10; ++count) flow.record_timeout(now_ + 100ms, now_, now_);
-  EXPECT_EQ(flow.get_target_batch_bytes(), 512u);
+TEST_F(FlowControllerTest, QueueOfOtherProxiesRaisesTheTargetOnlyLateAndToItsMinimum) {
+  for (const Duration latency : {90ms, 90ms, 90ms, 45ms, 60ms, 80ms, 90ms})
+    commit_sample(latency, 1000);
+  EXPECT_EQ(flow_.get_target_delay(), 20ms);
+  commit_sample(90ms, 1000);
+  EXPECT_EQ(flow_.get_target_delay(), 45ms);
 }
 
-TEST_F(FlowControllerTest, WindowIsRestoredOnceItDelaysNoCommand) {
-  time_out_commands(10);
-  flow_.update_window(now_ + 900ms, true, {.pending_bytes = 5000});
-  flow_.update_window(now_ + 1800ms, true, {.pending_bytes = 100});
-  EXPECT_TRUE(flow_.prefers_newest_commands());
-  flow_.update_window(now_ + 2s, false, {.pending_bytes = 5000});
-  EXPECT_FALSE(flow_.prefers_newest_commands());
-  EXPECT_EQ(measure_window(), kMaxWindowBytes);
+TEST_F(FlowControllerTest, OnlyHeavyLossReducesTheWindowAndTheBatchesToOneDatagram) {
+  for (int count = 0; count < 10'000; ++count) {
+    if (count % 10 == 0) flow_.record_loss(now_, now_, 1000);
+    flow_.record_commit(now_, now_ - 1ms, 1000, 1000);
+  }
+  EXPECT_GT(flow_.get_window_bytes(), 120u << 10);
+  for (int count = 0; count < 500; ++count) flow_.record_loss(now_ + 1ms, now_, 1000);
+  EXPECT_EQ(flow_.get_window_bytes(), 64u << 10);
+  for (int count = 0; count < 100; ++count) flow_.record_loss(now_ + 1ms, now_ + 1ms, 1000);
+  EXPECT_EQ(flow_.get_window_bytes(), 1024u);
+  EXPECT_EQ(flow_.get_target_batch_bytes(), 1024u);
 }
 
-TEST_F(FlowControllerTest, LossesHalveTheWindowOnceInARoundTripAndNeverRaiseIt) {
-  flow_.record_loss(now_ + 2ms, now_, 800 << 10);
-  flow_.record_loss(now_ + 3ms, now_ + 1ms, 800 << 10);
-  EXPECT_EQ(measure_window(), 400 << 10);
-  EXPECT_EQ(flow_.get_target_batch_bytes(), 100 << 10);
-  flow_.record_loss(now_ + 5ms, now_ + 3ms, 1000);
-  EXPECT_EQ(measure_window(), 128 << 10);
-  EXPECT_FALSE(flow_.prefers_newest_commands());
-  time_out_commands(10);
+TEST_F(FlowControllerTest, OverloadBeginsWithAQueueThatDoesNotShrinkAndEndsWithTheRefusals) {
+  for (uint64_t count = 2000; count > 0; count -= 100) add_queue_sample(1s, count);
+  EXPECT_FALSE(flow_.is_overloaded());
+  for (int count = 0; count < 4; ++count) add_queue_sample(50ms, 500);
+  for (int count = 0; count < 20; ++count) {
+    flow_.record_refusal(now_);
+    add_queue_sample(15ms, 100);
+    EXPECT_TRUE(flow_.is_overloaded());
+  }
+  for (int count = 0; count < 5; ++count) add_queue_sample(1ms, 0);
+  EXPECT_FALSE(flow_.is_overloaded());
+}
+
+TEST_F(FlowControllerTest, BlockedTimeIsCountedByCause) {
+  flow_.update_state(now_, {1, true}, {.has_leader = false});
   flow_.record_loss(now_, now_, 1000);
-  EXPECT_EQ(measure_window(), 4 << 10);
+  flow_.update_state(now_ + 2s, {1, true}, {.has_leader = true, .pending_bytes = kMaxWindowBytes});
+  flow_.update_state(now_ + 3s, {}, {.has_leader = true});
+  flow_.update_state(now_ + 9s, {}, {.has_leader = true});
+  const auto metrics = collect_metric_table(flow_);
+  EXPECT_EQ(metrics.at(R"(admission_blocked_seconds_total{cause="no_leader"})"), 2);
+  EXPECT_EQ(metrics.at(R"(admission_blocked_seconds_total{cause="loss"})"), 1);
 }
 
-TEST_F(FlowControllerTest, BatchesAreSpacedOnlyByQueueingOrABacklog) {
-  SubmitLoad load{true, 0, 32, 35us, now_};
-  EXPECT_EQ(flow_.get_next_submit_time(load), now_);
-  load.queueing_delay = 1035us;
-  EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 1300us);
-  load.queueing_delay = 135us;
-  EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 300us);
-  load.pending_count = 42;
-  EXPECT_EQ(flow_.get_next_submit_time(load), now_ + 340us);
-  load.has_leader = false;
-  EXPECT_EQ(flow_.get_next_submit_time(load), kNever);
+TEST_F(FlowControllerTest, WindowDoublesInARoundTripWithoutLossOrQueues) {
+  commit_sample(100ms, 40 << 10);
+  const uint64_t window_bytes = flow_.get_window_bytes();
+  ASSERT_LT(window_bytes, 16u << 10);
+  flow_.record_commit(now_, now_ - 2ms, window_bytes, window_bytes);
+  EXPECT_EQ(flow_.get_window_bytes(), 2 * window_bytes);
+}
+
+TEST_F(FlowControllerTest, BatchesAreSpacedOnlyByQueueingOrLateCommits) {
+  const auto measure_spacing = [&](Duration queueing_delay, Duration commit_wait,
+                                   bool is_batch_full = false) {
+    const SubmitLoad load{true, 0, 32, queueing_delay, now_};
+    flow_.update_state(now_, {}, load);
+    flow_.record_submission(is_batch_full, commit_wait);
+    return flow_.get_next_submit_time(load) - now_;
+  };
+  EXPECT_EQ(measure_spacing(35us, 3ms), 0ns);
+  EXPECT_EQ(measure_spacing(135us, 3ms), 300us);
+  EXPECT_EQ(measure_spacing(1035us, 3ms), 1300us);
+  EXPECT_EQ(measure_spacing(35us, 11ms), 2ms);
+  EXPECT_EQ(measure_spacing(35us, 1s), 5ms);
+  EXPECT_EQ(measure_spacing(1035us, 1s, /*is_batch_full=*/true), 0ns);
+  EXPECT_EQ(flow_.get_next_submit_time({.has_leader = false}), kNever);
 }
 
 }  // namespace
