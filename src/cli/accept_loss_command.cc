@@ -141,34 +141,6 @@ Status check_unreported_replicas(AdminClient& client, const Config& config,
   return {};
 }
 
-// A confirmation computes its plan again. It must not keep less than the operator has seen, only
-// because a replica is down at that moment. So the replicas remember the source of a shown plan.
-Status bind_plan_to_preview(const AcceptLossArguments& arguments, AdminClient& client,
-                            const Config& config, const ReplicaStatuses& statuses,
-                            ReplicaIndex source) {
-  std::vector<NodeConfig> reachable_replicas;
-  std::vector<std::string> unreachable_names;
-  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
-    if (statuses[index]) {
-      reachable_replicas.push_back(config.replicas[index]);
-    } else {
-      unreachable_names.push_back(config.replicas[index].name);
-    }
-  }
-  nlohmann::json request = nlohmann::json::object();
-  if (!arguments.is_confirmed) request["source"] = config.replicas[source].name;
-  for (const auto& response : client.call_all(reachable_replicas, "preview_loss", request, 5s)) {
-    if (!response) return response.get_error();
-    const std::string name = response->value("previous_source", "");
-    if (!arguments.is_confirmed || std::ranges::count(unreachable_names, name) == 0) continue;
-    return make_error(
-        "nothing was changed: the plan that was shown keeps the log of {}, which is now "
-        "unreachable; start it, or review the new plan without --confirm-data-loss",
-        name);
-  }
-  return {};
-}
-
 Status require_confirmation(const AcceptLossArguments& arguments) {
   if (arguments.is_confirmed) return {};
   return make_error(
@@ -222,7 +194,8 @@ Status accept_loss(const AcceptLossArguments& arguments) {
   CIDREL_RETURN_IF_ERROR(check_checkpoint_is_usable(config, damages, source));
   print_losses(config, statuses, source, plan.commit_point);
   CIDREL_RETURN_IF_ERROR(print_history_losses(*client, config, statuses, source));
-  CIDREL_RETURN_IF_ERROR(bind_plan_to_preview(arguments, *client, config, statuses, source));
+  CIDREL_RETURN_IF_ERROR(
+      bind_plan_to_preview(*client, config, statuses, source, arguments.is_confirmed));
   CIDREL_RETURN_IF_ERROR(require_confirmation(arguments));
 
   // The source goes first: if it refuses, no other replica has given anything up.

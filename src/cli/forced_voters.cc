@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/loss_report.h"
 #include "cli/membership_client.h"
 #include "clock/software_clock.h"
 #include "config/member_config.h"
@@ -11,6 +12,12 @@
 
 namespace cidrel {
 namespace {
+
+using CommittedProgress = std::pair<uint64_t, LogIndex>;  // An epoch, and a commit point in it.
+
+CommittedProgress get_committed_progress(const ReplicaStatus& status) {
+  return {get_epoch(status.last_normal_view), status.commit_point};
+}
 
 Status check_voters_are_lost(const MembershipClient& client) {
   const std::vector<Member>& voters = client.get_membership().voters;
@@ -29,9 +36,8 @@ Status check_voters_are_lost(const MembershipClient& client) {
 // Prints what the members outside `voters` hold. They discard it once the loss is accepted.
 Status check_omitted_members(const MembershipClient& client, const std::vector<Member>& voters) {
   const std::vector<std::string> voter_names = list_member_names(voters);
-  using Progress = std::pair<uint64_t, LogIndex>;  // An epoch, and a commit point in it.
-  Progress kept_progress;
-  Progress omitted_progress;
+  CommittedProgress kept_progress;
+  CommittedProgress omitted_progress;
   std::string omitted_name;
   for (const nlohmann::json& fields :
        client.fetch_statuses(client.get_membership().list_members())) {
@@ -42,7 +48,7 @@ Status check_omitted_members(const MembershipClient& client, const std::vector<M
       continue;
     }
     CIDREL_ASSIGN_OR_RETURN(const ReplicaStatus status, parse_replica_status(fields));
-    const Progress progress{get_epoch(status.last_normal_view), status.commit_point};
+    const CommittedProgress progress = get_committed_progress(status);
     if (!is_omitted) {
       kept_progress = std::max(kept_progress, progress);
       continue;
@@ -86,6 +92,19 @@ Result<Membership> plan_generation(const MembershipClient& client,
   return forced;
 }
 
+Status bind_voters_to_preview(const MembershipClient& client, const std::vector<Member>& voters,
+                              bool is_confirmed) {
+  Config config = client.get_config();
+  config.replicas = list_member_configs(config, voters);
+  CIDREL_ASSIGN_OR_RETURN(const ReplicaStatuses statuses,
+                          fetch_replica_statuses(client.get_admin_client(), config));
+  const auto source = std::ranges::max_element(statuses, {}, [](const auto& status) {
+    return status ? std::optional(get_committed_progress(*status)) : std::nullopt;
+  });
+  return bind_plan_to_preview(client.get_admin_client(), config, statuses,
+                              static_cast<ReplicaIndex>(source - statuses.begin()), is_confirmed);
+}
+
 Status wait_for_entry(const MembershipClient& client, const Membership& forced) {
   const auto has_entered = [&](const nlohmann::json& status) {
     return !is_node_reachable(status) ||
@@ -125,6 +144,7 @@ Result<Config> force_voters(const std::string& config_path, const std::string& v
     CIDREL_RETURN_IF_ERROR(check_voters_are_lost(client));
     CIDREL_ASSIGN_OR_RETURN(membership, plan_generation(client, names));
     CIDREL_RETURN_IF_ERROR(check_omitted_members(client, membership.voters));
+    CIDREL_RETURN_IF_ERROR(bind_voters_to_preview(client, membership.voters, confirmation.is_ok()));
     CIDREL_RETURN_IF_ERROR(confirmation);
     CIDREL_RETURN_IF_ERROR(wait_for_entry(client, membership));
   }

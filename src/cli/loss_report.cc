@@ -165,4 +165,30 @@ Status print_history_losses(AdminClient& client, const Config& config,
   return {};
 }
 
+Status bind_plan_to_preview(AdminClient& client, const Config& config,
+                            const ReplicaStatuses& statuses, ReplicaIndex source,
+                            bool is_confirmed) {
+  std::vector<NodeConfig> reachable_replicas;
+  std::vector<std::string> unreachable_names;
+  for (ReplicaIndex index = 0; index < statuses.size(); ++index) {
+    if (statuses[index]) {
+      reachable_replicas.push_back(config.replicas[index]);
+    } else {
+      unreachable_names.push_back(config.replicas[index].name);
+    }
+  }
+  nlohmann::json request = nlohmann::json::object();
+  if (!is_confirmed) request["source"] = config.replicas[source].name;
+  for (const auto& response : client.call_all(reachable_replicas, "preview_loss", request, 5s)) {
+    if (!response) return response.get_error();
+    const std::string name = response->value("previous_source", "");
+    if (!is_confirmed || std::ranges::count(unreachable_names, name) == 0) continue;
+    return make_error(
+        "nothing was changed: the plan that was shown keeps the log of {}, which is now "
+        "unreachable; start it, or review the new plan without --confirm-data-loss",
+        name);
+  }
+  return {};
+}
+
 }  // namespace cidrel

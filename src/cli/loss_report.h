@@ -37,4 +37,10 @@ void print_losses(const Config& config, const ReplicaStatuses& statuses, Replica
 Status print_history_losses(AdminClient& client, const Config& config,
                             const ReplicaStatuses& statuses, ReplicaIndex source);
 
+// A confirmation computes its plan again. It must not keep less than the operator has seen, only
+// because a replica is down at that moment. So the replicas remember the source of a shown plan.
+Status bind_plan_to_preview(AdminClient& client, const Config& config,
+                            const ReplicaStatuses& statuses, ReplicaIndex source,
+                            bool is_confirmed);
+
 }  // namespace cidrel

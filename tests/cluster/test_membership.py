@@ -167,7 +167,14 @@ def test_accept_loss_keeps_the_writes_that_only_a_learner_holds(start_cluster):
     for options in (), ("--voters", ",".join(list_names(2, 1, 0))):
         result = cluster.run_with_config(*accept_loss, *options, check=False)
         assert result.returncode == 1 and "replica-3 has committed index" in result.stderr
-    output = cluster.run_with_config(*accept_loss, "--voters", ",".join(list_names(1, 2, 3))).stdout
+    voters = ("--voters", ",".join(list_names(1, 2, 3)))
+    cluster.run_with_config("accept-loss", *voters, check=False)
+    cluster.kill_nodes("replica-3")
+    result = cluster.run_with_config(*accept_loss, *voters, check=False)
+    assert result.returncode == 1 and "keeps the log of replica-3" in result.stderr
+    cluster.start_node("replica-3")
+    wait_until(lambda: cluster.get_node_status("replica-3")["commit_position"] == 1)
+    output = cluster.run_with_config(*accept_loss, *voters).stdout
     log_id = re.search(r"new log_id is (\w+)", output)[1]
     wait_until(lambda: cluster.get_node_status("proxy-0")["log_id"] == log_id)
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", ACCOUNT)[2] == 7
