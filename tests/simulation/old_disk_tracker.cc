@@ -7,6 +7,8 @@ namespace cidrel::simulation {
 OldDiskTracker::OldDiskTracker(Cluster& cluster) : cluster_(cluster) {
   for (ReplicaHost& replica : cluster.get_replicas()) {
     images_[replica.get_index()] = {replica.get_disk().copy_image(), {0, WalSequence{1}}};
+    // A snapshot of a sole voter holds all disks of its generation, so its return is a restore.
+    if (cluster.get_options().replica_count == 1 && replica.get_index() == 0) continue;
     snapshots_[replica.get_index()] = {images_[replica.get_index()].disk};
   }
 }
@@ -40,6 +42,10 @@ bool OldDiskTracker::restore_image(ReplicaHost& replica) {
 void OldDiskTracker::take_snapshot(ReplicaHost& replica) {
   constexpr size_t kMaxSnapshotCount = 4;
   if (replica.has_flipped_bits()) return;
+  if (cluster_.get_options().replica_count == 1 && replica.get_index() == 0 &&
+      (!replica.get_node() || replica.get_membership().get_voter_count() == 1)) {
+    return;
+  }
   World& world = cluster_.get_world();
   world.trace("{} has a snapshot taken", replica.get_name());
   std::vector<DiskImage>& snapshots = snapshots_[replica.get_index()];
@@ -53,6 +59,7 @@ void OldDiskTracker::take_snapshot(ReplicaHost& replica) {
 }
 
 bool OldDiskTracker::may_restore_snapshot(const ReplicaHost& replica) const {
+  if (snapshots_[replica.get_index()].empty()) return false;
   return std::ranges::none_of(cluster_.get_replicas(), [&](const ReplicaHost& other) {
     return &other != &replica && other.has_hidden_rollback();
   });

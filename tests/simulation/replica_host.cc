@@ -242,6 +242,13 @@ void ReplicaHost::handle_fatal_error(const Error& error) {
                            (was_space_limited_ && error.error_number == ENOSPC) ||
                            (!damaged_files_.empty() && error.error_number == EBADMSG);
   if (!is_injected) world_.report_violation("{} exited: {}", get_name(), error.message);
+  // The operator empties a directory that has the ID of an earlier member with this name.
+  if (error.error_number == EIDRM && environment_.membership.find_member(get_name())) {
+    return begin_crash([this] {
+      wipe_disk();
+      start();
+    });
+  }
   exit_and_restart(false);
 }
 

@@ -14,8 +14,6 @@ constexpr Duration kRestartTimeout = 450ms;
 }  // namespace
 
 bool FaultInjector::may_roll_back(ReplicaHost& target) {
-  // A snapshot of a sole founder holds all disks of its generation, so that would be a restore.
-  if (cluster_.get_options().replica_count == 1 && target.get_index() == 0) return false;
   return !cluster_.get_options().replica.protocol.trust_rebooted_disks && may_lose_data(target) &&
          old_disks_.may_restore_snapshot(target);
 }

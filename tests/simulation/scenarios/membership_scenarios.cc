@@ -175,11 +175,10 @@ TEST_P(MembershipScenario, DirectoryOfARemovedMemberDoesNotJoinUnderTheSameName)
   commit_change(*operator_->plan_addition(get_replica(3)));
   EXPECT_GT(cluster_->get_membership().learners[0].get_id(), first_id);
   commit_credits(0, "account", 3);
-  get_replica(3).start();
-  wait_until("replica 3 to exit", [&] { return !get_replica(3).is_running(); });
-  get_replica(3).wipe_disk();
+  const auto loss_count = get_replica(3).get_loss_count();
   get_replica(3).start();
   wait_for_convergence();
+  EXPECT_EQ(get_replica(3).get_loss_count(), loss_count + 1);  // It has exited, and been emptied.
   EXPECT_EQ(get_replica(3).get_status().commit_position, Position{6});
 }
 
