@@ -504,22 +504,26 @@ void Batcher::refuse_without_quorum(Submitter& submitter) {
     refusal_start_time_ =
         unanswered_requests_.front().arrival_time + request_timeout_ / kQuorumWaitDivisor;
   }
+  const auto is_unsent = [](const Request& request) {
+    return request.state == Request::State::kQueued && !request.was_requeued;
+  };
+  std::string message;
   while (!unanswered_requests_.empty()) {
-    Request& request = unanswered_requests_.back();
-    if (request.arrival_time < refusal_start_time_ || request.state != Request::State::kQueued ||
-        request.was_requeued) {
-      return;
-    }
+    const Request& newest = unanswered_requests_.back();
+    if (newest.arrival_time < refusal_start_time_ || !is_unsent(newest)) return;
     refusal_end_time_ = now_ + kRefusalPeriod;
     // The refusal reaches the client only after the replies to its earlier commands.
-    Connection& connection = *request.connection;
-    while (&connection.requests.front() != &request) {
-      expire_request(connection.requests.front(), submitter);
+    Request& request = newest.connection->requests.front();
+    if (!is_unsent(request)) {
+      expire_request(request, submitter);
+      continue;
+    }
+    if (message.empty()) {
+      message = fmt::format("this attempt was refused without a quorum ({}); {}",
+                            submitter.describe_unavailability(), kOverloadAdvice);
     }
     unlink_request(request);
-    connections_.fail_request(request, "OVERLOADED",
-                              fmt::format("this attempt was refused without a quorum ({}); {}",
-                                          submitter.describe_unavailability(), kOverloadAdvice));
+    connections_.fail_request(request, "OVERLOADED", message);
   }
 }
 

@@ -456,6 +456,9 @@ TEST_F(BatchingTest, ProxyWithoutAQuorumRefusesNewCommandsOnceOneHasWaitedForASe
   EXPECT_THAT(receive_bytes(ids[1], 1ms), MatchesRegex("-OVERLOADED .*no leader answers.*"));
   send_command(ids[0], {"LOG.APPEND", "b", ""});
   EXPECT_THAT(receive_bytes(ids[0], 1ms), MatchesRegex("-TIMEOUT [^\n]*\n-OVERLOADED [^\n]*\n"));
+  send_command(ids[1], {"LOG.APPEND", "c", ""});
+  send_command(ids[1], {"LOG.APPEND", "d", ""});
+  EXPECT_THAT(receive_bytes(ids[1], 1ms), MatchesRegex("(-OVERLOADED [^\n]*\n){2}"));
   is_proxy_connected_ = true;
   scheduler_.run_for(100ms);
   send_command(ids[1], {"LOG.TAIL"});
