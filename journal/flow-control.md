@@ -67,9 +67,28 @@ A poll now fills the window, and a pause of the proxy's own thread counts for at
 measured apart. The runs' averages were 34,000 and 75,000 acknowledged commands/s before, and 59,000, 75,000 and 77,000
 after, of 77,000 offered. Their slowest seconds rose from 6,000 to 33,000. Other load on the cores varied.
 
+## Latency that is no queue
+
+A host that lacks cores delays commits by tens of milliseconds at any load. At a load average of 200 on 32 cores, the
+proxies refused half of a load that left its links half idle. `FluctuatingLatencyBelowTheCapacityIsNoOverload` imitates that
+with a delay that changes between 10 and 90 ms. Errors for 12,000 commands, eight seeds:
+
+| Variant | Without a spike | After 115 ms for 400 ms |
+|---|---|---|
+| Any standing latency over 30 ms reduces the window | 1,565 to 9,887 | Not run |
+| The first reduction takes 100 ms, and later ones 30 ms | 0 | 158 to 4,440 |
+| The same, and the cluster's rate is compared with that before the first reduction | Not run | The same counts, so it was dropped |
+
+A queue of up to 100 ms can therefore stand in the replicas, which is below the clients' 150 ms. After a spike, a proxy can
+take 1.5 s to find that its reductions are useless: one that has found it raises the cluster's rate, which the others take
+for the cause of their latency.
+
 ## Failures
 
 - Raising the target delay after one ineffective reduction let the proxies raise each other's targets, from 20 to 120 ms.
   It now also needs a fall of the cluster's write rate, or eight reductions.
 - Subtracting every lost batch of one flight collapsed the window to 1 KiB. A round trip now at most halves it, and a resent
   batch gives no latency sample.
+- A single deep pipeline was refused while a reduced window waited for its own batches. A connection's wait for its turn
+  now counts only while it has nothing in flight.
+- Without a quorum, only the last command of a burst got `OVERLOADED`, and the unsent ones before it got `TIMEOUT`.

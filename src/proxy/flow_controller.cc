@@ -12,6 +12,9 @@ namespace {
 constexpr Duration kMinTargetDelay = 20ms;
 // A command may wait for 2.5 target delays, and its commit may take 1.5.
 constexpr int kTargetDelaysPerRequestTimeout = 8;
+// A host that lacks cores adds tens of milliseconds to commits at any load, and a smaller window
+// then only lowers the throughput. The queue of a real overload soon exceeds this multiple.
+constexpr int kSaturationDelayFactor = 5;
 constexpr Duration kSampleDuration = 100ms;
 // The queue of a stall grows for a sample or two, while its clients retry.
 constexpr int kOverloadSampleCount = 4;
@@ -84,6 +87,7 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
     block_cause_ = BlockCause::kNoLeader;
   } else if (demand.has_ready_commands && load.pending_bytes >= window_bytes_) {
     block_cause_ = window_bytes_ == max_window_bytes_ ? BlockCause::kMaxInFlight : window_cause_;
+    last_block_time_ = now;
   }
   if (now >= queue_sample_.end_time) finish_queue_sample(now, demand.backlog_bytes);
 }
@@ -92,6 +96,11 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
 // the window or aged the queue, it would soon do nothing but refuse.
 MonotonicTime FlowController::exclude_own_stall(MonotonicTime now) const {
   return std::min(now, update_time_ + kMaxUpdateInterval);
+}
+
+Duration FlowController::get_latency_limit() const {
+  return std::max(get_max_commit_latency(),
+                  is_saturated_ ? 0ns : kSaturationDelayFactor * min_target_delay_);
 }
 
 void FlowController::finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes) {
@@ -137,12 +146,11 @@ void FlowController::record_commit(MonotonicTime now, MonotonicTime submit_time,
   queue_sample_.has_commit = true;
   max_batch_bytes_ =
       std::min(max_batch_bytes_ + payload_bytes / kSlowGrowthDivisor, kMaxBatchBytes);
-  if (latency <= get_max_commit_latency()) {
+  if (latency <= get_latency_limit()) {
     const bool has_headroom =
         latency <= target_delay_ / 2 && now - last_loss_time_ > kSampleDuration;
-    const uint64_t divisor = has_headroom                       ? 1
-                             : latency <= target_delay_ * 9 / 8 ? kGrowthDivisor
-                                                                : kSlowGrowthDivisor;
+    const bool is_near_limit = is_saturated_ && latency > target_delay_ * 9 / 8;
+    const uint64_t divisor = has_headroom ? 1 : is_near_limit ? kSlowGrowthDivisor : kGrowthDivisor;
     window_bytes_ = std::min(window_bytes_ + payload_bytes / divisor, max_window_bytes_);
   }
 
@@ -169,7 +177,8 @@ void FlowController::record_resent_commit(MonotonicTime now, uint64_t payload_by
 // the target delay. If that is too high an estimate of the latency without queues, it then falls.
 void FlowController::finish_commit_sample(MonotonicTime now) {
   const CommitSample sample = std::exchange(commit_sample_, {});
-  if (sample.min_latency <= get_max_commit_latency()) {
+  if (sample.min_latency <= get_latency_limit()) {
+    if (now - last_block_time_ > kOverloadExpiry) is_saturated_ = false;
     target_delay_ = std::clamp(sample.min_latency, std::max(min_target_delay_, target_delay_ / 2),
                                target_delay_);
     reduction_ = {};
@@ -190,12 +199,14 @@ void FlowController::finish_commit_sample(MonotonicTime now) {
                                   reduction_.min_latency > reduction_.first_latency / 2;
   if (is_cluster_starved || reduction_.sample_count == kMaxReductionCount) {
     CIDREL_PROBE("proxy.window_restored");
+    is_saturated_ = false;
     target_delay_ = reduction_.min_latency;
     window_bytes_ = std::clamp(reduction_.pending_bytes, window_bytes_, max_window_bytes_);
     reduction_ = {};
     return;
   }
   CIDREL_PROBE("proxy.window_reduced");
+  is_saturated_ = true;
   const double factor =
       convert_to_seconds(target_delay_ * 3 / 4) / convert_to_seconds(sample.min_latency);
   const auto bytes = static_cast<uint64_t>(factor * static_cast<double>(sample.pending_bytes));

@@ -15,7 +15,8 @@ namespace cidrel {
 // the latency of a commit without queues if that is longer.
 //
 // - The window bounds the bytes in flight, so that a backlog waits in the proxy, where it can be
-//   refused. Commits raise it, losses lower it, and a standing commit latency resets it.
+//   refused. Commits raise it, losses lower it, and a standing commit latency resets it. That takes
+//   five target delays at first, and 1.5 while the cluster remains *saturated*.
 // - The proxy is *overloaded* once its backlog is old and does not shrink although batches commit.
 //   It then refuses the commands that have waited for the target delay. So the backlog of a stall
 //   is served, and no queue stays long enough for retries to multiply the load.
@@ -86,6 +87,7 @@ class FlowController {
   };
 
   MonotonicTime exclude_own_stall(MonotonicTime now) const;
+  Duration get_latency_limit() const;
   void finish_commit_sample(MonotonicTime now);
   void finish_queue_sample(MonotonicTime now, uint64_t backlog_bytes);
 
@@ -95,6 +97,7 @@ class FlowController {
   Duration target_delay_;
   uint64_t window_bytes_;
   uint64_t max_batch_bytes_;
+  bool is_saturated_ = false;
   bool is_overloaded_ = false;
   BlockCause window_cause_ = BlockCause::kMaxInFlight;  // Of the last reduction.
   std::optional<BlockCause> block_cause_;               // Since `update_time_`.
@@ -114,6 +117,7 @@ class FlowController {
   Position known_position_;
   MonotonicTime last_commit_time_;
   MonotonicTime last_loss_time_;
+  MonotonicTime last_block_time_;
   MonotonicTime stall_end_time_;
   MonotonicTime last_refusal_time_;
   std::array<Duration, 4> blocked_durations_{};  // Indexed by BlockCause.

@@ -282,6 +282,23 @@ TEST_P(RetryStormScenario, RetriesOfAShortOutageAreNotRefused) {
   EXPECT_EQ(outcomes.error_count, 0);
 }
 
+// As on a host whose processes wait for a core. No window lowers such a latency.
+TEST_P(RetryStormScenario, FluctuatingLatencyBelowTheCapacityIsNoOverload) {
+  retry_timeout_.reset();
+  options_.replica = {};
+  start_cluster_on_slow_disks();
+  int64_t error_count = 0;
+  for (int count = 0; count < 30; ++count) {
+    const RuleId rule =
+        get_network().add_rule({.sources = kAllProxies,
+                                .action = LinkRule::Action::kDelay,
+                                .delay = world_.get_random().draw_log_uniform(10ms, 90ms)});
+    error_count += offer_load(2000, 200ms).error_count;
+    get_network().remove_rule(rule);
+  }
+  EXPECT_EQ(error_count, 0);
+}
+
 TEST_P(RetryStormScenario, LatencyAboveTheRetryTimeoutDoesNotReduceTheThroughput) {
   start_cluster_on_slow_disks();
   offer_load(300, 1s);

@@ -34,7 +34,7 @@ class FlowControllerTest : public testing::Test {
 };
 
 TEST_F(FlowControllerTest, StandingLatencyReducesTheWindowToWhatCommitsInTheTargetDelay) {
-  commit_sample(30ms, 800 << 10);
+  commit_sample(100ms, 800 << 10);
   EXPECT_EQ(flow_.get_window_bytes(), kMaxWindowBytes);
   commit_sample(120ms, 800 << 10);
   EXPECT_NEAR(flow_.get_window_bytes(), 104 << 10, 1);
@@ -71,7 +71,7 @@ TEST_F(FlowControllerTest, LatencyThatNoReductionLowersBecomesTheTargetUntilItFa
 }
 
 TEST_F(FlowControllerTest, QueueOfOtherProxiesRaisesTheTargetOnlyLateAndToItsMinimum) {
-  for (const Duration latency : {90ms, 90ms, 90ms, 45ms, 60ms, 80ms, 90ms})
+  for (const Duration latency : {110ms, 90ms, 90ms, 45ms, 60ms, 80ms, 90ms})
     commit_sample(latency, 1000);
   EXPECT_EQ(flow_.get_target_delay(), 20ms);
   commit_sample(90ms, 1000);
@@ -116,7 +116,7 @@ TEST_F(FlowControllerTest, BlockedTimeIsCountedByCause) {
 }
 
 TEST_F(FlowControllerTest, WindowDoublesInARoundTripWithoutLossOrQueues) {
-  commit_sample(100ms, 40 << 10);
+  commit_sample(110ms, 40 << 10);
   const uint64_t window_bytes = flow_.get_window_bytes();
   ASSERT_LT(window_bytes, 16u << 10);
   flow_.record_commit(now_, now_ - 2ms, window_bytes, window_bytes);
