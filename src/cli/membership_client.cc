@@ -53,8 +53,8 @@ Status check_voters_are_reachable(AdminClient& client, const Config& config,
   }
   std::vector<std::vector<std::string>> failures(callers.size());
   for (const std::string& name : voter_names) {
-    const auto answers = client.call_all(callers, "reach_member", {{"name", name}},
-                                         kPeerCallTimeout + kStatusTimeout);
+    const auto answers =
+        client.call_all(callers, "reach_member", {{"name", name}}, 2 * kPeerCallTimeout);
     for (size_t index = 0; index < callers.size(); ++index) {
       if (answers[index] || answers[index].get_error().error_number != 0) continue;
       failures[index].push_back(fmt::format("{}: {}", name, answers[index].get_error().message));
@@ -70,7 +70,7 @@ Status check_voters_are_reachable(AdminClient& client, const Config& config,
 }  // namespace
 
 Result<Config> load_voter_config(const std::string& path) {
-  CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(path));
+  CIDREL_ASSIGN_OR_RETURN(Config config, load_config(path));
   CIDREL_ASSIGN_OR_RETURN(const auto client, AdminClient::create(config));
   if (const std::optional<Membership> membership = fetch_membership(*client, config)) {
     publish_replica_names(*membership, membership->list_voter_slots());
@@ -81,7 +81,7 @@ Result<Config> load_voter_config(const std::string& path) {
 }
 
 Result<ReplicaIndex> find_voter_index(const Config& voter_config, const std::string& name) {
-  if (const Result<ReplicaIndex> index = voter_config.find_replica_index(name)) return index;
+  if (Result<ReplicaIndex> index = voter_config.find_replica_index(name)) return index;
   CIDREL_ASSIGN_OR_RETURN(const Config config, load_config(voter_config.path));
   CIDREL_RETURN_IF_ERROR(config.find_replica_index(name));
   return make_error("{} is not a voter; see `cidrel status`", name);

@@ -191,6 +191,13 @@ bool AgreementGate::compare_settings(MonotonicTime now, PeerId source, Peer& pee
   return false;
 }
 
+bool AgreementGate::probe_member(MemberSlot slot, MonotonicTime since) {
+  const auto entry = peers_.find(slot);
+  if (entry != peers_.end() && entry->second.last_receive_time > since) return true;
+  send_announcement(PeerId{slot}, true);
+  return false;
+}
+
 void AgreementGate::announce_exit() {
   // Replicas do not list a sender that has no zone.
   const bool is_exit = true;

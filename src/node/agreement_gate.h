@@ -67,6 +67,9 @@ class AgreementGate final : public MessageSender {
   // Removes this proxy from the replicas' list_proxies(). The address of a deleted host refuses no
   // connection, so the proxy would otherwise appear partitioned for kProxyRetention.
   void announce_exit();
+  // Returns whether a datagram of that member has arrived after `since`, and otherwise asks for
+  // one.
+  bool probe_member(MemberSlot slot, MonotonicTime since);
 
   // Describes each peer that currently disagrees: replicas, then proxies if `includes_proxies`.
   std::vector<std::string> list_mismatches(MonotonicTime now, bool includes_proxies) const;

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "config/address.h"
 #include "config/config_changes.h"
@@ -37,6 +38,8 @@ using nlohmann::json;
 constexpr Duration kPlacementInterval = PoolMember::kReportPeriod / 2;
 // A node that no member has agreed with for this long asks the replicas of its file.
 constexpr Duration kDiscoveryInterval = 400ms;
+constexpr Duration kMemberProbeInterval = 20ms;
+constexpr Duration kMemberProbeTimeout = 2s;
 constexpr Duration kAdminTimeout = 2s;
 constexpr Duration kReloadStoreTimeout = 5s;
 // Bounds the tasks that callers leave in the queue of a stalled loop.
@@ -301,7 +304,7 @@ class NodeRuntime::Implementation {
   Result<Membership> wait_for_membership(const KeyRing& key_ring, const SocketAddress& address,
                                          std::optional<uint32_t> founder_count) {
     CIDREL_ASSIGN_OR_RETURN(
-        const Membership stored,
+        Membership stored,
         load_membership(config_, node_.name, founder_count.value_or(kMaxReplicas)));
     if (stored.find_member(node_.name) && (founder_count || stored.get_generation() > 0))
       return stored;
@@ -493,9 +496,20 @@ class NodeRuntime::Implementation {
                                : nullptr;
     if (member == nullptr)
       return make_error("generation {} has no such member", membership.get_generation());
-    if (member->name != node_.name)
-      CIDREL_RETURN_IF_ERROR(replica_directory_->call(member->slot, kMembershipMethod, {}));
-    return json::object();
+    if (member->name == node_.name) return json::object();
+    const MonotonicTime start_time = read_monotonic_time();
+    CIDREL_RETURN_IF_ERROR(replica_directory_->call(member->slot, kMembershipMethod, {}));
+    for (const MonotonicTime deadline = read_monotonic_time() + kMemberProbeTimeout;
+         read_monotonic_time() < deadline; std::this_thread::sleep_for(kMemberProbeInterval)) {
+      const auto probe_member = [this, slot = member->slot, start_time]() -> Result<bool> {
+        return gate_->probe_member(slot, start_time);
+      };
+      CIDREL_ASSIGN_OR_RETURN(const bool has_answered,
+                              call_on_loop<bool>(*loop_, kAdminTimeout, probe_member));
+      if (has_answered) return json::object();
+    }
+    return make_error("it answers over TCP, but not over UDP within {} s",
+                      kMemberProbeTimeout / 1s);
   }
 
   void register_common_methods() {

@@ -6,6 +6,8 @@ import shutil
 import pytest
 
 from harness import is_process_running, wait_until
+from test_known_deployment_issues import (needs_nftables, run_with_private_cluster,
+                                          set_firewall_rules)
 from traffic import ACCOUNT, RetryingTraffic
 
 
@@ -178,3 +180,20 @@ def test_accept_loss_keeps_the_writes_that_only_a_learner_holds(start_cluster):
     log_id = re.search(r"new log_id is (\w+)", output)[1]
     wait_until(lambda: cluster.get_node_status("proxy-0")["log_id"] == log_id)
     assert cluster.connect_client().execute_command("LEDGER.BALANCE", ACCOUNT)[2] == 7
+
+
+@needs_nftables
+@pytest.mark.release_only
+def test_voters_that_exchange_no_datagrams_are_refused(tmp_path):
+    def check_cluster(cluster):
+        cluster.start("--replicas", 3, "--proxies", 1, "--set", "network.polling=off")
+        for _ in range(2):
+            cluster.run_with_directory("add-replica")
+        first_port, second_port = (replica["address"].rpartition(":")[2]
+                                   for replica in cluster.read_config()["replicas"][3:])
+        set_firewall_rules(f"udp sport {first_port} udp dport {second_port} drop")
+        assert "not over UDP" in set_voters(cluster, 0, 3, 4, check=False).stderr
+        set_firewall_rules()
+        set_voters(cluster, 0, 3, 4)
+
+    run_with_private_cluster(tmp_path, check_cluster)
