@@ -31,6 +31,7 @@ enum class TaskPriority {
   kLatencySensitive,  // The write-ahead log, and other work that is never delayed.
   kCatchUp,           // Fetching, serving or loading what a replica lacks.
   kLookup,            // Reads that a client waits for.
+  kPrefill,           // Empty segments for the write-ahead log.
   kCheckpoint,        // Writes that release memory or the write-ahead log.
   kMerge,             // Merges, compression and the removal of files.
   kArchive,

@@ -41,6 +41,9 @@ class File {
   virtual Status sync() = 0;
   // Truncates the file, or extends it with zeros.
   virtual Status resize(uint64_t size) = 0;
+  // Extends the file with zeros, and reserves their disk space without writing them. The file was
+  // opened with Caching::kBuffered.
+  virtual Status allocate(uint64_t size) { return resize(size); }
   virtual Result<uint64_t> get_size() const = 0;
   // Tells whether more than `name_count` names, such as an operator's hard link, may refer to it.
   virtual bool has_more_links_than(uint64_t /*name_count*/) const { return false; }

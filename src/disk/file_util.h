@@ -17,8 +17,10 @@ inline constexpr std::string_view kTemporarySuffix = ".tmp";
 // For I/O that the replica waits for, such as the load of its state.
 inline constexpr size_t kBulkChunkBytes = size_t{1} << 20;
 
-// A flush of the write-ahead log waits for every request before it, so others are this small.
+// A flush of the write-ahead log waits for every request before it, so reads are this small.
 inline constexpr size_t kChunkBytes = size_t{128} << 10;
+// Background writes of this size delay flushes least (journal/growing-log.md).
+inline constexpr size_t kWriteChunkBytes = size_t{512} << 10;
 
 // Tells whether `error` means a lack of disk space or of file descriptors, which may pass.
 bool is_resource_exhaustion(const Error& error);
@@ -49,10 +51,9 @@ class SequentialFileWriter {
   // `reused_path` may name an obsolete file in the same directory, which nothing reads. The writer
   // then overwrites that file instead of allocating new blocks. `chunk_bytes`, the size of one
   // write, is a multiple of kIoAlignment.
-  static Result<std::unique_ptr<SequentialFileWriter>> create(FileSystem& file_system,
-                                                              const std::string& path,
-                                                              const std::string& reused_path = {},
-                                                              size_t chunk_bytes = kChunkBytes);
+  static Result<std::unique_ptr<SequentialFileWriter>> create(
+      FileSystem& file_system, const std::string& path, const std::string& reused_path = {},
+      size_t chunk_bytes = kWriteChunkBytes);
   SequentialFileWriter(FileSystem& file_system, std::string path, std::unique_ptr<File> file,
                        size_t chunk_bytes);
   ~SequentialFileWriter();

@@ -22,6 +22,7 @@ constexpr auto kPolicies = std::to_array<SharePolicy>({
     {R"(priority="log")", 1, 1, 1},
     {R"(priority="catch_up")", 1, 1, 1.0 / 2},
     {R"(priority="lookup")", 1, 1, 1.0 / 4},
+    {R"(priority="prefill")", 1, 1.0 / 64, 1.0 / 64},
     {R"(priority="checkpoint")", 1, 1.0 / 24, 1.0 / 32},
     {R"(priority="merge")", 1, 1.0 / 32, 1.0 / 64},
     {R"(priority="archive")", 1, 1.0 / 32, 1.0 / 128},

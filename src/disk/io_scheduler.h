@@ -42,6 +42,7 @@ class IoScheduler {
   void set_in_majority(bool is_in_majority) {
     is_in_majority_.store(is_in_majority, std::memory_order_relaxed);
   }
+  MonotonicTime read_time() const { return read_time_(); }
   void report_metrics(MetricSink& sink) const;
 
  private:

@@ -67,6 +67,12 @@ class PosixFile final : public File {
     });
   }
 
+  Status allocate(uint64_t size) override {
+    const int error = ::posix_fallocate(descriptor_, 0, static_cast<off_t>(size));
+    if (error == 0) return {};
+    return make_system_error(error, "cannot allocate {} bytes for {}", size, path_);
+  }
+
   Result<uint64_t> get_size() const override {
     struct stat status{};
     if (::fstat(descriptor_, &status) != 0)
@@ -283,11 +289,10 @@ class PosixFileSystem final : public FileSystem {
       return make_system_error(EACCES, "{} belongs to another user", path);
     }
     // Without the reservation, a full tmpfs would raise SIGBUS at a later store.
-    if (const int error = create_size ? ::posix_fallocate(file->get_descriptor(), 0,
-                                                          static_cast<off_t>(*create_size))
-                                      : 0) {
+    if (const Status allocated = create_size ? file->allocate(*create_size) : Status();
+        !allocated) {
       ::unlink(path.c_str());
-      return make_system_error(error, "cannot allocate {} bytes for {}", *create_size, path);
+      return allocated.get_error();
     }
     CIDREL_ASSIGN_OR_RETURN(const uint64_t size, file->get_size());
     void* address = size == 0 ? nullptr
