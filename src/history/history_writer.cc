@@ -30,7 +30,9 @@ Result<MonotonicTime> HistoryWriter::poll(MonotonicTime now) {
   if (log_ != nullptr) measure_density();
   if (const MonotonicTime due_time = job_.get_due_time(now); due_time > now) return due_time;
   std::optional<ReferencedLog> referenced_log;
-  if (is_log_dense_ && written_chunk_count_ == 0 &&
+  // References take a fraction of the time of a copy, which the retention job can make later.
+  const bool is_behind = log_ != nullptr && get_unwritten_bytes() > max_unwritten_bytes_ / 3;
+  if ((is_log_dense_ || is_behind) && written_chunk_count_ == 0 &&
       recent_.get_chunks().front()->get_first_position() > unreferable_position_) {
     referenced_log = find_referenced_log();
     if (!referenced_log) return kNever;

@@ -8,8 +8,8 @@
 
 namespace cidrel {
 
-// Moves the recent entries into segments. While the write-ahead log is dense, those are reference
-// segments, and otherwise full ones. Not thread-safe.
+// Moves the recent entries into segments. While the write-ahead log is dense or the writer is
+// behind, those are reference segments, and otherwise full ones. Not thread-safe.
 class HistoryWriter {
  public:
   // `log` may be null. The backlog is bounded by `max_unwritten_bytes`.

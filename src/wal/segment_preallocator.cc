@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kMinSpareSegments = 2;
 constexpr uint64_t kMaxSpareSegments = 16;
+// With less spare space than this, a busy log does not wait for prefilled segments.
+constexpr uint64_t kMaxUrgentSegments = 4;
 constexpr uint64_t kMinRingSegments = 4;
 // One checkpoint releases up to 32 segments, which the log needs again before the next.
 constexpr uint64_t kMaxRecycledSegments = 48;
@@ -25,13 +27,13 @@ constexpr uint64_t kUrgentRemovalCount = 4;
 struct SegmentPreallocator::TaskResult {
   Status status;
   uint64_t first_segment = 0;
-  std::vector<std::unique_ptr<File>> files;
+  std::vector<OpenSegment> files;
   bool has_ample_space = false;
 };
 
 SegmentPreallocator::SegmentPreallocator(SegmentStore store, const WalScan& scan,
                                          SpaceLimits limits, SegmentedLog& log,
-                                         std::unique_ptr<TaskRunner> runner)
+                                         TaskRunnerFactory& runner_factory)
     : store_(std::move(store)),
       blocks_per_segment_(store_.get_blocks_per_segment()),
       max_segment_count_(std::max(limits.max_bytes / store_.get_segment_bytes(), kMinRingSegments)),
@@ -41,24 +43,25 @@ SegmentPreallocator::SegmentPreallocator(SegmentStore store, const WalScan& scan
                                                        : 0),
       first_segment_(store_.get_manifest().first_segment),
       segment_starts_(scan.segment_starts),
-      runner_(std::move(runner)) {
+      prefiller_(std::in_place, store_, limits.min_free_bytes, runner_factory),
+      runner_(runner_factory.create_runner("wal-segments", TaskPriority::kLatencySensitive)) {
   log_.set_min_free_bytes(limits_.min_free_bytes);
 }
 
 Result<std::unique_ptr<SegmentPreallocator>> SegmentPreallocator::open(
     SegmentStore store, const WalScan& scan, BlockNumber end_block, SpaceLimits limits,
-    SegmentedLog& log, std::unique_ptr<TaskRunner> runner) {
+    SegmentedLog& log, TaskRunnerFactory& runner_factory) {
   std::unique_ptr<SegmentPreallocator> supply(
-      new SegmentPreallocator(std::move(store), scan, limits, log, std::move(runner)));
+      new SegmentPreallocator(std::move(store), scan, limits, log, runner_factory));
   const WalManifest& manifest = supply->store_.get_manifest();
   supply->first_open_segment_ = end_block / supply->blocks_per_segment_;
   while (manifest.end_segment - supply->first_open_segment_ < kMinSpareSegments &&
          manifest.end_segment - manifest.first_segment < supply->max_segment_count_) {
-    const Status added = supply->store_.add_segment({});
+    const Status added = supply->store_.add_prefilled_segment();
     if (!added && is_resource_exhaustion(added.get_error())) break;
     CIDREL_RETURN_IF_ERROR(added);
   }
-  TaskResult result = supply->open_new_segments(supply->first_open_segment_);
+  TaskResult result = supply->open_new_segments(supply->first_open_segment_, /*is_prefilled=*/true);
   supply->adopt_result(result);
   CIDREL_RETURN_IF_ERROR(supply->status_);
   return supply;
@@ -66,12 +69,15 @@ Result<std::unique_ptr<SegmentPreallocator>> SegmentPreallocator::open(
 
 File* SegmentPreallocator::find_file(BlockNumber block) const {
   const uint64_t index = block / blocks_per_segment_ - first_open_segment_;
-  return index < files_.size() ? files_[index].get() : nullptr;
+  return index < files_.size() ? files_[index].file.get() : nullptr;
+}
+
+bool SegmentPreallocator::is_prefilled(BlockNumber block) const {
+  return files_[block / blocks_per_segment_ - first_open_segment_].is_prefilled;
 }
 
 bool SegmentPreallocator::has_capacity(BlockNumber append_block) const {
-  return !is_at_size_limit(append_block) &&
-         (append_block + blocks_per_segment_ < get_end_block() || is_creation_deferred_);
+  return !is_at_size_limit(append_block) && append_block + blocks_per_segment_ < get_end_block();
 }
 
 void SegmentPreallocator::extend_size_limit(bool is_needed, BlockNumber append_block) {
@@ -86,11 +92,6 @@ void SegmentPreallocator::extend_size_limit(bool is_needed, BlockNumber append_b
 bool SegmentPreallocator::is_at_size_limit(BlockNumber append_block) const {
   const BlockNumber reserve_end = append_block + blocks_per_segment_;
   return reserve_end >= (first_segment_ + get_segment_limit()) * blocks_per_segment_;
-}
-
-bool SegmentPreallocator::awaits_content(BlockNumber block) const {
-  return block == get_end_block() && is_bulk_ && has_ample_space_ && !is_task_running_ &&
-         content_.empty();
 }
 
 uint64_t SegmentPreallocator::get_retained_bytes(BlockNumber append_block) const {
@@ -122,10 +123,7 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
   while (segment_starts_.size() > 1 && segment_starts_[1].first_sequence < released_sequence) {
     segment_starts_.pop_front();
   }
-  is_creation_deferred_ =
-      has_ample_space_ &&
-      (is_bulk_ || (is_creation_deferred_ &&
-                    append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block()));
+  if (status_ && !prefiller_->get_status()) status_ = prefiller_->get_status();
   if (is_task_running_ || !status_) return;
 
   if (!segment_starts_.empty() && segment_starts_.front().segment > first_segment_ &&
@@ -137,12 +135,10 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
   }
   const bool needs_segment =
       append_block + kMinSpareSegments * blocks_per_segment_ > get_end_block() &&
-      get_end_block() < (first_segment_ + get_segment_limit()) * blocks_per_segment_ &&
-      content_.empty();
+      get_end_block() < (first_segment_ + get_segment_limit()) * blocks_per_segment_;
   const bool is_oldest_released =
       oldest_sealed_index_ && *oldest_sealed_index_ < log_.get_retained_index();
-  const bool may_trim = is_oldest_released || (oldest_sealed_index_ && log_.is_space_low());
-  if ((may_trim && now >= next_trim_time_) ||
+  if ((oldest_sealed_index_ && now >= next_trim_time_) ||
       (is_oldest_released && needs_segment && *oldest_sealed_index_ < progress.first_peer_index)) {
     next_trim_time_ = now + kTrimInterval;
     const bool is_removal_due = now >= next_removal_time_;
@@ -150,43 +146,59 @@ void SegmentPreallocator::poll(MonotonicTime now, const LogProgress& progress) {
     return start_task(
         [this, progress, is_removal_due] { return trim_segments(progress, is_removal_due); });
   }
+  supply_segments(now, progress);
+}
 
-  if (!content_.empty()) return create_segment(content_);
-
+void SegmentPreallocator::supply_segments(MonotonicTime now, const LogProgress& progress) {
+  if (prefiller_->take_spare_segment()) {
+    ++created_count_;
+    return start_task([this, runner = runner_.get()] {
+      return handle_full_disk(store_.add_spare_segment(), *runner);
+    });
+  }
   // The spare space grows with the log, so an idle log stays small and a busy one keeps ahead.
-  const uint64_t end_segment = first_open_segment_ + files_.size();
-  const BlockNumber end_block = end_segment * blocks_per_segment_;
-  const uint64_t spare_target =
-      std::clamp((append_block - first_segment_ * blocks_per_segment_) / 2,
+  const BlockNumber append_block = progress.append_block;
+  const BlockNumber end_block = get_end_block();
+  const uint64_t spare_blocks =
+      std::clamp((sealed_block_count_ + append_block - first_segment_ * blocks_per_segment_) / 2,
                  kMinSpareSegments * blocks_per_segment_, kMaxSpareSegments * blocks_per_segment_);
-  if (append_block + spare_target <= end_block || (is_bulk_ && has_ample_space_)) return;
+  const uint64_t urgent_blocks =
+      std::min(progress.allows_prefill ? spare_blocks * 5 / 8 : spare_blocks,
+               kMaxUrgentSegments * blocks_per_segment_);
+  const uint64_t segment_count =
+      end_block / blocks_per_segment_ - first_segment_ + (prefiller_->is_running() ? 1 : 0);
+  const uint64_t allowed_count = get_segment_limit() - std::min(segment_count, get_segment_limit());
+  const uint64_t missing_blocks =
+      progress.allows_prefill ? std::max(append_block + spare_blocks, end_block) - end_block : 0;
+  prefiller_->set_backlog(missing_blocks, spare_blocks - urgent_blocks);
   // The limit stops payloads, through has_capacity(). It must not stop the records that a release
   // may depend on.
-  if (end_segment - first_segment_ >= get_segment_limit() && append_block < end_block) return;
-  const bool is_paced = append_block + (spare_target + blocks_per_segment_) / 2 < end_block;
-  const bool is_spare =
-      end_segment - first_segment_ >= kMinRingSegments && append_block < end_block;
-  ++created_count_;
-  start_task([this, runner = runner_.get(), is_paced, is_spare] {
-    return add_segment(*runner, is_paced, is_spare);
-  });
+  const bool is_exhausted = append_block >= end_block;
+  if (append_block + urgent_blocks <= end_block || (allowed_count == 0 && !is_exhausted)) {
+    if (missing_blocks > 0 && allowed_count > 0) prefiller_->request_spare_segment(now);
+    return;
+  }
+  const bool is_essential = segment_count < kMinRingSegments || is_exhausted;
+  const uint64_t count =
+      is_essential ? 1
+                   : std::min((append_block + urgent_blocks - end_block) / blocks_per_segment_ + 1,
+                              allowed_count);
+  created_count_ += count;
+  start_task(
+      [this, runner = runner_.get(), count, is_essential] {
+        return handle_full_disk(
+            store_.allocate_segments(count, is_essential ? 0 : limits_.min_free_bytes), *runner);
+      },
+      /*adds_prefilled_segments=*/false);
 }
 
-void SegmentPreallocator::create_segment(std::vector<ByteView> content) {
-  CIDREL_PROBE("wal.segment_created_with_records");
-  content_ = std::move(content);
-  ++created_count_;
-  start_task([this, runner = runner_.get()] { return add_segment(*runner, false, false); });
-}
-
-Status SegmentPreallocator::add_segment(TaskRunner& runner, bool is_paced, bool is_spare) {
-  Status added = store_.add_segment(is_paced ? &runner : nullptr,
-                                    is_spare ? limits_.min_free_bytes : 0, content_);
+Status SegmentPreallocator::handle_full_disk(Status status, TaskRunner& runner) {
   const bool was_out_of_space =
-      std::exchange(is_out_of_space_, !added && is_resource_exhaustion(added.get_error()));
-  if (!is_out_of_space_) return added;
+      std::exchange(is_out_of_space_, !status && is_resource_exhaustion(status.get_error()));
+  if (!is_out_of_space_) return status;
   CIDREL_PROBE("wal.no_space_for_segment");
-  if (!was_out_of_space) log_event(LogLevel::kWarning, "wal_full", "{}", added.get_error().message);
+  if (!was_out_of_space)
+    log_event(LogLevel::kWarning, "wal_full", "{}", status.get_error().message);
   runner.pause_for(kRetryDelay);
   return {};
 }
@@ -220,9 +232,7 @@ Status SegmentPreallocator::trim_segments(const LogProgress& progress, bool is_r
                    std::clamp(affordable_count, kMinRingSegments, kMaxRecycledSegments),
                max_segment_count_);
   const uint64_t listed_count = manifest.end_segment - manifest.first_segment;
-  // Content that waits for free space must become the next segment.
-  const uint64_t reused_count =
-      content_.empty() ? max_count - std::min(listed_count, max_count) : 0;
+  const uint64_t reused_count = max_count - std::min(listed_count, max_count);
   const uint64_t optional_count = sealed.count_needed_from({}) - history_count;
   const uint64_t removed_count =
       optional_count > affordable_count ? kUrgentRemovalCount : (is_removal_due ? 1 : 0);
@@ -231,10 +241,9 @@ Status SegmentPreallocator::trim_segments(const LogProgress& progress, bool is_r
          trimmed.size() < reused_count + removed_count) {
     trimmed.push_back(sealed.take_oldest());
   }
-  // A trim follows each sealing, before any creation. So reads, which the history does not retain,
-  // take no more space than the unsealed segments, however slowly the history copies its entries.
-  if (const LogIndex last_index = log_.get_last_retained_index();
-      log_.is_space_low() && last_index != LogIndex()) {
+  // A trim follows each sealing, before any creation. So reads and padding, which the history does
+  // not refer to, take no more space than the unsealed segments.
+  if (const LogIndex last_index = log_.get_last_retained_index(); last_index != LogIndex()) {
     if (const std::optional<uint64_t> last_segment = log_.find_last_segment_through(last_index)) {
       std::ranges::move(sealed.take_segments_after(*last_segment, peer_count),
                         std::back_inserter(trimmed));
@@ -243,25 +252,26 @@ Status SegmentPreallocator::trim_segments(const LogProgress& progress, bool is_r
   return trimmed.empty() ? Status() : store_.recycle_segments(trimmed, listed_count + reused_count);
 }
 
-void SegmentPreallocator::start_task(std::function<Status()> change_store) {
+void SegmentPreallocator::start_task(std::function<Status()> change_store,
+                                     bool adds_prefilled_segments) {
   is_task_running_ = true;
   auto result = std::make_shared<TaskResult>();
   runner_->submit(
-      [this, result, change_store = std::move(change_store)] {
+      [this, result, adds_prefilled_segments, change_store = std::move(change_store)] {
         const uint64_t old_end_segment = store_.get_manifest().end_segment;
         result->status = change_store();
-        if (result->status) *result = open_new_segments(old_end_segment);
+        if (result->status) *result = open_new_segments(old_end_segment, adds_prefilled_segments);
       },
       [this, result] { adopt_result(*result); });
 }
 
-SegmentPreallocator::TaskResult SegmentPreallocator::open_new_segments(
-    uint64_t first_segment) const {
+SegmentPreallocator::TaskResult SegmentPreallocator::open_new_segments(uint64_t first_segment,
+                                                                       bool is_prefilled) const {
   TaskResult result{.first_segment = store_.get_manifest().first_segment};
   for (uint64_t segment = first_segment; segment < store_.get_manifest().end_segment; ++segment) {
     auto file = store_.open_segment(segment, OpenMode::kUpdate);
     if (!file) return {file.get_error()};
-    result.files.push_back(*std::move(file));
+    result.files.push_back({*std::move(file), is_prefilled});
   }
   const Result<uint64_t> available_bytes = store_.get_available_bytes();
   // The allowance for retained segments shrinks with the free space, and ends at two reserves.
@@ -279,15 +289,16 @@ void SegmentPreallocator::adopt_result(TaskResult& result) {
   status_ = result.status;
   if (!status_) return;
   first_segment_ = result.first_segment;
+  has_ample_space_ = result.has_ample_space;
   const std::optional<SealedSegment> oldest = log_.get_sealed_segments().get_oldest();
   oldest_sealed_index_ = oldest ? std::optional(oldest->last_index) : std::nullopt;
-  has_ample_space_ = result.has_ample_space;
-  if (!result.files.empty()) content_.clear();
+  sealed_block_count_ = log_.is_space_low() ? 0 : log_.count_sealed_bytes_from({}) / kWalBlockBytes;
   std::ranges::move(result.files, std::back_inserter(files_));
 }
 
 SegmentStore& SegmentPreallocator::stop() {
   runner_.reset();
+  prefiller_.reset();
   return store_;
 }
 

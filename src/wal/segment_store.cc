@@ -9,10 +9,6 @@
 namespace cidrel {
 namespace {
 
-// With small writes, the creation of segments would bound the rate of a catch-up.
-constexpr size_t kUrgentWriteBytes = 2 << 20;
-// About one flush. The scheduler never delays the log, because flushes stop without segments.
-constexpr Duration kChunkPause = 300us;
 constexpr std::string_view kSegmentPrefix = "segment-";
 constexpr uint64_t kMaxSegmentCount = uint64_t{1} << 20;
 constexpr uint64_t kMaxBlockNumber = uint64_t{1} << 47;
@@ -22,6 +18,23 @@ bool is_plausible(const WalManifest& manifest) {
          manifest.end_segment - manifest.first_segment <= kMaxSegmentCount &&
          manifest.first_segment <= manifest.end_segment &&
          manifest.end_segment <= kMaxBlockNumber / manifest.blocks_per_segment;
+}
+
+Status write_empty_segment(FileSystem& file_system, const std::string& path, uint64_t segment_bytes,
+                           uint64_t filled_bytes) {
+  CIDREL_ASSIGN_OR_RETURN(auto file,
+                          file_system.open_file(path, OpenMode::kCreate, Caching::kBuffered));
+  CIDREL_RETURN_IF_ERROR(file->allocate(segment_bytes));
+  CIDREL_ASSIGN_OR_RETURN(file, file_system.open_file(path, OpenMode::kUpdate, Caching::kDirect));
+  const AlignedBuffer buffer(std::min(filled_bytes, kWriteChunkBytes));
+  const std::span<char> blocks = buffer.get_bytes();
+  for (size_t offset = 0; offset < blocks.size(); offset += kWalBlockBytes)
+    get_empty_block().copy(&blocks[offset], kWalBlockBytes);
+  for (uint64_t offset = 0; offset < filled_bytes; offset += blocks.size()) {
+    CIDREL_RETURN_IF_ERROR(
+        file->write_at(offset, view_bytes(blocks).substr(0, filled_bytes - offset)));
+  }
+  return file->sync();
 }
 
 }  // namespace
@@ -148,30 +161,47 @@ Status SegmentStore::set_tail_token(uint64_t token) {
   return store_manifest(manifest);
 }
 
-Status SegmentStore::add_segment(TaskRunner* pausing_runner, uint64_t min_free_bytes,
-                                 std::span<const ByteView> content) {
+Status SegmentStore::create_segment_file(const std::string& path, uint64_t filled_bytes,
+                                         uint64_t min_free_bytes) const {
   CIDREL_ASSIGN_OR_RETURN(const uint64_t available_bytes, get_available_bytes());
   if (available_bytes < get_segment_bytes() + min_free_bytes) {
     return make_system_error(
         ENOSPC, "cannot add a segment of {} bytes to {}, which has {} bytes free and keeps {}",
         get_segment_bytes(), directory_, available_bytes, min_free_bytes);
   }
+  Status status = write_empty_segment(file_system_, path, get_segment_bytes(), filled_bytes);
+  // The next start removes a file that cannot be removed now.
+  if (!status) std::ignore = file_system_.remove_file(path);
+  return status;
+}
+
+Status SegmentStore::allocate_segments(uint64_t count, uint64_t min_free_bytes) {
   WalManifest manifest = manifest_;
-  CIDREL_ASSIGN_OR_RETURN(
-      auto writer,
-      SequentialFileWriter::create(file_system_, get_segment_path(manifest.end_segment++), {},
-                                   pausing_runner != nullptr
-                                       ? kChunkBytes
-                                       : std::min(kUrgentWriteBytes, get_segment_bytes())));
-  for (const ByteView blocks : content) CIDREL_RETURN_IF_ERROR(writer->append(blocks));
-  while (writer->get_size() < get_segment_bytes()) {
-    CIDREL_RETURN_IF_ERROR(writer->append(get_empty_block()));
-    if (pausing_runner != nullptr && writer->get_size() % kChunkBytes == 0) {
-      pausing_runner->pause_for(kChunkPause);
-    }
+  for (uint64_t index = 0; index < count; ++index, ++manifest.end_segment) {
+    const Status created =
+        create_segment_file(get_segment_path(manifest.end_segment), kWalBlockBytes, min_free_bytes);
+    if (!created && index > 0 && is_resource_exhaustion(created.get_error())) break;
+    CIDREL_RETURN_IF_ERROR(created);
   }
-  CIDREL_RETURN_IF_ERROR(writer->finish());
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
   return store_manifest(manifest);
+}
+
+Status SegmentStore::prefill_spare_segment(uint64_t min_free_bytes) const {
+  return create_segment_file(get_spare_path(), get_segment_bytes(), min_free_bytes);
+}
+
+Status SegmentStore::add_spare_segment() {
+  WalManifest manifest = manifest_;
+  CIDREL_RETURN_IF_ERROR(
+      file_system_.rename_file(get_spare_path(), get_segment_path(manifest.end_segment++)));
+  CIDREL_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return store_manifest(manifest);
+}
+
+Status SegmentStore::add_prefilled_segment() {
+  CIDREL_RETURN_IF_ERROR(prefill_spare_segment(/*min_free_bytes=*/0));
+  return add_spare_segment();
 }
 
 Result<uint64_t> SegmentStore::get_available_bytes() const {

@@ -13,8 +13,8 @@
 namespace cidrel {
 
 // The log's directory: the manifest and the segment files that it lists. A listed segment is
-// durable and written in full, so a flush into it changes no metadata. Every call blocks, and one
-// thread at a time may use the object.
+// durable, and its disk space is allocated. Every call blocks, and one thread at a time may use the
+// object.
 class SegmentStore {
  public:
   // Changes no file. A lost manifest is rebuilt from the file names, with a tail token that matches
@@ -39,11 +39,16 @@ class SegmentStore {
   // Unlists the segments from `end_segment` on, stores the manifest, and removes their files.
   Status commit_recovery(uint64_t end_segment);
   Status set_tail_token(uint64_t token);
-  // Creates the next segment, from `content` and then empty blocks. Fails with ENOSPC unless that
-  // leaves `min_free_bytes`.
-  // With `pausing_runner`, the caller's, it leaves room for flushes between its writes.
-  Status add_segment(TaskRunner* pausing_runner, uint64_t min_free_bytes = 0,
-                     std::span<const ByteView> content = {});
+  // Creates up to `count` segments that are not prefilled: only their first block is written. Fails
+  // with ENOSPC if not even one leaves `min_free_bytes`.
+  Status allocate_segments(uint64_t count, uint64_t min_free_bytes);
+  Status add_prefilled_segment();
+  // Renames the spare segment to be the next one.
+  Status add_spare_segment();
+  // Creates the spare segment, which is prefilled and not listed. Fails with ENOSPC unless that
+  // leaves `min_free_bytes`. Other threads may use copies of this object meanwhile.
+  Status prefill_spare_segment(uint64_t min_free_bytes) const;
+  FileSystem& get_file_system() const { return file_system_; }
   Result<uint64_t> get_available_bytes() const;
   // Unlists the segments before `first_segment`, which are sealed from then on.
   Status set_first_segment(uint64_t first_segment);
@@ -59,6 +64,12 @@ class SegmentStore {
   Status rebuild_manifest(uint64_t default_segment_bytes);
   Status store_manifest(WalManifest manifest);
   uint64_t compute_inode_checksum(const WalManifest& manifest);
+  // Allocates a segment at `path`, and durably writes `filled_bytes` of empty blocks to its start.
+  Status create_segment_file(const std::string& path, uint64_t filled_bytes,
+                             uint64_t min_free_bytes) const;
+  std::string get_spare_path() const {
+    return join_path(directory_, "spare").append(kTemporarySuffix);
+  }
   bool is_reusable(const SealedSegment& segment) const;
   std::string get_segment_path(uint64_t segment) const {
     return cidrel::get_segment_path(directory_, segment);

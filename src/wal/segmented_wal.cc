@@ -15,6 +15,7 @@ namespace {
 
 // Beyond `buffer_bytes`. Only records that ignore has_capacity() can reach it.
 constexpr uint64_t kMaxOverflowBytes = uint64_t{256} << 20;
+constexpr Duration kPrefillSuspension = 250ms;
 
 // With the directory in the name, no other log of the machine shares the tail.
 std::string get_tail_name(const std::string& instance_name,
@@ -41,8 +42,11 @@ std::vector<std::string> list_tail_names(const std::string& instance_name,
 }
 
 Status write_synchronously(SegmentStore& store, const WalWrite& write) {
-  while (store.get_end_block() < write.end_block) CIDREL_RETURN_IF_ERROR(store.add_segment({}));
-  return store.write_blocks(write.first_block, write.get_bytes());
+  while (store.get_end_block() < write.end_block)
+    CIDREL_RETURN_IF_ERROR(store.add_prefilled_segment());
+  if (const ByteView body = write.build_body(store.get_blocks_per_segment()); !body.empty())
+    CIDREL_RETURN_IF_ERROR(store.write_blocks(write.first_block + 1, body));
+  return store.write_blocks(write.first_block, write.get_head());
 }
 
 Status drain_encoder(SegmentStore& store, WalEncoder& encoder) {
@@ -122,8 +126,9 @@ class OpenWal final : public SegmentedWal {
         submitted_end_(encoder_.get_append_block()),
         flushed_end_(submitted_end_),
         flushed_sequence_(encoder_.get_last_sequence()),
-        queue_(environment.file_system.create_write_queue(get_max_flush_count(true),
-                                                          environment.wake_owner)) {}
+        queue_(environment.file_system.create_write_queue(
+            get_max_flush_count(/*has_backlog=*/true, /*is_prefilled=*/false),
+            environment.wake_owner)) {}
 
   WalSequence append(ByteView header, ByteView body) override {
     const WalSequence sequence = encoder_.append_record(header, body);
@@ -136,7 +141,6 @@ class OpenWal final : public SegmentedWal {
   }
   Duration get_flush_time() const override { return typical_flush_time_; }
   bool is_flush_awaited() const override { return !tail_; }
-  void set_bulk_mode(bool is_bulk) override { is_bulk_ = is_bulk; }
   bool has_backlog() const override {
     return get_unflushed_bytes() > std::min(options_.segment_bytes, options_.buffer_bytes) / 4;
   }
@@ -170,7 +174,7 @@ class OpenWal final : public SegmentedWal {
       std::optional<WriteCompletion> completion = queue_->take_completion();
       if (!completion) break;
       status_ = std::move(completion->status);
-      if (status_) complete_flush(flushes_[completion->tag - retired_flush_count_], now);
+      if (status_) complete_step(flushes_[completion->tag - retired_flush_count_], now);
     }
     if (status_ && !flushes_.empty()) retire_flushes();
     return status_;
@@ -178,21 +182,19 @@ class OpenWal final : public SegmentedWal {
 
   MonotonicTime start_writes(MonotonicTime now) override {
     if (!status_) return kNever;
-    preallocator_->set_bulk_mode(is_bulk_ || has_backlog());
-    // On a slow disk, no flush completes while a segment is being created.
+    start_heads();
+    // On a slow disk, completions are too rare to keep the log active.
     if (has_backlog()) report_log_activity(now);
     preallocator_->poll(now, {flushed_end_, encoder_.get_append_block(),
                               std::min(released_sequence_, flushed_sequence_ + 1),
-                              encoder_.get_bookmark().get_index(), first_peer_index_});
-    if (encoder_.has_write() && preallocator_->awaits_content(submitted_end_))
-      fill_new_segment(now);
-    while (encoder_.has_write() &&
-           flushes_.size() < get_max_flush_count(encoder_.has_full_write())) {
-      File* file = preallocator_->find_file(submitted_end_);
-      if (file == nullptr) break;
+                              encoder_.get_bookmark().get_index(), first_peer_index_,
+                              options_.prefills_segments && now >= prefill_resume_time_});
+    while (encoder_.has_write() && preallocator_->find_file(submitted_end_) != nullptr &&
+           flushes_.size() < get_max_flush_count(encoder_.has_full_write(),
+                                                 preallocator_->is_prefilled(submitted_end_))) {
       pending_since_ = std::min(pending_since_, now);
       if (const MonotonicTime due_time = get_flush_due_time(); due_time > now) return due_time;
-      start_flush(*file, now);
+      start_flush(now);
     }
     return kNever;
   }
@@ -221,6 +223,9 @@ class OpenWal final : public SegmentedWal {
                        flush_histogram_);
     sink.add_counter({"wal_flushed_bytes_total", "Bytes flushed, including padding."},
                      environment_.stored_log->get_flushed_bytes());
+    sink.add_counter({"wal_two_step_flushes_total",
+                      "Flushes to segments that were not prefilled, which take longer."},
+                     two_step_flush_count_);
     sink.add_counter({"wal_segment_creations_total", "Attempts to create a new segment."},
                      preallocator_->get_created_count());
     sink.add_gauge({"wal_unflushed_bytes", "Bytes that wait for a flush."},
@@ -234,11 +239,12 @@ class OpenWal final : public SegmentedWal {
   }
 
  private:
+  // A flush to a prefilled segment starts at kLastWriteRunning. For the others, see WalWrite.
+  enum class FlushState { kBodyRunning, kBodyDurable, kLastWriteRunning, kDurable };
   struct Flush {
     WalWrite write;
     MonotonicTime start_time;
-    bool is_complete = false;
-    bool creates_segment = false;  // It is complete once its segment exists.
+    FlushState state = FlushState::kLastWriteRunning;
   };
 
   uint64_t get_unflushed_bytes() const {
@@ -246,8 +252,10 @@ class OpenWal final : public SegmentedWal {
   }
 
   // A backlog needs the disk's bandwidth rather than its lowest latency.
-  uint64_t get_max_flush_count(bool has_backlog) const {
-    return std::min(options_.flushes_in_flight * (has_backlog ? 2 : 1), kMaxFlushesInFlight);
+  uint64_t get_max_flush_count(bool has_backlog, bool is_prefilled) const {
+    const uint64_t step_count = is_prefilled ? 1 : 2;
+    return std::min(options_.flushes_in_flight * (has_backlog ? 2 * step_count : 1),
+                    kMaxFlushesInFlight);
   }
 
   MonotonicTime get_flush_due_time() const {
@@ -262,46 +270,57 @@ class OpenWal final : public SegmentedWal {
            typical_flush_time_ / static_cast<int64_t>(options_.flushes_in_flight);
   }
 
-  void start_flush(File& file, MonotonicTime now) {
-    const uint64_t tag = retired_flush_count_ + flushes_.size();
-    const WalWrite& write = add_flush(now).write;
-    queue_->submit(file, write.first_block % blocks_per_segment_ * kWalBlockBytes,
-                   write.get_bytes(), tag);
+  void submit_blocks(size_t flush_index, BlockNumber first_block, ByteView blocks) {
+    queue_->submit(*preallocator_->find_file(first_block),
+                   first_block % blocks_per_segment_ * kWalBlockBytes, blocks,
+                   retired_flush_count_ + flush_index);
   }
 
-  void fill_new_segment(MonotonicTime now) {
-    std::vector<ByteView> content;
-    do {
-      Flush& flush = add_flush(now);
-      flush.creates_segment = true;
-      content.push_back(flush.write.get_bytes());
-    } while (encoder_.has_write() && submitted_end_ % blocks_per_segment_ != 0);
-    preallocator_->create_segment(std::move(content));
-  }
-
-  Flush& add_flush(MonotonicTime now) {
-    const WalWrite& write = flushes_.emplace_back(Flush{encoder_.take_write(), now}).write;
+  void start_flush(MonotonicTime now) {
+    Flush& flush = flushes_.emplace_back(Flush{encoder_.take_write(), now});
+    const WalWrite& write = flush.write;
     submitted_end_ = write.end_block;
     pending_since_ = kNever;
     preallocator_->add_segment_start(
         {write.first_block / blocks_per_segment_, write.first_sequence});
     if (tail_) tail_->mark_flush_start();
-    return flushes_.back();
+    mean_flush_bytes_ += write.get_bytes().size() / 128 - mean_flush_bytes_ / 128;
+    // Flushes nearer to the largest size than to the smallest are limited by the disk's bandwidth,
+    // which prefilling would halve.
+    if (mean_flush_bytes_ > (options_.flush_bytes + kWalBlockBytes) / 2)
+      prefill_resume_time_ = now + kPrefillSuspension;
+
+    if (preallocator_->is_prefilled(write.first_block))
+      return submit_blocks(flushes_.size() - 1, write.first_block, write.get_bytes());
+    CIDREL_PROBE("wal.two_step_flush");
+    ++two_step_flush_count_;
+    const ByteView body = write.build_body(blocks_per_segment_);
+    flush.state = body.empty() ? FlushState::kBodyDurable : FlushState::kBodyRunning;
+    if (body.empty()) return start_heads();
+    submit_blocks(flushes_.size() - 1, write.first_block + 1, body);
+  }
+
+  void start_heads() {
+    for (size_t index = 0; index < flushes_.size(); ++index) {
+      Flush& flush = flushes_[index];
+      // The end marker of the previous body must not overwrite the head.
+      if (flush.state == FlushState::kBodyRunning) return;
+      if (flush.state != FlushState::kBodyDurable) continue;
+      flush.state = FlushState::kLastWriteRunning;
+      submit_blocks(index, flush.write.first_block, flush.write.get_head());
+    }
   }
 
   void report_log_activity(MonotonicTime now) const {
-    // A new segment costs the same with any content. If those records counted, background work
-    // would yield to empty blocks, and no checkpoint would end the log's growth.
-    const bool lacks_spare_segment =
-        preallocator_->find_file(encoder_.get_append_block() + blocks_per_segment_) == nullptr;
-    const uint64_t content_bytes =
-        lacks_spare_segment ? std::min(options_.segment_bytes, options_.buffer_bytes / 2) : 0;
-    environment_.file_system.get_io_scheduler().record_log_write(
-        now, std::max(get_unflushed_bytes(), content_bytes) - content_bytes);
+    environment_.file_system.get_io_scheduler().record_log_write(now, get_unflushed_bytes());
   }
 
-  void complete_flush(Flush& flush, MonotonicTime now) {
-    flush.is_complete = true;
+  void complete_step(Flush& flush, MonotonicTime now) {
+    if (flush.state == FlushState::kBodyRunning) {
+      flush.state = FlushState::kBodyDurable;
+      return;
+    }
+    flush.state = FlushState::kDurable;
     const Duration flush_time = now - flush.start_time;
     flush_histogram_.record(flush_time);
     report_log_activity(now);
@@ -311,11 +330,8 @@ class OpenWal final : public SegmentedWal {
   }
 
   void retire_flushes() {
-    const auto is_durable = [&](const Flush& flush) {
-      return flush.is_complete || (flush.creates_segment &&
-                                   preallocator_->find_file(flush.write.first_block) != nullptr);
-    };
-    for (; !flushes_.empty() && is_durable(flushes_.front()); flushes_.pop_front()) {
+    for (; !flushes_.empty() && flushes_.front().state == FlushState::kDurable;
+         flushes_.pop_front()) {
       WalWrite& write = flushes_.front().write;
       flushed_end_ = write.end_block;
       flushed_sequence_ = write.last_sequence;
@@ -333,8 +349,7 @@ class OpenWal final : public SegmentedWal {
   WalEncoder encoder_;
   std::optional<MemoryTail> tail_;
   std::deque<Flush> flushes_;  // Started, and not yet part of the durable prefix.
-  std::unique_ptr<SegmentPreallocator>
-      preallocator_;  // Its task may use the buffers of `flushes_`.
+  std::unique_ptr<SegmentPreallocator> preallocator_;
   BlockNumber submitted_end_;
   BlockNumber flushed_end_;
   WalSequence flushed_sequence_;
@@ -342,7 +357,9 @@ class OpenWal final : public SegmentedWal {
   LogIndex first_peer_index_ = StoredLog::kRetainNothing;
   MonotonicTime pending_since_ = kNever;
   Duration typical_flush_time_ = 100us;
-  bool is_bulk_ = false;
+  uint64_t mean_flush_bytes_ = 0;
+  MonotonicTime prefill_resume_time_;
+  uint64_t two_step_flush_count_ = 0;
   uint64_t retired_flush_count_ = 0;
   Histogram flush_histogram_;
   Status status_;
@@ -399,9 +416,7 @@ Result<std::unique_ptr<SegmentedWal>> SegmentedWal::open(WalEnvironment environm
       auto supply, SegmentPreallocator::open(
                        std::move(store), scan, encoder.get_append_block(),
                        {options.max_bytes, environment.min_free_bytes, options.catch_up_bytes},
-                       *environment.stored_log,
-                       environment.runner_factory.create_runner("wal-segments",
-                                                                TaskPriority::kLatencySensitive)));
+                       *environment.stored_log, environment.runner_factory));
   return std::make_unique<OpenWal>(environment, options, tail_name, blocks_per_segment,
                                    std::move(encoder), std::move(tail), std::move(supply));
 }

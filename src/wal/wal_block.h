@@ -13,9 +13,10 @@
 //   payload of the block's sectors, concatenated = WalBlockHeader record_bytes
 //   record  = size:varint bytes, continued in the next block where necessary
 //
-// Block numbers never repeat, so a sector from a segment's earlier use is valid but stale. A new
-// segment is filled with stale sectors rather than zeros. An interrupted write therefore leaves a
-// stale sector, and damage leaves an invalid one.
+// Block numbers never repeat, so a sector from a segment's earlier use is valid but stale. A
+// prefilled segment consists of stale sectors. In any other, the block after the log's end is
+// stale, and is overwritten last; see WalWrite. An interrupted write therefore leaves a stale
+// sector before any invalid one, and damage leaves only an invalid one.
 
 namespace cidrel {
 

@@ -17,6 +17,13 @@ ByteView view_object(const T& object) {
 
 }  // namespace
 
+ByteView WalWrite::build_body(uint64_t blocks_per_segment) const {
+  size_t size = get_bytes().size();
+  if (end_block % blocks_per_segment != 0)
+    size += get_empty_block().copy(&buffer.get_bytes()[size], kWalBlockBytes);
+  return view_bytes(buffer.get_bytes().first(size)).substr(kWalBlockBytes);
+}
+
 WalEncoder::WalEncoder(BlockNumber first_block, WalSequence last_sequence, Bookmark bookmark,
                        uint64_t blocks_per_segment, size_t flush_bytes)
     : blocks_per_segment_(blocks_per_segment),
@@ -66,7 +73,7 @@ void WalEncoder::append_bytes(ByteView bytes) {
 void WalEncoder::begin_block() {
   header_ = {last_sequence_ + 1, remaining_record_bytes_, kWalBlockHeaderBytes};
   if (open_write_) return;
-  if (free_buffers_.empty()) free_buffers_.emplace_back(flush_bytes_);
+  if (free_buffers_.empty()) free_buffers_.emplace_back(flush_bytes_ + kWalBlockBytes);
   open_write_ = WalWrite{std::move(free_buffers_.back()), block_number_, 0, header_.first_sequence};
   free_buffers_.pop_back();
 }

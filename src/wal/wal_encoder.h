@@ -10,6 +10,9 @@
 namespace cidrel {
 
 // Consecutive sealed blocks of one segment.
+//
+// A segment that is not prefilled reads as zeros, which are damage. A write to it takes two durable
+// steps: the body, and then the head, which replaces the previous write's end marker.
 struct WalWrite {
   AlignedBuffer buffer;
   BlockNumber first_block = 0;
@@ -21,6 +24,10 @@ struct WalWrite {
   ByteView get_bytes() const {
     return view_bytes(buffer.get_bytes().first((end_block - first_block) * kWalBlockBytes));
   }
+  ByteView get_head() const { return get_bytes().substr(0, kWalBlockBytes); }
+  // Returns the blocks after the first, and an empty block as the end marker, unless the segment
+  // ends.
+  ByteView build_body(uint64_t blocks_per_segment) const;
 };
 
 // Copies records straight into the buffers that will be written, and seals each block as it fills.

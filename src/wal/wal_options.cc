@@ -18,6 +18,11 @@ void WalOptions::visit_options(OptionVisitor& visitor) {
                          "Limit on unflushed records. With durability \"memory\", each replica "
                          "allocates this much in /dev/shm."},
                         buffer_bytes, uint64_t{1} << 20, uint64_t{4} << 30);
+  visitor.visit_boolean(
+      {"wal.prefill",
+       "Write new segments in advance while the disk has spare bandwidth. Without "
+       "it, a growing log writes half as much, but flushes take longer."},
+      prefills_segments);
 }
 
 }  // namespace cidrel

@@ -24,13 +24,13 @@ WalBlockReader create_reader(const SegmentStore& store, OpenMode mode, uint64_t 
 struct TailSurvey {
   BlockNumber durable_end = 0;
   std::vector<BlockNumber> dirty_blocks;
-  std::vector<uint64_t> short_segments;
+  std::vector<uint64_t> short_segments;  // Missing, truncated or not prefilled.
 };
 
 Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_block) {
   TailSurvey survey;
   const uint64_t blocks_per_segment = store.get_blocks_per_segment();
-  // The free space can be gigabytes, so only the first block of each later segment is sampled,
+  // The free space can be gigabytes, so only the two ends of each later segment are sampled,
   // besides the blocks that a write in flight may have reached.
   BlockNumber scan_end = first_block + kMaxBlocksInFlight;
   WalBlockReader sampler = create_reader(store, OpenMode::kRead, 1);
@@ -39,15 +39,19 @@ Result<TailSurvey> survey_tail(const SegmentStore& store, BlockNumber first_bloc
     const BlockNumber number = segment * blocks_per_segment;
     CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, sampler.read_block(number));
     if (inspect_block(block, number).has_current_sector) scan_end = std::max(scan_end, number + 1);
-    if (sampler.get_file_size() < store.get_segment_bytes()) {
+    const BlockNumber last_number = number + blocks_per_segment - 1;
+    CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock last_block, sampler.read_block(last_number));
+    if (sampler.get_file_size() < store.get_segment_bytes() ||
+        inspect_block(last_block, last_number).has_invalid_sector) {
       survey.short_segments.push_back(segment);
       // The segment that holds the end is completed, so all its missing blocks must be listed.
       scan_end = std::max(scan_end, number + blocks_per_segment);
     }
   }
   WalBlockReader reader = create_reader(store, OpenMode::kRead, kReadBlocks);
-  for (BlockNumber number = first_block; number < std::min(scan_end, store.get_end_block());
-       ++number) {
+  // An interrupted completion of a segment may have written its last block but not all others.
+  for (BlockNumber number = first_block;
+       number < std::min(round_up(scan_end, blocks_per_segment), store.get_end_block()); ++number) {
     CIDREL_ASSIGN_OR_RETURN(const ConstWalBlock block, reader.read_block(number));
     const BlockInspection inspection = inspect_block(block, number);
     survey.durable_end = std::max(survey.durable_end, inspection.durable_end);

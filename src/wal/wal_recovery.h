@@ -28,7 +28,8 @@ struct WalScan {
   std::vector<BlockNumber> reverted_blocks;
   // Blocks from the end on that hold a part of an unacknowledged write, or damage.
   std::vector<BlockNumber> dirty_blocks;
-  // The first missing or truncated segment after the end's, or the manifest's `end_segment`.
+  // The first segment after the end's that is missing, truncated or not prefilled, or else the
+  // manifest's `end_segment`.
   uint64_t usable_end_segment = 0;
 };
 

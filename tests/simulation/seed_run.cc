@@ -79,6 +79,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     replica.history.min_retention_for_references = 0;
     replica.history.max_log_amplification = random.draw_log_uniform(16, 1024);
   }
+  replica.wal.prefills_segments = replica.history.segment_bytes % 3 != 0;
   return options;
 }
 

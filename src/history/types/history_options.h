@@ -41,13 +41,14 @@ struct HistoryOptions {
   uint64_t block_bytes = uint64_t{128} << 10;
   Duration retry_interval = 500ms;  // Of background work that is idle or has failed.
   Duration archive_delay = 10s;     // Of entries whose segment is unfinished.
-  // Reference segments need a limit of several checkpoints, the unit in which the log is sealed.
+  // A limit must hold several checkpoints, the unit in which the log is sealed.
   uint64_t min_retention_for_references = uint64_t{256} << 20;
   // The most bytes of write-ahead log, padding included, that a byte of entries may retain.
   uint64_t max_log_amplification = 2;
 
   bool allows_references() const {
-    return !always_compress && retention_bytes >= min_retention_for_references;
+    return !always_compress &&
+           (retention_bytes == 0 || retention_bytes >= min_retention_for_references);
   }
   void visit_options(OptionVisitor& visitor);
 };

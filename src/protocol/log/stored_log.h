@@ -46,15 +46,14 @@ class StoredLog {
   }
   LogIndex get_retained_index() const { return retained_index_; }
   // Raises the last index that retain_from() must keep. While that is 0, there is no such bound.
+  // The log recycles the sealed segments after it.
   // Calls of both functions must not overlap.
   void retain_through(LogIndex index) {
     last_retained_index_ = std::max(last_retained_index_.load(), index);
   }
   LogIndex get_last_retained_index() const { return last_retained_index_; }
 
-  // While this is set, the history copies its entries, and the log recycles the sealed segments
-  // after the last retained index. Every read adds a record, so reads could otherwise fill the
-  // disk.
+  // While this is set, the history replaces its references by compressed copies.
   bool is_space_low() const { return is_space_low_; }
   void set_space_low(bool is_space_low) { is_space_low_ = is_space_low; }
   // The free disk space that copies of entries must leave to the log and the checkpoints.

@@ -25,10 +25,7 @@ class WriteAheadLog {
   virtual WalSequence get_last_sequence() const = 0;
   // False with Durability::kMemory. Only latency depends on it.
   virtual bool is_flush_awaited() const { return true; }
-  // While set, throughput matters and latency does not. A growing log then creates each segment
-  // with its records, instead of writing it twice.
-  virtual void set_bulk_mode(bool /*is_bulk*/) {}
-  // Whether records arrive faster than the disk takes them. That implies bulk mode.
+  // Whether records arrive faster than the disk takes them.
   virtual bool has_backlog() const { return false; }
   // A moving average of the duration of one flush.
   virtual Duration get_flush_time() const = 0;

@@ -159,9 +159,11 @@ TEST_F(ReferenceSegmentTest, LastReferencedIndexIsRetainedAlsoAfterARestart) {
   EXPECT_EQ(log.get_last_retained_index(), LogIndex{250});
 }
 
-TEST_F(ReferenceSegmentTest, RemovingTheLimitConvertsEverySegment) {
-  ASSERT_TRUE(open_replica(0) && commit_through(500));
+TEST_F(ReferenceSegmentTest, UnlimitedHistoryKeepsReferencesUntilCompressionIsRequired) {
   options.retention_bytes = 0;
+  ASSERT_TRUE(open_replica(0) && commit_through(500));
+  ASSERT_EQ(count_files(".references"), 10);
+  options.always_compress = true;
   ASSERT_TRUE(open_replica(0));
   EXPECT_TRUE(wait_until([&] { return log.get_retained_index() == StoredLog::kRetainNothing; }));
 }

@@ -49,6 +49,7 @@ TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
     bool may_have_memory_tail = false;
     for (int run = 0; run < 12; ++run) {
       const auto durability = random.draw_chance(0.3) ? Durability::kMemory : Durability::kDisk;
+      harness.options.prefills_segments = seed < 400 || run % 4 == 3;
       harness.wal.reset();
       harness.disk.restart();
       harness.disk.crash_after(random.draw_below(70));
@@ -56,7 +57,6 @@ TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
       if (harness.open_log(durability)) {
         may_have_memory_tail = durability == Durability::kMemory;
         ASSERT_NO_FATAL_FAILURE(harness.expect_complete_replay());
-        harness.wal->set_bulk_mode(seed >= 400 && run % 4 != 3);
         run_workload(harness, static_cast<int>(random.draw_below(60)));
         if (random.draw_chance(0.2) && harness.wal->close()) may_have_memory_tail = false;
       } else {
@@ -70,7 +70,7 @@ TEST(WalCrashTest, RepeatedCrashesLoseNothingAndReportNoGap) {
   auto hit_counts = get_probe_hit_counts();
   for (const char* probe :
        {"wal.torn_tail_erased", "wal.unfinished_record_dropped", "wal.segment_recycled",
-        "wal.segment_created_with_records", "wal.record_restored_from_memory"}) {
+        "wal.two_step_flush", "wal.record_restored_from_memory"}) {
     EXPECT_GT(hit_counts[probe], 0) << probe;
   }
 }

@@ -115,15 +115,11 @@ TEST_F(WalTest, GapStaysUntilLaterRecordIsReleased) {
   EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
 }
 
-TEST_F(WalTest, BulkModeLosesNothingWhenTheDiskFillsSuddenly) {
+TEST_F(WalTest, LogWithoutPrefillLosesNothingWhenTheDiskFillsSuddenly) {
+  options.prefills_segments = false;
   ASSERT_TRUE(open_log());
-  wal->set_bulk_mode(true);
-  const uint64_t initial_bytes = disk.get_used_bytes();
+  disk.set_capacity(disk.get_used_bytes());
   flush_records(16, 100);
-  EXPECT_EQ(disk.get_used_bytes(), initial_bytes);
-  ASSERT_TRUE(wal->has_capacity());
-
-  disk.set_capacity(initial_bytes);
   append_record(20'000);
   ASSERT_TRUE(run_for(300ms));
   EXPECT_EQ(acknowledged_sequence, 16);
@@ -135,6 +131,17 @@ TEST_F(WalTest, BulkModeLosesNothingWhenTheDiskFillsSuddenly) {
   disk.lose_power();
   ASSERT_TRUE(open_log());
   expect_complete_replay();
+}
+
+TEST_F(WalTest, ZeroedEndOfSegmentWithoutPrefillIsGap) {
+  options.prefills_segments = false;
+  write_log(19);
+  ASSERT_EQ(disk.get_content(get_segment_path(3)).substr(4 * 4096), Bytes(4 * 4096, '\0'));
+  const simulation::DiskImage image = disk.copy_image();
+  EXPECT_THAT(reopen_and_list_gaps(), IsEmpty());
+  restore_disk(image);
+  for (const size_t block_index : {2, 3}) overwrite_block(3, block_index, Bytes(4096, '\0'));
+  EXPECT_THAT(reopen_and_list_gaps(), ElementsAre(18));
 }
 
 TEST_F(WalTest, RefusesUnknownVersion) {

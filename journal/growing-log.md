@@ -1,0 +1,53 @@
+# A growing log
+
+**Problem.** Without a retention limit, a replica copied each command from the write-ahead log to the history. Execution paused
+when that copy fell behind, and its writes delayed flushes. But a flush is fast only on blocks that were written before, so a log
+that keeps its segments must either prefill them or flush more slowly.
+
+## Options
+
+A throwaway program ran five logs of 52 MB/s on one virtual disk (ext4 without a journal), with two `RWF_DSYNC` writes in flight
+each. It switched variants every 60 ms, because other work shared the 32 vCPUs. Each table is one run, and gives the median from
+append to durable, in us.
+
+| Log | p50 |
+|---|---|
+| Recycled, no other writes | 349 |
+| Recycled, beside a copy in writes of 128 KiB (36 MB/s requested, about 25 reached) | 386 |
+| Prefilled at 55 MB/s in writes of 128 KiB; 512 KiB; 2 MiB | 448; 398; 372, with a p99 over twice as high |
+| Unwritten extents, two flushes in flight; one | 647; 588 |
+
+| Background writes of each replica | Small pages | Huge pages |
+|---|---|---|
+| None: the roofline | 297 | 292 |
+| 75 MB/s (prefilling and checkpoints), in 128 KiB | 391 | 361 |
+| The same in 256 KiB | | 334 |
+| The same in **512 KiB** | 340 | **315** |
+| The same in 1 MiB | | 310, but a p90 of 631 against 545 |
+| 55 MB/s (a compressed copy and checkpoints), in 512 KiB | | 306 |
+| 20 MB/s (checkpoints), in 512 KiB | | 299 |
+
+**Choice.** The shape of a request matters more than the bytes. The history refers to the log, and segments are prefilled while
+flushes are small. A copy would gain 9 us, but execution can wait for it; it remains as `log.always_compress`. Unwritten extents
+remain as `wal.prefill = false`, and are used whenever prefilling falls behind or flushes are large.
+
+Zeros must still mean damage, so a flush to such a segment writes its later blocks and an empty block first, and its first block
+afterwards. The tables do not include that second step.
+
+## In a cluster
+
+`cidrel bench --profile throughput --rate 300000 --balance-share 0.2 --check off`, one short run each. A follower wrote, in MB/s:
+
+| | Total | Log | Prefilling | History | Runs and state files |
+|---|---|---|---|---|---|
+| Before | 128 | 54 | 12 | 47 | 16 |
+| After | 131 | 54 | 59 | 3 | 15 |
+
+So **a growing log misses the target of 85 MB/s.** The second run had a p50 of 795 us and a p99 of 5.8 ms. The first was overloaded,
+on a busier machine, so the latencies cannot be compared. `customer` was not measured.
+
+## Wrong guesses
+
+- That prefilling delays flushes through a shared inode block: 449 us with adjacent inodes, 448 with distant ones.
+- That a plain write linked to `fdatasync` of a clean file would gain the inode write: 373 us against 292.
+- That any backlog should suspend prefilling. The scenario of a disk that is limited by its latency then failed.
