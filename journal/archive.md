@@ -128,3 +128,12 @@ it. Where the record is missing, as after an upgrade, an equal entry is the proo
 | Record the kept position in the lineage | Covers only `accept-loss`, and only 16 predecessors |
 | Compare at each change of the log, without a record | Fails when the replica has trimmed all that the parent holds |
 | **The record, with a comparison where it is missing** | Chosen |
+
+## Receipts
+
+Each replica downloaded each object twice, the second time on one connection. A receipt in the log would need an execution version,
+and could not expire, so a replica that trims days later would trust an old comparison. Replicas instead ask each other for receipts,
+and download the object if there is none. A unit test shows at most two downloads for five replicas. The rate is not measured.
+
+Conversions shared the thread that trims, at a share of the disk that was fixed when each began. That may be why trimming once stopped
+for 20 s without an archive; it was found by reading, and not reproduced. They now have their own thread.

@@ -81,6 +81,9 @@ class OpenHistory final : public History {
         recent_(checkpoint_position, options_.block_bytes, options_.segment_bytes),
         archive_store_(create_guarded_store(environment)),
         archive_(create_archive(environment)),
+        receipts_(
+            environment.peers, environment.peer_list, options_,
+            std::bind_front(&IoScheduler::read_time, &environment.file_system.get_io_scheduler())),
         checker_(create_checker(environment)),
         orphans_(catalog_, options_.block_bytes, environment.derive_request_hashes,
                  archive_ ? std::bind_front(&OpenHistory::read_for_repair, this) : HistorySource()),
@@ -96,6 +99,8 @@ class OpenHistory final : public History {
                     options_.retry_interval, options_.retry_interval, TaskPriority::kCatchUp),
         retention_job_(environment.runner_factory, "history-retain", "history_trim_failed",
                        options_.retry_interval, options_.retry_interval, TaskPriority::kMerge),
+        conversion_job_(environment.runner_factory, "history-convert", "history_trim_failed",
+                        options_.retry_interval, options_.retry_interval, TaskPriority::kMerge),
         scrub_job_(environment.runner_factory, "history-scrub", "history_scrub_failed",
                    options_.scrub_interval, options_.retry_interval, TaskPriority::kScrub),
         download_(staging_, repair_, environment.runner_factory, options_) {
@@ -279,7 +284,8 @@ class OpenHistory final : public History {
     if (pending_save_) {
       if (!repair_job_.is_running()) start_pending_save();
     } else if (is_converting && get_durable_position() >= *preserved_position_ &&
-               !retention_job_.is_running() && is_due(repair_job_)) {
+               !retention_job_.is_running() && !conversion_job_.is_running() &&
+               is_due(repair_job_)) {
       repair_job_.start_step([this](TaskRunner& /*runner*/) { return convert_next_segment(); },
                              [this](const Result<bool>& has_converted) {
                                is_discard_prepared_ =
@@ -302,9 +308,12 @@ class OpenHistory final : public History {
     }
     if (!is_converting && is_due(retention_job_)) {
       retention_job_.start_step([this](TaskRunner& runner) {
-        return retention_.run_step(staging_.get_file_bytes(), runner);
+        return retention_.trim_segments(staging_.get_file_bytes(), runner);
       });
     }
+    if (!is_converting && is_due(conversion_job_))
+      conversion_job_.start_step(
+          [this](TaskRunner& /*runner*/) { return retention_.convert_segment(); });
     if (find_peer_archive_ && is_due(*peer_archive_job_)) start_peer_archive_check();
     if (is_due(scrub_job_)) {
       scrub_job_.start_step([this](TaskRunner& /*runner*/) { return scrub_next_segment(); });
@@ -341,6 +350,7 @@ class OpenHistory final : public History {
 
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
+    receipts_.register_methods(registry);
     registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
       return archive_ ? archive_->get_location() : Bytes();
     });
@@ -407,6 +417,9 @@ class OpenHistory final : public History {
               retention_job_.is_failing() || (archiver_ && archiver_->is_failing()) ? 1 : 0);
     sink.add_counter({"history_uploaded_bytes_total", "Bytes uploaded to the archive."},
                      archive_ ? archive_->get_uploaded_bytes() : 0);
+    sink.add_counter(
+        {"history_verified_bytes_total", "Bytes downloaded from the archive to verify them."},
+        archive_ ? archive_->get_compared_bytes() : 0);
   }
 
  private:
@@ -448,9 +461,9 @@ class OpenHistory final : public History {
 
   std::unique_ptr<ArchiveChecker> create_checker(const HistoryEnvironment& environment) {
     if (!archive_) return nullptr;
-    return std::make_unique<ArchiveChecker>(*archive_, catalog_,
-                                            std::bind_front(&OpenHistory::read_for_archive, this),
-                                            environment.get_log_identity, options_);
+    return std::make_unique<ArchiveChecker>(
+        *archive_, catalog_, std::bind_front(&OpenHistory::read_for_archive, this),
+        environment.get_log_identity, options_, receipts_, environment.runner_factory);
   }
 
   // Most histories never need its thread.
@@ -609,7 +622,8 @@ class OpenHistory final : public History {
   // The running steps may still publish entries of the old log, so they must end first.
   void poll_discard() {
     if (writer_.is_running() || repair_job_.is_running() || retention_job_.is_running() ||
-        !download_.is_idle() || (archiver_ && !archiver_->cancel_round())) {
+        conversion_job_.is_running() || !download_.is_idle() ||
+        (archiver_ && !archiver_->cancel_round())) {
       return;
     }
     writer_.finish_discard(
@@ -643,6 +657,7 @@ class OpenHistory final : public History {
   RecentEntries recent_;
   const std::shared_ptr<GuardedStore> archive_store_;
   const std::unique_ptr<HistoryArchive> archive_;
+  ReceiptExchange receipts_;
   const std::unique_ptr<ArchiveChecker> checker_;
   std::unique_ptr<ForkAudit> audit_;
   std::optional<ArchiveReader> archive_reader_;
@@ -669,6 +684,7 @@ class OpenHistory final : public History {
   HistoryWriter writer_;
   BackgroundJob repair_job_;
   BackgroundJob retention_job_;
+  BackgroundJob conversion_job_;
   BackgroundJob scrub_job_;
   std::optional<BackgroundJob> peer_archive_job_;
   std::optional<BackgroundJob> audit_job_;

@@ -333,11 +333,11 @@ Status copy_history_to_archive(const HistorySource& source, PositionRange range,
     if (next != objects.end() && next->range.contains(range.first)) {
       part.last = std::min(range.last, next->range.last);
       CIDREL_ASSIGN_OR_RETURN(
-          const Position equal_position,
+          const ObjectComparison comparison,
           archive.compare_object({next->key, next->stored_range, part}, source, nullptr));
-      if (equal_position != part.last) {
+      if (comparison.last_position != part.last) {
         return make_error("the archive {} holds different entries from position {} on",
-                          archive.get_location(), equal_position + 1);
+                          archive.get_location(), comparison.last_position + 1);
       }
     } else {
       if (next != objects.end()) part.last = std::min(range.last, next->range.first - 1);

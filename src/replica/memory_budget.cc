@@ -71,7 +71,7 @@ Result<MemoryBudget> apply_memory_budget(uint64_t total_memory_bytes, ReplicaNod
       {table_record_count, defaults.dedup.table_record_count, 1 << 15,
        (options.dedup.cached_table_count + 2) * kBytesPerRecentRecord},
       {options.history.archive_object_bytes, defaults.history.archive_object_bytes, kMebibyte,
-       archive_count * (kArchiveConnectionCount + 2)},
+       archive_count * (kArchiveConnectionCount + kArchiveVerifierCount + 2)},
       {budget.huge_block_cache_bytes, kDefaultHugeBlockCacheBytes, 0, 1}};
 
   uint64_t default_bytes = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/coverage.h"
+#include "base/parallel_tasks.h"
 #include "history/archive/archive_inheritance.h"
 
 namespace cidrel {
@@ -16,32 +18,100 @@ Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
   return archive_.find_forks(log->id, &runner);
 }
 
+ReceiptSubject ArchiveChecker::make_subject(uint64_t log_id, ReceiptKind kind,
+                                            PositionRange range) const {
+  return {compute_checksum(archive_.get_location(), log_id), kind, range};
+}
+
+void ArchiveChecker::issue_receipt(const ReceiptSubject& subject,
+                                   const ObjectComparison& comparison) {
+  if (comparison.request_hash)
+    receipts_.add_receipt({subject, comparison.trailer_hash, *comparison.request_hash});
+}
+
+bool ArchiveChecker::check_receipt(const ArchiveReceipt& receipt, const ArchiveObject& object,
+                                   TaskRunner& runner) const {
+  const auto request_hash = read_request_hash(local_source_, receipt.subject.range.last, {});
+  if (!request_hash || *request_hash != receipt.request_hash) return false;
+  const Result<Hash128> trailer_hash = archive_.read_trailer_hash(object.key, &runner);
+  return trailer_hash && *trailer_hash == receipt.trailer_hash;
+}
+
+Status ArchiveChecker::upload_range(const ArchiveForks& forks, PositionRange range,
+                                    uint64_t max_raw_bytes, TaskRunner& runner) {
+  const ReceiptSubject subject = make_subject(get_log_id(forks), ReceiptKind::kUpload, range);
+  const auto claim = receipts_.claim_subject(subject);
+  return archive_.upload_range(
+      forks, local_source_, range, options_.block_bytes, max_raw_bytes, &runner,
+      [&](PositionRange object_range, const ObjectComparison& comparison) {
+        issue_receipt({subject.archive_id, subject.kind, object_range}, comparison);
+      });
+}
+
+Result<Position> ArchiveChecker::verify_object(const ArchiveObject& object, ReceiptKind kind,
+                                               TaskRunner& runner) {
+  // A fork is written only for entries that this replica has compared itself.
+  const std::optional<LogIdentity> log = get_log_identity_();
+  const auto claim = log && (log->id == object.log_id || kind == ReceiptKind::kTrim)
+                         ? receipts_.claim_subject(make_subject(log->id, kind, object.range))
+                         : nullptr;
+  if (const auto receipt = claim ? receipts_.fetch_receipt(*claim, runner) : std::nullopt;
+      receipt && check_receipt(*receipt, object, runner)) {
+    CIDREL_PROBE("history.receipt_accepted");
+    return object.range.last;
+  }
+  CIDREL_ASSIGN_OR_RETURN(const ObjectComparison comparison,
+                          archive_.compare_object(object, local_source_, &runner));
+  if (claim) issue_receipt(claim->subject, comparison);
+  return comparison.last_position;
+}
+
 Status ArchiveChecker::prepare_trim(PositionRange range, TaskRunner& runner) {
   CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(runner));
   CIDREL_RETURN_IF_ERROR(check_newest_trimmed_entry(forks, catalog_.get_summary(), runner));
   while (range.get_count() > 0) {
-    CIDREL_ASSIGN_OR_RETURN(const Position last, verify_next_object(forks, range, runner));
+    CIDREL_ASSIGN_OR_RETURN(auto objects, archive_.list_objects(forks, range.first, &runner));
+    // A reader would refuse them.
+    std::erase_if(objects, [](const ArchiveObject& object) { return object.is_unproven; });
+    CIDREL_ASSIGN_OR_RETURN(Position last, verify_consecutive_objects(objects, range, runner));
+    if (last < range.first) {
+      CIDREL_ASSIGN_OR_RETURN(last, verify_or_replace_object(forks, objects, range, runner));
+    }
     range.first = last + 1;
   }
   return {};
 }
 
-void ArchiveChecker::forget_comparison() {
-  const std::scoped_lock lock(mutex_);
-  compared_object_ = {};
+Result<Position> ArchiveChecker::verify_consecutive_objects(
+    const std::vector<ArchiveObject>& objects, PositionRange range, TaskRunner& runner) {
+  const std::vector<ArchiveObject> parts = select_consecutive_objects(objects, range);
+  std::vector<Result<Position>> results(parts.size());
+  CIDREL_RETURN_IF_ERROR(
+      run_parallel_tasks(&runner_factory_, "archive-verify", TaskPriority::kMerge,
+                         kArchiveVerifierCount, parts.size(), [&](size_t index) {
+                           results[index] = verify_object(parts[index], ReceiptKind::kTrim, runner);
+                           return Status();
+                         }));
+  Position last = range.first - 1;
+  for (size_t index = 0; index < parts.size() && parts[index].range.first == last + 1; ++index) {
+    const Result<Position>& result = results[index];
+    if (!result && result.get_error().error_number != kUnavailableObjectError) return result;
+    if (result) last = *result;
+  }
+  return last;
 }
 
-Result<Position> ArchiveChecker::verify_next_object(const ArchiveForks& forks, PositionRange range,
-                                                    TaskRunner& runner) {
-  CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(forks, range.first, &runner));
+Result<Position> ArchiveChecker::verify_or_replace_object(const ArchiveForks& forks,
+                                                          const std::vector<ArchiveObject>& objects,
+                                                          PositionRange range, TaskRunner& runner) {
   PositionRange gap = range;
-  for (const ArchiveObject& object : objects) {
-    if (object.is_unproven) continue;  // A reader would refuse it.
+  for (ArchiveObject object : objects) {
     if (!object.range.contains(range.first)) {
       gap.last = std::min(gap.last, object.range.first - 1);
       continue;
     }
-    Result<Position> last = compare_object(object, range, runner);
+    object.range = {range.first, std::min(object.range.last, range.last)};
+    Result<Position> last = verify_object(object, ReceiptKind::kTrim, runner);
     if (last ? *last >= range.first : last.get_error().error_number != kUnavailableObjectError)
       return last;
     if (last && object.log_id == get_log_id(forks)) return make_conflict_error(range.first);
@@ -54,26 +124,9 @@ Result<Position> ArchiveChecker::verify_next_object(const ArchiveForks& forks, P
   // The archive may have been replaced since the trim began, or be replaced during the upload.
   const CatalogSummary summary = catalog_.get_summary();
   CIDREL_RETURN_IF_ERROR(check_newest_trimmed_entry(forks, summary, runner));
-  CIDREL_RETURN_IF_ERROR(archive_.upload_range(forks, local_source_, gap, options_.block_bytes,
-                                               options_.archive_object_bytes, &runner));
+  CIDREL_RETURN_IF_ERROR(upload_range(forks, gap, options_.archive_object_bytes, runner));
   CIDREL_RETURN_IF_ERROR(check_newest_trimmed_entry(forks, summary, runner));
   return gap.last;
-}
-
-// It compares the stored entries after `range` too, so that each object is downloaded once.
-Result<Position> ArchiveChecker::compare_object(ArchiveObject object, PositionRange range,
-                                                TaskRunner& runner) {
-  if (const std::scoped_lock lock(mutex_);
-      object.key == compared_object_.key && compared_object_.range.contains(range.first)) {
-    return std::min(compared_object_.range.last, object.range.last);
-  }
-  object.range.first = range.first;
-  object.range.last = catalog_.find_readable_end(range.last + 1, object.range.last) - 1;
-  CIDREL_ASSIGN_OR_RETURN(object.range.last,
-                          archive_.compare_object(object, local_source_, &runner));
-  const std::scoped_lock lock(mutex_);
-  compared_object_ = object;
-  return object.range.last;
 }
 
 Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position dropped_position,

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <mutex>
-
-#include "history/archive/history_archive.h"
+#include "history/archive/archive_receipts.h"
 #include "history/segment/segment_catalog.h"
 
 namespace cidrel {
@@ -14,18 +12,26 @@ class ArchiveChecker {
  public:
   // `local_source` is thread-safe, and never reads the archive.
   ArchiveChecker(HistoryArchive& archive, const SegmentCatalog& catalog, HistorySource local_source,
-                 LogIdentitySource get_log_identity, const HistoryOptions& options)
+                 LogIdentitySource get_log_identity, const HistoryOptions& options,
+                 ReceiptExchange& receipts, TaskRunnerFactory& runner_factory)
       : archive_(archive),
         catalog_(catalog),
         local_source_(std::move(local_source)),
         get_log_identity_(std::move(get_log_identity)),
-        options_(options) {}
+        options_(options),
+        receipts_(receipts),
+        runner_factory_(runner_factory) {}
 
-  // Succeeds once it has downloaded the stored entries of `range` and found them equal. It uploads
-  // those that are missing or damaged in the archive.
+  // Uploads `range` in objects of at most about `max_raw_bytes` of entries, and issues their
+  // receipts.
+  Status upload_range(const ArchiveForks& forks, PositionRange range, uint64_t max_raw_bytes,
+                      TaskRunner& runner);
+  // Returns the position through which the `range` of `object` equals this replica's entries. It
+  // downloads the object unless a peer has a receipt of `kind` for it.
+  Result<Position> verify_object(const ArchiveObject& object, ReceiptKind kind, TaskRunner& runner);
+  // Succeeds once it has verified the objects with the stored entries of `range`. It uploads those
+  // that are missing or damaged in the archive.
   Status prepare_trim(PositionRange range, TaskRunner& runner);
-  // Consecutive trims download an object once. This must precede any pause between two of them.
-  void forget_comparison();
   // For a `range` that this replica lacks: returns its first position after `dropped_position` that
   // is not archived, or the position after it.
   Result<Position> find_archived_end(PositionRange range, Position dropped_position,
@@ -38,18 +44,27 @@ class ArchiveChecker {
 
  private:
   Result<ArchiveForks> find_forks(TaskRunner& runner) const;
-  // Returns the position through which the archive now has the entries from `range.first` on.
-  Result<Position> verify_next_object(const ArchiveForks& forks, PositionRange range,
-                                      TaskRunner& runner);
-  Result<Position> compare_object(ArchiveObject object, PositionRange range, TaskRunner& runner);
+  ReceiptSubject make_subject(uint64_t log_id, ReceiptKind kind, PositionRange range) const;
+  // Whether `receipt` describes both this replica's entries and the object that it sees.
+  bool check_receipt(const ArchiveReceipt& receipt, const ArchiveObject& object,
+                     TaskRunner& runner) const;
+  void issue_receipt(const ReceiptSubject& subject, const ObjectComparison& comparison);
+  // These two return the position through which the archive now has the entries from `range.first`
+  // on, given the `objects` listed there. The first stops at any object that is missing, damaged or
+  // different.
+  Result<Position> verify_consecutive_objects(const std::vector<ArchiveObject>& objects,
+                                              PositionRange range, TaskRunner& runner);
+  Result<Position> verify_or_replace_object(const ArchiveForks& forks,
+                                            const std::vector<ArchiveObject>& objects,
+                                            PositionRange range, TaskRunner& runner);
 
   HistoryArchive& archive_;
   const SegmentCatalog& catalog_;
   const HistorySource local_source_;
   const LogIdentitySource get_log_identity_;
   const HistoryOptions options_;
-  std::mutex mutex_;
-  ArchiveObject compared_object_;  // The newest. The next segment usually begins in it.
+  ReceiptExchange& receipts_;
+  TaskRunnerFactory& runner_factory_;
 };
 
 // Fails unless `archive` has the entries that `summary` counts as archived. Blocks.

@@ -175,11 +175,10 @@ Result<ArchiveInheritance::Comparison> ArchiveInheritance::compare_entry(
   for (ArchiveObject& object : objects) {
     if (!object.range.contains(position)) continue;
     object.range = {position, position};
-    const Result<Position> equal_position = archive_.compare_object(object, source, runner);
-    if (equal_position)
-      return *equal_position == position ? Comparison::kEqual : Comparison::kDifferent;
-    if (equal_position.get_error().error_number != kUnavailableObjectError)
-      return equal_position.get_error();
+    const Result<ObjectComparison> result = archive_.compare_object(object, source, runner);
+    if (result)
+      return result->last_position == position ? Comparison::kEqual : Comparison::kDifferent;
+    if (result.get_error().error_number != kUnavailableObjectError) return result.get_error();
   }
   return Comparison::kUnavailable;
 }

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kPositionsPerDirectory = 1'000'000'000;
 constexpr uint64_t kMaxPageBytes = 2560 << 10;  // One read of the log still covers it.
+constexpr size_t kHashedTrailerBytes = 128;
 constexpr size_t kListCount = 100;
 constexpr size_t kMaxForkCount = 100'000;
 
@@ -27,10 +28,25 @@ uint32_t choose_page_bytes(uint64_t object_bytes) {
   return std::clamp<uint64_t>(object_bytes / 2, HistoryReadRequest().max_bytes, kMaxPageBytes);
 }
 
-// Compresses entries from the start of `range` into `content`, and returns their range.
-Result<PositionRange> encode_segment(const HistorySource& source, PositionRange range,
-                                     uint64_t block_bytes, uint64_t max_raw_bytes,
-                                     const std::string& directory, Bytes& content) {
+Hash128 compute_trailer_hash(ByteView content, uint64_t object_bytes) {
+  return compute_hash128(
+      content.substr(content.size() - std::min(content.size(), kHashedTrailerBytes)), object_bytes);
+}
+
+// Computes ObjectComparison::request_hash from consecutive pages.
+void add_page_hashes(const HistoryPage& page, bool is_first, std::optional<Hash128>& hash) {
+  const std::vector<Hash128>& hashes = page.request_hashes;
+  if (hashes.empty()) return hash.reset();
+  if (is_first) hash = hashes.front();
+  if (hash) hash = *hash + hashes.back() - hashes.front();
+}
+
+// Compresses entries from the start of `range` into `content`, and returns what its download must
+// show.
+Result<ObjectComparison> encode_segment(const HistorySource& source, PositionRange range,
+                                        uint64_t block_bytes, uint64_t max_raw_bytes,
+                                        const std::string& directory, Bytes& content) {
+  std::optional<Hash128> request_hash;
   content.reserve(max_raw_bytes * 9 / 8);
   SegmentWriter writer = SegmentWriter::create_in_memory(content, range.first, directory);
   while (range.get_count() > 0 && writer.get_raw_bytes() < max_raw_bytes) {
@@ -38,13 +54,15 @@ Result<PositionRange> encode_segment(const HistorySource& source, PositionRange 
     // The entries before a damaged block are archived nevertheless.
     if (!page && writer.get_raw_bytes() > 0) break;
     CIDREL_RETURN_IF_ERROR(page);
+    add_page_hashes(*page, /*is_first=*/writer.get_raw_bytes() == 0, request_hash);
     for (const CopiedBlock& block : split_into_blocks(*page, block_bytes)) {
       CIDREL_RETURN_IF_ERROR(writer.append_copied_block(block));
     }
     range.first = range.first + page->entry_count;
   }
   CIDREL_RETURN_IF_ERROR(writer.finish());
-  return writer.get_range();
+  return ObjectComparison{range.first - 1, compute_trailer_hash(content, content.size()),
+                          request_hash};
 }
 
 // Returns the number of entries at the start of two pages that are equal.
@@ -64,6 +82,18 @@ std::optional<Position> get_first_position(const std::vector<ArchiveObject>& obj
   for (const ArchiveObject& object : objects)
     first = std::min(first.value_or(kMaxPosition), object.range.first);
   return first;
+}
+
+std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveObject>& objects,
+                                                      PositionRange range) {
+  std::vector<ArchiveObject> selected;
+  for (const ArchiveObject& object : objects) {
+    if (range.get_count() == 0) break;
+    if (!object.range.contains(range.first)) continue;
+    selected.emplace_back(object).range = {range.first, std::min(object.range.last, range.last)};
+    range.first = object.range.last + 1;
+  }
+  return selected;
 }
 
 std::string format_declaration_command(const ArchiveFork& declaration) {
@@ -284,30 +314,56 @@ Result<Position> HistoryArchive::find_last_position(const LogIdentity& log) cons
   return last_position;
 }
 
-Status HistoryArchive::upload_range(const ArchiveForks& forks, const HistorySource& source,
-                                    PositionRange range, uint64_t block_bytes,
-                                    uint64_t max_raw_bytes, TaskRunner* runner) {
+Result<ObjectComparison> HistoryArchive::upload_object(const ArchiveForks& forks,
+                                                       const HistorySource& source,
+                                                       PositionRange range, uint64_t block_bytes,
+                                                       uint64_t max_raw_bytes, TaskRunner* runner) {
   const std::string directory = get_log_directory(get_log_id(forks));
+  Bytes content;
+  CIDREL_ASSIGN_OR_RETURN(
+      const ObjectComparison expected,
+      encode_segment(source, range, block_bytes, max_raw_bytes, directory, content));
+  range.last = expected.last_position;
+  const std::string key = format_key(directory, range);
+  CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
+  uploaded_bytes_ += content.size();
+  const Hash128 hash = compute_hash128(content);
+  Bytes().swap(content);
+  CIDREL_ASSIGN_OR_RETURN(content, download_object(key, runner));
+  if (compute_hash128(content) == hash) return expected;
+  // Another replica may have replaced the object, with the same entries in other blocks.
+  Result<ObjectComparison> actual =
+      compare_content({key, range, range}, std::move(content), source);
+  if (!actual || actual->last_position == range.last) return actual;
+  return make_error("the upload of position {} to {} cannot be read back intact",
+                    actual->last_position + 1, get_location());
+}
+
+Status HistoryArchive::upload_range(
+    const ArchiveForks& forks, const HistorySource& source, PositionRange range,
+    uint64_t block_bytes, uint64_t max_raw_bytes, TaskRunner* runner,
+    const std::function<void(PositionRange, const ObjectComparison&)>& handle_object) {
   while (range.get_count() > 0) {
-    Bytes content;
     CIDREL_ASSIGN_OR_RETURN(
-        const PositionRange object_range,
-        encode_segment(source, range, block_bytes, max_raw_bytes, directory, content));
-    const std::string key = format_key(directory, object_range);
-    CIDREL_RETURN_IF_ERROR(store_->put_object(key, content, runner));
-    uploaded_bytes_ += content.size();
-    const Hash128 hash = compute_hash128(content);
-    Bytes().swap(content);
-    CIDREL_ASSIGN_OR_RETURN(
-        const Position equal_position,
-        compare_object({key, object_range, object_range}, source, runner, hash));
-    if (equal_position != object_range.last) {
-      return make_error("the upload of position {} to {} cannot be read back intact",
-                        equal_position + 1, get_location());
-    }
-    range.first = object_range.last + 1;
+        const ObjectComparison comparison,
+        upload_object(forks, source, range, block_bytes, max_raw_bytes, runner));
+    if (handle_object) handle_object({range.first, comparison.last_position}, comparison);
+    range.first = comparison.last_position + 1;
   }
   return {};
+}
+
+Result<Bytes> HistoryArchive::download_object(const std::string& key, TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store_->get_object(key, {}, runner));
+  compared_bytes_ += part.content.size();
+  return std::move(part.content);
+}
+
+Result<Hash128> HistoryArchive::read_trailer_hash(const std::string& key,
+                                                  TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(const ObjectPart part,
+                          store_->get_object(key, {std::nullopt, kHashedTrailerBytes}, runner));
+  return compute_trailer_hash(part.content, part.object_bytes);
 }
 
 Result<SegmentReader> HistoryArchive::open_object(std::shared_ptr<const File> file,
@@ -322,14 +378,19 @@ Result<SegmentReader> HistoryArchive::open_object(std::shared_ptr<const File> fi
                EBADMSG};
 }
 
-Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
-                                                const HistorySource& source, TaskRunner* runner,
-                                                std::optional<Hash128> uploaded_hash) const {
-  CIDREL_ASSIGN_OR_RETURN(ObjectPart part, store_->get_object(object.key, {}, runner));
-  // Another replica may have replaced the object, with the same entries in other blocks.
-  if (uploaded_hash && *uploaded_hash == compute_hash128(part.content)) return object.range.last;
-  const uint32_t page_bytes = choose_page_bytes(part.content.size());
-  const auto reader = open_object(std::make_shared<MemoryFile>(std::move(part.content)), object);
+Result<ObjectComparison> HistoryArchive::compare_object(const ArchiveObject& object,
+                                                        const HistorySource& source,
+                                                        TaskRunner* runner) const {
+  CIDREL_ASSIGN_OR_RETURN(Bytes content, download_object(object.key, runner));
+  return compare_content(object, std::move(content), source);
+}
+
+Result<ObjectComparison> HistoryArchive::compare_content(const ArchiveObject& object, Bytes content,
+                                                         const HistorySource& source) const {
+  ObjectComparison comparison{.trailer_hash = compute_trailer_hash(content, content.size())};
+  std::optional<Hash128> request_hash;
+  const uint32_t page_bytes = choose_page_bytes(content.size());
+  const auto reader = open_object(std::make_shared<MemoryFile>(std::move(content)), object);
   if (const Status status = reader ? reader->verify() : reader.get_error(); !status) {
     const Error& error = status.get_error();
     return Error{error.message, error.error_number == EBADMSG ? kUnavailableObjectError : 0};
@@ -350,12 +411,17 @@ Result<Position> HistoryArchive::compare_object(const ArchiveObject& object,
     const uint32_t equal_count = count_equal_entries(local, remote);
     const PositionRange equal_range{range.first, range.first + equal_count - 1};
     // A batch that a proxy resends to the next log yields the same entries.
-    if (const auto conflict = local.branches.find_conflict(remote.branches, equal_range))
-      return *conflict - 1;
+    if (const auto conflict = local.branches.find_conflict(remote.branches, equal_range)) {
+      range.first = *conflict;
+      break;
+    }
+    add_page_hashes(local, /*is_first=*/range.first == object.range.first, request_hash);
     range.first = range.first + equal_count;
     if (equal_count < local.entry_count) break;
   }
-  return range.first - 1;
+  comparison.last_position = range.first - 1;
+  if (range.get_count() == 0) comparison.request_hash = request_hash;
+  return comparison;
 }
 
 }  // namespace cidrel

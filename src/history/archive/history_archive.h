@@ -21,8 +21,21 @@ struct ArchiveObject {
   bool is_unproven = false;  // See DirectoryRange.
 };
 
+// What the download of an object has shown.
+struct ObjectComparison {
+  Position last_position;  // Through which the entries equal this replica's.
+  Hash128 trailer_hash;    // The trailer has a checksum of the whole object.
+  // The hash before the first compared entry, plus the terms of the compared entries. The entries
+  // of releases 0.1.0 and 0.2.0 have none.
+  std::optional<Hash128> request_hash;
+};
+
 // Returns the lowest first position of `objects`, or nothing if there is none.
 std::optional<Position> get_first_position(const std::vector<ArchiveObject>& objects);
+// Returns the listed `objects` that continue at `range.first` without a gap, cut to disjoint parts
+// of `range`.
+std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveObject>& objects,
+                                                      PositionRange range);
 // Returns the command line that stores `declaration`, for an error message.
 std::string format_declaration_command(const ArchiveFork& declaration);
 
@@ -38,6 +51,7 @@ class HistoryArchive {
   ObjectStore& get_store() const { return *store_; }
   std::string get_location() const { return join_path(store_->get_location(), cluster_id_); }
   uint64_t get_uploaded_bytes() const { return uploaded_bytes_; }
+  uint64_t get_compared_bytes() const { return compared_bytes_; }
 
   // The other functions see only the objects that these forks lead to. `unwritten_fork` is one of
   // `log_id` that the caller has proof of.
@@ -79,29 +93,39 @@ class HistoryArchive {
   // Returns 0 if the archive is empty.
   Result<Position> find_last_position(const LogIdentity& log) const;
 
-  // Compresses `range` of `source` into objects of at most about `max_raw_bytes` of entries,
-  // uploads each, and reads it back.
-  Status upload_range(const ArchiveForks& forks, const HistorySource& source, PositionRange range,
-                      uint64_t block_bytes, uint64_t max_raw_bytes, TaskRunner* runner);
+  // Compresses up to about `max_raw_bytes` of entries from the start of `range` into an object,
+  // uploads it, and reads it back.
+  Result<ObjectComparison> upload_object(const ArchiveForks& forks, const HistorySource& source,
+                                         PositionRange range, uint64_t block_bytes,
+                                         uint64_t max_raw_bytes, TaskRunner* runner);
+  // The same for all of `range`. `handle_object` may be empty.
+  Status upload_range(
+      const ArchiveForks& forks, const HistorySource& source, PositionRange range,
+      uint64_t block_bytes, uint64_t max_raw_bytes, TaskRunner* runner,
+      const std::function<void(PositionRange, const ObjectComparison&)>& handle_object = {});
   // Fails with EBADMSG if `file` was uploaded to another directory than that of `object`.
   Result<SegmentReader> open_object(std::shared_ptr<const File> file,
                                     const ArchiveObject& object) const;
-  // Downloads `object`, and returns the position through which its `range` equals `source`. Fails
+  // Downloads `object`, and compares its `range` with `source`. Fails
   // with kUnavailableObjectError if it is damaged too. If both have request hashes, the entries
   // before `range` must be equal too.
-  // It does not read `source` if the object has `uploaded_hash`.
-  Result<Position> compare_object(const ArchiveObject& object, const HistorySource& source,
-                                  TaskRunner* runner,
-                                  std::optional<Hash128> uploaded_hash = {}) const;
+  Result<ObjectComparison> compare_object(const ArchiveObject& object, const HistorySource& source,
+                                          TaskRunner* runner) const;
+  // Downloads only the end of the object.
+  Result<Hash128> read_trailer_hash(const std::string& key, TaskRunner* runner) const;
 
  private:
   std::string get_log_directory(uint64_t log_id) const;
+  Result<Bytes> download_object(const std::string& key, TaskRunner* runner) const;
+  Result<ObjectComparison> compare_content(const ArchiveObject& object, Bytes content,
+                                           const HistorySource& source) const;
   Result<ArchiveForks> list_forks(TaskRunner* runner) const;
 
   const std::shared_ptr<ObjectStore> store_;
   const std::string cluster_id_;
   const EntryHasher hasher_;
   std::atomic<uint64_t> uploaded_bytes_ = 0;
+  mutable std::atomic<uint64_t> compared_bytes_ = 0;
 };
 
 }  // namespace cidrel

@@ -18,26 +18,19 @@ constexpr Duration kTaskTimeout = 60s;
 // Added to the wait for an uploader that advances.
 constexpr uint64_t kSlowUploaderRounds = 20;
 
-// Returns the listed objects that continue at `first` without a gap, through `last_position`.
-std::vector<ArchiveObject> select_consecutive_objects(const std::vector<ArchiveObject>& objects,
-                                                      Position first, Position last_position) {
-  std::vector<ArchiveObject> selected;
-  Position next = first;
-  for (const ArchiveObject& object : objects) {
-    if (next > last_position || selected.size() == kMaxObjectsPerRound) break;
-    // Comparing only a part now would cost a second download.
-    if (object.range.last > last_position && next > first) break;
-    if (!object.range.contains(next)) continue;
-    selected.emplace_back(object).range = {next, std::min(object.range.last, last_position)};
-    next = object.range.last + 1;
-  }
+std::vector<ArchiveObject> select_round_objects(const std::vector<ArchiveObject>& objects,
+                                                PositionRange range) {
+  std::vector<ArchiveObject> selected = select_consecutive_objects(objects, range);
+  // Comparing only a part now would cost a second download.
+  if (selected.size() > 1 && selected.back().stored_range.last > range.last) selected.pop_back();
+  selected.resize(std::min(selected.size(), kMaxObjectsPerRound));
   return selected;
 }
 
 }  // namespace
 
 Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
-                   const ArchiveChecker& checker, const HistoryRepair& repair,
+                   ArchiveChecker& checker, const HistoryRepair& repair,
                    LogIdentitySource get_log_identity, const HistoryOptions& options,
                    PeerList peers, TaskRunnerFactory& runner_factory)
     : archive_(archive),
@@ -194,8 +187,7 @@ Result<Archiver::Round> Archiver::plan_inheritance(const LogIdentity& log, Posit
     // The repair of a gap needs the fork, so the comparison must end before the gap. If `end` is
     // `first`, that entry is still in memory.
     const Position end = catalog_.find_readable_end(first, last_position);
-    round.objects =
-        select_consecutive_objects(objects, first, end > first ? end - 1 : last_position);
+    round.objects = select_round_objects(objects, {first, end > first ? end - 1 : last_position});
   }
   if (!round.objects.empty()) return round;
 
@@ -226,7 +218,7 @@ Result<Archiver::Round> Archiver::plan_upload(const LogIdentity& log, Position d
   CIDREL_ASSIGN_OR_RETURN(round.forks, archive_.find_forks(log.id, runner));
   CIDREL_ASSIGN_OR_RETURN(const auto objects, archive_.list_objects(round.forks, first, runner));
   if (!rejection) {
-    round.objects = select_consecutive_objects(objects, first, last_position);
+    round.objects = select_round_objects(objects, {first, last_position});
     if (!round.objects.empty()) waited_round_count_ = 0;
     if (!round.objects.empty() || !is_takeover_due(first, due_position)) return round;
   }
@@ -290,13 +282,17 @@ Status Archiver::check_previous_entry(const ArchiveForks& forks, Position first,
 Result<std::vector<ArchiveObject>> Archiver::split_into_objects(PositionRange range) const {
   CIDREL_ASSIGN_OR_RETURN(const HistoryPage sample, read_next_entries(local_source_, range));
   const uint64_t max_entry_count = object_bytes_ * sample.entry_count / sample.entries.size() + 1;
-  const uint64_t entry_count =
-      range.get_count() / ((range.get_count() - 1) / max_entry_count + 1) + 1;
   std::vector<ArchiveObject> objects;
-  for (; range.get_count() > 0 && objects.size() < kMaxObjectsPerRound;
-       range.first = range.first + entry_count) {
-    objects.push_back(
-        {.range = {range.first, std::min(range.last, range.first + entry_count - 1)}});
+  while (range.get_count() > 0 && objects.size() < kMaxObjectsPerRound) {
+    // An object that spanned two segments would be downloaded for the trim of each.
+    const auto segment = catalog_.find_at_or_after(range.first);
+    const uint64_t remaining_count =
+        std::min(range.last, segment ? segment->range.last : range.last) - range.first + 1;
+    const uint64_t object_count =
+        (remaining_count - 1) / (max_entry_count + max_entry_count / 5) + 1;
+    const uint64_t entry_count = remaining_count / object_count;
+    objects.push_back({.range = {range.first, range.first + entry_count - 1}});
+    range.first = range.first + entry_count;
   }
   return objects;
 }
@@ -309,11 +305,11 @@ void Archiver::start_task(Worker& worker) {
       *worker.runner,
       [this, object = round_.objects[index], forks = round_.forks,
        runner = worker.runner.get()]() -> Result<Position> {
-        if (!object.key.empty()) return archive_.compare_object(object, local_source_, runner);
+        if (!object.key.empty())
+          return checker_.verify_object(object, ReceiptKind::kUpload, *runner);
         // The range comes from a sample, so it may be somewhat larger than planned.
-        CIDREL_RETURN_IF_ERROR(archive_.upload_range(forks, local_source_, object.range,
-                                                     options_.block_bytes, object_bytes_ * 5 / 4,
-                                                     runner));
+        CIDREL_RETURN_IF_ERROR(
+            checker_.upload_range(forks, object.range, object_bytes_ * 5 / 4, *runner));
         return object.range.last;
       },
       [this, &worker, index](Result<Position> result) {

@@ -11,9 +11,9 @@
 
 namespace cidrel {
 
-// Advances the catalog's archived position, over entries that this replica has downloaded from the
-// archive and compared with its own. A round lists the archive, and then either compares the next
-// objects or uploads the next gap, on several connections.
+// Advances the catalog's archived position, over entries that this replica has verified in the
+// archive, by a download or by a receipt. A round lists the archive, and then either verifies the
+// next objects or uploads the next gap, on several connections.
 //
 // Replica 0 uploads at once. Replica `i` uploads only what has stayed out of the archive for a time
 // proportional to `i`, and goes on until it sees another's upload. It also takes over from an
@@ -25,9 +25,8 @@ class Archiver {
  public:
   // `local_source` is thread-safe, and never reads the archive.
   Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySource local_source,
-           const ArchiveChecker& checker, const HistoryRepair& repair,
-           LogIdentitySource get_log_identity, const HistoryOptions& options, PeerList peers,
-           TaskRunnerFactory& runner_factory);
+           ArchiveChecker& checker, const HistoryRepair& repair, LogIdentitySource get_log_identity,
+           const HistoryOptions& options, PeerList peers, TaskRunnerFactory& runner_factory);
 
   // Entries after `durable_position` wait for `archive_delay`. Returns the time of the next call.
   MonotonicTime poll(MonotonicTime now, Position durable_position, Position last_position);
@@ -77,7 +76,7 @@ class Archiver {
   HistoryArchive& archive_;
   SegmentCatalog& catalog_;
   const HistorySource local_source_;
-  const ArchiveChecker& checker_;
+  ArchiveChecker& checker_;
   const HistoryRepair& repair_;
   const LogIdentitySource get_log_identity_;
   const HistoryOptions options_;

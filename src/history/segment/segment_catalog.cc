@@ -383,8 +383,8 @@ std::optional<CatalogEntry> SegmentCatalog::find_oldest_reference_segment() cons
   return segments_.at(first_indexes_.begin()->first);
 }
 
-CatalogSummary SegmentCatalog::get_summary_without(const SegmentInfo& oldest) const {
-  CatalogSummary summary = get_summary();
+CatalogSummary SegmentCatalog::subtract_segment(CatalogSummary summary,
+                                                const SegmentInfo& oldest) const {
   summary.file_bytes -= std::min(summary.file_bytes, oldest.file_bytes);
   if (!oldest.referenced_log) return summary;
   summary.referenced_bytes -=

@@ -127,8 +127,8 @@ class SegmentCatalog {
   std::string get_path(const SegmentInfo& segment) const;
   std::string get_path(PositionRange range) const { return get_path(SegmentInfo{range}); }
   std::optional<CatalogEntry> find_oldest_reference_segment() const;
-  // The sizes in the summary as they would be without the segment `oldest`.
-  CatalogSummary get_summary_without(const SegmentInfo& oldest) const;
+  // The sizes in `summary` as they would be without its segment `oldest`.
+  CatalogSummary subtract_segment(CatalogSummary summary, const SegmentInfo& oldest) const;
   Position get_first_position() const;
   CatalogSummary get_summary() const;
   // For use before truncate(): the archive of the previous start, or empty.

@@ -23,6 +23,7 @@ struct ArchiveOptions {
 };
 
 inline constexpr uint64_t kArchiveConnectionCount = 8;  // For uploads. Each holds one object.
+inline constexpr uint64_t kArchiveVerifierCount = 8;    // Likewise, for the check before a trim.
 inline constexpr uint64_t kArchiveCacheBytes = uint64_t{32} << 20;
 
 struct HistoryOptions {

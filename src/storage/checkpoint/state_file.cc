@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <future>
 
+#include "base/parallel_tasks.h"
 #include "state/ordered_key.h"
 #include "storage/checkpoint/state_file_format.h"
 
@@ -206,20 +206,15 @@ Result<std::unique_ptr<StateTable>> load_state_table(FileSystem& file_system,
   // Also for one part, so that a load checks every byte of the files.
   CIDREL_RETURN_IF_ERROR(group.read_indexes());
 
-  std::vector<std::unique_ptr<StateTable>> parts;
-  // The first thread that waits for a load performs it.
-  std::vector<std::shared_future<Status>> loads;
-  std::vector<std::unique_ptr<TaskRunner>> runners;
-  for (uint64_t hash = 0; hash < kHashCount; hash += kHashCount / part_count) {
-    StateTable& part = *parts.emplace_back(std::make_unique<StateTable>());
-    loads.emplace_back(std::async(std::launch::deferred, &StateFileGroup::apply_range, &group,
-                                  static_cast<KeyHash>(hash), hash + kHashCount / part_count,
-                                  std::ref(part)));
-    if (hash == 0 || runner_factory == nullptr) continue;
-    runners.push_back(runner_factory->create_runner("state-load", TaskPriority::kCatchUp));
-    runners.back()->submit([load = loads.back()] { load.wait(); }, {});
-  }
-  for (const std::shared_future<Status>& load : loads) CIDREL_RETURN_IF_ERROR(load.get());
+  std::vector<std::unique_ptr<StateTable>> parts(part_count);
+  CIDREL_RETURN_IF_ERROR(run_parallel_tasks(runner_factory, "state-load", TaskPriority::kCatchUp,
+                                            part_count, part_count, [&](size_t index) {
+                                              const uint64_t hash_count = kHashCount / part_count;
+                                              parts[index] = std::make_unique<StateTable>();
+                                              return group.apply_range(
+                                                  static_cast<KeyHash>(index * hash_count),
+                                                  (index + 1) * hash_count, *parts[index]);
+                                            }));
   return check_table_hash(std::make_unique<StateTable>(std::move(parts)), manifest, directory);
 }
 

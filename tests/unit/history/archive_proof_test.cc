@@ -177,7 +177,8 @@ TEST_F(ArchiveProofTest, PartlyTrimmedObjectIsComparedAgainAtALaterTrim) {
 
 TEST_F(ArchiveProofTest, ReadThatCannotWaitReportsADamagedBlockOfAListedObject) {
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
-  archive_disk.flip_bit(list_segments(archive_disk).front(), 8 * 5000);
+  const std::string path = list_segments(archive_disk).front();
+  archive_disk.flip_bit(path, 8 * (archive_disk.get_content(path).size() * 5 / 8));
   Result<HistoryPage> page;
   for (Position from{1}; page && from < Position{200};
        from = from + (page ? page->entry_count : 0)) {
