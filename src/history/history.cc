@@ -387,8 +387,8 @@ class OpenHistory final : public History {
   }
   std::optional<PositionRange> find_archived_range() const override {
     if (!archive_) return std::nullopt;
-    const CatalogSummary summary = catalog_.get_summary();
-    return PositionRange{summary.dropped_position + 1, summary.archived_position};
+    return PositionRange{archiver_->get_first_readable_position(),
+                         catalog_.get_summary().archived_position};
   }
 
   void report_metrics(MetricSink& sink) const override {

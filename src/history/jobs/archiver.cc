@@ -44,7 +44,9 @@ Archiver::Archiver(HistoryArchive& archive, SegmentCatalog& catalog, HistorySour
       peers_(std::move(peers)),
       inheritance_(archive, catalog, local_source_, options.archive.has_expiry),
       scrub_job_(runner_factory, "archive-scrub", "history_archive_failed", options.scrub_interval,
-                 options.archive_delay, TaskPriority::kScrub) {
+                 options.archive_delay, TaskPriority::kScrub),
+      expiry_job_(runner_factory, "archive-expiry", "history_archive_failed", options.archive_delay,
+                  options.archive_delay, TaskPriority::kBackground) {
   planner_.runner = runner_factory.create_runner("archive-plan", TaskPriority::kArchive);
   for (Worker& worker : workers_) {
     worker.runner = runner_factory.create_runner("archive", TaskPriority::kArchive);
@@ -69,6 +71,14 @@ MonotonicTime Archiver::poll(MonotonicTime now, Position durable_position, Posit
       catalog_.get_summary().archived_log_id) {
     scrub_job_.start_step([this](TaskRunner& runner) -> Result<bool> {
       CIDREL_RETURN_IF_ERROR(scrub_archive(runner));
+      return false;
+    });
+  }
+  if (expiry_job_.get_due_time(now) <= now) {
+    expiry_job_.start_step([this](TaskRunner& runner) -> Result<bool> {
+      // Uploads and scrubs report an outage of the store.
+      if (const Result<Position> first = find_first_readable_position(runner))
+        first_readable_position_ = *first;
       return false;
     });
   }
@@ -115,6 +125,27 @@ Status Archiver::scrub_archive(TaskRunner& runner) {
   if (!missing || repair_.find_lost_range(*missing)) return {};
   has_lost_objects_ = true;
   return archive_.make_loss_error(*missing);
+}
+
+// An undeclared gap is a loss, which a consumer must not skip, so it does not move the result.
+Result<Position> Archiver::find_first_readable_position(TaskRunner& runner) const {
+  const CatalogSummary summary = catalog_.get_summary();
+  const PositionRange trimmed{summary.dropped_position + 1, summary.first_position - 1};
+  if (!summary.archived_log_id || trimmed.get_count() == 0) return trimmed.first;
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks,
+                          archive_.find_forks(*summary.archived_log_id, &runner));
+  if (options_.archive.has_expiry) {
+    CIDREL_ASSIGN_OR_RETURN(const auto oldest, archive_.find_first_position(forks, &runner));
+    return std::min(oldest.value_or(kMaxPosition), summary.first_position);
+  }
+  const std::vector<PositionRange> undeclared = subtract_absent_ranges(forks, trimmed);
+  return undeclared.empty() ? summary.first_position : undeclared.front().first;
+}
+
+Position Archiver::get_first_readable_position() const {
+  const CatalogSummary summary = catalog_.get_summary();
+  return std::max(summary.dropped_position + 1,
+                  std::min(first_readable_position_.load(), summary.first_position));
 }
 
 Position Archiver::get_archived_position() const {

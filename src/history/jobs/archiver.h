@@ -33,6 +33,9 @@ class Archiver {
   // Drops the round's results. Returns false while background work is still running.
   bool cancel_round();
   bool is_failing() const { return is_failing_ || scrub_job_.is_failing(); }
+  // The oldest position that is stored or archived. It follows an expiry or a declaration within
+  // `archive_delay`. Thread-safe.
+  Position get_first_readable_position() const;
 
  private:
   struct Round {
@@ -67,7 +70,9 @@ class Archiver {
   Status skip_lost_entries(Position first);
   Status check_previous_entry(const ArchiveForks& forks, Position first, bool needs_fork);
   Result<std::vector<ArchiveObject>> split_into_objects(PositionRange range) const;
-  Status scrub_archive(TaskRunner& runner);  // Blocks.
+  // These two block.
+  Status scrub_archive(TaskRunner& runner);
+  Result<Position> find_first_readable_position(TaskRunner& runner) const;
   void start_task(Worker& worker);
   void finish_task(size_t index, Result<Position> result);
   void record_failure(const Error& error);
@@ -107,7 +112,10 @@ class Archiver {
   MonotonicTime progress_time_;
   std::optional<MonotonicTime> task_deadline_;  // Each completion resets it.
 
+  std::atomic<Position> first_readable_position_;
+
   BackgroundJob scrub_job_;
+  BackgroundJob expiry_job_;
   Worker planner_;
   std::array<Worker, kArchiveConnectionCount> workers_;
 };

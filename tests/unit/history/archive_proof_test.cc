@@ -207,6 +207,33 @@ TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeAnEarlierOneIsTrimmed) {
   EXPECT_EQ(*verify_history(*archive), (PositionRange{expired.last + 1, {2000}}));
 }
 
+TEST_F(ArchiveProofTest, ArchivedRangeStartsAfterExpiredObjects) {
+  options.archive.has_expiry = true;
+  options.archive_delay = 20ms;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, Position{1});
+  const std::vector<std::string> paths = list_segments(archive_disk);
+  ASSERT_TRUE(archive_disk.remove_file(paths[0]) && archive_disk.remove_file(paths[1]));
+  run_for(50ms);
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, parse_object_range(paths[2]).first);
+
+  remove_objects(".segment");
+  run_for(50ms);
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first.value, get_first_local_position(0));
+}
+
+TEST_F(ArchiveProofTest, ArchivedRangeStartsAfterLostObjectsOnlyOnceTheyAreDeclared) {
+  options.archive_delay = 20ms;
+  ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
+  const std::string path = list_segments(archive_disk).front();
+  ASSERT_TRUE(archive_disk.remove_file(path));
+  run_for(50ms);
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, Position{1});
+  ASSERT_TRUE(declare_range(ForkKind::kAbsentRange, parse_object_range(path)));
+  run_for(50ms);
+  EXPECT_EQ(replicas[0].history->find_archived_range()->first, parse_object_range(path).last + 1);
+}
+
 TEST_F(ArchiveProofTest, ObjectThatExpiresBeforeOlderOnesIsTrimmed) {
   options.archive.has_expiry = true;
   ASSERT_TRUE(open_replica(0) && commit_and_archive(0, 2000) && wait_for_trim(0, 1000));
