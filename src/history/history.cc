@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/completion_estimator.h"
 #include "base/coverage.h"
 #include "base/peer_order.h"
 #include "history/archive/archive_reader.h"
@@ -268,6 +269,10 @@ class OpenHistory final : public History {
     const bool is_backfilling = download_.get_backfill_end() != Position();
     if (std::exchange(was_backfilling_, is_backfilling) && !is_backfilling)
       repair_job_.skip_pause();
+    if (now >= next_estimate_time_) {
+      next_estimate_time_ = now + options_.retry_interval;
+      backfill_estimator_.record_amount(now, get_missing_count());
+    }
     if (is_discarding_) {
       poll_discard();
       return kNever;
@@ -351,6 +356,10 @@ class OpenHistory final : public History {
   void register_methods(RpcRegistry& registry) override {
     if (archive_store_) archive_store_->register_methods(registry);
     receipts_.register_methods(registry);
+    registry.register_method(kArchivedPrefixMethod, [this](ByteView request) -> Result<Bytes> {
+      if (!checker_ || is_discarding_) return encode_values(Position());
+      return checker_->handle_prefix_request(request);
+    });
     registry.register_method(kArchiveLocationMethod, [this](ByteView) -> Result<Bytes> {
       return archive_ ? archive_->get_location() : Bytes();
     });
@@ -372,6 +381,9 @@ class OpenHistory final : public History {
     return summary.count_missing(std::max(get_durable_position(), summary.last_position));
   }
 
+  std::optional<Duration> estimate_backfill_time() const override {
+    return backfill_estimator_.estimate_remaining_time();
+  }
   std::optional<PositionRange> find_first_gap() const override {
     const auto missing =
         catalog_.find_missing(catalog_.get_summary().first_position, get_durable_position());
@@ -681,6 +693,8 @@ class OpenHistory final : public History {
   Position scrub_position_{1};
 
   // Last, so that the steps end before anything that they use is destroyed.
+  CompletionEstimator backfill_estimator_;
+  MonotonicTime next_estimate_time_;
   HistoryWriter writer_;
   BackgroundJob repair_job_;
   BackgroundJob retention_job_;

@@ -133,7 +133,9 @@ class History {
 
   // The number of positions that are known to be missing or damaged locally.
   virtual uint64_t get_missing_count() const = 0;
-  // How many of those no replica can supply.
+  // The time until those are copied, at the recent rate.
+  virtual std::optional<Duration> estimate_backfill_time() const = 0;
+  // How many of them no replica can supply.
   virtual uint64_t get_lost_count() const = 0;
   // The first range that is known to be missing or damaged locally. Its cost is linear.
   virtual std::optional<PositionRange> find_first_gap() const = 0;

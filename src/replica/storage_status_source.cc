@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/completion_estimator.h"
+
 namespace cidrel {
 namespace {
 
@@ -78,8 +80,8 @@ std::optional<std::string> StorageStatusSource::describe_unreadiness() const {
   if (std::string damage = node_.get_application().describe_damage(); !damage.empty())
     return damage;
   if (const uint64_t count = count_entries_to_copy(node_.get_history()); count > 0) {
-    return fmt::format("the replica votes, but has yet to copy {} log entries from its peers",
-                       count);
+    return fmt::format("the replica votes, but has yet to copy {} log entries from its peers{}",
+                       count, format_remaining_time(node_.get_history().estimate_backfill_time()));
   }
   // Otherwise a rolling restart could leave no replica that can execute.
   if (!node_.get_application().is_state_loaded()) {

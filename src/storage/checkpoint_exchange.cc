@@ -119,7 +119,9 @@ std::string CheckpointExchange::describe_transfer() const {
     description = fmt::format("fetching checkpoint {} from {}: {} of {} bytes",
                               progress.checkpoint_index, describe_replica(*progress.source),
                               progress.total_bytes - progress.missing_bytes, progress.total_bytes);
-    if (progress.is_fetching_history) description += ", and the log before it";
+    description += progress.is_fetching_history
+                       ? ", and the log before it"
+                       : format_remaining_time(progress.estimator.estimate_remaining_time());
   }
   if (!progress.last_error.empty()) description += fmt::format(" ({})", progress.last_error);
   return description;

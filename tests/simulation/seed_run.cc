@@ -72,7 +72,11 @@ ClusterOptions draw_cluster_options(Random& random) {
   // Without an archive, retention would delete the log that the history is checked against.
   options.has_archive = random.draw_chance(0.15);
   replica.history.archive_delay = 20ms;
-  if (options.has_archive) replica.history.retention_bytes = 4 * replica.history.segment_bytes;
+  if (options.has_archive) {
+    // With over four segments, a replacement skips archived ones.
+    replica.history.retention_bytes =
+        (replica.history.segment_bytes % 4 == 0 ? 10 : 4) * replica.history.segment_bytes;
+  }
   if (random.draw_chance(0.4)) replica.wal.max_bytes = 1 << 20;
   // The simulated log is mostly padding. With the smaller bounds, both kinds of segment alternate.
   if (random.draw_chance(0.5)) {

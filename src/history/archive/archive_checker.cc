@@ -7,6 +7,13 @@
 #include "history/archive/archive_inheritance.h"
 
 namespace cidrel {
+namespace {
+
+// A replacement copies this many of the newest segments even if they are archived, because lagging
+// consumers read them.
+constexpr uint64_t kMinCopiedSegments = 4;
+
+}  // namespace
 
 Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
   const std::optional<LogIdentity> log = get_log_identity_();
@@ -18,9 +25,8 @@ Result<ArchiveForks> ArchiveChecker::find_forks(TaskRunner& runner) const {
   return archive_.find_forks(log->id, &runner);
 }
 
-ReceiptSubject ArchiveChecker::make_subject(uint64_t log_id, ReceiptKind kind,
-                                            PositionRange range) const {
-  return {compute_checksum(archive_.get_location(), log_id), kind, range};
+uint64_t ArchiveChecker::get_archive_id(uint64_t log_id) const {
+  return compute_checksum(archive_.get_location(), log_id);
 }
 
 void ArchiveChecker::issue_receipt(const ReceiptSubject& subject,
@@ -39,7 +45,7 @@ bool ArchiveChecker::check_receipt(const ArchiveReceipt& receipt, const ArchiveO
 
 Status ArchiveChecker::upload_range(const ArchiveForks& forks, PositionRange range,
                                     uint64_t max_raw_bytes, TaskRunner& runner) {
-  const ReceiptSubject subject = make_subject(get_log_id(forks), ReceiptKind::kUpload, range);
+  const ReceiptSubject subject{get_archive_id(get_log_id(forks)), ReceiptKind::kUpload, range};
   const auto claim = receipts_.claim_subject(subject);
   return archive_.upload_range(
       forks, local_source_, range, options_.block_bytes, max_raw_bytes, &runner,
@@ -53,7 +59,7 @@ Result<Position> ArchiveChecker::verify_object(const ArchiveObject& object, Rece
   // A fork is written only for entries that this replica has compared itself.
   const std::optional<LogIdentity> log = get_log_identity_();
   const auto claim = log && (log->id == object.log_id || kind == ReceiptKind::kTrim)
-                         ? receipts_.claim_subject(make_subject(log->id, kind, object.range))
+                         ? receipts_.claim_subject({get_archive_id(log->id), kind, object.range})
                          : nullptr;
   if (const auto receipt = claim ? receipts_.fetch_receipt(*claim, runner) : std::nullopt;
       receipt && check_receipt(*receipt, object, runner)) {
@@ -143,6 +149,40 @@ Result<Position> ArchiveChecker::find_archived_end(PositionRange range, Position
   }
   CIDREL_ASSIGN_OR_RETURN(const auto missing, find_missing(range.first));
   return missing ? missing->first : range.last + 1;
+}
+
+Result<Position> ArchiveChecker::find_skippable_end(PositionRange range, PeerRpcClient& client,
+                                                    ReplicaIndex peer, TaskRunner& runner) const {
+  // Without a limit nothing may be deleted, and an object may expire before the limit is reached.
+  if (options_.retention_bytes == 0 || options_.archive.has_expiry) return range.first;
+  CIDREL_ASSIGN_OR_RETURN(const ArchiveForks forks, find_forks(runner));
+  CIDREL_ASSIGN_OR_RETURN(
+      const Bytes reply,
+      client.call(peer, kArchivedPrefixMethod, encode_values(get_archive_id(get_log_id(forks)))));
+  // A backup needs the entry at the checkpoint's position, which may be `range.last`.
+  range.last = std::min(range.last - 1, decode_value<Position>(reply).value_or(Position()));
+  if (range.get_count() == 0) return range.first;
+  CIDREL_ASSIGN_OR_RETURN(const auto missing,
+                          archive_.find_missing_position(forks, range, &runner));
+  return missing.value_or(range.last + 1);
+}
+
+Result<Bytes> ArchiveChecker::handle_prefix_request(ByteView request) const {
+  const auto archive_id = decode_value<uint64_t>(request);
+  if (!archive_id) return make_error("malformed {} request", kArchivedPrefixMethod);
+  CatalogSummary summary = catalog_.get_summary();
+  Position last;
+  if (!summary.archived_log_id || get_archive_id(*summary.archived_log_id) != *archive_id)
+    return encode_values(last);
+  // The archived position also passes lost entries, which the caller's listing finds missing.
+  while (const auto segment = catalog_.find_at_or_after(last + 1)) {
+    summary = catalog_.subtract_segment(summary, *segment);
+    if (segment->range.last > summary.archived_position ||
+        summary.file_bytes + summary.log_bytes < kMinCopiedSegments * options_.segment_bytes)
+      break;
+    last = segment->range.last;
+  }
+  return encode_values(last);
 }
 
 Status ArchiveChecker::check_newest_trimmed_entry(const ArchiveForks& forks,

@@ -5,6 +5,8 @@
 
 namespace cidrel {
 
+inline constexpr std::string_view kArchivedPrefixMethod = "history.archived_prefix";
+
 // Decides which entries a replica may give up: those that a reader's lookup finds in the archive
 // now, through the listed forks. Calls block and are thread-safe. They fail with EINPROGRESS
 // until the archiver has recorded the fork of the current log.
@@ -32,6 +34,12 @@ class ArchiveChecker {
   // Succeeds once it has verified the objects with the stored entries of `range`. It uploads those
   // that are missing or damaged in the archive.
   Status prepare_trim(PositionRange range, TaskRunner& runner);
+  // For a `range` that this replica lacks and `peer` stores: returns its first position that must
+  // be copied. `peer` has verified the earlier ones in the archive, and this replica lists them.
+  Result<Position> find_skippable_end(PositionRange range, PeerRpcClient& client, ReplicaIndex peer,
+                                      TaskRunner& runner) const;
+  // Serves the peers' find_skippable_end().
+  Result<Bytes> handle_prefix_request(ByteView request) const;
   // For a `range` that this replica lacks: returns its first position after `dropped_position` that
   // is not archived, or the position after it.
   Result<Position> find_archived_end(PositionRange range, Position dropped_position,
@@ -44,7 +52,7 @@ class ArchiveChecker {
 
  private:
   Result<ArchiveForks> find_forks(TaskRunner& runner) const;
-  ReceiptSubject make_subject(uint64_t log_id, ReceiptKind kind, PositionRange range) const;
+  uint64_t get_archive_id(uint64_t log_id) const;  // See ReceiptSubject.
   // Whether `receipt` describes both this replica's entries and the object that it sees.
   bool check_receipt(const ArchiveReceipt& receipt, const ArchiveObject& object,
                      TaskRunner& runner) const;

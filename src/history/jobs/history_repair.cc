@@ -202,6 +202,14 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
 
   Result<HistoryPage> report = read_from_disks({missing.range.first, 1});
   if (has_entries(report)) {
+    if (const Position end = find_first_position_to_copy(missing.range, runner);
+        end > missing.range.first) {
+      CIDREL_PROBE("history.archived_prefix_skipped");
+      log_event(LogLevel::kInfo, "history_skipped",
+                "the positions {} to {} are archived, so this replica does not copy them",
+                missing.range.first, end - 1);
+      return catalog_.trim_before(end, /*max_spare_bytes=*/0);
+    }
     CIDREL_RETURN_IF_ERROR(copy_range(missing, read_from_disks, runner));
     if (const auto rest = catalog_.find_missing(missing.range.first, missing.range.last))
       backfill_range_ = rest->range;
@@ -225,6 +233,15 @@ Status HistoryRepair::repair_range(const CatalogEntry& missing, PositionRange& u
   report->dropped_position = report->oldest_position - 1;
   CIDREL_ASSIGN_OR_RETURN(is_discarded, discard_range(unavailable, *report, runner));
   return is_discarded ? Status() : make_lost_error(missing.range.first);
+}
+
+Position HistoryRepair::find_first_position_to_copy(PositionRange range, TaskRunner& runner) const {
+  const std::vector<ReplicaIndex> peers = order_peers(silent_mask_);
+  if (checker_ == nullptr || peers.empty() || range.first != catalog_.get_first_position())
+    return range.first;
+  // A copy needs no archive, so an outage of the store only makes it longer.
+  const Result<Position> end = checker_->find_skippable_end(range, client_, peers.front(), runner);
+  return end ? *end : range.first;
 }
 
 Status HistoryRepair::copy_range(const CatalogEntry& missing, const HistorySource& source,

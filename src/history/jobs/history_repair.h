@@ -82,6 +82,8 @@ class HistoryRepair {
   // Sets `unavailable` to the first part of `missing` that no peer's disk serves at present. Fails
   // with ENODATA if no archive has its first position either.
   Status repair_range(const CatalogEntry& missing, PositionRange& unavailable, TaskRunner& runner);
+  // For a missing `range` whose start the preferred peer stores. The earlier ones are archived.
+  Position find_first_position_to_copy(PositionRange range, TaskRunner& runner) const;
   Status copy_range(const CatalogEntry& missing, const HistorySource& source, TaskRunner& runner);
   // Reads from this replica's archive, and else from the peers, whose archive may be another one.
   Result<HistoryPage> read_from_archives(HistoryReadRequest request);

@@ -190,6 +190,7 @@ MonotonicTime StateTransfer::start_download_steps(MonotonicTime now) {
     return now;
   }
   progress_.is_fetching_history = !*has_history;
+  progress_.estimator.record_amount(now, progress_.missing_bytes);
   MonotonicTime wake_time = kNever;
   for (Worker& worker : workers_) {
     if (!worker.is_busy && worker.download == nullptr && !plan_->missing_files.empty()) {

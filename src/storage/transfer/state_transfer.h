@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/completion_estimator.h"
 #include "base/metrics.h"
 #include "base/rate_limiter.h"
 #include "history/history.h"
@@ -18,6 +19,7 @@ struct TransferProgress {
   LogIndex checkpoint_index;
   uint64_t total_bytes = 0;  // Of the checkpoint.
   uint64_t missing_bytes = 0;
+  CompletionEstimator estimator;  // Of `missing_bytes`.
   bool is_fetching_history = false;
   uint64_t finished_round_count = 0;
   std::string last_error;  // Empty once a later step has succeeded.

@@ -1,3 +1,4 @@
+#include "history/segment/segment_name.h"
 #include "support/metric_table.h"
 #include "unit/history/history_harness.h"
 
@@ -60,6 +61,50 @@ TEST_F(ArchiveReceiptTest, FiveReplicasDownloadEachObjectAtMostTwice) {
   EXPECT_GT(sum_metric("history_verified_bytes_total"), 1.5 * uploaded_bytes);
   EXPECT_LE(sum_metric("history_verified_bytes_total"), 2 * uploaded_bytes);
   EXPECT_TRUE(check_entries(get_source(3), {{1}, {2000}}));
+}
+
+class ArchivedReplacementTest : public ArchiveReceiptTest {
+ protected:
+  ArchivedReplacementTest() { options.retention_bytes = 1 << 20; }
+
+  // Returns the first position that the replacement of replica 4 stores once it is complete.
+  uint64_t replace_replica() {
+    Replica& replica = replicas[4];
+    stop_replica(4);
+    replica.disk.wipe();
+    EXPECT_TRUE(open_replica(4));
+    replica.history->skip_to({2000});
+    EXPECT_TRUE(commit_checkpoint(4, 2000));
+    EXPECT_TRUE(wait_until([&] { return replica.history->get_missing_count() == 0; }));
+    EXPECT_TRUE(check_entries(get_source(4), {{1}, {2000}}));
+    return get_first_local_position(4);
+  }
+};
+
+TEST_F(ArchivedReplacementTest, CopiesOnlyTheNewestSegments) {
+  archive_on_all_replicas();
+  const uint64_t first_position = replace_replica();
+  EXPECT_GT(first_position, 1400);
+  EXPECT_LT(first_position, 1900);
+}
+
+TEST_F(ArchivedReplacementTest, CopiesEverythingFromAMissingObjectOn) {
+  archive_on_all_replicas();
+  const std::string path = list_segments(archive_disk)[3];
+  ASSERT_TRUE(archive_disk.remove_file(path));
+  EXPECT_EQ(replace_replica(), parse_segment_name(path.substr(path.rfind('/') + 1))->first.value);
+}
+
+TEST_F(ArchivedReplacementTest, CopiesEverythingIfObjectsMayExpire) {
+  options.archive.has_expiry = true;
+  archive_on_all_replicas();
+  EXPECT_EQ(replace_replica(), 1);
+}
+
+TEST_F(ArchivedReplacementTest, CopiesEverythingWithoutARetentionLimit) {
+  options.retention_bytes = 0;
+  archive_on_all_replicas();
+  EXPECT_EQ(replace_replica(), 1);
 }
 
 TEST_F(ArchiveReceiptTest, UploadReceiptJustifiesNoTrim) {
