@@ -207,6 +207,8 @@ MonotonicTime ReplicaHost::poll_process() {
       get_epoch(get_status().view) == environment_.epoch) {
     recovery_end_sequence_ = node_->get_wal().get_last_sequence();
   }
+  // A later restart must not hide that the loss was repaired. Damaged files are costly to check.
+  if (has_unrepaired_loss_ && damaged_files_.empty()) std::ignore = may_be_incomplete();
   has_history_gap_ = node_->get_history().get_missing_count() > 0;
   for (const auto& observer : poll_observers_) observer();
   if ((is_rebooted_ || is_rolled_back()) && is_in_newest_generation()) {
