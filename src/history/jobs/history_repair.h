@@ -47,6 +47,7 @@ class HistoryRepair {
   Result<HistoryPage> read_from_peers(const HistoryReadRequest& request,
                                       uint64_t unresponsive_mask = 0,
                                       std::vector<ReplicaIndex>* gap_peers = nullptr);
+  uint64_t get_timed_out_mask() const { return timed_out_mask_; }
   // Each of `gap_peers` lacks the start of `range`. Returns the end of that gap, within `range`.
   Position find_gap_end(PositionRange range, const std::vector<ReplicaIndex>& gap_peers);
   // How many of the missing positions no peer can supply, as of the last step without progress.

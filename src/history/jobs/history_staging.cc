@@ -140,7 +140,7 @@ Result<FetchedBlocks> HistoryStaging::append_blocks(PositionRange range,
         [&](HistoryReadRequest request) {
           request.is_archive_allowed = false;
           request.needs_hashes = true;
-          auto reply = repair_.read_from_peers(request, /*unresponsive_mask=*/0, &gap_peers);
+          auto reply = repair_.read_from_peers(request, repair_.get_timed_out_mask(), &gap_peers);
           if (reply && reply->is_trimmed) record_trimmed_page(*reply);
           return reply;
         },

@@ -293,8 +293,10 @@ Result<Bytes> SegmentReader::read_entries(const SegmentBlock& block, Position fi
 Result<SegmentInfo> copy_to_segment(const HistorySource& source, PositionRange range,
                                     FileSystem& file_system, const std::string& directory,
                                     const SegmentCopyOptions& options) {
-  const HistorySource hashed_source = [&source](HistoryReadRequest request) {
+  const HistorySource hashed_source = [&](HistoryReadRequest request) {
     request.needs_hashes = true;
+    request.max_bytes =
+        std::min<uint64_t>(request.max_bytes, options.max_raw_bytes.value_or(UINT64_MAX));
     return source(request);
   };
   // The first read precedes the creation of the file, because a failed one is often repeated.
