@@ -1,6 +1,7 @@
 #include "history/history_writer.h"
 
 #include "base/coverage.h"
+#include "base/task_context.h"
 #include "history/segment/log_references.h"
 
 namespace cidrel {
@@ -21,8 +22,9 @@ HistoryWriter::HistoryWriter(RecentEntries& recent, SegmentCatalog& catalog, con
       log_(options.allows_references() ? log : nullptr),
       options_(options),
       max_unwritten_bytes_(max_unwritten_bytes),
+      // Execution waits for this thread, so it needs the same CPU priority. See start_step().
       job_(runner_factory, "history-write", "history_write_failed", {}, options.retry_interval,
-           TaskPriority::kCheckpoint) {}
+           TaskPriority::kCatchUp) {}
 
 Result<MonotonicTime> HistoryWriter::poll(MonotonicTime now) {
   CIDREL_RETURN_IF_ERROR(status_);
@@ -98,7 +100,8 @@ void HistoryWriter::start_step(const std::optional<ReferencedLog>& referenced_lo
       get_unwritten_bytes() - std::min(get_unwritten_bytes(), options_.segment_bytes),
       options_.segment_bytes);
   job_.start_step(
-      [this, is_urgent, referenced_log, chunks = std::move(chunks)](TaskRunner& /*runner*/) {
+      [this, is_urgent, referenced_log, chunks = std::move(chunks)](TaskRunner& runner) {
+        const TaskContext context(runner, TaskPriority::kCheckpoint);  // For the disk only.
         Result<bool> result = write_chunks(chunks, referenced_log, is_urgent);
         if (!result || chunks.back()->ends_segment) writer_.reset();
         return result;
@@ -163,6 +166,7 @@ void HistoryWriter::finish_discard(BackgroundJob::Step step,
                                    std::function<void(const Result<bool>&)> handle_result) {
   job_.start_step(
       [this, step = std::move(step)](TaskRunner& runner) {
+        const TaskContext context(runner, TaskPriority::kCheckpoint);
         writer_.reset();
         return step(runner);
       },
