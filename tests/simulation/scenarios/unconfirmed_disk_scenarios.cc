@@ -441,11 +441,21 @@ TEST_P(UnconfirmedDiskScenario, RollbackToTheFormattedDiskCausesAWait) {
   get_network().add_rule({.destinations = get_replica_mask(3, 4),
                           .types = kMessageTypes<Heartbeat>,
                           .predicate = [](const Message& message) {
-                            const auto& heartbeat = std::get<Heartbeat>(message);
-                            return heartbeat.own_mark != DiskMark{} ||
-                                   heartbeat.recorded_marks[2] != DiskMark{};
+                            return std::get<Heartbeat>(message).recorded_marks[2] != DiskMark{};
                           }});
+  get_network().add_rule({.sources = get_replica_mask(2),
+                          .destinations = get_replica_mask(3, 4),
+                          .types = kMessageTypes<Heartbeat>,
+                          .predicate = [](const Message& message) {
+                            return std::get<Heartbeat>(message).own_mark != DiskMark{};
+                          }});
+  // They need its answer to found the cluster, so it must get its mark after them.
+  const RuleId delay_rule = get_network().add_rule(
+      {.sources = get_replica_mask(0, 1), .destinations = get_replica_mask(2)});
   cluster_->start_all();
+  wait_until("replicas 3 and 4 to found the cluster",
+             [&] { return get_replica(3).is_normal() && get_replica(4).is_normal(); });
+  get_network().remove_rule(delay_rule);
   world_.run_for(1s);
   ASSERT_TRUE(get_replica(3).is_normal() && get_replica(4).is_normal());
   crash_replicas({3, 4});
