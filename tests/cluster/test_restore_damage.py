@@ -103,8 +103,9 @@ def send_pipelined_credits(cluster, count):
 
 def create_source_without_manifests(start_cluster, *options, later_option=None):
     """Returns a stopped cluster whose write-ahead log is trimmed, and its entries."""
+    # Reference segments would retain the write-ahead log.
     source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000",
-                           *options)
+                           "--set", "log.always_compress=true", *options)
     directory = source.get_data_directory("replica-0")
     first_segment = min(directory.glob("wal/segment-*"))
     send_credits(source, 1, 10)

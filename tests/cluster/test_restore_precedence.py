@@ -12,6 +12,9 @@ from test_restore_sources import (FREQUENT_CHECKPOINTS, SINGLE_NODE, create_targ
 
 pytestmark = pytest.mark.release_only
 
+# Full ones, which do not depend on the write-ahead log.
+SMALL_SEGMENTS = ("--set", "log.segment_bytes=262144", "--set", "log.always_compress=true")
+
 
 def test_restore_refuses_an_archive_that_contradicts_the_write_ahead_log(start_cluster, tmp_path):
     source = start_cluster(*SINGLE_NODE, "--set", f"log.archive_dir={tmp_path / 'archive'}")
@@ -81,7 +84,7 @@ def test_restore_ignores_the_orphans_of_a_replaced_log(start_cluster, tmp_path):
 
 def test_restore_reads_the_orphans_that_replace_a_lost_write_ahead_log(start_cluster):
     source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=2000000",
-                           "--set", "log.segment_bytes=262144")
+                           *SMALL_SEGMENTS)
     directory = source.get_data_directory("replica-0")
     append_large_entries(source, 35)
     wait_until((directory / "checkpoint/manifest").exists)
@@ -116,9 +119,6 @@ def test_restore_takes_trimmed_entries_after_the_checkpoint_from_the_log(start_c
         restore_replicas(target, "--from", directory, "--position", position)
         target.start()
         assert len(read_log(target)) == position
-
-
-SMALL_SEGMENTS = ("--set", "log.segment_bytes=262144")
 
 
 @pytest.mark.parametrize("damage", ["missing", "truncated"])

@@ -178,8 +178,11 @@ def test_backup_beside_a_lagging_replica(start_cluster, tmp_path):
     run_cidrel("verify", tmp_path / "backup")
 
 
-def test_restore_rebuilds_the_checkpoint_that_the_write_ahead_log_continues(start_cluster):
-    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000")
+@pytest.mark.parametrize("always_compress", ["true", "false"])
+def test_restore_rebuilds_the_checkpoint_that_the_write_ahead_log_continues(start_cluster,
+                                                                            always_compress):
+    source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000",
+                           "--set", f"log.always_compress={always_compress}")
     directory = source.get_data_directory("replica-0")
     client = source.connect_client()
     credit_account(client, 1)
@@ -188,7 +191,9 @@ def test_restore_rebuilds_the_checkpoint_that_the_write_ahead_log_continues(star
     def is_log_trimmed_after_writes():
         for _ in range(50):
             client.execute_command("LOG.APPEND", os.urandom(16), os.urandom(60000))
-        return not any(directory.glob(f"wal/{first_segment.name}*"))
+        # Reference segments retain it as a sealed segment, whose name has a suffix.
+        suffix = "*" if always_compress == "true" else ""
+        return not any(directory.glob(f"wal/{first_segment.name}{suffix}"))
 
     wait_until(is_log_trimmed_after_writes)
     send_credits(source, 1, 20)
