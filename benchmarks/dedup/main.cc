@@ -3,6 +3,8 @@
 //
 // Further arguments are data directories of stopped replicas, on the same file system. The runs are
 // then added to their checkpoints as hard links, to measure a scratch cluster with a large index.
+//
+// With --ordered, 99% of the IDs are time-ordered, and a period has 2^PERIOD_BITS of them.
 
 #include <unistd.h>
 
@@ -20,6 +22,7 @@
 #include "node/heap_prefaulter.h"
 #include "os/entropy.h"
 #include "os/resource_usage.h"
+#include "state/id_period_tracker.h"
 #include "storage/storage_engine.h"
 #include "support/metric_table.h"
 
@@ -42,8 +45,8 @@ uint64_t measure_resident_bytes() { return read_process_usage(getpid()).value().
 
 class Benchmark {
  public:
-  Benchmark(std::string directory, EventLoop& loop)
-      : directory_(std::move(directory)), loop_(loop), runners_(loop) {
+  Benchmark(std::string directory, uint64_t period_size, EventLoop& loop)
+      : directory_(std::move(directory)), period_size_(period_size), loop_(loop), runners_(loop) {
     open_index();
   }
 
@@ -155,14 +158,24 @@ class Benchmark {
     return compute_hash128({reinterpret_cast<const char*>(&number), sizeof(number)}, seed_);
   }
 
+  // A period takes half an hour, as at 300,000 writes a second.
+  IdTime get_time(uint64_t number) const {
+    if (period_size_ == 0 || number % 100 == 0) return 0;
+    return static_cast<IdTime>((1 << 24) + number * 27 / period_size_);
+  }
+
   // `keys` have consecutive numbers. Checks every answer.
   bool execute_batch(std::span<const DedupKey> keys, uint64_t number,
                      const PrefetchOutcome& outcome) {
-    if (!index_->prepare_lookups(keys, outcome)) return false;
+    times_.resize(keys.size());
+    for (size_t index = 0; index < keys.size(); ++index) times_[index] = get_time(number + index);
+    if (!index_->prepare_lookups(keys, outcome, {.id_times = times_})) return false;
     for (const DedupKey& key : keys) {
+      const bool has_time = periods_->get_executed().stores_time_at(Position{number + 1});
       const DedupRecord expected{Position{number + 1},
                                  key.high ^ number,
-                                 {reinterpret_cast<const char*>(&key), kReplyBytes}};
+                                 {reinterpret_cast<const char*>(&key), kReplyBytes},
+                                 has_time ? get_time(number) : 0};
       const std::optional<DedupRecord> record = index_->find(key);
       if (number++ < next_number_) {
         CIDREL_ASSERT(record == expected, "wrong record for position {}", expected.position);
@@ -170,7 +183,13 @@ class Benchmark {
       }
       CIDREL_ASSERT(!record, "new ID {} was found", number);
       index_->insert(key, expected);
-      ++next_number_;
+      periods_->record_write(expected.position, get_time(next_number_++), 0);
+    }
+    if (const std::optional<IdPeriodEnd> end = periods_->get_proposal()) {
+      const LogIndex index{next_number_};
+      periods_->end_period(index, *end, Position{next_number_}, {});
+      periods_->finish_entry(index);
+      periods_->commit(index);
     }
     if (next_number_ - sealed_count_ >= kRecordsPerSeal) seal_records();
     return true;
@@ -182,6 +201,7 @@ class Benchmark {
     index_->seal(Position{sealed_count_}, [this](std::vector<DedupFile> files) {
       --pending_seal_count_;
       files_ = std::move(files);
+      index_->drop_retired_filters(periods_->get_committed());
       removal_runner_->submit(
           [this, obsolete = index_->take_obsolete_files()] {
             for (const DedupFile& file : obsolete) {
@@ -193,9 +213,13 @@ class Benchmark {
   }
 
   void open_index() {
-    index_ = std::make_unique<DedupIndex>(DedupOptions(), *file_system_, directory_, runners_,
-                                          random_(), nullptr, get_filter_directory());
-    index_->reset(files_);
+    const IdPeriods periods = periods_ ? periods_->get_committed() : IdPeriods();
+    DedupOptions options;
+    if (period_size_ != 0) options.id_period_size = period_size_;
+    index_ = std::make_unique<DedupIndex>(options, *file_system_, directory_, runners_, random_(),
+                                          nullptr, get_filter_directory());
+    periods_.emplace(*index_).reset(periods);
+    index_->reset(files_, periods);
     run_until([this] { return index_->is_loaded(); });
   }
 
@@ -209,6 +233,7 @@ class Benchmark {
   }
 
   const std::string directory_;
+  const uint64_t period_size_;  // 0 if no ID is time-ordered.
   EventLoop& loop_;
   std::mt19937_64 random_{generate_random_integer()};
   const uint64_t seed_ = random_();
@@ -218,20 +243,22 @@ class Benchmark {
   uint64_t next_number_ = 0;
   uint64_t sealed_count_ = 0;
   uint64_t pending_seal_count_ = 0;
+  std::vector<IdTime> times_;
   std::unique_ptr<DedupIndex> index_;
+  std::optional<IdPeriodTracker> periods_;
   std::unique_ptr<TaskRunner> removal_runner_ =
       runners_.create_runner("remove", TaskPriority::kBackground);
 };
 
 Status run_benchmark(const std::string& parent_directory, uint64_t record_count,
-                     const std::vector<std::string>& data_directories) {
+                     uint64_t period_size, const std::vector<std::string>& data_directories) {
   const auto file_system = create_posix_file_system();
   const std::string directory =
       join_path(parent_directory, fmt::format("dedup-benchmark-{}", getpid()));
   CIDREL_RETURN_IF_ERROR(file_system->create_directories(directory));
   CIDREL_ASSIGN_OR_RETURN(const auto loop, EventLoop::create(PollMode::kAuto));
   {
-    Benchmark benchmark(directory, *loop);
+    Benchmark benchmark(directory, period_size, *loop);
     benchmark.insert_records(200'000, 8);  // Before the first seal, as the baseline.
     for (int part = 0; part < 5; ++part) benchmark.insert_records(record_count / 5, 64);
     benchmark.report_sizes();
@@ -250,15 +277,23 @@ Status run_benchmark(const std::string& parent_directory, uint64_t record_count,
 }  // namespace cidrel
 
 int main(int argc, char** argv) {
+  uint64_t period_size = 0;
+  if (argc >= 3 && std::string_view(argv[1]) == "--ordered") {
+    period_size = uint64_t{1} << std::clamp<uint64_t>(std::strtoull(argv[2], nullptr, 10), 20, 40);
+    argc -= 2;
+    argv += 2;
+  }
   const uint64_t millions = argc >= 3 ? std::strtoull(argv[2], nullptr, 10) : 0;
   if (millions == 0) {
-    fmt::print(stderr, "usage: dedup_benchmark DIRECTORY MILLIONS_OF_IDS [DATA_DIRECTORY...]\n");
+    fmt::print(stderr,
+               "usage: dedup_benchmark [--ordered PERIOD_BITS] DIRECTORY MILLIONS_OF_IDS "
+               "[DATA_DIRECTORY...]\n");
     return 2;
   }
   cidrel::configure_malloc();
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   const cidrel::Status status =
-      cidrel::run_benchmark(argv[1], millions * 1'000'000, {argv + 3, argv + argc});
+      cidrel::run_benchmark(argv[1], millions * 1'000'000, period_size, {argv + 3, argv + argc});
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;
 }

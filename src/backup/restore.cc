@@ -106,7 +106,7 @@ Result<StateSummary> rebase_checkpoint(FileSystem& file_system, const std::strin
   manifest.branch_view.reset();
   manifest.branches.commit_epoch = 0;
   manifest.streams.clear();
-  manifest.summary.point = {.index = {1}, .hash = manifest.summary.compute_state_hash()};
+  manifest.summary.point = {.index = {1}, .hash = manifest.compute_origin_hash()};
   // No state hash covers the set of request IDs, so replicas compare it as part of the log's
   // origin.
   if (manifest.id_loss_count > 0) {

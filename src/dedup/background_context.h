@@ -53,6 +53,10 @@ class BackgroundContext {
   }
   void cancel_tasks() { ++generation_; }
 
+  // Those of the executed state. Only the owner's thread calls these, and a task copies the result.
+  const std::shared_ptr<const IdPeriods>& get_periods() const { return periods_; }
+  void set_periods(std::shared_ptr<const IdPeriods> periods) { periods_ = std::move(periods); }
+
   // Unmapping memory and closing files take too long for the owner's thread.
   template <typename T>
   void destroy_in_background(T object) {
@@ -88,6 +92,7 @@ class BackgroundContext {
   const std::string directory_;
   const uint64_t unique_seed_;
   SpareFilePool* const spare_files_;  // May be null.
+  std::shared_ptr<const IdPeriods> periods_ = std::make_shared<const IdPeriods>();
   uint64_t file_count_ = 0;
   uint64_t generation_ = 0;
   std::vector<RetiredFile> retired_files_;

@@ -19,9 +19,15 @@ constexpr uint64_t kRunsPerWindow = 4;
 struct Candidates {
   std::vector<std::shared_ptr<const Run>> runs;
   bool may_hold_key = false;
-  // The newest colliding record is between these.
+  // The newest colliding record that is not retired is between these.
   Position first_position;
   Position last_position;
+
+  void add_run(std::shared_ptr<const Run> run, bool may_run_hold_key) {
+    may_hold_key |= may_run_hold_key;
+    last_position = std::max(last_position, run->get_summary().last_position);
+    if (std::ranges::count(runs, run) == 0) runs.push_back(std::move(run));
+  }
 };
 
 }  // namespace
@@ -116,8 +122,27 @@ class DedupIndex::Implementation {
     const Position position =
         std::max(runs.get_searchable_position(), std::min(expired_position, written_position));
     if (!recent.can_release_through(position)) return;
-    lookups.evict_outcomes([this](const DedupKey& key) { return recent.has_collision(key, {}); });
+    const IdPeriods no_periods;
+    lookups.evict_outcomes(
+        [&](const DedupKey& key) { return recent.has_collision(key, {}, no_periods); });
     recent.release_through(position);
+  }
+
+  const IdPeriods& get_periods() const { return *context.get_periods(); }
+
+  bool has_retired_time(std::span<const IdTime> times) const {
+    const IdPeriods& periods = get_periods();
+    return periods.has_retired_period() &&
+           std::ranges::any_of(times, [&](IdTime time) { return periods.is_retired_time(time); });
+  }
+
+  // Gives each key with a retired time a match without a run.
+  void add_retired_matches(std::span<const IdTime> times) {
+    if (!has_retired_time(times)) return;
+    for (size_t key_index = 0; key_index < times.size(); ++key_index) {
+      if (get_periods().is_retired_time(times[key_index])) matches.push_back({key_index, 0, false});
+    }
+    std::ranges::stable_sort(matches, {}, &FilterMatch::key_index);
   }
 
   // Returns the last key that must wait for a search. A prefetch leaves out the deferrable keys.
@@ -126,6 +151,7 @@ class DedupIndex::Implementation {
     recent.prefetch(keys);
     matches.clear();
     runs.get_filters()->find_matches(keys, matches);
+    add_retired_matches(rule.id_times);
     std::optional<DedupKey> unresolved_key;
     for (auto match = matches.begin(); match != matches.end();) {
       const size_t key_index = match->key_index;
@@ -136,19 +162,25 @@ class DedupIndex::Implementation {
       const DedupKey& key = keys[key_index];
       const bool is_deferrable = !rule.is_deferrable.empty() && rule.is_deferrable[key_index] != 0;
       if (!is_required && (is_deferrable || !lookups.has_prefetch_capacity())) continue;
+      const IdTime time = rule.id_times.empty() ? 0 : rule.id_times[key_index];
+      const bool is_retired = get_periods().is_retired_time(time);
+      if (is_retired && is_deferrable) disk_collisions.try_emplace(key, Collision::kResolved);
       const std::optional<DedupRecord> recent_record = recent.find(key);
       if (recent_record && (!is_deferrable || recent_record->position > rule.threshold)) continue;
       Candidates candidates = collect_candidates(key_matches);
+      if (is_retired) add_retired_candidates(time, candidates);
       const VerifiedKey* verified = find_verified_key(rule.verified_keys, key_index);
       if (candidates.last_position <= (verified != nullptr ? verified->known_position : rule.floor))
         continue;
       candidates.may_hold_key &= !recent_record;
-      if (auto outcome = candidates.may_hold_key ? recent.search_released(key) : std::nullopt) {
+      if (auto outcome =
+              candidates.may_hold_key ? recent.search_released(key, get_periods()) : std::nullopt) {
         lookups.store_outcome(key, *std::move(outcome));
       }
-      const bool is_resolved = is_deferrable ? resolve_collision(key, std::move(candidates), rule)
-                                             : !candidates.may_hold_key ||
-                                                   lookups.resolve(key, std::move(candidates.runs));
+      const bool is_resolved =
+          is_deferrable
+              ? resolve_collision(key, is_retired, std::move(candidates), rule)
+              : !candidates.may_hold_key || lookups.resolve(key, std::move(candidates.runs));
       if (!is_resolved) unresolved_key = key;
     }
     return unresolved_key;
@@ -159,19 +191,33 @@ class DedupIndex::Implementation {
     for (const FilterMatch& match : key_matches) {
       std::shared_ptr<const Run> run = runs.find_run(match.run_id);
       if (run == nullptr) continue;
-      candidates.may_hold_key |= match.may_hold_key;
-      candidates.first_position =
-          std::max(candidates.first_position, run->get_summary().first_position);
-      candidates.last_position =
-          std::max(candidates.last_position, run->get_summary().last_position);
-      if (std::ranges::count(candidates.runs, run) == 0) candidates.runs.push_back(std::move(run));
+      // Replicas differ in when the filters drop a retired run.
+      const RetiredRecords retired = run->get_summary().classify_records(get_periods());
+      if (retired == RetiredRecords::kAll) continue;
+      if (retired == RetiredRecords::kNone) {
+        candidates.first_position =
+            std::max(candidates.first_position, run->get_summary().first_position);
+      }
+      candidates.add_run(std::move(run), match.may_hold_key);
     }
     return candidates;
   }
 
+  void add_retired_candidates(IdTime time, Candidates& candidates) const {
+    for (const RunSet::Member& member : runs.get_members(kTierCount - 1)) {
+      const RunSummary& summary = member.get_summary();
+      if (summary.selection.times.contains(time) && member.replaced_ids.empty() &&
+          summary.classify_records(get_periods()) == RetiredRecords::kAll) {
+        CIDREL_PROBE("dedup.retired_run_selected");
+        candidates.add_run(member.identified.run, true);
+      }
+    }
+  }
+
   // Records the key's collision on disk, if it has one. Returns false if that takes a search.
-  bool resolve_collision(const DedupKey& key, Candidates candidates, const DeferralRule& rule) {
-    if (candidates.first_position > rule.threshold) {
+  bool resolve_collision(const DedupKey& key, bool is_retired, Candidates candidates,
+                         const DeferralRule& rule) {
+    if (is_retired || candidates.first_position > rule.threshold) {
       const bool is_resolved = !candidates.may_hold_key || lookups.claim_outcome(key);
       disk_collisions[key] = is_resolved ? Collision::kResolved : Collision::kPending;
       if (!is_resolved && rule.needs_records) {
@@ -217,13 +263,15 @@ DedupIndex::DedupIndex(const DedupOptions& options, FileSystem& file_system, std
 
 DedupIndex::~DedupIndex() = default;
 
-void DedupIndex::reset(const std::vector<DedupFile>& files) {
+void DedupIndex::reset(const std::vector<DedupFile>& files, const IdPeriods& periods) {
   Implementation& self = *implementation_;
   self.context.cancel_tasks();
   self.sealer.suspend();
   self.merges.clear();
   self.lookups.clear();
   std::vector<DedupFile> missing_files = self.runs.retain_files(files);
+  self.context.set_periods(std::make_shared<const IdPeriods>(periods));
+  self.runs.drop_retired_filters(periods);
   self.recent.clear();
   for (const DedupFile& file : self.unopened_files) self.context.retire_file(file);
   self.context.cancel_retirement(files);
@@ -249,6 +297,10 @@ void DedupIndex::open_runs_now() {
   self.open_files();
 }
 
+const DedupOptions& DedupIndex::get_options() const {
+  return implementation_->context.get_options();
+}
+
 bool DedupIndex::is_loaded() const { return implementation_->is_loaded; }
 
 double DedupIndex::get_load_progress() const {
@@ -267,12 +319,14 @@ std::function<PrefetchOutcome(std::span<const DedupKey>)> DedupIndex::create_pro
 
 PrefetchOutcome DedupIndex::prefetch(std::span<const DedupKey> keys,
                                      std::span<const uint8_t> is_deferrable,
-                                     std::span<const VerifiedKey> verified_keys) {
+                                     std::span<const VerifiedKey> verified_keys,
+                                     std::span<const IdTime> id_times) {
   Implementation& self = *implementation_;
   if (!self.is_loaded) return {};
   if (self.lookups.is_full() && !self.awaited_key) self.lookups.evict_outcomes();
-  self.resolve_matches(keys, {.is_deferrable = is_deferrable, .verified_keys = verified_keys},
-                       false);
+  self.resolve_matches(
+      keys, {.is_deferrable = is_deferrable, .verified_keys = verified_keys, .id_times = id_times},
+      false);
   return {self.matches.empty() ? self.lookups.get_generation() : 0};
 }
 
@@ -282,7 +336,8 @@ bool DedupIndex::prepare_lookups(std::span<const DedupKey> keys, const PrefetchO
   if (!self.is_loaded) return false;
   if (!self.disk_collisions.empty()) self.disk_collisions.clear();
   // A key that was in no run is in `recent` or nowhere, until a table is released.
-  if (outcome.miss_generation == self.lookups.get_generation()) {
+  if (outcome.miss_generation == self.lookups.get_generation() &&
+      !self.has_retired_time(rule.id_times)) {
     self.matches.clear();
     self.awaited_key.reset();
     return true;
@@ -318,7 +373,8 @@ Collision DedupIndex::find_collision(const DedupKey& key, Position threshold) co
     const auto entry = self.disk_collisions.find(key);
     if (entry != self.disk_collisions.end()) return entry->second;
   }
-  return self.recent.has_collision(key, threshold) ? Collision::kResolved : Collision::kNone;
+  return self.recent.has_collision(key, threshold, self.get_periods()) ? Collision::kResolved
+                                                                       : Collision::kNone;
 }
 
 bool DedupIndex::has_capacity() const {
@@ -388,6 +444,33 @@ void DedupIndex::set_run_alignment(uint64_t step) {
   implementation_->merges.set_run_alignment(step);
 }
 
+void DedupIndex::set_periods(std::shared_ptr<const IdPeriods> periods) {
+  implementation_->context.set_periods(std::move(periods));
+  // Their collisions follow the old rule.
+  implementation_->lookups.clear();
+}
+
+void DedupIndex::drop_retired_filters(const IdPeriods& periods) {
+  implementation_->runs.drop_retired_filters(periods);
+  if (is_loaded()) implementation_->runs.start_filter_updates();
+}
+
+bool DedupIndex::has_split_period(Position end) const {
+  const Implementation& self = *implementation_;
+  const IdPeriods& periods = self.get_periods();
+  const IdPeriod* period = periods.find_period(end);
+  for (uint32_t tier = 0; tier < kTierCount; ++tier) {
+    for (const RunSet::Member& member : self.runs.get_members(tier)) {
+      const RunSummary& summary = member.get_summary();
+      if (periods.find_period(summary.first_position, summary.last_position) == period &&
+          !summary.is_split(periods)) {
+        return false;
+      }
+    }
+  }
+  return end < self.runs.get_last_position();
+}
+
 std::vector<DedupFile> DedupIndex::take_obsolete_files() {
   return implementation_->context.take_obsolete_files();
 }
@@ -440,17 +523,21 @@ void DedupIndex::report_metrics(MetricSink& sink) const {
   const Implementation& self = *implementation_;
   uint64_t run_count = 0;
   uint64_t record_count = 0;
+  uint64_t unfiltered_count = 0;
   for (uint32_t tier = 0; tier < kTierCount; ++tier) {
     for (const RunSet::Member& member : self.runs.get_members(tier)) {
       if (!member.replaced_ids.empty()) continue;
       ++run_count;
       record_count += member.get_summary().record_count;
+      if (!member.needs_filter) unfiltered_count += member.get_summary().record_count;
     }
   }
   sink.add_gauge({"dedup_load_ratio", "Fraction of the request ID filters that is loaded."},
                  get_load_progress());
   sink.add_gauge({"dedup_runs", "Runs of the deduplication index."}, run_count);
   sink.add_gauge({"dedup_disk_records", "Request IDs in runs on disk."}, record_count);
+  sink.add_gauge({"dedup_retired_records", "Time-ordered request IDs that need no filter."},
+                 unfiltered_count);
   sink.add_gauge({"dedup_disk_bytes", "Size of the deduplication runs."}, get_disk_bytes());
   constexpr std::string_view kMemoryName = "dedup_memory_bytes";
   constexpr std::string_view kMemoryHelp = "Memory of the deduplication index.";

@@ -36,20 +36,23 @@ class DedupIndex {
 
   // Replaces the content by `files`, the result of a seal() on any replica, or none. They load in
   // the background, while prepare_lookups() returns false. Pending seal callbacks are dropped.
-  // Files that the index has already, with the same name and digest, are not read again.
-  void reset(const std::vector<DedupFile>& files);
+  // Files that the index has already, with the same name and digest, are not read again. `periods`
+  // are those of the state that was sealed.
+  void reset(const std::vector<DedupFile>& files, const IdPeriods& periods = {});
   // Blocks to open the files of the last reset(). Their filters are then built while the owner does
   // other work, before it delivers any completion.
   void open_runs_now();
+  const DedupOptions& get_options() const;
   bool is_loaded() const;
   // From 0 to 1.
   double get_load_progress() const;
 
   // A hint that `keys` will be looked up soon. Starts the disk reads that they may need,
-  // except for deferrable keys. The last two arguments are those of DeferralRule.
+  // except for deferrable keys. The last three arguments are those of DeferralRule.
   PrefetchOutcome prefetch(std::span<const DedupKey> keys,
                            std::span<const uint8_t> is_deferrable = {},
-                           std::span<const VerifiedKey> verified_keys = {});
+                           std::span<const VerifiedKey> verified_keys = {},
+                           std::span<const IdTime> id_times = {});
   // Returns a function that any thread may call. Its result is that of a prefetch() at the time of
   // this call, but it starts no read.
   std::function<PrefetchOutcome(std::span<const DedupKey>)> create_prober();
@@ -75,7 +78,8 @@ class DedupIndex {
   // rule's `threshold`. Tells whether such a record exists for any key with the same leading
   // `collision_prefix_bits`. The filters decide that without a read, and it depends on the inserted
   // records alone. So all replicas can leave the command without effect, and none has to wait to
-  // learn whether it is a retry. kResolved and kPending differ between replicas.
+  // learn whether it is a retry. kResolved and kPending differ between replicas. Retired records
+  // do not count, and instead each key with a retired time has a collision.
   Collision find_collision(const DedupKey& key, Position threshold) const;
   // The record that is read for a deferred key stays in memory until that key is looked up again.
   // Call this several times a second, to release those whose commands have not returned.
@@ -105,6 +109,15 @@ class DedupIndex {
   // No further run gets records on both sides of a multiple of `step`, unless that is 0. So no
   // lookup waits for a read to compare a collision with such a threshold.
   void set_run_alignment(uint64_t step);
+
+  // For the later calls of prepare_lookups(). The change may be speculative, and affects no period
+  // that ends before a sealed record. Once a retired period's runs are split, no lookup waits for a
+  // read to tell whether a colliding record is retired.
+  void set_periods(std::shared_ptr<const IdPeriods> periods);
+  // Frees the filters of the records that `periods`, which has committed, has retired.
+  void drop_retired_filters(const IdPeriods& periods);
+  // Whether every record of the period that ends at `end` is in a split run.
+  bool has_split_period(Position end) const;
 
   // The index removes no complete file. This returns, once, each file that it no longer reads and
   // that no later seal will list. The caller removes it when no checkpoint or transfer needs it,

@@ -13,7 +13,7 @@ constexpr Duration kReservationPeriod = 1s;
 }  // namespace
 
 DiskLookups::SearchResult DiskLookups::search_runs(const DedupKey& key, uint32_t collision_bits,
-                                                   RunList& runs) {
+                                                   const IdPeriods& periods, RunList& runs) {
   std::ranges::stable_sort(runs, std::greater<>(),
                            [](const auto& run) { return run->get_summary().last_position; });
   SearchResult result;
@@ -22,7 +22,7 @@ DiskLookups::SearchResult DiskLookups::search_runs(const DedupKey& key, uint32_t
     // newest.
     const auto& record = result.matches.record;
     if (record && record->position >= run->get_summary().last_position) break;
-    if (const Status status = run->search(key, collision_bits, result.matches); !status) {
+    if (const Status status = run->search(key, collision_bits, periods, result.matches); !status) {
       return {.failure = ReadFailure{run->get_file(), status.get_error()}};
     }
   }
@@ -104,8 +104,8 @@ void DiskLookups::start_search(const DedupKey& key, Lookup& lookup, RunList runs
   context_.submit(
       runner,
       [&runner, key, collision_bits = context_.get_options().collision_prefix_bits,
-       runs = std::move(runs)]() mutable {
-        SearchResult result = search_runs(key, collision_bits, runs);
+       periods = context_.get_periods(), runs = std::move(runs)]() mutable {
+        SearchResult result = search_runs(key, collision_bits, *periods, runs);
         if (result.failure) runner.pause_for(BackgroundContext::kRetryDelay);
         return result;
       },

@@ -94,7 +94,8 @@ class DiskLookups {
     std::optional<ReadFailure> failure;
   };
 
-  static SearchResult search_runs(const DedupKey& key, uint32_t collision_bits, RunList& runs);
+  static SearchResult search_runs(const DedupKey& key, uint32_t collision_bits,
+                                  const IdPeriods& periods, RunList& runs);
   void start_queued_searches();
   void start_search(const DedupKey& key, Lookup& lookup, RunList runs, bool is_dequeued);
   void finish_search(const DedupKey& key, uint64_t search_id, SearchResult result);

@@ -8,6 +8,7 @@
 namespace cidrel {
 namespace {
 
+constexpr uint32_t kLastTier = kTierCount - 1;
 constexpr uint64_t kIoChunkBytes = 128 << 10;
 constexpr uint64_t kMaxReadBufferBytes = 16 << 20;  // Of all inputs of one merge.
 // The runs after a merge's inputs may be the inputs of this many further merges.
@@ -23,12 +24,18 @@ uint64_t get_min_merged_count(const DedupOptions& options, uint32_t tier) {
 
 }  // namespace
 
+struct MergeScheduler::StepResult {
+  Result<bool> is_complete = false;
+  std::vector<std::shared_ptr<const Run>> runs;  // See RunMerger::take_runs().
+};
+
 // Once submitted, it is used by the runner, and by the completions between its steps.
 struct MergeScheduler::Job {
   std::vector<std::shared_ptr<const Run>> inputs;
   std::vector<RunId> input_ids;
   uint32_t output_tier = 0;
-  std::string output_name;
+  std::vector<std::pair<std::string, RunSelection>> outputs;  // With their names.
+  std::shared_ptr<const IdPeriods> periods;
   std::optional<RunMerger> merger;
   std::optional<DedupFile> damaged_input;
 
@@ -50,20 +57,27 @@ struct MergeScheduler::Job {
                                space.available_bytes);
     }
     const uint32_t block_bytes = context.get_options().get_block_bytes(output_tier);
-    CIDREL_ASSIGN_OR_RETURN(auto output,
-                            RunWriter::create(file_system, context.get_directory(), output_name,
-                                              block_bytes, context.take_spare_path(input_bytes)));
+    std::vector<RunWriter> writers;
+    for (const auto& [name, selection] : outputs) {
+      CIDREL_ASSIGN_OR_RETURN(
+          auto writer,
+          RunWriter::create(file_system, context.get_directory(), name, block_bytes,
+                            writers.empty() ? context.take_spare_path(input_bytes) : ""));
+      writer.select_records(selection, periods);
+      writers.push_back(std::move(writer));
+    }
     const uint64_t chunk_bytes = std::clamp<uint64_t>(
         std::bit_floor(kMaxReadBufferBytes / inputs.size()), kIoAlignment, kIoChunkBytes);
-    merger.emplace(inputs, std::move(output), output_tier, chunk_bytes);
+    merger.emplace(inputs, std::move(writers), output_tier, chunk_bytes);
     return {};
   }
 
-  RunResult run_step(const BackgroundContext& context) {
-    if (!merger) CIDREL_RETURN_IF_ERROR(open(context));
-    RunResult result = merger->merge_step(context.get_options().merge_step_bytes);
+  StepResult run_step(const BackgroundContext& context) {
+    if (const Status status = merger ? Status() : open(context); !status)
+      return {status.get_error()};
+    Result<bool> is_complete = merger->merge_step(context.get_options().merge_step_bytes);
     damaged_input = merger->get_damaged_input();
-    return result;
+    return {std::move(is_complete), merger->take_runs()};
   }
 };
 
@@ -79,7 +93,11 @@ void MergeScheduler::start_merges() {
   for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
     if (tiers_[tier].awaits_seal || has_merge_under_way(tier)) continue;
     if (tier == 0 && start_move()) continue;
-    if (const auto inputs = choose_inputs(tier); !inputs.empty()) start_merge(tier, inputs);
+    if (const auto period_inputs = choose_period_inputs(tier); !period_inputs.empty()) {
+      start_merge(tier, period_inputs, /*must_promote=*/true);
+    } else if (const auto inputs = choose_inputs(tier); !inputs.empty()) {
+      start_merge(tier, inputs, /*must_promote=*/false);
+    }
   }
   update_backlog();
 }
@@ -96,7 +114,7 @@ size_t MergeScheduler::count_waiting_runs(uint32_t tier) const {
 }
 
 bool MergeScheduler::is_backlogged() const {
-  for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
+  for (uint32_t tier = 0; tier < kLastTier; ++tier) {
     const size_t max_count = tiers_[tier].max_waiting_run_count;
     // The first condition only saves time: this is called for each batch.
     if (runs_.get_members(tier).size() >= max_count && count_waiting_runs(tier) >= max_count &&
@@ -113,11 +131,47 @@ void MergeScheduler::allow_failed_merges() {
 }
 
 Position MergeScheduler::get_run_boundary(Position position) const {
-  if (run_alignment_ == 0) return {UINT64_MAX};
-  return {(position.value + run_alignment_ - 1) / run_alignment_ * run_alignment_};
+  const IdPeriod* period = context_.get_periods()->find_period(position);
+  const Position period_end = period != nullptr ? period->end : Position{UINT64_MAX};
+  if (run_alignment_ == 0) return period_end;
+  return std::min(period_end, Position{(position.value + run_alignment_ - 1) / run_alignment_ *
+                                       run_alignment_});
+}
+
+const IdPeriod* MergeScheduler::find_unfinished_period(uint32_t tier,
+                                                       const RunSet::Member& member) const {
+  const RunSummary& summary = member.get_summary();
+  if (summary.selection.kind != RunSelection::Kind::kAll) return nullptr;
+  const IdPeriod* period =
+      context_.get_periods()->find_period(summary.first_position, summary.last_position);
+  return period == nullptr || (tier == kLastTier && period->times.is_empty()) ? nullptr : period;
+}
+
+std::span<const RunSet::Member> MergeScheduler::choose_period_inputs(uint32_t tier) const {
+  if (context_.get_periods()->is_empty()) return {};
+  const std::vector<RunSet::Member>& members = runs_.get_members(tier);
+  const auto begin = std::ranges::find_if(
+      members, [&](const auto& member) { return find_unfinished_period(tier, member) != nullptr; });
+  if (begin == members.end()) return {};
+  const IdPeriod* period = find_unfinished_period(tier, *begin);
+  if (period->end + context_.get_options().resident_position_count > runs_.get_last_position())
+    return {};
+  for (uint32_t lower_tier = 0; lower_tier < tier; ++lower_tier) {
+    for (const RunSet::Member& member : runs_.get_members(lower_tier)) {
+      if (find_unfinished_period(lower_tier, member) == period) return {};
+    }
+  }
+  const Position boundary = get_run_boundary(begin->get_summary().first_position);
+  const std::span inputs(begin, std::find_if(begin + 1, members.end(), [&](const auto& member) {
+                           return find_unfinished_period(tier, member) != period ||
+                                  member.get_last_position() > boundary;
+                         }));
+  const auto is_searchable = [&](const auto& member) { return runs_.is_searchable(tier, member); };
+  return std::ranges::all_of(inputs, is_searchable) ? inputs : inputs.first(0);
 }
 
 std::span<const RunSet::Member> MergeScheduler::choose_inputs(uint32_t tier) const {
+  if (tier == kLastTier) return {};
   const std::span members(runs_.get_members(tier));
   const size_t fan_in = context_.get_options().merge_fan_in;
   const uint64_t min_record_count = get_min_merged_count(context_.get_options(), tier);
@@ -171,22 +225,37 @@ void MergeScheduler::record_inputs(uint32_t tier, std::span<const RunSet::Member
                                          count_waiting_runs(tier) + (inputs.size() + 3) / 4);
 }
 
-void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> inputs) {
+void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> inputs,
+                                 bool must_promote) {
   TierState& state = tiers_[tier];
   state.job = std::make_shared<Job>();
   uint64_t record_count = 0;
   uint64_t byte_count = 0;
+  Position first_position{UINT64_MAX};
   for (const RunSet::Member& member : inputs) {
     byte_count += member.identified.run->get_file().digest.size;
     if (byte_count > context_.get_options().max_merge_bytes && record_count > 0) break;
     state.job->input_ids.push_back(member.identified.id);
     state.job->inputs.push_back(member.identified.run);
     record_count += member.get_summary().record_count;
+    first_position = std::min(first_position, member.get_summary().first_position);
   }
-  const bool is_promoted = tier > 0 || state.job->inputs.size() < inputs.size() ||
+  const bool is_promoted = must_promote || tier > 0 || state.job->inputs.size() < inputs.size() ||
                            record_count >> get_tier_size_bits(context_.get_options(), tier) != 0;
-  state.job->output_tier = is_promoted ? tier + 1 : tier;
-  state.job->output_name = context_.generate_file_name();
+  state.job->output_tier = is_promoted ? std::min(tier + 1, kLastTier) : tier;
+  state.job->periods = context_.get_periods();
+  const IdPeriod* period =
+      state.job->periods->find_period(first_position, inputs.back().get_last_position());
+  // The end of a period has committed once a later record is sealed.
+  if (state.job->output_tier == kLastTier && period != nullptr && !period->times.is_empty() &&
+      period->end < runs_.get_last_position()) {
+    CIDREL_PROBE("dedup.period_split");
+    for (const auto kind : {RunSelection::Kind::kOrdered, RunSelection::Kind::kOutliers})
+      state.job->outputs.emplace_back(context_.generate_file_name(),
+                                      RunSelection{kind, period->times});
+  } else {
+    state.job->outputs.emplace_back(context_.generate_file_name(), RunSelection());
+  }
   record_inputs(tier, inputs);
   submit_step(tier);
 }
@@ -195,7 +264,7 @@ void MergeScheduler::start_merge(uint32_t tier, std::span<const RunSet::Member> 
 void MergeScheduler::update_backlog() {
   constexpr size_t kPercent = 100;
   size_t waiting_percent = 0;  // Of a merge's inputs.
-  for (uint32_t tier = 0; tier < tiers_.size(); ++tier) {
+  for (uint32_t tier = 0; tier < kLastTier; ++tier) {
     if (!has_merge_under_way(tier)) continue;
     waiting_percent =
         std::max(waiting_percent, kPercent * count_waiting_runs(tier) / tiers_[tier].input_count);
@@ -209,25 +278,31 @@ void MergeScheduler::submit_step(uint32_t tier) {
       [&context = std::as_const(context_), job = tiers_[tier].job] {
         return job->run_step(context);
       },
-      [this, tier](const RunResult& result) { finish_step(tier, result); },
-      [this](const RunResult& result) { context_.retire_unused_run(result); });
+      [this, tier](const StepResult& result) { finish_step(tier, result); },
+      [this](const StepResult& result) {
+        for (const auto& run : result.runs) context_.retire_unused_run(run);
+      });
 }
 
-void MergeScheduler::finish_step(uint32_t tier, const RunResult& result) {
+void MergeScheduler::finish_step(uint32_t tier, const StepResult& result) {
   TierState& state = tiers_[tier];
   ++step_count_;
-  if (result && *result == nullptr) return submit_step(tier);
-  if (result) {
+  if (result.is_complete && !*result.is_complete) return submit_step(tier);
+  if (result.is_complete) {
     CIDREL_PROBE("dedup.merge_finished");
-    merged_bytes_ += (*result)->get_file().digest.size;
-    state.output_id = runs_.add_run(*result, state.job->input_ids);
+    // No filter update starts between them, so they replace the inputs together.
+    for (const auto& run : result.runs) {
+      merged_bytes_ += run->get_file().digest.size;
+      state.output_id = runs_.add_run(run, state.job->input_ids);
+    }
     runs_.start_filter_updates();
   } else {
     CIDREL_PROBE("dedup.merge_failed");
+    for (const auto& run : result.runs) context_.retire_unused_run(run);
     if (state.job->damaged_input) {
-      context_.report_read_failure({*state.job->damaged_input, result.get_error()});
+      context_.report_read_failure({*state.job->damaged_input, result.is_complete.get_error()});
     } else {
-      context_.report_write_failure(result.get_error());
+      context_.report_write_failure(result.is_complete.get_error());
     }
 
     state.awaits_seal = true;

@@ -15,6 +15,7 @@ namespace cidrel {
 // takes as many as make a run of the third. So at full load a record is written by its seal and two
 // merges. The last tier is not merged. A merge takes fewer runs if they exceed `max_merge_bytes`.
 // It also does at a run boundary, where no further input can arrive.
+// The runs of an IdPeriod that has ended move to the last tier, where they are split.
 // Each tier has at most one merge or move, and the merges take turns on one runner.
 class MergeScheduler {
  public:
@@ -51,20 +52,25 @@ class MergeScheduler {
     bool awaits_seal = false;
   };
 
+  struct StepResult;
+
   std::span<const RunSet::Member> choose_inputs(uint32_t tier) const;
+  // Returns the period of `member` if that has ended, and if the run is not yet in its final form.
+  const IdPeriod* find_unfinished_period(uint32_t tier, const RunSet::Member& member) const;
+  std::span<const RunSet::Member> choose_period_inputs(uint32_t tier) const;
   bool has_merge_under_way(uint32_t tier) const;
   size_t count_waiting_runs(uint32_t tier) const;
   bool start_move();
   void record_inputs(uint32_t tier, std::span<const RunSet::Member> inputs);
-  void start_merge(uint32_t tier, std::span<const RunSet::Member> inputs);
+  void start_merge(uint32_t tier, std::span<const RunSet::Member> inputs, bool must_promote);
   void submit_step(uint32_t tier);
-  void finish_step(uint32_t tier, const RunResult& result);
+  void finish_step(uint32_t tier, const StepResult& result);
   void destroy_job(TierState& state);
   void update_backlog();
 
   BackgroundContext& context_;
   RunSet& runs_;
-  std::array<TierState, kTierCount - 1> tiers_;
+  std::array<TierState, kTierCount> tiers_;
   uint64_t size_limit_ = UINT64_MAX;
   uint64_t run_alignment_ = 0;
   uint64_t merged_bytes_ = 0;

@@ -6,6 +6,7 @@ DedupOptions DedupOptions::make_tiny() {
   return {.table_record_count = 32,
           .cached_table_count = 1,
           .resident_position_count = 16,
+          .id_period_size = 32,
           .max_unsearchable_seals = 4,
           .merge_fan_in = 3,
           .first_tier_size_bits = 5,

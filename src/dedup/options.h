@@ -12,6 +12,7 @@ struct DedupOptions {
   // The records of this many of the newest positions are always in memory, also after a restart. A
   // change needs a new batch format version.
   uint32_t resident_position_count = 1 << 17;
+  uint64_t id_period_size = 1 << 29;    // The writes after which a leader ends an IdPeriod.
   uint32_t max_unsearchable_seals = 8;  // See DedupIndex::has_capacity().
   uint32_t merge_fan_in = 16;
   uint32_t first_tier_size_bits = 21;  // Runs of the first tier have under 2^this records.
@@ -28,6 +29,7 @@ struct DedupOptions {
   uint64_t max_merge_bytes = uint64_t{256} << 30;
   uint32_t merge_step_bytes = 4 << 20;
   uint32_t max_cached_lookups = 1 << 14;
+  uint32_t read_reply_cache_bytes = 8 << 20;  // See ReadReplyCache.
 
   // The last two tiers hold nearly all records, so their block indexes determine the memory.
   uint32_t get_block_bytes(uint32_t tier) const { return block_bytes * (tier >= 2 ? 2 : 1); }

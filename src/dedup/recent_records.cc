@@ -21,7 +21,7 @@ Status read_records_after(const std::shared_ptr<const Run>& run, Position positi
     CIDREL_ASSIGN_OR_RETURN(const bool has_record, cursor.advance());
     if (!has_record) return {};
     if (const auto& [key, record] = cursor.get_entry(); record.position > position)
-      records.push_back({key, {record.position, record.fingerprint, Bytes(record.reply)}});
+      records.emplace_back(key, copy_record(record));
   }
 }
 
@@ -43,10 +43,11 @@ ResidentRecords read_resident_records(const DedupOptions& options,
   std::ranges::stable_sort(records, {}, [](const auto& entry) { return entry.second.position; });
   ResidentRecords result;
   for (const auto& [key, record] : records) {
-    if (result.tables.empty() || !result.tables.back()->has_capacity(record.reply.size())) {
+    const size_t payload_bytes = RecentTable::count_payload_bytes(record.get_view());
+    if (result.tables.empty() || !result.tables.back()->has_capacity(payload_bytes)) {
       result.tables.push_back(std::make_shared<RecentTable>(
           std::min<size_t>(records.size(), options.table_record_count),
-          options.collision_prefix_bits, record.reply.size()));
+          options.collision_prefix_bits, payload_bytes));
     }
     result.tables.back()->insert(key, record.get_view());
   }
@@ -55,13 +56,13 @@ ResidentRecords read_resident_records(const DedupOptions& options,
 
 RecentRecords::RecentRecords(BackgroundContext& context) : context_(context) { add_table(0); }
 
-void RecentRecords::add_table(size_t reply_bytes) {
-  if (spare_table_ != nullptr && spare_table_->has_capacity(reply_bytes)) {
+void RecentRecords::add_table(size_t payload_bytes) {
+  if (spare_table_ != nullptr && spare_table_->has_capacity(payload_bytes)) {
     tables_.push_back({std::move(spare_table_)});
   } else {
     const uint32_t record_count = context_.get_options().table_record_count / kInterimTableDivisor;
     tables_.push_back({std::make_shared<RecentTable>(
-        std::max(record_count, 1U), context_.get_options().collision_prefix_bits, reply_bytes)});
+        std::max(record_count, 1U), context_.get_options().collision_prefix_bits, payload_bytes)});
   }
   prepare_spare_table();
 }
@@ -141,15 +142,14 @@ void RecentRecords::release_through(Position position) {
   }
 }
 
-std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key) const {
+std::optional<RunMatches> RecentRecords::search_released(const DedupKey& key,
+                                                         const IdPeriods& periods) const {
   Position collision_position;
   for (auto table = released_tables_.rbegin(); table != released_tables_.rend(); ++table) {
-    collision_position = std::max(collision_position, (*table)->find_collision(key));
+    collision_position = std::max(collision_position, (*table)->find_collision(key, periods));
     if (const std::optional<DedupRecord> record = (*table)->find(key)) {
       CIDREL_PROBE("dedup.found_in_released_table");
-      return RunMatches{
-          OwnedDedupRecord{record->position, record->fingerprint, Bytes(record->reply)},
-          collision_position};
+      return RunMatches{copy_record(*record), collision_position};
     }
   }
   return std::nullopt;

@@ -48,16 +48,17 @@ class RecentRecords {
     }
     return std::nullopt;
   }
-  bool has_collision(const DedupKey& key, Position threshold) const {
+  bool has_collision(const DedupKey& key, Position threshold, const IdPeriods& periods) const {
     return std::ranges::any_of(tables_, [&](const Table& table) {
-      return table.records->find_collision(key) > threshold;
+      return table.records->find_collision(key, periods) > threshold;
     });
   }
   // Searches the last released tables. If they have `key`, a search of the runs has this outcome.
-  std::optional<RunMatches> search_released(const DedupKey& key) const;
+  std::optional<RunMatches> search_released(const DedupKey& key, const IdPeriods& periods) const;
   void insert(const DedupKey& key, const DedupRecord& record) {
-    if (!tables_.back().records->has_capacity(record.reply.size())) [[unlikely]] {
-      add_table(record.reply.size());
+    const size_t payload_bytes = RecentTable::count_payload_bytes(record);
+    if (!tables_.back().records->has_capacity(payload_bytes)) [[unlikely]] {
+      add_table(payload_bytes);
     }
     tables_.back().records->insert(key, record);
   }
@@ -82,7 +83,7 @@ class RecentRecords {
     uint32_t sealed_offset = 0;
   };
 
-  void add_table(size_t reply_bytes);
+  void add_table(size_t payload_bytes);
   void prepare_spare_table();
   bool can_free_released_table() const;
 

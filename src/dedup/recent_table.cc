@@ -13,7 +13,7 @@ constexpr size_t kSmallReplyBytes = 24;
 
 }  // namespace
 
-RecentTable::RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t reply_bytes)
+RecentTable::RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t payload_bytes)
     : record_capacity_(record_capacity),
       collision_bits_(collision_bits),
       // At most half of the slots are used, so under 1% of the buckets are full.
@@ -21,7 +21,7 @@ RecentTable::RecentTable(uint32_t record_capacity, uint32_t collision_bits, size
                    1),
       tags_(bucket_mask_ + 1),
       offsets_(tags_.size() * kBucketSlots),
-      log_(std::max(record_capacity * count_words(kSmallReplyBytes), count_words(reply_bytes))) {}
+      log_(std::max(record_capacity * count_words(kSmallReplyBytes), count_words(payload_bytes))) {}
 
 uint64_t RecentTable::get_memory_bytes() const {
   return tags_.size() * sizeof(BucketTags) + offsets_.size() * sizeof(uint32_t) +
@@ -29,7 +29,7 @@ uint64_t RecentTable::get_memory_bytes() const {
 }
 
 std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key,
-                                                       bool accepts_collision) const {
+                                                       const IdPeriods* periods) const {
   const uint16_t tag = get_tag(key);
   std::optional<DedupRecord> newest;
   // A later record of a colliding key lies further along the probe sequence.
@@ -40,22 +40,31 @@ std::optional<DedupRecord> RecentTable::search_buckets(const DedupKey& key,
       if (slot_tag != tag) continue;
       const uint32_t offset = offsets_[bucket * kBucketSlots + slot];
       const Header header = load_header(offset);
-      if (accepts_collision
-              ? get_key_prefix(header.key, collision_bits_) == get_key_prefix(key, collision_bits_)
-              : header.key == key) {
-        newest = make_record(header, offset);
+      if (periods != nullptr
+              ? get_key_prefix(header.key, collision_bits_) != get_key_prefix(key, collision_bits_)
+              : header.key != key) {
+        continue;
       }
+      const DedupRecord record = make_record(header, offset);
+      if (periods == nullptr || !periods->is_retired_record(record.position, record.id_time))
+        newest = record;
     }
   }
 }
 
 void RecentTable::insert(const DedupKey& key, const DedupRecord& record) {
-  CIDREL_ASSERT(has_capacity(record.reply.size()));
-  const Header header{key, record.position, record.fingerprint,
-                      static_cast<uint32_t>(record.reply.size()), last_offset_};
+  const size_t payload_bytes = count_payload_bytes(record);
+  CIDREL_ASSERT(has_capacity(payload_bytes));
+  const Header header{key,
+                      record.position,
+                      record.fingerprint,
+                      static_cast<uint32_t>(payload_bytes) & INT32_MAX,
+                      record.id_time != 0,
+                      last_offset_};
   char* destination = reinterpret_cast<char*>(&log_[end_offset_]);
   std::memcpy(destination, &header, sizeof(header));
-  copy_short_bytes(record.reply, destination + sizeof(header));
+  destination = copy_short_bytes(record.reply, destination + sizeof(header));
+  if (record.id_time != 0) std::memcpy(destination, &record.id_time, sizeof(IdTime));
   // A store that misses the cache holds up those after it.
   constexpr size_t kPrefetchDistanceWords = 128;
   prefetch_line(&log_[std::min(end_offset_ + kPrefetchDistanceWords, log_.size() - 1)]);
@@ -67,7 +76,7 @@ void RecentTable::insert(const DedupKey& key, const DedupRecord& record) {
   offsets_[bucket * kBucketSlots + slot] = end_offset_;
 
   last_offset_ = end_offset_;
-  end_offset_ += count_words(record.reply.size());
+  end_offset_ += count_words(payload_bytes);
   ++record_count_;
 }
 

@@ -18,12 +18,16 @@ namespace cidrel {
 // back.
 class RecentTable {
  public:
-  // Has room for `record_capacity` small records, and for one with a reply of `reply_bytes`.
-  RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t reply_bytes = 0);
+  // Has room for `record_capacity` small records, and for one with `payload_bytes`.
+  RecentTable(uint32_t record_capacity, uint32_t collision_bits, size_t payload_bytes = 0);
 
-  bool has_capacity(size_t reply_bytes) const {
+  // The reply follows a record's header, and then its time, unless that is 0.
+  static size_t count_payload_bytes(const DedupRecord& record) {
+    return record.reply.size() + (record.id_time != 0 ? sizeof(IdTime) : 0);
+  }
+  bool has_capacity(size_t payload_bytes) const {
     return record_count_ < record_capacity_ &&
-           end_offset_ + count_words(reply_bytes) <= log_.size();
+           end_offset_ + count_words(payload_bytes) <= log_.size();
   }
   bool is_empty() const { return record_count_ == 0; }
   // Requires a record.
@@ -46,11 +50,12 @@ class RecentTable {
     return (words[0] | words[1] | tags.values.back()) != 0;
   }
   std::optional<DedupRecord> find(const DedupKey& key) const {
-    return may_collide(key) ? search_buckets(key, false) : std::nullopt;
+    return may_collide(key) ? search_buckets(key, nullptr) : std::nullopt;
   }
   // Returns the position of the newest record whose key collides with `key` or equals it, or 0.
-  Position find_collision(const DedupKey& key) const {
-    return may_collide(key) ? search_buckets(key, true).value_or(DedupRecord()).position
+  // It ignores the records that `periods` has retired.
+  Position find_collision(const DedupKey& key, const IdPeriods& periods) const {
+    return may_collide(key) ? search_buckets(key, &periods).value_or(DedupRecord()).position
                             : Position{};
   }
   void insert(const DedupKey& key, const DedupRecord& record);
@@ -65,7 +70,7 @@ class RecentTable {
     for (uint32_t offset = begin_offset; offset < end_offset;) {
       const Header header = load_header(offset);
       visit(header.key, offset);
-      offset += count_words(header.reply_bytes);
+      offset += count_words(header.payload_bytes);
     }
   }
   void prefetch_record(uint32_t offset) const {
@@ -89,11 +94,14 @@ class RecentTable {
     DedupKey key;
     Position position;
     uint64_t fingerprint;
-    uint32_t reply_bytes;
+    uint32_t payload_bytes : 31;
+    uint32_t has_id_time : 1;
     uint32_t previous_offset;
   };
 
-  static size_t count_words(size_t reply_bytes) { return (sizeof(Header) + reply_bytes + 7) / 8; }
+  static size_t count_words(size_t payload_bytes) {
+    return (sizeof(Header) + payload_bytes + 7) / 8;
+  }
   // Colliding keys have the same bucket and tag.
   uint16_t get_tag(const DedupKey& key) const {
     constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
@@ -114,11 +122,18 @@ class RecentTable {
     return header;
   }
   DedupRecord make_record(const Header& header, uint32_t offset) const {
-    return {header.position,
-            header.fingerprint,
-            {reinterpret_cast<const char*>(&log_[offset]) + sizeof(Header), header.reply_bytes}};
+    DedupRecord record{
+        header.position,
+        header.fingerprint,
+        {reinterpret_cast<const char*>(&log_[offset]) + sizeof(Header), header.payload_bytes}};
+    if (header.has_id_time) {
+      record.reply.remove_suffix(sizeof(IdTime));
+      std::memcpy(&record.id_time, record.reply.data() + record.reply.size(), sizeof(IdTime));
+    }
+    return record;
   }
-  std::optional<DedupRecord> search_buckets(const DedupKey& key, bool accepts_collision) const;
+  // With `periods`, it searches for a collision, and otherwise for the key itself.
+  std::optional<DedupRecord> search_buckets(const DedupKey& key, const IdPeriods* periods) const;
 
   uint32_t record_capacity_;
   uint32_t collision_bits_;

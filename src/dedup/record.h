@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "base/types.h"
+#include "dedup/id_periods.h"
 #include "disk/block_file.h"
 
 namespace cidrel {
@@ -24,6 +25,7 @@ struct DedupRecord {
   Position position;
   uint64_t fingerprint = 0;  // Of the command.
   ByteView reply;            // Stored as is, so its size counts once per request ID.
+  IdTime id_time = 0;        // Unless it is 0, each lookup of the key supplies the same time.
   bool operator==(const DedupRecord&) const = default;
 };
 
@@ -31,9 +33,14 @@ struct OwnedDedupRecord {
   Position position;
   uint64_t fingerprint = 0;
   Bytes reply;
+  IdTime id_time = 0;
 
-  DedupRecord get_view() const { return {position, fingerprint, reply}; }
+  DedupRecord get_view() const { return {position, fingerprint, reply, id_time}; }
 };
+
+inline OwnedDedupRecord copy_record(const DedupRecord& record) {
+  return {record.position, record.fingerprint, Bytes(record.reply), record.id_time};
+}
 
 // What a prefetch has learned about its keys.
 struct PrefetchOutcome {
@@ -61,6 +68,7 @@ struct DeferralRule {
   bool needs_records = false;  // Whether to read the records of deferred keys in the background.
   Position floor;              // The caller ignores the records through it.
   std::span<const VerifiedKey> verified_keys;  // None is deferrable.
+  std::span<const IdTime> id_times;            // By key. Empty if no key has a time.
 };
 
 enum class Collision : uint8_t {

@@ -32,15 +32,37 @@ std::optional<RunSummary> decode_run_summary(ByteView metadata) {
   input.read(summary.tier, summary.record_count, summary.first_position, summary.last_position);
   summary.record_blocks = read_block_index(input);
   summary.prefix_blocks = read_block_index(input);
-  if (!input.is_ok() || !input.get_remainder().empty()) return std::nullopt;
+  if (!input.get_remainder().empty()) input.read(summary.selection);
+  if (!input.is_ok() || !input.get_remainder().empty() ||
+      summary.selection.kind > RunSelection::Kind::kOutliers) {
+    return std::nullopt;
+  }
   return summary;
 }
 
 }  // namespace
 
+bool RunSummary::is_split(const IdPeriods& periods) const {
+  if (selection.kind == RunSelection::Kind::kAll) return false;
+  const IdPeriod* period = periods.find_period(first_position, last_position);
+  return period != nullptr && period->times == selection.times;
+}
+
+RetiredRecords RunSummary::classify_records(const IdPeriods& periods) const {
+  if (!periods.overlaps_retired_period(first_position, last_position)) return RetiredRecords::kNone;
+  if (!is_split(periods)) return RetiredRecords::kUnknown;
+  return selection.kind == RunSelection::Kind::kOrdered ? RetiredRecords::kAll
+                                                        : RetiredRecords::kNone;
+}
+
 bool decode_record(ByteReader& block, KeyedRecord& entry) {
   block.read(entry.key);
   entry.record.position = Position{block.read_varint()};
+  entry.record.id_time = 0;
+  if (entry.record.position == Position()) {
+    entry.record.id_time = static_cast<IdTime>(block.read_varint());
+    entry.record.position = Position{block.read_varint()};
+  }
   return block.read(entry.record.fingerprint, entry.record.reply);
 }
 
@@ -52,6 +74,7 @@ Bytes encode_run_summary(const RunSummary& summary) {
   output.write(summary.tier, summary.record_count, summary.first_position, summary.last_position);
   write_block_index(output, summary.record_blocks);
   write_block_index(output, summary.prefix_blocks);
+  if (summary.selection.kind != RunSelection::Kind::kAll) output.write(summary.selection);
   return metadata;
 }
 
@@ -103,7 +126,8 @@ Result<Bytes> Run::read_block(const RunBlock& block) const {
   return get_reader().read_block(location);
 }
 
-Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const {
+Status Run::search(const DedupKey& key, uint32_t collision_bits, const IdPeriods& periods,
+                   RunMatches& matches) const {
   const BlockIndex& blocks = summary_.record_blocks;
   const uint64_t ignored_mask = UINT64_MAX >> collision_bits;
   const uint64_t first_word = key.low & ~ignored_mask;
@@ -118,9 +142,10 @@ Status Run::search(const DedupKey& key, uint32_t collision_bits, RunMatches& mat
       if (entry.key.low < first_word) continue;
       if (entry.key.low > last_word) return {};
       const DedupRecord& record = entry.record;
-      matches.collision_position = std::max(matches.collision_position, record.position);
+      if (!periods.is_retired_record(record.position, record.id_time))
+        matches.collision_position = std::max(matches.collision_position, record.position);
       if (entry.key == key && (!matches.record || record.position > matches.record->position)) {
-        matches.record = {record.position, record.fingerprint, Bytes(record.reply)};
+        matches.record = copy_record(record);
       }
     }
   }
@@ -144,8 +169,16 @@ RunWriter::RunWriter(FileSystem& file_system, std::string directory, std::string
       block_bytes_(block_bytes),
       output_(std::move(output)) {}
 
+void RunWriter::select_records(RunSelection selection, std::shared_ptr<const IdPeriods> periods) {
+  summary_.selection = selection;
+  periods_ = std::move(periods);
+}
+
 Status RunWriter::append(const KeyedRecord& entry) {
-  if (summary_.record_count > 0 && entry.key == last_key_) {
+  if (!summary_.selection.contains(entry.record.id_time)) return {};
+  if (summary_.record_count > 0 && entry.key == last_key_ &&
+      (periods_ == nullptr ||
+       periods_->find_period(entry.record.position) == periods_->find_period(last_position_))) {
     CIDREL_PROBE("dedup.superseded_record_dropped");
     return {};
   }
@@ -161,11 +194,16 @@ Status RunWriter::append(const KeyedRecord& entry) {
   if (records_.payload.get_size() == 0) records_.first_prefix = index_prefix;
   records_.payload.append_value(entry.key.low);
   records_.payload.append_value(entry.key.high);
+  if (entry.record.id_time != 0 || entry.record.position == Position()) {
+    records_.payload.append_varint(0);
+    records_.payload.append_varint(entry.record.id_time);
+  }
   records_.payload.append_varint(entry.record.position.value);
   records_.payload.append_value(entry.record.fingerprint);
   records_.payload.append_with_length(entry.record.reply);
 
   last_key_ = entry.key;
+  last_position_ = entry.record.position;
   if (++summary_.record_count == 1 || entry.record.position < summary_.first_position) {
     summary_.first_position = entry.record.position;
   }

@@ -11,9 +11,10 @@
 #include "dedup/record.h"
 #include "disk/block_file.h"
 
-// A run is an immutable block file of records with distinct keys, in key order. Its blocks are:
+// A run is an immutable block file of records in key order. A key has at most one record of each
+// IdPeriod. The blocks are:
 //
-//   record block = (key:u128 position:varint fingerprint:u64 reply:string)*
+//   record block = (key:u128 (0:u8 id_time:varint)? position:varint fingerprint:u64 reply:string)*
 //   prefix block = (difference of a key's prefix from the previous one in the block:varint)*
 //   metadata     = RunSummary
 //
@@ -25,6 +26,21 @@ namespace cidrel {
 inline constexpr uint32_t kMaxPrefixBits = 52;
 inline constexpr BlockFormat kRunFormat{"dedup", 2};
 
+// Which of the records at its positions a run holds. A period's runs are *split* in the last tier.
+struct RunSelection {
+  enum class Kind : uint8_t { kAll, kOrdered, kOutliers };
+
+  Kind kind = Kind::kAll;
+  IdTimeRange times;  // Of the IdPeriod.
+  CIDREL_FIELDS(kind, times)
+
+  bool contains(IdTime time) const {
+    return kind == Kind::kAll || times.contains(time) == (kind == Kind::kOrdered);
+  }
+};
+
+enum class RetiredRecords : uint8_t { kNone, kAll, kUnknown };
+
 struct RunSummary {
   uint32_t tier = 0;
   uint64_t record_count = 0;
@@ -32,6 +48,10 @@ struct RunSummary {
   Position last_position;
   BlockIndex record_blocks;
   BlockIndex prefix_blocks;
+  RunSelection selection;  // The encoding omits the default.
+
+  bool is_split(const IdPeriods& periods) const;
+  RetiredRecords classify_records(const IdPeriods& periods) const;
 };
 
 Bytes encode_run_summary(const RunSummary& summary);
@@ -53,7 +73,8 @@ inline bool precedes_in_run(const KeyedRecord& left, const KeyedRecord& right) {
 // What some runs hold for a key.
 struct RunMatches {
   std::optional<OwnedDedupRecord> record;  // The newest one.
-  Position collision_position;  // Of the newest record of a colliding key or of the key itself.
+  // Of the newest record that is not retired, of a colliding key or of the key itself.
+  Position collision_position;
 };
 
 // A failed read, with the file to repair.
@@ -76,7 +97,8 @@ class Run {
   uint64_t get_memory_bytes() const;
 
   // Updates `matches` with the records that are newer.
-  Status search(const DedupKey& key, uint32_t collision_bits, RunMatches& matches) const;
+  Status search(const DedupKey& key, uint32_t collision_bits, const IdPeriods& periods,
+                RunMatches& matches) const;
   // After a failure it reopens the file, which may have been repaired, and tries once more.
   Result<Bytes> read_block(const RunBlock& block) const;
   BlockFileReader get_reader() const;
@@ -99,9 +121,13 @@ class RunWriter {
                                   const std::string& name, uint32_t block_bytes,
                                   const std::string& reused_path = {});
 
-  // Entries arrive in the order of precedes_in_run(). Only the first of each key is written.
+  // Precedes the first entry. Without it, the writer takes all entries, as those of one period.
+  void select_records(RunSelection selection, std::shared_ptr<const IdPeriods> periods);
+  // Entries arrive in the order of precedes_in_run(). Only the first of each key and period is
+  // written. An older one may cause collisions after the newer one is retired.
   Status append(const KeyedRecord& entry);
   uint64_t get_size() const { return output_.get_size(); }
+  uint64_t get_record_count() const { return summary_.record_count; }
   Result<std::shared_ptr<const Run>> finish(uint32_t tier);
 
  private:
@@ -122,7 +148,9 @@ class RunWriter {
   RunSummary summary_;
   OpenBlock records_;
   OpenBlock prefixes_;
+  std::shared_ptr<const IdPeriods> periods_;
   DedupKey last_key_;
+  Position last_position_;
 };
 
 // Reads all records of a run in key order.

@@ -4,9 +4,9 @@
 
 namespace cidrel {
 
-RunMerger::RunMerger(const std::vector<std::shared_ptr<const Run>>& inputs, RunWriter output,
-                     uint32_t output_tier, size_t read_chunk_bytes)
-    : nodes_(2 * inputs.size()), output_(std::move(output)), output_tier_(output_tier) {
+RunMerger::RunMerger(const std::vector<std::shared_ptr<const Run>>& inputs,
+                     std::vector<RunWriter> outputs, uint32_t output_tier, size_t read_chunk_bytes)
+    : nodes_(2 * inputs.size()), outputs_(std::move(outputs)), output_tier_(output_tier) {
   for (const auto& run : inputs) cursors_.emplace_back(run, read_chunk_bytes);
 }
 
@@ -32,17 +32,28 @@ Status RunMerger::advance_input(RecordCursor& cursor) {
   return {};
 }
 
-RunResult RunMerger::merge_step(uint64_t byte_count) {
+uint64_t RunMerger::count_output_bytes() const {
+  uint64_t byte_count = 0;
+  for (const RunWriter& output : outputs_) byte_count += output.get_size();
+  return byte_count;
+}
+
+Result<bool> RunMerger::merge_step(uint64_t byte_count) {
   if (!std::exchange(is_started_, true)) {
     for (RecordCursor& cursor : cursors_) CIDREL_RETURN_IF_ERROR(advance_input(cursor));
   }
-  const uint64_t end_size = output_.get_size() + byte_count;
+  const uint64_t end_size = count_output_bytes() + byte_count;
   while (RecordCursor* cursor = nodes_[1].cursor) {
-    if (output_.get_size() >= end_size) return nullptr;
-    CIDREL_RETURN_IF_ERROR(output_.append(cursor->get_entry()));
+    if (count_output_bytes() >= end_size) return false;
+    for (RunWriter& output : outputs_) CIDREL_RETURN_IF_ERROR(output.append(cursor->get_entry()));
     CIDREL_RETURN_IF_ERROR(advance_input(*cursor));
   }
-  return output_.finish(output_tier_);
+  for (RunWriter& output : outputs_) {
+    if (output.get_record_count() == 0 && (!runs_.empty() || &output != &outputs_.back())) continue;
+    CIDREL_ASSIGN_OR_RETURN(auto run, output.finish(output_tier_));
+    runs_.push_back(std::move(run));
+  }
+  return true;
 }
 
 }  // namespace cidrel

@@ -67,8 +67,9 @@ RunSet::Member& RunSet::insert_member(std::shared_ptr<const Run> run, uint32_t m
   Tier& tier = tiers_[std::clamp(run->get_summary().tier, min_tier, kTierCount - 1)];
   const auto successor = std::ranges::upper_bound(tier.members, run->get_summary().last_position,
                                                   {}, &Member::get_last_position);
-  return *tier.members.insert(successor,
-                              {{++last_run_id_, std::move(run)}, tier.filter.advance_version()});
+  Member member{{++last_run_id_, std::move(run)}, tier.filter.advance_version()};
+  member.needs_filter = needs_filter(member.get_summary());
+  return *tier.members.insert(successor, std::move(member));
 }
 
 RunId RunSet::add_run(std::shared_ptr<const Run> run, std::vector<RunId> replaced_ids) {
@@ -145,6 +146,19 @@ void RunSet::remove_runs_through(Position position) {
       /*is_expiry=*/true);
 }
 
+void RunSet::drop_retired_filters(const IdPeriods& periods) {
+  if (periods == committed_periods_) return;
+  committed_periods_ = periods;
+  for (Tier& tier : tiers_) {
+    for (Member& member : tier.members) {
+      if (member.needs_filter == needs_filter(member.get_summary())) continue;
+      member.needs_filter = !member.needs_filter;
+      const uint64_t version = tier.filter.advance_version();
+      if (member.needs_filter) member.filter_version = version;
+    }
+  }
+}
+
 std::vector<DedupFile> RunSet::retain_files(std::vector<DedupFile> files) {
   remove_runs_if([&files](const Member& member) {
     if (std::erase(files, member.identified.run->get_file()) == 0) return true;
@@ -208,7 +222,9 @@ void RunSet::store_filters() {
 std::vector<IdentifiedRun> RunSet::list_tier_runs(uint32_t tier) const {
   std::vector<IdentifiedRun> runs;
   runs.reserve(tiers_[tier].members.size());
-  for (const Member& entry : tiers_[tier].members) runs.push_back(entry.identified);
+  for (const Member& member : tiers_[tier].members) {
+    if (member.needs_filter) runs.push_back(member.identified);
+  }
   return runs;
 }
 
@@ -236,10 +252,16 @@ void RunSet::start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter
           tiers_[tier].failed_version = version;
           context_.report_read_failure(*result.failure);
           // No peer can repair a merge's output that is in no checkpoint, but its inputs remain.
-          // A move is undone as a whole.
+          // A split or a move is undone as a whole.
+          std::vector<RunId> input_ids;
+          for (const Member& member : tiers_[tier].members) {
+            if (member.identified.run->get_file() == result.failure->file)
+              input_ids = member.replaced_ids;
+          }
           remove_runs_if([&](const Member& member) {
             return !member.replaced_ids.empty() &&
-                   (member.identified.run->get_file() == result.failure->file ||
+                   (member.replaced_ids == input_ids ||
+                    member.identified.run->get_file() == result.failure->file ||
                     (tier == 1 && find_run(member.replaced_ids.front()) == member.identified.run));
           });
         } else {
@@ -347,7 +369,8 @@ uint64_t RunSet::count_free_records() const {
     uint64_t free_count = tier.filter.get_shard_count()
                           << context_.get_options().filter_shard_capacity_bits;
     for (const Member& member : tier.members) {
-      free_count -= std::min(free_count, member.get_summary().record_count);
+      if (member.needs_filter)
+        free_count -= std::min(free_count, member.get_summary().record_count);
     }
     min_free_count = std::min(min_free_count, free_count);
   }

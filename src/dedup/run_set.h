@@ -24,6 +24,7 @@ class RunSet {
     uint64_t filter_version = 0;      // The first that covers the run.
     std::vector<RunId> replaced_ids;  // The merge's inputs, until the run is searchable.
     bool is_from_seal = false;        // The recent tables hold its records until it is searchable.
+    bool needs_filter = true;         // See drop_retired_filters().
 
     const RunSummary& get_summary() const { return identified.run->get_summary(); }
     Position get_last_position() const { return get_summary().last_position; }
@@ -33,7 +34,7 @@ class RunSet {
   RunSet(BackgroundContext& context, TaskRunnerFactory& runner_factory,
          std::string filter_directory, std::function<void()> handle_filter_update);
 
-  // It covers every searchable run.
+  // It covers every searchable run that needs a filter.
   const std::shared_ptr<const FilterSnapshot>& get_filters();
   // Returns null for a removed run.
   std::shared_ptr<const Run> find_run(RunId id) const;
@@ -50,6 +51,9 @@ class RunSet {
   // A file does not record its move, so a load repeats it before its first filter update.
   void move_loaded_runs();
   void remove_runs_through(Position position);
+  // The runs whose records `periods` has all retired leave the filters, and any others return. That
+  // takes effect after the next start_filter_updates(). `periods` has committed.
+  void drop_retired_filters(const IdPeriods& periods);
   // Retires every run that is not among `files`, and returns the files that have no run. The
   // context's tasks have been cancelled.
   std::vector<DedupFile> retain_files(std::vector<DedupFile> files);
@@ -99,6 +103,9 @@ class RunSet {
 
   const Member* find_member(RunId id) const;
   Member& insert_member(std::shared_ptr<const Run> run, uint32_t min_tier = 0);
+  bool needs_filter(const RunSummary& summary) const {
+    return summary.classify_records(committed_periods_) != RetiredRecords::kAll;
+  }
   std::span<FilterRunner> choose_runners();
   void start_filter_update(FilterRunner& runner, uint32_t tier, TierFilter::Update update);
   std::vector<IdentifiedRun> list_tier_runs(uint32_t tier) const;
@@ -113,6 +120,7 @@ class RunSet {
   std::vector<Tier> tiers_;
   std::shared_ptr<const FilterSnapshot> filters_;  // Null after a change.
   FilterStore store_;
+  IdPeriods committed_periods_;
   RunId last_run_id_ = 0;
   bool is_loading_ = false;
   std::array<FilterRunner, kMaxFilterRunnerCount> filter_runners_;

@@ -173,7 +173,7 @@ class ReplicaService final : public NodeService {
                    ? LogLineage{.id = {manifest->log_id}}
                    : derive_lineage(runtime_.get_config().cluster_id, get_epoch(manifest->view));
       // A restore names no log either, but the hash of its first entry is the log's origin_hash.
-      const LogPoint restored_point{.index = {1}, .hash = manifest->summary.compute_state_hash()};
+      const LogPoint restored_point{.index = {1}, .hash = manifest->compute_origin_hash()};
       if (manifest->log_id == 0 && manifest->summary.point == restored_point)
         status["restored_origin"] = format_log_id({restored_point.hash.low});
     }

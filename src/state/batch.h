@@ -89,8 +89,10 @@ inline constexpr uint8_t kBatchTrailerBytes = 17;
 enum class BatchKind : uint8_t {
   kNormal,
   kLookupOnly,  // A write is answered if its ID has committed, and otherwise gets NOSPACE.
-  kControl,     // Proposed by the leader. The body is a DedupRetention, and maybe a ForcedExpiry.
-  kSeal,        // Ends a generation. The body is the protocol's, and has no effect on the state.
+  // Proposed by the leader. The body is a DedupRetention, and maybe a ForcedExpiry. From version 5,
+  // an IdPeriodEnd may follow both, which are then ignored.
+  kControl,
+  kSeal,  // Ends a generation. The body is the protocol's, and has no effect on the state.
 };
 
 struct BatchHeader {

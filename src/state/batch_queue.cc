@@ -26,8 +26,8 @@ void prefetch_arrays(const PreparedBatch& batch) {
     (prefetch_elements(std::span(arrays), BatchQueue::kGroupCommands / 2), ...);
   };
   prefetch_starts(batch.members, batch.commands, batch.segments, batch.request_keys,
-                  batch.is_deferrable, batch.fingerprints, batch.keys, batch.key_hashes,
-                  batch.pin_ids, batch.pin_keys, batch.pin_key_offsets);
+                  batch.is_deferrable, batch.id_times, batch.fingerprints, batch.keys,
+                  batch.key_hashes, batch.pin_ids, batch.pin_keys, batch.pin_key_offsets);
 }
 
 }  // namespace
@@ -107,7 +107,7 @@ void BatchQueue::push_payload(const SharedBytes& payload) {
     return;
   }
   entry.prefetch_outcome = index_.prefetch(entry.batch.request_keys, entry.batch.is_deferrable,
-                                           entry.batch.verified_keys);
+                                           entry.batch.verified_keys, entry.batch.id_times);
 }
 
 BatchQueue::Entry& BatchQueue::advance_to(const SharedBytes& payload) {

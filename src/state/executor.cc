@@ -50,6 +50,7 @@ std::unique_ptr<StateTable> Executor::reset(std::unique_ptr<StateTable> table,
   speculative_bytes_ = 0;
   position_conflicts_.clear();
   read_replies_ = ReadReplyCache(
+      index_.get_options().read_reply_cache_bytes,
       summary.point.index == LogIndex{} ? Position{} : summary.position + 1, summary.point.index);
   load_window();
   return table;
@@ -124,7 +125,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
   const Position collision_threshold = get_collision_threshold(batch);
   if (!index_.prepare_lookups(batch.request_keys, queued.prefetch_outcome,
                               {batch.is_deferrable, collision_threshold, results != nullptr,
-                               executed_.dedup_floor, batch.verified_keys})) {
+                               executed_.dedup_floor, batch.verified_keys, batch.id_times})) {
     return false;
   }
 
@@ -164,6 +165,7 @@ bool Executor::execute(const LogPoint& point, const SharedBytes& payload, Bytes*
       entry.effects.size() + (results != nullptr ? kResultCopyCount * results->size() : 0);
   speculative_bytes_ += entry.charged_bytes;
   transaction_.finish_entry();
+  periods_.finish_entry(point.index);
   queue_.pop_entry();
   return true;
 }
@@ -174,6 +176,7 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
                                       source_window_.get_threshold(member_->header.known_position));
   const bool is_legacy = member_->header.version <= kLastBatchVersionWithoutTrailer;
   transaction_.begin_batch(threshold, executed_.dedup_floor, window_.may_expire_ids(), is_legacy);
+  transaction_.set_stores_id_times(periods_.get_executed().stores_time_at(executed_.position + 1));
   transaction_.set_kept_records(window_.get_kept_records(executed_.dedup_floor));
   queue_.set_requests_may_be_pinned(!is_legacy || window_.may_expire_ids());
   results_.append_value(outcome);
@@ -190,6 +193,11 @@ void Executor::execute_member(const PreparedBatch& batch, Deduplication deduplic
 }
 
 void Executor::execute_control_batch() {
+  if (!member_->period_end.empty()) {
+    return periods_.end_period(executed_.point.index + 1,
+                               decode_value<IdPeriodEnd>(member_->period_end).value(),
+                               executed_.position, executed_.dedup_floor);
+  }
   if (!member_->forced_expiry) {
     CIDREL_PROBE("state.retention_changed");
     window_.set_retention(member_->retention, executed_.position,
@@ -297,6 +305,7 @@ bool Executor::execute_command(const PreparedBatch& batch, size_t index,
                   3 * kCacheLineBytes});
   const PreparedCommand& later = batch.commands[std::min(index + 3, last_index)];
   prefetch_line(batch.fingerprints.data() + later.begin.requests);
+  prefetch_line(batch.id_times.data() + later.begin.requests);
   prefetch_line(batch.keys.data() + later.end.keys);
   prefetch_line(batch.pin_ids.data() + later.end.pins);
   prefetch_bytes({later.canonical.data(), std::min(later.canonical.size(), 2 * kCacheLineBytes)});
@@ -493,6 +502,8 @@ void Executor::execute_write(const PreparedBatch& batch, const PreparedCommand& 
   RequestRecord record{executed_.position, fingerprint,
                        results_.get_view().substr(elements_offset)};
   transaction_.finish_write(key, record);
+  periods_.record_write(executed_.position, batch.id_times[command.begin.requests],
+                        executed_.dedup_window_commands);
   const Hash128 request_hash = executed_.request_hash + hash_write(key, fingerprint, get_reply());
   executed_.request_hash = request_hash;
   // A copy would load words in pairs just after their stores, and wait for all earlier stores.
@@ -542,6 +553,7 @@ void Executor::commit(LogIndex index, CommitObserver& observer) {
     committed_ = entry.summary;
     speculative_bytes_ -= entry.charged_bytes;
     streams_.commit(committed_.point.index);
+    periods_.commit(committed_.point.index);
     observer.handle_entry(committed_, effects.substr(entry.undo_size, entry.redo_size));
   }
   while (position_conflicts_.size() > 1 && position_conflicts_[1].index <= index)
@@ -585,6 +597,7 @@ std::shared_ptr<void> Executor::roll_back(LogIndex index) {
   index_.roll_back(executed_.position);
   get_closed_pins().roll_back(executed_.position);
   streams_.roll_back(index);
+  periods_.roll_back(index);
   read_replies_.roll_back(index);
   while (get_position_conflict_index() > index) position_conflicts_.pop_back();
   load_window();
@@ -622,6 +635,12 @@ std::optional<Bytes> Executor::propose_forced_expiry() const {
       expiry.kept_records.push_back(record);
   }
   return encode_values(BatchHeader{.kind = BatchKind::kControl}, retention, expiry);
+}
+
+std::optional<Bytes> Executor::propose_period_end() const {
+  if (!periods_.get_proposal()) return std::nullopt;
+  return encode_values(BatchHeader{.kind = BatchKind::kControl}, DedupRetention(), ForcedExpiry(),
+                       *periods_.get_proposal());
 }
 
 void Executor::report_metrics(MetricSink& sink) const {

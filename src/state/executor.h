@@ -6,6 +6,7 @@
 
 #include "base/metrics.h"
 #include "state/batch_queue.h"
+#include "state/id_period_tracker.h"
 #include "state/read_reply_cache.h"
 #include "state/state_summary.h"
 #include "state/stream_table.h"
@@ -53,7 +54,7 @@ class Executor {
            std::function<LogExtent()> get_log_extent = {});
 
   // Replaces the state, without undoing anything, and returns the old table, whose destruction may
-  // take long. The caller resets the index, the streams and the closed pins.
+  // take long. The caller resets the index, the streams, the closed pins and the periods.
   std::unique_ptr<StateTable> reset(std::unique_ptr<StateTable> table, const StateSummary& summary);
 
   void prefetch(const SharedBytes& payload) { queue_.push_payload(payload); }
@@ -77,6 +78,8 @@ class Executor {
   // Returns a control payload if writes are being refused for lack of space, and the retention in
   // force would by now have expired more request IDs, had it been set earlier.
   std::optional<Bytes> propose_forced_expiry() const;
+  // Returns a control payload if the current IdPeriod should end.
+  std::optional<Bytes> propose_period_end() const;
   // For a replay of the history of a state that has `window`: its writes then note each record that
   // they superseded there.
   void set_source_window(DedupWindow window) { source_window_ = std::move(window); }
@@ -93,6 +96,7 @@ class Executor {
   // The memory that the uncommitted entries hold: their effects, and the results that execute()
   // returned for them.
   uint64_t get_speculative_bytes() const { return speculative_bytes_; }
+  IdPeriodTracker& get_periods() { return periods_; }
   StreamTable& get_streams() { return streams_; }
   ClosedPins& get_closed_pins() { return transaction_.get_closed_pins(); }
   StateTable& get_table() { return *table_; }
@@ -133,7 +137,8 @@ class Executor {
   void execute_commands(const PreparedBatch& batch, Deduplication deduplication);
   void execute_segment(const PreparedBatch& batch, const PreparedSegment& prepared,
                        Deduplication deduplication);
-  // Replaces the reply of a read that may have been executed before. Returns whether it did.
+  // Replaces the reply of a read that may have been executed before. Returns whether the
+  // cache has it.
   bool restore_first_reply(const ReadReplyCache::Key& key, const CommandSpec& spec);
   // These append the encoded reply of a command to `results_`. The first two return whether the
   // command is settled: no replica defers it. That depends on the log alone.
@@ -175,8 +180,9 @@ class Executor {
   // Whether the table's hash is that of the earlier releases, which have logged the last write.
   bool has_legacy_hash_ = false;
   std::optional<Position> refusal_position_;  // The tail at the last lookup-only batch.
+  IdPeriodTracker periods_{index_};
   StreamTable streams_;
-  ReadReplyCache read_replies_;
+  ReadReplyCache read_replies_{index_.get_options().read_reply_cache_bytes};
 
   StateSummary executed_;
   StateSummary committed_;

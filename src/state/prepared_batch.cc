@@ -4,6 +4,7 @@
 #include "protocol/types/batch_group.h"
 #include "protocol/types/leader_payload.h"
 #include "protocol/types/options.h"
+#include "state/id_time.h"
 
 namespace cidrel {
 namespace {
@@ -127,6 +128,7 @@ HintCounts BatchPreparer::count_hints(const PreparedBatch& batch) const {
 
 void BatchPreparer::truncate_hints(HintCounts counts, PreparedBatch& batch) {
   batch.is_deferrable.resize(counts.requests);
+  batch.id_times.resize(counts.requests);
   std::erase_if(batch.verified_keys,
                 [&](const VerifiedKey& key) { return key.key_index >= counts.requests; });
   request_ids_.resize(counts.requests);
@@ -171,6 +173,10 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
     if (reader.read(member.retention) && !reader.get_remainder().empty() &&
         member.header.version > kLastBatchVersionWithoutTrailer) {
       reader.read(member.forced_expiry.emplace());
+    }
+    if (reader.is_ok() && !reader.get_remainder().empty() && member.has_pipelined_deferral()) {
+      member.period_end = reader.get_remainder();
+      return decode_value<IdPeriodEnd>(member.period_end).has_value();
     }
     return reader.is_ok() && reader.get_remainder().empty();
   }
@@ -232,6 +238,7 @@ bool BatchPreparer::parse_member(ByteView payload, PreparedMember& member, Prepa
       const bool is_deferrable = reader.get_remainder().starts_with(kDeferrableMarker);
       reader.read_raw(is_deferrable ? sizeof(kDeferrableMarker) : 0);
       batch.is_deferrable.push_back(is_deferrable ? 1 : 0);
+      batch.id_times.push_back(parse_id_time(command.parsed.request_id));
       request_ids_.emplace_back(command.parsed.request_id.data(), command.parsed.request_id.size());
       request_commands_.emplace_back(canonical.data(), canonical.size());
     }

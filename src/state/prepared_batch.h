@@ -40,6 +40,7 @@ struct PreparedMember {
   BatchAttributes attributes;
   DedupRetention retention;                   // Of a control batch.
   std::optional<ForcedExpiry> forced_expiry;  // Likewise.
+  ByteView period_end;                        // Likewise: a valid IdPeriodEnd, or empty.
   BatchTrailer trailer;
   size_t first_command = 0;
   size_t command_count = 0;
@@ -69,6 +70,7 @@ struct PreparedBatch {
   // One element for each command that has a request ID.
   std::vector<DedupKey> request_keys;
   std::vector<uint8_t> is_deferrable;
+  std::vector<IdTime> id_times;
   // 0 for REQUEST.GET and REQUEST.CANCEL, which match every command.
   std::vector<uint64_t> fingerprints;
   // One element for each NewIdProof, in order.

@@ -21,7 +21,7 @@ void ReadReplyCache::insert_reply(const Key& key, LogIndex index, Position tail,
   const uint64_t previous_number =
       std::exchange(newest_numbers_[get_bucket(key)], first_number_ + entries_.size());
   entries_.push_back({key, index, tail, previous_number, Bytes(reply)});
-  for (byte_count_ += sizeof(Entry) + reply.size(); byte_count_ > kMaxBytes; ++first_number_) {
+  for (byte_count_ += sizeof(Entry) + reply.size(); byte_count_ > max_bytes_; ++first_number_) {
     byte_count_ -= sizeof(Entry) + entries_.front().reply.size();
     record_eviction(entries_.front());
     entries_.pop_front();

@@ -15,8 +15,6 @@ namespace cidrel {
 // It is not part of the replicated state: it affects replies only, and a restart empties it.
 class ReadReplyCache {
  public:
-  static constexpr size_t kMaxBytes = size_t{8} << 20;
-
   struct Key {
     uint64_t stream_id = 0;
     uint64_t sequence = 0;
@@ -25,8 +23,9 @@ class ReadReplyCache {
 
   // The cache is given every reply that was computed at a tail of `complete_position` or later, and
   // those of every log entry after `start_index`.
-  explicit ReadReplyCache(Position complete_position = {}, LogIndex start_index = {})
-      : complete_position_(complete_position), start_index_(start_index) {}
+  explicit ReadReplyCache(size_t max_bytes, Position complete_position = {},
+                          LogIndex start_index = {})
+      : max_bytes_(max_bytes), complete_position_(complete_position), start_index_(start_index) {}
 
   void prefetch_bucket(const Key& key) const;
   // Neither `index` nor `tail` is below that of an entry.
@@ -71,6 +70,7 @@ class ReadReplyCache {
   std::vector<Evictions> evictions_;  // Empty until the first eviction.
   uint64_t first_number_ = 1;
   size_t byte_count_ = 0;
+  size_t max_bytes_;
   Position complete_position_;
   LogIndex start_index_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/coverage.h"
+#include "state/id_time.h"
 #include "state/mutation_log.h"
 
 namespace cidrel {
@@ -73,9 +74,15 @@ bool Transaction::is_read_pending(const DedupKey& key) const {
          find_collision(key) == Collision::kPending;
 }
 
+void Transaction::insert_record(const DedupKey& key, IdTime id_time, const RequestRecord& request) {
+  DedupRecord record = encode_index_record(request, position_, scratch_);
+  record.id_time = stores_id_times_ ? id_time : 0;
+  index_.insert(key, record);
+}
+
 void Transaction::finish_write(const DedupKey& key, RequestRecord& record) {
   record.superseded_position = superseded_position_;
-  index_.insert(key, encode_index_record(record, position_, scratch_));
+  insert_record(key, batch_->id_times[command_->begin.requests], record);
   if (!has_pinned_value_) return;
   apply_mutation(make_pinned_key(key),
                  encode_pinned_record(record, pinned_value_.get_view(), scratch_));
@@ -153,7 +160,7 @@ void Transaction::unpin(ByteView request_id) {
   // and the second copy find nothing and execute.
   const RequestRecord request = decode_pinned_record(*pinned).request;
   if (may_expire_ids_) {
-    index_.insert(key, encode_index_record(request, position_, scratch_));
+    insert_record(key, parse_id_time(request_id), request);
   } else {
     closed_pins_.add_request(key, request, position_);
   }

@@ -25,6 +25,8 @@ class Transaction final : public StateWriter {
   // index of every replica has those after `floor`. It also sees pinned IDs, unless `is_legacy`
   // and `threshold` is 0.
   void begin_batch(Position threshold, Position floor, bool may_expire_ids, bool is_legacy);
+  // For the current batch. See IdPeriods::stores_time_at().
+  void set_stores_id_times(bool stores_id_times) { stores_id_times_ = stores_id_times; }
   // For the current batch. See DedupWindow::get_kept_records().
   void set_kept_records(std::span<const UnpinnedRecord> records) { kept_records_ = records; }
   ByteView get_redo_log() const { return redo_log_.get_view(); }
@@ -82,6 +84,7 @@ class Transaction final : public StateWriter {
 
  private:
   bool is_read_pending(const DedupKey& key) const;
+  void insert_record(const DedupKey& key, IdTime id_time, const RequestRecord& request);
   TableKey make_key(ByteView key, KeySpace space = KeySpace::kApplication);
   DedupKey hash_request_id(ByteView request_id) const;
 
@@ -94,6 +97,7 @@ class Transaction final : public StateWriter {
   Position floor_;
   bool may_expire_ids_ = false;
   bool is_legacy_ = false;
+  bool stores_id_times_ = false;
   AppendBuffer redo_log_;
   AppendBuffer undo_log_;
   size_t compaction_bytes_ = 0;  // The logs are compacted when they exceed it together.

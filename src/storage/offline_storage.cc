@@ -23,6 +23,8 @@ Status replay_to_manifest(OfflineStorage::Parameters parameters, const HistorySo
   const DedupWindow window =
       DedupWindow::decode_record(manifest.dedup_window).value_or(DedupWindow());
   parameters.storage_options.source_dedup_window = window;
+  // With retired periods, most writes of the replay would search a run.
+  parameters.storage_options.source_id_periods = manifest.id_periods.copy_without_retirement();
   parameters.storage_options.dedup_retention = {};
   parameters.history_options.retention_bytes = 4 * parameters.history_options.segment_bytes;
   // The replay of an earlier release's writes advances the floor without steps.

@@ -243,7 +243,10 @@ void StorageEngine::install_state(const Manifest& manifest, std::unique_ptr<Stat
   executor_.get_closed_pins() = manifest.closed_pins;
   executor_.get_closed_pins().roll_back(manifest.summary.position);
   executor_.set_source_window(options_.source_dedup_window);
-  dedup_index_.reset(manifest.dedup_files);
+  const IdPeriods& periods =
+      manifest.id_periods.is_empty() ? options_.source_id_periods : manifest.id_periods;
+  executor_.get_periods().reset(periods);
+  dedup_index_.reset(manifest.dedup_files, periods);
   dedup_index_.expire_through(manifest.summary.dedup_floor, manifest.summary.dedup_window_commands);
   state_files_.reset(manifest.state_files);
   // A transferred checkpoint may share files with the state that it replaces.
@@ -424,13 +427,15 @@ void StorageEngine::start_checkpoint() {
                                   .argument_layouts = identity_.argument_layouts,
                                   .id_loss_count = id_loss_count_,
                                   .may_have_uncounted_id_loss = may_have_uncounted_id_loss_,
-                                  .id_loss_position = executor_.get_id_loss_position()});
+                                  .id_loss_position = executor_.get_id_loss_position(),
+                                  .id_periods = executor_.get_periods().get_committed()});
 }
 
 std::optional<Bytes> StorageEngine::propose_control_payload() {
   if (!has_table()) return std::nullopt;
   std::optional<Bytes> payload = executor_.propose_retention(options_.dedup_retention);
-  return payload ? payload : executor_.propose_forced_expiry();
+  if (!payload) payload = executor_.propose_forced_expiry();
+  return payload ? payload : executor_.propose_period_end();
 }
 
 CheckpointExchange::LocalState StorageEngine::get_local_state() const {

@@ -19,6 +19,7 @@ from test_salvage import (CREDIT_COUNT, DISCARD_IDS, SHAPE, SMALL_CHECKPOINTS, c
 pytestmark = pytest.mark.release_only
 
 DIGEST_BYTES = 16
+ID_LOSS_AND_PERIOD_BYTES = 26  # The last fields of a manifest of version 5 without periods.
 
 
 def compute_checksum(content):
@@ -40,8 +41,9 @@ def discard_first_run(cluster, name, manifest_version):
                 if path.name.encode() in payload)
     run_count, name_size = payload[start - 2:start]
     payload = (struct.pack("<I", manifest_version) + payload[4:start - 2] + bytes([run_count - 1]) +
-               payload[start + name_size + DIGEST_BYTES:-13] +
-               {3: b"", 4: struct.pack("<I", 1), 5: payload[-13:]}[manifest_version])
+               payload[start + name_size + DIGEST_BYTES:-ID_LOSS_AND_PERIOD_BYTES] +
+               {3: b"", 4: struct.pack("<I", 1),
+                5: payload[-ID_LOSS_AND_PERIOD_BYTES:]}[manifest_version])
     checksum = compute_checksum(payload)
     trailer = struct.pack("<8sQ8sII", b"manifest", 0, compute_checksum(checksum), 1, 2)
     for file_name in ("checkpoint/manifest", "manifest-copy"):

@@ -1,5 +1,7 @@
 #include "simulation/command_generator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "check/resp.h"
@@ -15,7 +17,10 @@ void CommandGenerator::change_namespace() {
 }
 
 std::string CommandGenerator::get_request_id(size_t index) const {
-  return prefix_ + "w" + std::to_string(index);
+  if (!mix_.has_ordered_ids || index % 13 == 0) return prefix_ + "w" + std::to_string(index);
+  // Some clients' clocks are far behind, and others far ahead.
+  const size_t time = index % 47 == 0 ? index / 8 : index / 4 + (index % 23 == 0 ? 40 : 0);
+  return fmt::format("{}{:08x}-0000-7000-8000-{:012x}", prefix_, (1 << 24) + time, index);
 }
 
 Bytes CommandGenerator::draw_command() {

@@ -18,6 +18,7 @@ struct CommandMix {
   // Of a transaction, an expiry, or one operation by itself. Also of their reads, among the reads.
   double settlement_probability = 0;
   uint64_t account_padding_bytes = 0;  // It lengthens the replies of LEDGER.GETHOLD.
+  bool has_ordered_ids = false;        // Most request IDs end with a UUIDv7.
 };
 
 // Draws RESP commands of every kind. Few accounts make each result depend on the order.

@@ -404,7 +404,8 @@ SeedResult run_membership_changes(World& world, ClusterOptions options,
 SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_t> config_seed) {
   World world(config_seed.value_or(seed), trace_level);
   Random& random = world.get_random();
-  const ClusterOptions options = draw_cluster_options(random);
+  ClusterOptions options = draw_cluster_options(random);
+  if (config_seed.value_or(seed) % 4 == 3) options.replica.dedup.read_reply_cache_bytes = 1 << 10;
   world.trace(
       "seed {}: {} replicas, {} proxies, durability {}, ordering {}, dedup window {}, "
       "catch-up bytes {}",
@@ -417,7 +418,9 @@ SeedResult run_seed(uint64_t seed, TraceLevel trace_level, std::optional<uint64_
     return run_membership_changes(world, options, config_seed ? std::optional(seed) : std::nullopt);
   Cluster cluster(world, options);
   configure_machines(cluster, random);
-  Workload workload(cluster, draw_workload_options(random));
+  WorkloadOptions workload_options = draw_workload_options(random);
+  workload_options.mix.has_ordered_ids = config_seed.value_or(seed) % 4 == 2;
+  Workload workload(cluster, workload_options);
   FaultInjector faults(cluster, workload);
   DiskOperator disk_operator(cluster);
   if (config_seed) random = Random(seed);

@@ -47,6 +47,7 @@ void Checkpointer::start_checkpoint(Manifest manifest) {
         // Any sooner, an earlier checkpoint could lack IDs that its replay needs.
         const StateSummary& summary = checkpoint->manifest.summary;
         dedup_index_.expire_through(summary.dedup_floor, summary.dedup_window_commands);
+        dedup_index_.drop_retired_filters(checkpoint->manifest.id_periods);
       },
       checkpoint->manifest.summary.dedup_floor);
 }

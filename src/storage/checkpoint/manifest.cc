@@ -19,6 +19,11 @@ std::vector<CheckpointFile> Manifest::list_files() const {
   return files;
 }
 
+Hash128 Manifest::compute_origin_hash() const {
+  const Hash128 hash = summary.compute_state_hash();
+  return id_periods.is_empty() ? hash : compute_hash128(encode_values(hash, id_periods));
+}
+
 Bytes encode_manifest(const Manifest& manifest) {
   return encode_values(kManifestVersion, manifest);
 }
@@ -39,7 +44,8 @@ Result<Manifest> decode_manifest(ByteView encoded) {
   }
   if (version < 4) fields += encode_values(empty.id_loss_count);
   if (version < 5)
-    fields += encode_values(/*may_have_uncounted_id_loss*/ true, empty.id_loss_position);
+    fields += encode_values(/*may_have_uncounted_id_loss*/ true, empty.id_loss_position,
+                            empty.id_periods);
   std::optional<Manifest> manifest = decode_value<Manifest>(fields);
   if (!manifest ||
       !std::ranges::all_of(manifest->list_files(), is_plain_name, &CheckpointFile::name)) {

@@ -45,9 +45,11 @@ struct Manifest {
   bool may_have_uncounted_id_loss = false;
   // No request ID after this position was discarded. Before version 5, that position is unknown.
   Position id_loss_position;
+  IdPeriods id_periods;  // The history lacks them. Not before version 5.
   CIDREL_FIELDS(state_machine_name, key_fingerprint, summary, view, state_files, dedup_files,
                 dedup_window, streams, log_id, branches, branch_view, inherited_ranges, closed_pins,
-                argument_layouts, id_loss_count, may_have_uncounted_id_loss, id_loss_position)
+                argument_layouts, id_loss_count, may_have_uncounted_id_loss, id_loss_position,
+                id_periods)
 
   LogIndex get_index() const { return summary.point.index; }
   CheckpointPoint get_checkpoint() const { return {summary.point, view}; }
@@ -56,6 +58,8 @@ struct Manifest {
         branches, summary.position, inherited_ranges, {{summary.position, summary.request_hash}}};
   }
   std::vector<CheckpointFile> list_files() const;
+  // For the first entry of a restored log. Unlike the state hash, it covers `id_periods`.
+  Hash128 compute_origin_hash() const;
 };
 
 inline constexpr BlockFormat kManifestFormat{"manifest", 1};

@@ -16,6 +16,8 @@ struct StorageOptions {
   // What this replica proposes while it leads. The default age is 10 s at 2 million commands/s.
   DedupRetention dedup_retention{.window_commands = 0, .max_batch_age_commands = 20'000'000};
   DedupWindow source_dedup_window;  // Only a rebuild sets it: see Executor::set_source_window().
+  // Only a rebuild sets them, so that its records have the same times as those of the peers.
+  IdPeriods source_id_periods;
   std::string compatible_programs;  // See ProgramIdentity.
 
   // Set by apply_memory_budget().

@@ -1,6 +1,7 @@
 #include "storage/repair/run_repair.h"
 
 #include <algorithm>
+#include <map>
 
 #include "dedup/run.h"
 #include "history/history_tools.h"
@@ -45,6 +46,7 @@ class RunRepairer {
         checkpoint_position_(manifest.summary.position),
         dedup_floor_(manifest.summary.dedup_floor),
         id_loss_count_(manifest.id_loss_count),
+        periods_(manifest.id_periods),
         positions_(positions),
         is_history_sufficient_(is_history_sufficient(history, manifest, positions)),
         writer_(writer) {}
@@ -108,7 +110,8 @@ class RunRepairer {
     reply.read_varint();
     const DedupRecord record = encode_index_record(
         {position, batch_.fingerprints[0], reply.get_remainder()}, position, buffer_);
-    records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply)});
+    records_.push_back({batch_.request_keys[0], position, record.fingerprint, Bytes(record.reply),
+                        periods_.stores_time_at(position) ? batch_.id_times[0] : 0});
     has_history_records_ = true;
     return {};
   }
@@ -120,6 +123,7 @@ class RunRepairer {
   const Position checkpoint_position_;
   const Position dedup_floor_;
   const uint32_t id_loss_count_;
+  const IdPeriods& periods_;
   const PositionRange positions_;
   const bool is_history_sufficient_;
   RunWriter& writer_;
@@ -142,15 +146,29 @@ RunPlacement infer_placement(FileSystem& file_system, const std::string& directo
                              const Manifest& manifest, uint64_t file_bytes) {
   std::pair<uint64_t, uint32_t> closest{UINT64_MAX, 0};  // The ratio of the sizes, and the tier.
   std::vector<PositionRange> covered;
+  // Of the largest run of ordered records and the largest of outliers, by the period's end.
+  std::map<Position, std::array<uint64_t, 2>> split_counts;
   for (const CheckpointFile& file : manifest.dedup_files) {
     if (const RunResult run = Run::open(file_system, directory, file)) {
       const RunSummary& summary = (*run)->get_summary();
       const PositionRange range{summary.first_position, summary.last_position};
       // A run that was rebuilt into another tier leaves a hole in the merge of its neighbors.
       if (summary.record_count == range.get_count()) covered.push_back(range);
+      if (summary.is_split(manifest.id_periods)) {
+        uint64_t& count =
+            split_counts[manifest.id_periods.find_period(range.last)->end]
+                        [summary.selection.kind == RunSelection::Kind::kOrdered ? 0 : 1];
+        count = std::max(count, summary.record_count);
+      }
       const auto [smaller, larger] = std::minmax(file_bytes, file.digest.size);
       closest = std::min(closest, {larger / (smaller + 1), (*run)->get_summary().tier});
     }
+  }
+  for (Position previous_end; const IdPeriod& period : manifest.id_periods.get_periods()) {
+    const PositionRange range{std::exchange(previous_end, period.end) + 1, period.end};
+    const auto [ordered_count, outlier_count] = split_counts[period.end];
+    if (manifest.dedup_window.empty() && ordered_count + outlier_count == range.get_count())
+      covered.push_back(range);
   }
   std::ranges::sort(covered, {}, &PositionRange::first);
   PositionRange uncovered{manifest.summary.dedup_floor + 1, manifest.summary.position};
@@ -269,6 +287,8 @@ Result<RepairedRun> repair_run(const RunRepairEnvironment& environment,
                           RunWriter::create(store.get_file_system(), store.get_directory(),
                                             store.generate_file_name("dedup-salvaged"),
                                             environment.dedup_options.get_block_bytes(tier)));
+  writer.select_records(run ? summary->selection : RunSelection(),
+                        std::make_shared<const IdPeriods>(manifest.id_periods));
   RunRepairer repairer(environment, history, manifest, positions, writer);
   std::vector<PrefixRange> lost_ranges;
   CIDREL_RETURN_IF_ERROR(run ? repair_blocks(**run, repairer, lost_ranges)

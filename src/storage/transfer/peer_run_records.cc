@@ -52,10 +52,10 @@ Status append_records(const Run& run, const ReadRunRecordsRequest& request,
       if (!decode_record(block, entry))
         return make_system_error(EBADMSG, "{} has a malformed block", run.get_file().name);
       const uint64_t prefix = get_key_prefix(entry.key, 32);
-      const auto& [position, fingerprint, record_reply] = entry.record;
+      const auto& [position, fingerprint, record_reply, id_time] = entry.record;
       if (prefix >= request.first_prefix && prefix <= reply.last_prefix &&
           request.positions.contains(position)) {
-        reply.records.push_back({entry.key, position, fingerprint, Bytes(record_reply)});
+        reply.records.push_back({entry.key, position, fingerprint, Bytes(record_reply), id_time});
       }
     }
   }

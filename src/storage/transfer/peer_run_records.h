@@ -17,9 +17,10 @@ struct RunRecord {
   Position position;
   uint64_t fingerprint = 0;
   Bytes reply;
-  CIDREL_FIELDS(key, position, fingerprint, reply)
+  IdTime id_time = 0;
+  CIDREL_FIELDS(key, position, fingerprint, reply, id_time)
 
-  KeyedRecord get_view() const { return {key, {position, fingerprint, reply}}; }
+  KeyedRecord get_view() const { return {key, {position, fingerprint, reply, id_time}}; }
 };
 
 // Serves `request` from the published checkpoint of `store`.

@@ -79,5 +79,32 @@ TEST_P(PipeliningScenario, ReadsWhoseRepliesAreLostInAFailoverSeeNoLaterWrite) {
   EXPECT_GT(count_probe_hits("state.read_reply_restored"), 0);
 }
 
+// Streams displace each other, so most commands are resubmitted, in batches whose known positions
+// vary around the oldest cached reply. Each restart repeats the batches whose results were
+// lost.
+TEST_P(PipeliningScenario, RepeatedReadsKeepTheirOrderAcrossRestartsAndEvictions) {
+  options_.replica_count = 3;
+  options_.proxy_count = 1;
+  options_.proxy.stream_id_increment = 1 << 11;
+  options_.replica.dedup.read_reply_cache_bytes = 32 << 10;
+  start_cluster();
+  start_load(
+      {.client_count = 40,
+       .max_pipeline_depth = 8,
+       .mix = {.read_probability = 0.4, .log_read_probability = 0, .repeat_probability = 0.2}});
+  for (int round = 0; round < 20; ++round) {
+    const RuleId loss = get_network().add_rule({.destinations = kAllProxies});
+    world_.run_for(world_.get_random().draw_log_uniform(1ms, 10ms));
+    wait_until("a leader", [&] { return cluster_->find_leader() != nullptr; });
+    ReplicaHost& leader = *cluster_->find_leader();
+    leader.crash();
+    leader.start();
+    get_network().remove_rule(loss);
+    workload_->require_progress(300);
+  }
+  EXPECT_GT(count_probe_hits("state.read_reply_lost"), 0);
+  EXPECT_GT(count_probe_hits("state.read_reply_restored"), 0);
+}
+
 }  // namespace
 }  // namespace cidrel::simulation

@@ -25,9 +25,10 @@ void fill_index(IndexModel& model, int seal_count, int records_per_seal = 20) {
 }
 
 TEST(DedupIndexTest, MatchesModelUnderRandomOperationsAndCrashes) {
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
+  for (uint64_t seed = 1; seed <= 90; ++seed) {
     SCOPED_TRACE(seed);
     IndexModel model(seed, DedupOptions::make_tiny(), "/filters");
+    model.has_periods = seed > 60;
     Random& random = model.scheduler.get_random();
     model.window_size = random.draw_choice<uint64_t>({0, 0, 40, 700});
     model.runners.set_mean_delay(random.draw_log_uniform(1us, 500us));

@@ -18,6 +18,7 @@ namespace cidrel::simulation {
 class IndexModel {
  public:
   static constexpr std::string_view kDirectory = "/index";
+  static constexpr IdTime kTimeCount = 100;
 
   explicit IndexModel(uint64_t seed, const DedupOptions& options = DedupOptions::make_tiny(),
                       std::string filter_directory = {})
@@ -27,17 +28,24 @@ class IndexModel {
   }
 
   static DedupKey make_key(uint64_t number) { return compute_hash128(encode_values(number)); }
+  IdTime get_time(const DedupKey& key) const {
+    return has_periods ? compute_hash128(encode_values(key)).low % kTimeCount : 0;
+  }
+  const IdPeriods& get_periods() const { return *periods_.back(); }
   static std::string get_path(const DedupFile& file) { return join_path(kDirectory, file.name); }
   Position get_last_position() const {
     return writes_.empty() ? Position{} : writes_.back().record.position;
   }
 
   void insert(const DedupKey& key, size_t reply_bytes = 10, bool shares_position = false) {
-    shares_position &= get_last_position() > sealed_position_;
+    shares_position &=
+        get_last_position() > std::max(sealed_position_, get_periods().get_last_end());
     const uint64_t fingerprint = scheduler.get_random().draw_bits();
     writes_.push_back({key,
                        {get_last_position() + (shares_position ? 0 : 1), fingerprint,
                         Bytes(reply_bytes, static_cast<char>(fingerprint))}});
+    OwnedDedupRecord& record = writes_.back().record;
+    if (get_periods().stores_time_at(record.position)) record.id_time = get_time(key);
     write_indexes_[key].push_back(writes_.size() - 1);
     index->insert(key, writes_.back().record.get_view());
   }
@@ -48,28 +56,50 @@ class IndexModel {
         get_last_position() - std::min(count, get_last_position() - sealed_position_);
     truncate_model(position);
     index->roll_back(position);
+    if (get_periods().get_last_end() <= position) return;
+    periods_.resize(count_periods_through(position));
+    index->set_periods(periods_.back());
+  }
+
+  // Its times are random, and it may retire any period at once.
+  void end_period() {
+    Random& random = scheduler.get_random();
+    const auto time = static_cast<IdTime>(random.draw_below(kTimeCount));
+    IdPeriodEnd end{get_periods().get_last_end(), {time, time + kTimeCount / 5}};
+    for (const IdPeriod& period : get_periods().get_periods()) {
+      if (random.draw_chance(0.1)) end.retired_ends.push_back(period.end);
+    }
+    auto periods = std::make_shared<IdPeriods>(get_periods());
+    periods->end_period(end, get_last_position(), expired_position_);
+    index->set_periods(periods_.emplace_back(std::move(periods)));
   }
 
   // Leaves up to `speculative_count` positions unsealed.
   void seal(uint64_t speculative_count = 0) {
     sealed_position_ =
         get_last_position() - std::min(speculative_count, get_last_position() - sealed_position_);
-    index->seal(sealed_position_, [this, position = sealed_position_](auto files) {
-      if (disk.is_crashed()) return;
-      checkpoint_files = std::move(files);
-      checkpoint_position = position;
-      if (window_size > 0 && position.value > window_size) {
-        expired_position_ = std::max(expired_position_, position - window_size);
-        index->expire_through(expired_position_, window_size);
-      }
-      remove_obsolete_files();
-    });
+    index->seal(sealed_position_,
+                [this, position = sealed_position_,
+                 period_count = count_periods_through(sealed_position_)](auto files) {
+                  if (disk.is_crashed()) return;
+                  checkpoint_files = std::move(files);
+                  checkpoint_position = position;
+                  checkpoint_period_count_ = period_count;
+                  if (window_size > 0 && position.value > window_size) {
+                    expired_position_ = std::max(expired_position_, position - window_size);
+                    index->expire_through(expired_position_, window_size);
+                  }
+                  index->drop_retired_filters(*periods_[period_count - 1]);
+                  remove_obsolete_files();
+                });
   }
 
   // Returns false if the lookups are still pending after `timeout`.
   bool check_keys(const std::vector<DedupKey>& keys, Duration timeout = 60s,
                   const PrefetchOutcome& outcome = {}) {
-    if (!scheduler.run_until([&] { return index->prepare_lookups(keys, outcome); }, timeout))
+    const std::vector<IdTime> times = list_times(keys);
+    if (!scheduler.run_until(
+            [&] { return index->prepare_lookups(keys, outcome, {.id_times = times}); }, timeout))
       return false;
     for (const DedupKey& key : keys) {
       std::optional<DedupRecord> expected;
@@ -91,20 +121,26 @@ class IndexModel {
   size_t check_collisions(const std::vector<DedupKey>& keys, Position threshold,
                           bool needs_records) {
     const std::vector<uint8_t> is_deferrable(keys.size(), 1);
-    const PrefetchOutcome outcome = index->prefetch(keys, is_deferrable);
+    const std::vector<IdTime> times = list_times(keys);
+    const PrefetchOutcome outcome = index->prefetch(keys, is_deferrable, {}, times);
     CIDREL_ASSERT(scheduler.run_until([&] {
-      return index->prepare_lookups(keys, outcome, {is_deferrable, threshold, needs_records});
+      return index->prepare_lookups(keys, outcome,
+                                    {is_deferrable, threshold, needs_records, {}, {}, times});
     }));
     if (threshold < expired_position_) return 0;  // A seal has completed during the wait.
     const uint64_t ignored_mask = UINT64_MAX >> options_.collision_prefix_bits;
     size_t pending_count = 0;
     for (const DedupKey& key : keys) {
       std::optional<DedupRecord> expected;
-      bool has_collision = false;
+      bool has_collision = get_periods().is_retired_time(get_time(key));
       for (auto entry = write_indexes_.lower_bound({key.low & ~ignored_mask, 0});
            entry != write_indexes_.end() && entry->first.low <= (key.low | ignored_mask); ++entry) {
         const DedupRecord record = writes_[entry->second.back()].record.get_view();
-        has_collision |= record.position > threshold;
+        has_collision |= std::ranges::any_of(entry->second, [&](size_t write_index) {
+          const OwnedDedupRecord& version = writes_[write_index].record;
+          return version.position > threshold &&
+                 !get_periods().is_retired_record(version.position, version.id_time);
+        });
         if (entry->first == key && record.position > threshold) expected = record;
       }
       CIDREL_ASSERT(index->may_collide(key) || !has_collision);
@@ -151,7 +187,8 @@ class IndexModel {
     truncate_model(checkpoint_position);
     sealed_position_ = checkpoint_position;
     std::erase_if(obsolete_files_, [this](const DedupFile& file) { return is_checkpointed(file); });
-    index->reset(checkpoint_files);
+    periods_.resize(checkpoint_period_count_);
+    index->reset(checkpoint_files, get_periods());
   }
   void remove_obsolete_files() {
     for (const DedupFile& file : index->take_obsolete_files()) obsolete_files_.push_back(file);
@@ -164,6 +201,7 @@ class IndexModel {
   template <typename KeySource>
   void run_operation(uint8_t choice, KeySource draw_key) {
     Random& random = scheduler.get_random();
+    if (has_periods && random.draw_chance(0.02)) end_period();
     if (choice < 170) {
       std::vector<DedupKey> keys(random.draw_between(1, 12));
       std::ranges::generate(keys, draw_key);
@@ -174,7 +212,7 @@ class IndexModel {
                          random.draw_chance(0.5));
       }
       PrefetchOutcome outcome;
-      if (choice % 2 == 0) outcome = index->prefetch(keys);
+      if (choice % 2 == 0) outcome = index->prefetch(keys, {}, {}, list_times(keys));
       // Sometimes the batch is one that was prefetched many operations ago.
       if (choice % 16 == 0) {
         std::swap(keys, prefetched_keys_);
@@ -188,7 +226,8 @@ class IndexModel {
                random.draw_chance(0.1));
       }
     } else if (choice < 185) {
-      index->prefetch(std::vector{draw_key()});
+      const std::vector keys{draw_key()};
+      index->prefetch(keys, {}, {}, list_times(keys));
     } else if (choice < 200) {
       roll_back(random.draw_log_uniform(1, 100));
     } else if (choice < 230) {
@@ -212,6 +251,7 @@ class IndexModel {
   std::vector<DedupFile> checkpoint_files;
   Position checkpoint_position;
   uint64_t window_size = 0;
+  bool has_periods = false;
 
  private:
   struct Write {
@@ -219,6 +259,16 @@ class IndexModel {
     OwnedDedupRecord record;
   };
 
+  std::vector<IdTime> list_times(const std::vector<DedupKey>& keys) const {
+    std::vector<IdTime> times(keys.size());
+    std::ranges::transform(keys, times.begin(), [this](const auto& key) { return get_time(key); });
+    return times;
+  }
+  // Of the elements of `periods_`.
+  size_t count_periods_through(Position position) const {
+    return std::ranges::count_if(
+        periods_, [position](const auto& periods) { return periods->get_last_end() <= position; });
+  }
   bool is_checkpointed(const DedupFile& file) const {
     return std::ranges::count(checkpoint_files, file) > 0;
   }
@@ -241,6 +291,8 @@ class IndexModel {
   std::string filter_directory_;
   std::deque<Write> writes_;
   std::map<DedupKey, std::vector<size_t>> write_indexes_;
+  std::vector<std::shared_ptr<const IdPeriods>> periods_{std::make_shared<const IdPeriods>()};
+  size_t checkpoint_period_count_ = 1;
   Position sealed_position_;
   Position expired_position_;
   std::vector<DedupFile> obsolete_files_;

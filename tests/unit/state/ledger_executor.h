@@ -48,6 +48,7 @@ struct LedgerExecutor : CommitObserver {
     const StateSummary summary = executor.get_committed();
     index.seal(summary.position, [&](const std::vector<DedupFile>&) {
       index.expire_through(summary.dedup_floor, summary.dedup_window_commands);
+      index.drop_retired_filters(executor.get_periods().get_committed());
     });
     scheduler.run_until_idle();
   }

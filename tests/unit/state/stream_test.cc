@@ -234,7 +234,8 @@ TEST_F(StreamTest, RepeatedReadWhoseReplyWasEvictedGetsTimeout) {
   const SharedBytes batch = build_segment({}, {"LOG.TAIL", "LOG.APPEND a x"});
   execute_payload(batch);
   const Hash128 state_hash = executor.get_executed().compute_state_hash();
-  for (uint64_t sequence = 2; sequence < ReadReplyCache::kMaxBytes / 64; sequence += 1000) {
+  for (uint64_t sequence = 2; sequence < DedupOptions().read_reply_cache_bytes / 64;
+       sequence += 1000) {
     execute_payload(build_segment({.first_sequence = sequence}, Lines(1000, "LOG.TAIL")));
   }
   EXPECT_EQ(executor.get_executed().compute_state_hash(), state_hash);
@@ -242,7 +243,8 @@ TEST_F(StreamTest, RepeatedReadWhoseReplyWasEvictedGetsTimeout) {
 }
 
 TEST_F(StreamTest, EvictionsOfAnotherStreamWithoutAWriteCauseNoTimeout) {
-  for (uint64_t sequence = 0; sequence < ReadReplyCache::kMaxBytes / 64; sequence += 1000) {
+  for (uint64_t sequence = 0; sequence < DedupOptions().read_reply_cache_bytes / 64;
+       sequence += 1000) {
     execute_payload(build_segment({.first_sequence = sequence}, Lines(1000, "LOG.TAIL")));
   }
   EXPECT_THAT(execute_payload(build_segment({.stream_id = kDisplacingStreamId},

@@ -121,9 +121,9 @@ class EarlierIdLossTest : public PeerRepairTest, public testing::WithParamInterf
   uint32_t reopen_with_version_4(const Manifest& manifest) {
     local.close_storage();
     Bytes encoded = encode_values(uint32_t{4}, manifest);
-    encoded.resize(
-        encoded.size() -
-        encode_values(manifest.may_have_uncounted_id_loss, manifest.id_loss_position).size());
+    encoded.resize(encoded.size() - encode_values(manifest.may_have_uncounted_id_loss,
+                                                  manifest.id_loss_position, manifest.id_periods)
+                                        .size());
     EXPECT_TRUE(write_metadata_file(local.file_system, "/data/checkpoint/manifest", kManifestFormat,
                                     encoded));
     EXPECT_TRUE(local.open_storage());
