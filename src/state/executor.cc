@@ -366,6 +366,8 @@ bool Executor::execute_request(const PreparedBatch& batch, const PreparedCommand
         fmt::format("FORGOTTEN the request ID is absent, but IDs through position {} may have "
                     "expired or been discarded, and SINCE is {}",
                     get_last_forgotten_position(), command.parsed.arguments[0].integer));
+    // A cancel then leaves no record, so a later copy may be answered with a later position.
+    if (command.parsed.spec->is_write()) return false;
   } else if (!command.parsed.spec->is_write()) {
     ReplyWriter(results_).write_null();
   } else if (member_->header.kind == BatchKind::kLookupOnly) {

@@ -221,6 +221,16 @@ TEST_F(StreamTest, ReadThatGotTimeoutAtItsFirstExecutionIsNotTakenForANewOne) {
   EXPECT_THAT(execute_payload(high_batch), ElementsAre("TIMEOUT", "3 ok"));
 }
 
+// It leaves no record, so a later copy may be answered with a later position.
+TEST_F(StreamTest, CancelThatGotForgottenSettlesNothing) {
+  set_retention(3, 1000);
+  for (int number = 1; number <= 5; ++number) execute_line(fmt::format("LOG.APPEND {} x", number));
+  const SharedBytes batch = build_pipeline({}, {"REQUEST.CANCEL a SINCE 0", "LOG.APPEND b x"});
+  EXPECT_THAT(execute_payload(batch), ElementsAre("FORGOTTEN", "skipped"));
+  EXPECT_EQ(execute_line("LOG.APPEND a x"), "6 ok");
+  EXPECT_THAT(execute_payload(batch), ElementsAre("6 ok", "7 ok"));
+}
+
 TEST_F(StreamTest, RollbackDiscardsTheReplyOfARead) {
   const SharedBytes batch = build_segment({}, {"LOG.TAIL", "LOG.APPEND a x"});
   execute_line("LOG.APPEND other x");
