@@ -117,7 +117,7 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
   flow_.update_state(
       now_, {connections_.get_request_bytes(), ready_count_ > 0, submitter.get_known_position()},
       load);
-  if (ready_count_ == 0 || flow_.get_next_submit_time(load) > now_) return false;
+  if (ready_count_ == 0 || flow_.get_next_submit_time(load, ready_count_) > now_) return false;
   index_overdue_batches();
   // One pass over the sockets can read many batches, and what remained would be refused.
   bool has_submitted = false;
@@ -125,7 +125,7 @@ bool Batcher::poll(ClockReading now, Submitter& submitter) {
     const bool has_resubmitted = submit_batch(now, submitter, true);
     if (!submit_batch(now, submitter, false) && !has_resubmitted) break;
     has_submitted = true;
-  } while (flow_.get_next_submit_time(submitter.get_load()) <= now_);
+  } while (flow_.get_next_submit_time(submitter.get_load(), ready_count_) <= now_);
   return has_submitted;
 }
 
@@ -133,7 +133,7 @@ MonotonicTime Batcher::get_next_poll_time(const Submitter& submitter) const {
   if (unanswered_requests_.empty()) return kNever;
   return std::min(
       {unanswered_requests_.front().arrival_time + request_timeout_,
-       ready_count_ > 0 ? flow_.get_next_submit_time(submitter.get_load()) : kNever,
+       ready_count_ > 0 ? flow_.get_next_submit_time(submitter.get_load(), ready_count_) : kNever,
        backoff_connections_.empty() ? kNever : backoff_connections_.begin()->backoff_end_time});
 }
 

@@ -140,8 +140,8 @@ MonotonicTime ClientServer::poll(ClockReading now) {
     }
   }
   if (!read_queue_.empty() || !write_queue_.empty()) return now_.monotonic;
-  const MonotonicTime submit_time = core_.get_next_submit_time();
-  loop_.defer_events_until(submit_time == kNever ? now_.monotonic : submit_time);
+  const MonotonicTime end_time = core_.get_spacing_end_time();
+  loop_.defer_events_until(end_time == kNever ? now_.monotonic : end_time);
   return std::min(
       {core_time, accept_time_, close_times_.empty() ? kNever : close_times_.begin()->first});
 }

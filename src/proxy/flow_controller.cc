@@ -53,6 +53,11 @@ constexpr Duration kMaxExtraSpacing = 300us;
 constexpr Duration kUnspacedCommitWait = 3ms;
 constexpr int kBatchesPerCommitWait = 4;
 
+// A batch is early by at most this many steps, each of at most the spacing. Their product bounds
+// the extra wait of a single command after a burst.
+constexpr int64_t kMaxAdvanceStepCount = 4;
+constexpr Duration kMaxAdvanceStep = 500us;
+
 // A command waits half the spacing. It also saves time in the queues of client sockets, which the
 // queueing delay does not include.
 Duration compute_queueing_spacing(Duration queueing_delay) {
@@ -131,6 +136,11 @@ void FlowController::record_submission(bool is_batch_full, Duration commit_wait)
   const Duration spacing = std::max(compute_queueing_spacing(queueing_delay_),
                                     (commit_wait - kUnspacedCommitWait) / kBatchesPerCommitWait);
   spacing_ = is_batch_full ? 0ns : std::min(spacing, max_spacing_);
+  advance_step_ =
+      std::min({spacing_, kMaxAdvanceStep, (max_spacing_ - spacing_) / kMaxAdvanceStepCount});
+  due_time_ =
+      std::clamp(due_time_, update_time_, update_time_ + kMaxAdvanceStepCount * advance_step_) +
+      spacing_;
 }
 
 void FlowController::record_commit(MonotonicTime now, MonotonicTime submit_time,
@@ -232,7 +242,15 @@ void FlowController::record_loss(MonotonicTime now, MonotonicTime send_time,
   window_cause_ = BlockCause::kLoss;
 }
 
-MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load) const {
+MonotonicTime FlowController::get_next_submit_time(const SubmitLoad& load,
+                                                   size_t ready_count) const {
+  if (get_spacing_end_time(load) == kNever) return kNever;
+  const int64_t step_count =
+      std::clamp<int64_t>(static_cast<int64_t>(ready_count) - 1, 0, kMaxAdvanceStepCount);
+  return due_time_ - step_count * advance_step_;
+}
+
+MonotonicTime FlowController::get_spacing_end_time(const SubmitLoad& load) const {
   if (!load.has_leader || load.pending_bytes >= window_bytes_) return kNever;
   return load.last_submit_time + spacing_;
 }
@@ -255,7 +273,7 @@ void FlowController::report_metrics(MetricSink& sink) const {
          "Time in which the proxy could not submit its queued commands.", kCauseLabels[index]},
         blocked_durations_[index]);
   }
-  sink.add_gauge({"proxy_batch_spacing_seconds", "Least time between two batches."},
+  sink.add_gauge({"proxy_batch_spacing_seconds", "Least mean time between two batches."},
                  convert_to_seconds(spacing_));
 }
 

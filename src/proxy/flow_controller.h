@@ -44,8 +44,11 @@ class FlowController {
   void record_loss(MonotonicTime now, MonotonicTime send_time, uint64_t payload_bytes);
   void record_refusal(MonotonicTime now);
 
-  // It is kNever until a message changes `load`.
-  MonotonicTime get_next_submit_time(const SubmitLoad& load) const;
+  // These are kNever until a message changes `load`. Batches are one spacing apart on average. One
+  // with many ready connections leaves earlier, and the next one repays that time
+  // (journal/batch-threshold.md).
+  MonotonicTime get_next_submit_time(const SubmitLoad& load, size_t ready_count) const;
+  MonotonicTime get_spacing_end_time(const SubmitLoad& load) const;
   uint64_t get_window_bytes() const { return window_bytes_; }
   // The size at which a batch ends. Its last command may exceed it.
   uint64_t get_target_batch_bytes() const;
@@ -107,6 +110,8 @@ class FlowController {
   uint64_t pending_bytes_ = 0;  // At `update_time_`.
   Duration queueing_delay_{};   // At `update_time_`.
   Duration spacing_{};          // After the last batch.
+  Duration advance_step_{};     // For each ready connection beyond the first.
+  MonotonicTime due_time_;      // Of the next batch, if one connection is ready.
   CommitSample commit_sample_;
   QueueSample queue_sample_;
   Reduction reduction_;

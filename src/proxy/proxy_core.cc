@@ -315,8 +315,8 @@ bool ProxyCore::has_ready_work() const {
   return connections.has_changed_connection() || connections.has_resumable_connection();
 }
 
-MonotonicTime ProxyCore::get_next_submit_time() const {
-  return implementation_->flow.get_next_submit_time(implementation_->submitter.get_load());
+MonotonicTime ProxyCore::get_spacing_end_time() const {
+  return implementation_->flow.get_spacing_end_time(implementation_->submitter.get_load());
 }
 
 void ProxyCore::start_draining(ClockReading now) {

@@ -91,8 +91,8 @@ class ProxyCore {
   // True if a call since the last poll() has changed a connection, or let one resume parsing. After
   // consume_output() and close_connection(), poll() is necessary only then.
   bool has_ready_work() const;
-  // A command that arrives before this time waits for it anyway.
-  MonotonicTime get_next_submit_time() const;
+  // Input that is read only at this time still joins a batch that keeps the mean spacing.
+  MonotonicTime get_spacing_end_time() const;
 
   // Stops accepting commands. Each connection finishes once its accepted commands are answered.
   void start_draining(ClockReading now);

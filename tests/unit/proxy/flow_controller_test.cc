@@ -129,7 +129,7 @@ TEST_F(FlowControllerTest, BatchesAreSpacedOnlyByQueueingOrLateCommits) {
     const SubmitLoad load{true, 0, 32, queueing_delay, now_};
     flow_.update_state(now_, {}, load);
     flow_.record_submission(is_batch_full, commit_wait);
-    return flow_.get_next_submit_time(load) - now_;
+    return flow_.get_spacing_end_time(load) - now_;
   };
   EXPECT_EQ(measure_spacing(35us, 3ms), 0ns);
   EXPECT_EQ(measure_spacing(135us, 3ms), 300us);
@@ -137,7 +137,42 @@ TEST_F(FlowControllerTest, BatchesAreSpacedOnlyByQueueingOrLateCommits) {
   EXPECT_EQ(measure_spacing(35us, 11ms), 2ms);
   EXPECT_EQ(measure_spacing(35us, 1s), 5ms);
   EXPECT_EQ(measure_spacing(1035us, 1s, /*is_batch_full=*/true), 0ns);
-  EXPECT_EQ(flow_.get_next_submit_time({.has_leader = false}), kNever);
+  EXPECT_EQ(flow_.get_next_submit_time({.has_leader = false}, 1), kNever);
+}
+
+class BatchThresholdTest : public FlowControllerTest {
+ protected:
+  static constexpr Duration kSpacing = 300us;
+
+  SubmitLoad get_load() const { return {true, 0, 1, 135us, submit_time_}; }
+  // Submits a batch as early as `ready_count` connections may, and returns the wait for that.
+  Duration submit_batch(size_t ready_count) {
+    const MonotonicTime start_time = now_;
+    now_ = std::max(now_, flow_.get_next_submit_time(get_load(), ready_count));
+    flow_.update_state(now_, {}, get_load());
+    flow_.record_submission(/*is_batch_full=*/false, 0ns);
+    submit_time_ = now_;
+    return now_ - start_time;
+  }
+
+  MonotonicTime submit_time_;
+};
+
+TEST_F(BatchThresholdTest, EarlyBatchIsRepaidByTheNext) {
+  EXPECT_EQ(submit_batch(1), 0ns);
+  EXPECT_EQ(submit_batch(1), kSpacing);
+  EXPECT_EQ(submit_batch(2), 0ns);
+  EXPECT_EQ(submit_batch(2), kSpacing);
+  EXPECT_EQ(submit_batch(1), 2 * kSpacing);
+  EXPECT_EQ(submit_batch(1), kSpacing);
+}
+
+TEST_F(BatchThresholdTest, BurstKeepsTheMeanSpacingAndBoundsTheNextWait) {
+  submit_batch(1);
+  Duration total_wait{};
+  for (int index = 0; index < 100; ++index) total_wait += submit_batch(1000);
+  EXPECT_EQ(total_wait, 96 * kSpacing);
+  EXPECT_EQ(submit_batch(1), 5 * kSpacing);
 }
 
 }  // namespace
