@@ -175,3 +175,9 @@ that were changed for those have not been measured.
 
 A restore now replays up to 64 writes in one entry, and runs background work on threads. One run on tmpfs replayed 611,000
 writes a second, against 198,000 in an earlier measurement.
+
+A later pair of runs, on a machine with a load of 34, took 621 ns a write without a backlog and 501 ns with one; further runs with a
+backlog took 622 and 682 ns. In a backlog the preparing thread has a third as many samples as execution. What remains there is
+flat: the largest function has 7%, and the table's lookups mostly wait for lines that were prefetched. About 7% is the kernel.
+Two failed store forwardings are visible and unfixed, in `RecentTable::insert` and `History::set_request_hash`, at 1 to 2% each.
+The lookup of each new ID among the pins, 4%, could be skipped only without a retention limit and without any discarded ID.

@@ -22,4 +22,5 @@ With 100 million IDs on tmpfs, on a busy machine, a load took 1.07 and 0.77 s of
 are always built. No larger index was measured. With a load that was prolonged to 25 s and another replica dead, commits
 no longer stop.
 
-A restart still reads 2.7 bytes for each ID, so its time still grows with the history.
+A restart still reads 2.7 bytes for each ID, so its time still grows with the history, unless the IDs are
+[time-ordered](time-ordered-ids.md). The scenario of a restart on a very slow disk therefore remains an expected failure.
