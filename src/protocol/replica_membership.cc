@@ -78,6 +78,9 @@ void Replica::answer_learner(PeerId learner, const LearnerRequest& request) {
   const LogLineage& lineage = get_lineage();
   if (get_stored_log_id() == LogId{} || is_newly_formatted() || lineage.is_renewal_pending())
     return;
+  // An empty disk may have the ID that `cidrel format` drew.
+  if (context_.state != ReplicaState::kNormal && context_.log.get_last_index() == LogIndex{})
+    return;
   context_.outbox.send(learner,
                        LearnerReply{.request = request,
                                     .is_normal = context_.state == ReplicaState::kNormal,

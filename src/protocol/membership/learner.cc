@@ -20,8 +20,15 @@ void Learner::handle_reply(ReplicaIndex source, const LearnerReply& reply) {
       get_epoch(reply.commit_view) != get_epoch(context_.get_view())) {
     peer.last_receive_time.reset();
     const LogId own_id = context_.metadata.get_lineage().get_stable_id();
-    const bool is_successor = own_id == LogId{} || context_.log.get_last_index() == LogIndex{} ||
-                              lineage.id == own_id || lineage.replaces_log(own_id);
+    // A source with a damaged disk may report another ID, and must not take an empty learner away
+    // from the log whose checkpoint it fetches.
+    const bool may_leave_log = context_.log.get_last_index() == LogIndex{} &&
+                               !context_.execution.get_summary().transferred_checkpoint &&
+                               (reply.is_normal || peers_.select([&](const Peer& other) {
+                                 return other.is_alive(now);
+                               }) == 0);
+    const bool is_successor =
+        own_id == LogId{} || may_leave_log || lineage.id == own_id || lineage.replaces_log(own_id);
     if (is_successor && get_epoch(reply.commit_view) >= get_epoch(context_.get_view()) &&
         (lineage.is_established || get_epoch(reply.commit_view) == 0)) {
       successor_log_ = reply;

@@ -182,6 +182,24 @@ TEST_P(MembershipScenario, DirectoryOfARemovedMemberDoesNotJoinUnderTheSameName)
   EXPECT_EQ(get_replica(3).get_status().commit_position, Position{6});
 }
 
+TEST_P(MembershipScenario, EmptyLearnerIgnoresTheLogIdOfAVoterThatWasFormattedAgain) {
+  start_with_learners(1);
+  get_replica(3).wipe_disk();
+  get_network().isolate_hosts(get_replica_mask(0, 3));
+  // Only a start that assumes generation 0 draws an ID.
+  do {
+    get_replica(0).format_disk();
+    get_replica(0).start();
+    world_.run_for(10ms);
+  } while (get_replica(0).get_status().lineage.id == LogId{});
+  get_replica(0).force_membership(cluster_->get_membership());
+  get_replica(3).start();
+  world_.run_for(300ms);
+  EXPECT_EQ(get_replica(3).get_status().lineage.id, LogId{});
+  cluster_->heal();
+  wait_for_convergence();
+}
+
 TEST_P(MembershipScenario, BinaryThatLacksTheVersionStopsAndKeepsItsData) {
   start_with_learners(0);
   ASSERT_TRUE(get_replica(2).issue_tokens());
