@@ -26,6 +26,22 @@ rejected on paper, not built.
 The batch format has no version attribute. Version 2 only adds commands and options, and the proxy refuses those before
 it submits them. A version that changes an existing command will need one.
 
+## Measurements
+
+Each is one run of `cidrel bench` with every reply checked, on a shared 32-vCPU machine with a load average of 50 to 150.
+The generator fell behind in all of them, so the times are upper bounds.
+
+| Procedure | Load | Result |
+|---|---|---|
+| 3 to 5 to 7 to 3 voters, then to three others | 20,000/s | No error or violation. Longest gap 64 ms; each command took 170 to 280 ms |
+| The same | 300,000/s | Not measured: seven replicas on one busy disk were overloaded before the first change. No violation |
+| Three learners at an 80 ms round trip with 0.1% datagram loss | 60,000/s | 160 to 310 ms behind, estimated from positions. The emulator drops no TCP segment |
+| A planned switch to them, and back | 60,000/s | No error or violation. Longest gap 443 ms; the commands took 940 and 730 ms |
+| `kill -9` of all voters, then `accept-loss --voters` | 20,000/s, unchecked | The preview took 0.25 s, the confirmation 0.32 s, and the next commit 0.86 s |
+
+Scenarios catch all nine seeded bugs of the seal. Within 100 seeds or 45 s, random runs catch all but
+`entry-ignores-disk-id` and `gap-voter-acknowledges-seal`. The ten cases of `seal.pml` take 6 CPU-seconds.
+
 ## Failures and wrong guesses
 
 - I assumed that mismatching messages would always spread a generation. After an accepted loss, the old region serves
@@ -35,3 +51,14 @@ it submits them. A version that changes an existing command will need one.
   now discards once for each epoch.
 - `seal.pml` with three views and the fast path had not finished after 17 minutes and 17 GB. It runs two views with the
   fast path and three without.
+- `accept-loss` looked only at voters, so learners with later writes discarded the last copies. It now refuses while a
+  running member outside the voters has committed more, and `--voters` is bound to the source of its preview.
+- A ready learner proves only that it reaches the old voters. Learners that could not reach each other, or only over TCP,
+  took the seal and stopped the cluster. `set-voters` now has each new voter and each proxy probe the new voters.
+- After a change, "replica 2" in a message was a voter index, while a learner had the name `replica-2`. Messages now use
+  the members' names.
+- An empty learner followed whichever source had answered last, and so adopted one log's checkpoint under the ID that a
+  reformatted voter had drawn (3 of 1,500 seeds). Empty sources no longer answer, and a learner leaves a live log only for
+  a serving one.
+- The disk of a former sole voter that is rolled back to that generation resumes alone. No file records the later members,
+  so this became an assumption.
