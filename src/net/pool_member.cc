@@ -117,8 +117,8 @@ void PoolMember::measure_background_load(MonotonicTime now) {
   if (elapsed > 4 * kReportPeriod) return;
   const Duration busy_time = elapsed * static_cast<int64_t>(shared_core_count_) - idle_time;
   const uint32_t previous_load = background_load_;
-  background_load_ = std::max(compute_load(std::max(busy_time, 0ns), elapsed),
-                              previous_load - std::min(previous_load, kBackgroundLoadDecay));
+  background_load_ = std::max({compute_load(std::max(busy_time, 0ns), elapsed),
+                               previous_load - std::min(previous_load, kBackgroundLoadDecay), 1U});
 }
 
 }  // namespace cidrel

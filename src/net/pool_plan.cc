@@ -5,8 +5,12 @@
 namespace cidrel {
 namespace {
 
-// Beyond this load, the queues of a core grow quickly.
-constexpr size_t kTargetCoreLoad = kLoadPerCore * 2 / 3;
+// The pool gives up cores to keep the shared ones below this load.
+constexpr size_t kMaxSharedCoreLoad = kLoadPerCore * 3 / 4;
+// It does so only until its own have this load, beyond which their queues grow quickly.
+constexpr size_t kMaxPooledCoreLoad = kLoadPerCore * 2 / 3;
+// Above this load, it takes shared cores that other threads do not need, and at most half of them.
+constexpr size_t kGrowthCoreLoad = kLoadPerCore / 2;
 // A pool that gives up cores keeps one for this many members, since it takes a second to grow.
 constexpr size_t kMembersPerKeptCore = 4;
 // A smaller gain is within the noise of the reports, and would keep the members migrating.
@@ -106,20 +110,27 @@ size_t choose_pool_size(const CorePool& pool, const MemberReports& reports, size
   const auto count_remaining_cores = [&](size_t shared_count) {
     return unreserved_count - std::min(unreserved_count, shared_count);
   };
-  const size_t max_count = std::min(free_count, count_remaining_cores(pool.background_core_count));
-  if (pool.member_count > max_count * kMaxMembersPerPooledCore) return 0;
+  const size_t default_count =
+      std::min(free_count, count_remaining_cores(pool.background_core_count));
+  if (pool.member_count > default_count * kMaxMembersPerPooledCore) return 0;
   size_t pool_load = 0;
   size_t background_load = 0;
   for (const std::optional<MemberReport>& report : reports) {
     pool_load += report ? report->load : 0;
     background_load = std::max<size_t>(background_load, report ? report->background_load : 0);
   }
-  // Other threads get the cores that they need, unless the pool needs them itself.
-  return std::min(
-      max_count,
-      std::max({count_remaining_cores(divide_rounding_up(background_load, kTargetCoreLoad)),
-                divide_rounding_up(pool_load, kTargetCoreLoad),
-                divide_rounding_up(pool.member_count, kMembersPerKeptCore)}));
+  if (background_load == 0) return default_count;
+  const size_t spare_count =
+      count_remaining_cores(divide_rounding_up(background_load, kMaxSharedCoreLoad));
+  if (spare_count < default_count) {
+    const size_t needed_count =
+        std::max(divide_rounding_up(pool_load, kMaxPooledCoreLoad),
+                 divide_rounding_up(pool.member_count, kMembersPerKeptCore));
+    return std::clamp(needed_count, spare_count, default_count);
+  }
+  const size_t max_count =
+      std::min({spare_count, free_count, default_count + pool.background_core_count / 2});
+  return std::clamp(divide_rounding_up(pool_load, kGrowthCoreLoad), default_count, max_count);
 }
 
 std::vector<int> assign_pool_cores(const MemberReports& reports, std::span<const int> cores) {

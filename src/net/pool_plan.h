@@ -21,13 +21,15 @@ inline constexpr uint32_t kLoadPerCore = 1000;
 struct CorePool {
   size_t member_index = 0;
   size_t member_count = 0;
-  size_t background_core_count = 0;  // The fewest unreserved cores that the pool leaves to others.
+  size_t background_core_count =
+      0;  // The unreserved cores that the pool leaves to others by default.
 };
 
 struct MemberReport {
   int core = 0;
-  uint32_t load = 0;             // Without the time spent polling.
-  uint32_t background_load = 0;  // Of all threads outside the pool and the reserved cores, or 0.
+  uint32_t load = 0;  // Without the time spent polling.
+  uint32_t background_load =
+      0;  // Of all threads outside the pool and the reserved cores. 0 if unknown.
 };
 // By member index. An idle or new member has no report.
 using MemberReports = std::vector<std::optional<MemberReport>>;

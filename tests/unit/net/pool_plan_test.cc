@@ -83,18 +83,27 @@ TEST(PoolPlanTest, NoiseInTheReportsMovesFewMembers) {
   EXPECT_LT(move_count, kPeriodCount);
 }
 
+size_t choose_size(uint32_t lowest_load, uint32_t background_load, size_t unreserved_count) {
+  MemberReports reports = make_reports(lowest_load, 10);
+  reports[0].value().background_load = background_load;
+  return choose_pool_size(kProxyPool, reports, unreserved_count, unreserved_count - 2);
+}
+
 TEST(PoolPlanTest, OtherThreadsGetTheCoresThatThePoolCanSpare) {
-  const auto choose_size = [](uint32_t lowest_load, uint32_t background_load) {
-    MemberReports reports = make_reports(lowest_load, 10);
-    reports[0].value().background_load = background_load;
-    return choose_pool_size(kProxyPool, reports, 23, 21);
-  };
-  EXPECT_EQ(choose_size(100, 1000), 18);
-  EXPECT_EQ(choose_size(100, 5000), 15);
-  EXPECT_EQ(choose_size(130, 20000), 12);
-  EXPECT_EQ(choose_size(10, 20000), 10);
-  EXPECT_EQ(choose_size(400, 20000), 18);
-  EXPECT_EQ(choose_pool_size(kProxyPool, MemberReports(kMemberCount), 9, 7), 0);
+  EXPECT_EQ(choose_size(100, 1000, 23), 18);
+  EXPECT_EQ(choose_size(100, 6000, 23), 15);
+  EXPECT_EQ(choose_size(130, 20000, 23), 12);
+  EXPECT_EQ(choose_size(10, 20000, 23), 10);
+  EXPECT_EQ(choose_size(400, 20000, 23), 18);
+  EXPECT_EQ(choose_size(100, 1000, 9), 0);
+}
+
+TEST(PoolPlanTest, ABusyPoolTakesOnlyTheSharedCoresThatAreKnownToBeIdle) {
+  EXPECT_EQ(choose_size(140, 0, 15), 10);
+  EXPECT_EQ(choose_size(140, 3500, 15), 10);
+  EXPECT_EQ(choose_size(140, 2900, 15), 11);
+  EXPECT_EQ(choose_size(140, 100, 15), 12);
+  EXPECT_EQ(choose_size(50, 100, 15), 10);
 }
 
 }  // namespace
