@@ -710,11 +710,11 @@ MessageSender& NodeRuntime::get_message_sender() { return *implementation_->gate
 
 void NodeRuntime::flush_messages() { implementation_->transport_->flush_messages(); }
 
-void NodeRuntime::set_replica_role(bool is_leading, bool is_relaying) {
+void NodeRuntime::set_replica_role(bool is_leading_without_deadlines, bool is_relaying) {
   const IoThreadLimits& limits = implementation_->io_thread_limits_;
-  implementation_->transport_->set_io_thread_limit(is_leading    ? limits.leader
-                                                   : is_relaying ? limits.zone_relay
-                                                                 : limits.follower);
+  implementation_->transport_->set_io_thread_limit(is_leading_without_deadlines ? limits.leader
+                                                   : is_relaying                ? limits.zone_relay
+                                                                                : limits.follower);
 }
 
 TaskRunnerFactory& NodeRuntime::get_task_runner_factory() {

@@ -84,9 +84,9 @@ class NodeRuntime {
   MessageSender& get_message_sender();
   // Sends the queued messages now, instead of after NodeService::poll().
   void flush_messages();
-  // Of the replicas that share a host, only the leader and zone relays use I/O threads. The others'
-  // would take cores that the rest of the host needs more (journal/io-threads.md).
-  void set_replica_role(bool is_leading, bool is_relaying);
+  // Of the replicas that share a host, only zone relays and a leader without deadlines use I/O
+  // threads. The others' would take cores that the proxies need more (journal/io-threads.md).
+  void set_replica_role(bool is_leading_without_deadlines, bool is_relaying);
   TaskRunnerFactory& get_task_runner_factory();
   // Thread-safe. Injected faults apply to its calls.
   PeerRpcClient& get_peer_rpc_client();

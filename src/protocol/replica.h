@@ -52,6 +52,9 @@ class Replica {
   bool is_leading() const { return leader_.has_value(); }
   // Whether it has recently acted as a zone relay.
   bool is_relaying() const;
+  bool is_leading_without_deadlines() const {
+    return leader_ && !leader_->get_policy().uses_deadlines;
+  }
   bool is_passive() const { return follower_ && follower_->is_passive(); }
   bool is_participating() const;
   // Whether the replica acts from this directory, which has the flag of an unconfirmed disk if it

@@ -106,7 +106,8 @@ class ReplicaService final : public NodeService {
       std::ignore = file_system_.remove_file(get_id_loss_plan_path());
       has_id_loss_plan_file_ = false;
     }
-    runtime_.set_replica_role(node_.get_replica().is_leading(), node_.get_replica().is_relaying());
+    runtime_.set_replica_role(node_.get_replica().is_leading_without_deadlines(),
+                              node_.get_replica().is_relaying());
     // Only clients' batches advance the log, so this tells load from heartbeats.
     const LogIndex last_index = node_.get_replica().get_log().get_last_index();
     if (std::exchange(last_index_, last_index) != last_index) {
