@@ -12,6 +12,7 @@ constexpr Duration kAckInterval = 500us;
 constexpr Duration kSyncRequestInterval = 50us;
 // Longer than the periods for which the leader makes all followers active after a loss.
 constexpr Duration kPassivePeriod = 25ms;
+constexpr size_t kMaxAwaitedRestamps = 16;
 constexpr uint64_t kMaxRepeatedVotes = 256;
 constexpr int kMaxSyncedEntriesPerPoll = 1024;
 constexpr uint64_t kMaxTrailingBytes = 4 << 20;
@@ -41,12 +42,13 @@ void Follower::handle_submit(const Submit& submit) {
     ++context_.counters.late_batches;
     const bool is_near_miss = *submit.deadline > context_.get_cluster_time() - kMaxMargin;
     has_near_miss_ |= is_near_miss;
-    if (is_near_miss || awaited_restamp_) {
+    if (is_near_miss || awaited_restamps_.size() == kMaxAwaitedRestamps) {
       needs_sync_ = true;
     } else {
-      awaited_restamp_ = {id,
-                          context_.now.monotonic +
-                              context_.peers[context_.get_leader()].round_trip.get_high_quantile()};
+      // In the sender's zone, the announcement follows the batch by a whole round trip.
+      const Duration timeout =
+          context_.peers[context_.get_leader()].round_trip.get_high_quantile() * 3 / 2;
+      awaited_restamps_.emplace_back(id, context_.now.monotonic + timeout);
     }
   }
   context_.late_buffer.add(batch, context_.now.monotonic);
@@ -54,7 +56,8 @@ void Follower::handle_submit(const Submit& submit) {
 
 void Follower::handle_restamp(const Restamp& restamp) {
   if (is_lagging()) return;
-  if (awaited_restamp_ && awaited_restamp_->first == restamp.key.batch_id) awaited_restamp_.reset();
+  std::erase_if(awaited_restamps_,
+                [&](const auto& entry) { return entry.first == restamp.key.batch_id; });
   const BatchPointer batch = context_.pool->find(restamp.key.batch_id);
   if (batch && batch->key == restamp.key) return;
   const bool was_accepted = batch && batch->key && batch->key->view == context_.get_view();
@@ -134,8 +137,8 @@ void Follower::poll() {
                      std::min(*deadline - cluster_now, context_.options.get_max_release_delay()));
   }
 
-  if (awaited_restamp_ && context_.is_due(awaited_restamp_->second)) {
-    awaited_restamp_.reset();
+  if (!awaited_restamps_.empty() && context_.is_due(awaited_restamps_.front().second)) {
+    awaited_restamps_.clear();
     needs_sync_ = true;
   }
 

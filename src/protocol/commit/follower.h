@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "protocol/commit/responder.h"
 #include "protocol/commit/voter.h"
@@ -62,8 +63,9 @@ class Follower {
   std::optional<std::pair<ClusterTime, MonotonicTime>> leader_time_;
   bool needs_sync_ = false;
   bool has_near_miss_ = false;
-  // A late batch that the leader has probably restamped, and how long to wait for the announcement.
-  std::optional<std::pair<BatchId, MonotonicTime>> awaited_restamp_;
+  // Late batches that the leader has probably restamped, and how long to wait for each
+  // announcement.
+  std::vector<std::pair<BatchId, MonotonicTime>> awaited_restamps_;
   LogIndex reported_sync_point_;
   // These responders need acknowledgements through the index at once.
   ReplicaMask ack_destinations_ = 0;

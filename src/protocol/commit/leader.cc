@@ -293,7 +293,9 @@ void Leader::tick() {
 
   std::vector<Duration> delays{0ns};
   for_each_replica(followers, [&](ReplicaIndex replica) {
-    delays.push_back(context_.peers[replica].round_trip.get_median() / 2);
+    // An announcement that arrives after its deadline invalidates the follower's hash too.
+    const DelayEstimator& round_trip = context_.peers[replica].round_trip;
+    delays.push_back(std::min(round_trip.get_high_quantile() / 2, round_trip.get_median()));
   });
   std::ranges::sort(delays);
   const size_t quorum = std::min<size_t>(delays.size(), context_.quorums.get_fast_quorum());

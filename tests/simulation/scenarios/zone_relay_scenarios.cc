@@ -11,7 +11,7 @@ class ZoneRelayScenario : public Scenario {
  protected:
   static constexpr Duration kZoneDelay = 500us;
 
-  void start_relays() {
+  void start_relays(uint32_t client_count = 12) {
     options_.network = {.delay = 10us, .zone_delay = kZoneDelay, .jitter = 3us};
     options_.replica.durability = Durability::kMemory;
     options_.replica.protocol.ordering = Ordering::kDeadline;
@@ -22,7 +22,7 @@ class ZoneRelayScenario : public Scenario {
     start_cluster();
     get_network().add_observer(std::bind_front(&ZoneRelayScenario::record_route, this));
     world_.run_for(600ms);
-    start_load_without_log_reads(12);
+    start_load_without_log_reads(client_count);
     world_.run_for(200ms);
   }
 
@@ -169,6 +169,27 @@ TEST_P(ZoneRelayScenario, RelayAnswersNothingThatOnlyItAndTheLeaderHold) {
   world_.run_for(2ms);
   get_network().remove_rule(loss);
   EXPECT_EQ(call_command(1, {"LEDGER.BALANCE", "alice"}).balance, 20);
+}
+
+TEST_P(ZoneRelayScenario, OverlappingLateGroupsMakeAFollowerRequestFewSyncs) {
+  start_relays(48);
+  get_network().add_rule({.sources = get_replica_mask(1),
+                          .types = kMessageTypes<Submit>,
+                          .action = LinkRule::Action::kDelay,
+                          .delay = 2ms,
+                          .predicate = [](const Message& message) {
+                            return std::get<Submit>(message).sequence % 12 < 4;
+                          }});
+  const auto restamp_count = std::make_shared<int>();
+  const auto request_count = std::make_shared<int>();
+  get_network().add_observer([=](HostIndex source, HostMask, const Message& message) {
+    if (std::holds_alternative<Restamp>(message)) ++*restamp_count;
+    if (const auto* ack = std::get_if<SyncAck>(&message); ack && source == 2 && ack->needs_sync)
+      ++*request_count;
+  });
+  world_.run_for(200ms);
+  EXPECT_GT(*restamp_count, 50);
+  EXPECT_LT(*request_count, *restamp_count / 5);
 }
 
 TEST(BatchGroupTest, OmitsOnlyTheResultsThatAreTooLargeForOneMessage) {
