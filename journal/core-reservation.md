@@ -108,3 +108,27 @@ which the generator fell behind.
 **A passive follower still polls.** In `customer` only one follower is passive, and its loop is 30 to 90% busy, since it is often made
 active. A sleeping one would keep its reservation, so we expect no core from it. Our one attempt never detected passivity, and
 measured nothing.
+
+## A pool that follows the load
+
+Members took the core of their index. With uneven proxies, the busiest of 9, 10 or 11 cores had 15, 8 or 15% more than the mean load,
+so an eleventh core gained nothing. And a client that reserves no cores shared five with all background work, while proxies polled on 18.
+
+| Option | Verdict |
+|---|---|
+| Sleeping proxies, placed by the kernel | Two wake-ups a command, of 17 us each for the sender. Not built again. |
+| Each member moves when it sees a better core | Four equal members a core need swaps, and half a swap overloads a core until the partner follows. Not built. |
+| A table in shared memory | It outlives the cluster, and ignores network namespaces. Not built. |
+| A starved process holds a name, for which the pool gives up a core (97cfd5d3) | It sees no other program's threads. Replaced, without a measurement of its own. |
+| Members publish their loads as names, and all compute one plan at the same instant | Chosen. The idle time of the shared cores sets the pool's size. |
+
+With it, a member that backs off sleeps on its own core, and a passive follower reserves none. Under an external load generator
+without reserved cores, `disk`, 300,000 commands/s, three runs of five measured seconds each:
+
+| | p50 of a second, us | p99 of a second, ms |
+|---|---|---|
+| By index, a fixed size, a passive follower that polls | 2,242 to 3,958 | 14 to 28 |
+| Chosen | 1,173 to 1,914 | 2.4 to 17 |
+
+Those three changes were not separated there. Under `cidrel bench`, whose workers reserve cores, none of them moved the
+[median](median.md).

@@ -39,8 +39,32 @@ thread takes lengthens the proxies' queues. Leaving three cores for background w
 in both runs. The latency cost of `copy_within_zones` is within the noise of the p50; its replication stage was 22 and
 226 us longer.
 
-Wrong guess: that missed deadlines would cost latency. Those runs were faster. We suspect a hold or a batch spacing that is
-too long otherwise, and have not verified it.
+## Why relays are slower than in the floor
+
+Later runs drew their settings anew each second ([median.md](median.md)). p50 in us, `memory`, three runs:
+
+| Setting | Cores for the proxies | `customer` | `late-batches` |
+|---|---|---|---|
+| Forwarding | | 970; 942; 922 | |
+| Relays, three I/O threads for the leader | 7 | 1,694; 1,539; 1,095 | 2,081; 2,933; 1,468 |
+| Relays, none for the leader (chosen on a shared host) | 9 or 10 | 1,123; 1,064; 943 | 1,166; 1,336; 1,229 |
+| The same, a hold of 260 us, groups 100 us apart | 9 or 10 | 1,144; 1,109; 994 | |
+
+So most of the loss was cores: a leader with a third of the packets kept the threads that forwarding needs. The rest is the hold. It must
+cover the 90th percentile of a busy loop's delay, about 300 us, where the floor's idle loops need 230 and forwarding pays only the
+median. 95 to 97% of the commits were fast. Relays remain 2 to 16% slower, so forwarding stays the default. We did not repeat the
+comparison with a zone down.
+
+Wrong guess: that the hold was too long. At 260 us, so many groups missed that the margin rose to its limit. The earlier
+gain from missed deadlines did not recur.
+
+## Late groups
+
+`late-batches` took 1.04 to 1.30 times the relays' median, and 1.2 to 1.4 times that of forwarding. The leader's loop, datagrams and
+execution took 1.88 to 1.95 cores, against 1.74 to 1.77. At 1,500 late groups a second, a follower often has two that await their
+restamps, and the second made it request prompt syncs for all. It now awaits up to 16. In a simulation with runs of late groups, one
+follower's requests fell from 208 and 148 to 0. It also waits half a round trip longer, and the leader's restamps allow for the 90th
+percentile of the round trip instead of its median. The effect of these three changes on the latency was not measured.
 
 ## Encryption
 
