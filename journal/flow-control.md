@@ -83,6 +83,22 @@ A queue of up to 100 ms can therefore stand in the replicas, which is below the 
 take 1.5 s to find that its reductions are useless: one that has found it raises the cluster's rate, which the others take
 for the cause of their latency.
 
+## Long paths
+
+An independent check found that jitter on a long path collapsed the window. Reordering is reported as loss, smaller batches
+are reordered more, and each overtaken segment of a pipeline costs another round trip. The window now has a minimum of 4 KB
+for each millisecond by which the least round trip exceeds 25 ms. Below that, a switch's full queue could pass for
+distance. Seconds for a pipeline of 300 writes after 5 s of them, one run each:
+
+| Delay, jitter and loss of every link | The three limiters | Without the minimum | With it |
+|---|---|---|---|
+| 30 ms, 20 ms, 0% | 0.23 | 2.22 | 0.20 |
+| 30 ms, 2 ms, 5% | 0.37 | 1.68 | 0.20 |
+| 150 ms, 20 ms, 0% | 0.53 | 1.10 | 0.59 |
+| 1 ms, 0.2 ms, 20% (median) | 0.055 | 0.21 | 0.21 |
+
+The last row is a cost of the design: such a loss cannot be told from a congested link, so the window falls to one datagram.
+
 ## Failures
 
 - Raising the target delay after one ineffective reduction let the proxies raise each other's targets, from 20 to 120 ms.

@@ -29,6 +29,10 @@ constexpr Duration kMaxUpdateInterval = 10ms;
 constexpr uint64_t kDatagramPayloadBytes = 1 << 10;
 constexpr uint64_t kMaxBatchBytes = 128 << 10;
 constexpr uint64_t kBatchesPerWindow = 4;
+// A long path needs large batches, and its jitter looks like loss. So the window has a minimum that
+// grows with the round trip, beyond one that the queue of a switch can explain.
+constexpr Duration kMaxQueueRoundTrip = 25ms;
+constexpr Duration kRoundTripPerMinWindowByte = 250ns;
 // Each reduction for latency adds this, so that the proxies' windows converge.
 constexpr uint64_t kWindowIncrementBytes = 4 << 10;
 // A latency that outlasts this many reductions is that of the proxy's own link or processor.
@@ -87,6 +91,12 @@ void FlowController::update_state(MonotonicTime now, const Demand& demand, const
   pending_bytes_ = load.pending_bytes;
   known_position_ = demand.known_position;
   queueing_delay_ = load.queueing_delay;
+  const uint64_t path_bytes = std::min<uint64_t>(
+      {static_cast<uint64_t>(std::max(load.min_round_trip - kMaxQueueRoundTrip, 0ns) /
+                             kRoundTripPerMinWindowByte),
+       kMaxBatchBytes, max_window_bytes_});
+  window_bytes_ = std::max(window_bytes_, path_bytes);
+  max_batch_bytes_ = std::max(max_batch_bytes_, path_bytes / kBatchesPerWindow);
   block_cause_.reset();
   if (demand.has_ready_commands && !load.has_leader) {
     block_cause_ = BlockCause::kNoLeader;

@@ -26,6 +26,10 @@ class QueueingEstimator {
   }
 
   Duration get_delay() const { return delay_; }
+  // 0 before the first sample.
+  Duration get_min_round_trip() const {
+    return minimum_ == Duration::max() ? 0ns : std::min(minimum_, previous_minimum_);
+  }
 
  private:
   // A path that has become longer looks like a queue for up to twice this long.

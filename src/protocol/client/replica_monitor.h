@@ -54,6 +54,9 @@ class ReplicaMonitor {
   Duration get_queueing_delay(ReplicaIndex replica) const {
     return replicas_[replica].queueing.get_delay();
   }
+  Duration get_min_round_trip(ReplicaIndex replica) const {
+    return replicas_[replica].queueing.get_min_round_trip();
+  }
   // The replica that should answer forwarded batches: the leader, unless a follower is much nearer.
   ReplicaIndex choose_responder(MonotonicTime now, ReplicaIndex leader) const;
   // The nearest replica that can relay batches, and a follower if one is about as near.

@@ -56,8 +56,9 @@ bool Submitter::has_leader() const {
 }
 
 SubmitLoad Submitter::get_load() const {
-  return {has_leader(), pending_bytes_, pending_.size(),
-          monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())), last_submit_time_};
+  return {has_leader(),      pending_bytes_,
+          pending_.size(),   monitor_.get_queueing_delay(grouping_replica_.value_or(get_leader())),
+          last_submit_time_, monitor_.get_min_round_trip(get_leader())};
 }
 
 uint64_t Submitter::submit(ClockReading now, ByteView payload) {

@@ -35,6 +35,7 @@ struct SubmitLoad {
   uint64_t pending_count = 0;
   Duration queueing_delay{};  // On the path to the leader.
   MonotonicTime last_submit_time;
+  Duration min_round_trip{};  // To the leader, in the last 1 to 2 s.
 };
 
 // The proxy's half of the protocol: a deterministic state machine with no system call, thread or

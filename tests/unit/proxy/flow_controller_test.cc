@@ -91,6 +91,15 @@ TEST_F(FlowControllerTest, OnlyHeavyLossReducesTheWindowAndTheBatchesToOneDatagr
   EXPECT_EQ(flow_.get_target_batch_bytes(), 1024u);
 }
 
+TEST_F(FlowControllerTest, LongPathKeepsALargeWindowThroughLosses) {
+  for (int count = 0; count < 500; ++count) flow_.record_loss(now_, now_, 1000);
+  flow_.update_state(now_, {}, {.min_round_trip = 20ms});
+  EXPECT_EQ(flow_.get_window_bytes(), 1024u);
+  flow_.update_state(now_, {}, {.min_round_trip = 60ms});
+  EXPECT_EQ(flow_.get_window_bytes(), 128u << 10);
+  EXPECT_EQ(flow_.get_target_batch_bytes(), 32u << 10);
+}
+
 TEST_F(FlowControllerTest, OverloadBeginsWithAQueueThatDoesNotShrinkAndEndsWithTheRefusals) {
   for (uint64_t count = 2000; count > 0; count -= 100) add_queue_sample(1s, count);
   EXPECT_FALSE(flow_.is_overloaded());
