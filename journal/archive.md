@@ -137,3 +137,18 @@ and download the object if there is none. A unit test shows at most two download
 
 Conversions shared the thread that trims, at a share of the disk that was fixed when each began. That may be why trimming once stopped
 for 20 s without an archive; it was found by reading, and not reproduced. They now have their own thread.
+
+## A replacement skips archived entries
+
+A replacement copied all that its peers' disks held, which takes an estimated 13 hours for a day's history. It now asks one peer through
+which position that peer has verified the archive, lists those objects itself, and trims them without a copy.
+
+| Option | Why not |
+|---|---|
+| Trust the listing alone | An object may have been uploaded, and never read back |
+| Download each object, as a trim does | That is the same 5 TB |
+| Skip without a retention limit too | Such a replica promises to delete nothing |
+| Skip with `log.archive_expires` too | Once every disk is replaced, an entry could expire within the limit |
+
+The cost: if all disks are replaced in turn, the skipped objects never get their second verification. The time for a day's history is
+not measured; the listing needs about 6,000 requests.

@@ -46,8 +46,25 @@ afterwards. The tables do not include that second step.
 So **a growing log misses the target of 85 MB/s.** The second run had a p50 of 795 us and a p99 of 5.8 ms. The first was overloaded,
 on a busier machine, so the latencies cannot be compared. `customer` was not measured.
 
+## On a quiet host
+
+Three runs each. The first column is a build that copies the history, and also has another admission control.
+
+| | Copying | References |
+|---|---|---|
+| `customer`, p50 / p99 in us | 4,162 / 45,613 (with steal time); 1,819 / 3,703; 1,917 / 4,391 | 3,768 / 24,904 (with steal time); 2,048 / 9,830; 1,819 / 12,714 |
+| `stranded-leader`, p50 | 1.6 s; 6.5 ms; 4.1 ms | 11.4; 4.3; 3.6 ms |
+| The same, execution blocked by the history | 6 to 15 s | 0 |
+
+So references end the stalls, but **did not lower the median, and tripled the p99.** In that build the history writer always had the
+CPU priority of execution, and it encodes a whole segment in one burst. That is the suspected cause, which is not confirmed. It now has
+a low priority until half of its buffer is used, and then continues on a second thread. The other suspect is prefilling;
+`log.retention_bytes` removes it, and `log.always_compress` removes both.
+
 ## Wrong guesses
 
 - That prefilling delays flushes through a shared inode block: 449 us with adjacent inodes, 448 with distant ones.
 - That a plain write linked to `fdatasync` of a clean file would gain the inode write: 373 us against 292.
 - That any backlog should suspend prefilling. The scenario of a disk that is limited by its latency then failed.
+- That a fixed flush size of 128 KiB marks a disk without spare bandwidth. With smaller flush limits it never did, and slow followers
+  lost a quarter of their disks' time. The threshold is now halfway between the smallest and the largest flush.
