@@ -101,11 +101,15 @@ def send_pipelined_credits(cluster, count):
     pipeline.execute()
 
 
-def create_source_without_manifests(start_cluster, *options, later_option=None):
-    """Returns a stopped cluster whose write-ahead log is trimmed, and its entries."""
-    # Reference segments would retain the write-ahead log.
+def create_source_without_manifests(start_cluster, *options, later_option=None,
+                                    uses_references=False):
+    """Returns a stopped cluster whose write-ahead log is trimmed, and its entries.
+
+    Reference segments retain the trimmed segments, as sealed ones.
+    """
     source = start_cluster(*SINGLE_NODE, "--set", "storage.checkpoint_interval_bytes=4000000",
-                           "--set", "log.always_compress=true", *options)
+                           f"--set=log.always_compress={str(not uses_references).lower()}",
+                           *options)
     directory = source.get_data_directory("replica-0")
     first_segment = min(directory.glob("wal/segment-*"))
     send_credits(source, 1, 10)
@@ -115,6 +119,8 @@ def create_source_without_manifests(start_cluster, *options, later_option=None):
 
     def is_log_trimmed_after_writes():
         append_large_entries(source, 50)
+        if uses_references:
+            return not first_segment.exists() and any(directory.glob("history/*.references"))
         return not any(directory.glob(f"wal/{first_segment.name}*"))
 
     wait_until(is_log_trimmed_after_writes)
@@ -148,6 +154,11 @@ def test_restore_without_manifests_reads_a_trimmed_log(start_cluster, window):
         path.unlink()
     restore_unconfirmed(create_target(start_cluster, source), "--from", directory,
                         "--position", len(entries))
+
+
+def test_restore_without_manifests_reads_reference_segments(start_cluster):
+    source, entries = create_source_without_manifests(start_cluster, uses_references=True)
+    check_restored_entries(start_cluster, source, entries)
 
 
 def test_restore_without_manifests_offers_the_writes_after_a_changed_window(start_cluster):
