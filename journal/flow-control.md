@@ -99,6 +99,21 @@ distance. Seconds for a pipeline of 300 writes after 5 s of them, one run each:
 
 The last row is a cost of the design: such a loss cannot be told from a congested link, so the window falls to one datagram.
 
+## On real processes
+
+Single runs on one machine whose 32 cores had a load average of 60 to 130, so they show recovery and not speed.
+
+| Load | Result |
+|---|---|
+| `overload` | 268,000 commands/s committed at twice a measured capacity of 242,000. The generator fell behind, so the run is invalid, and the median did not return to its earlier value |
+| A stranded leader and two failovers, at 30% of the peak | The median of new commands was 45 ms in the first whole second after the partition, and 11 to 29 ms before it |
+| Large commands, early retries and four faults, at 25% of their rate | Median 4.3 ms, p99 28 ms, no error |
+| A leader whose link carries 70% of the load | 2 to 4.5% of the commands fail. At a load average of 200, before the rule for fluctuating latency, 31% did |
+| 300 idle proxies | 2.6% of a core in each replica, and 0.1% in each proxy |
+
+A noisy backlog often shrinks between two samples, so a proxy of the first run took 3 s instead of 400 ms to begin refusing.
+The least backlog of a sample may be a better signal. It was not tried.
+
 ## Failures
 
 - Raising the target delay after one ineffective reduction let the proxies raise each other's targets, from 20 to 120 ms.
