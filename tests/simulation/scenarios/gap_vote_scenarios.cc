@@ -143,7 +143,7 @@ TEST_P(GapVoteScenario, RebootedReplicaDoesNotVote) {
 }
 
 // Replica 1 has acknowledged the anchor, and never learned of its commit.
-TEST_P(GapVoteScenario, GapIsFilledByAHolderThatMissedTheCommit) {
+TEST_P(GapVoteScenario, ViewChangeWaitsUntilAHolderThatMissedTheCommitFillsTheGap) {
   options_.replica_count = 3;
   options_.replica.protocol.ordering = Ordering::kLeader;
   start_cluster();
@@ -153,8 +153,11 @@ TEST_P(GapVoteScenario, GapIsFilledByAHolderThatMissedTheCommit) {
   ASSERT_LT(get_replica(1).get_status().commit_point, anchor_index);
   const RuleId rule = commit_after_gap();
   get_replica(0).wipe_disk();
-  get_network().remove_rule(rule);
   get_replica(1).start();
+  // Neither contiguous log has the last five credits.
+  world_.run_for(1s);
+  ASSERT_EQ(cluster_->find_leader(), nullptr);
+  get_network().remove_rule(rule);
   wait_until("the end of the gap", [&] { return !has_gap(2); });
   EXPECT_EQ(call_command(0, {"LEDGER.BALANCE", "alice"}).balance, 1005);
 }
