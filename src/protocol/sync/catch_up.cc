@@ -103,6 +103,9 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     start_time_ = progress_time_ = context_.now.monotonic;
     start_bytes_ = context_.counters.streamed_bytes;
   }
+  if (!page_barrier_) page_barrier_ = context_.wal.get_last_sequence();
+  const bool is_awaited = are_own_records_awaited();
+  context_.wal.set_bulk_mode(!is_learner && !is_awaited);
   context_.is_streaming = context_.now.monotonic < progress_time_ + kMaxPageInterval;
   const LogIndex end_index = choose_end_index(is_required);
   const bool is_stuck = stream_->is_unavailable();
@@ -130,7 +133,21 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
   }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);
+  if (is_awaited && context_.wal.get_durable_sequence() < *page_barrier_) return std::nullopt;
   return context_.admission.can_store_ordered_entry() ? take_next_page() : std::nullopt;
+}
+
+// A log for a view change and an acknowledgement after a gap wait for the pages before them, and
+// each page starts the former wait over. So only one page at a time may then be in the write
+// buffer.
+bool CatchUp::are_own_records_awaited() const {
+  if (context_.state != ReplicaState::kViewChange && context_.state != ReplicaState::kNormal)
+    return false;
+  const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
+  const bool has_view_started = leader.is_leading && leader.view == context_.get_view();
+  const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor();
+  return anchor ? has_view_started && anchor->view == context_.get_view()
+                : context_.state == ReplicaState::kViewChange && !has_view_started;
 }
 
 std::optional<LogPage> CatchUp::take_next_page() {
@@ -147,6 +164,7 @@ std::optional<LogPage> CatchUp::take_next_page() {
   if (has_contradiction_) return std::nullopt;
   CIDREL_PROBE("protocol.log_page_streamed");
   progress_time_ = context_.now.monotonic;
+  page_barrier_.reset();
   context_.counters.streamed_bytes += page->entries.size();
   return page;
 }

@@ -38,6 +38,7 @@ class CatchUp {
  private:
   void track_transfer_progress();
   LogIndex choose_end_index(bool is_required);
+  bool are_own_records_awaited() const;
   std::optional<LogPage> take_next_page();
 
   ReplicaContext& context_;
@@ -51,6 +52,8 @@ class CatchUp {
   MonotonicTime one_way_exclusion_end_time_;
   MonotonicTime next_request_time_ = MonotonicTime::min();
   MonotonicTime subscription_time_ = kNever;  // Since then the replica buffers new batches.
+  // The last record of the newest page. It is empty until the poll after that page.
+  std::optional<WalSequence> page_barrier_;
   uint64_t start_bytes_ = 0;
   uint64_t transferred_bytes_ = 0;  // At the last poll.
   bool has_contradiction_ = false;

@@ -374,6 +374,28 @@ TEST_P(LogStreamScenario, FailoverWhileAZoneCatchesUpIsPrompt) {
   EXPECT_EQ(read_balance(), 5);
 }
 
+// The pages arrive faster than the disks take them, so the write buffers never become empty.
+TEST_P(LogStreamScenario, FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit) {
+  start_cluster_for_appends();
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).crash();
+  append_entries_for(6s);
+  for (const ReplicaIndex index : {3, 4}) {
+    get_replica(index).start();
+    get_replica(index).get_disk().set_write_time_per_byte(150ns);
+  }
+  append_entries_for(100ms);
+  get_replica(0).crash();
+  MonotonicTime start_time = world_.get_time();
+  commit_credits(0, "alice", 1);
+  EXPECT_LT(world_.get_time() - start_time, 200ms);
+  // No commit waits for a full write buffer, which takes 80 ms.
+  start_time = world_.get_time();
+  commit_credits(0, "alice", 10);
+  EXPECT_LT(world_.get_time() - start_time, 400ms);
+  EXPECT_TRUE(has_gap(3) || has_gap(4));
+  for (const ReplicaIndex index : {3, 4}) get_replica(index).get_disk().set_write_time_per_byte({});
+}
+
 TEST_P(LogStreamScenario, LongGapIsStreamedWhileItIsStillInTheLeadersMemory) {
   start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
