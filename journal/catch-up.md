@@ -49,3 +49,24 @@ index, and the history of the gap as well. It can gain at most the ratio of the 
 
 **Readiness** promises a lag below one second. A follower compared itself with the leader's stored index, which trails the
 commit point by up to 40 ms, so a stalled follower stayed `ready` for that much longer. It now uses the leader's final index too.
+
+## A catch-up must not stop the majority
+
+**Problem.** On a quiet host with one disk for five replicas, `zone-return` and `stranded-leader` collapsed in three runs of three
+at ede7fa40. A replica's execution waited 4.5 to 14 s for its history writer, and the leader was throttled for 10 to 19 s of 40.
+
+**Roofline.** The five logs and histories take 640 MB/s of about 1,000. Two catch-ups add their sources' reads, their own pages, a
+second read for execution and their histories, and had the highest priority after the log. The history writer, with one request at
+a time, lost.
+
+| Option | Result |
+|---|---|
+| Pace the leader at its best follower's measured rate | Not built. The throttle is a window, so it already follows that rate; 2 MB/s is only its floor. The follower's rate was the problem |
+| Limit a catch-up to a multiple of the log's rate | Not built. Any multiple is too much for a shared disk and too little for an own one |
+| A source gives a catch-up 1/16 of its disk while its own history is two segments behind | Chosen. It acts a second before execution blocks |
+| The lagging replica pauses while the leader or every current follower has 2 MiB to execute | Chosen. It also covers that replica's own writes and processor time on shared hardware. It needs no test of whether commits wait for it, since those backlogs then end |
+
+**A view change waited for the whole fetch.** On a busy host, two candidates in turn got no log from the two lagging replicas for
+2.2 s. A log is sent once it is durable, each page started that wait over, and a disk-bound fetch never emptied the write buffer. The
+simulator's disks had been faster than its fetches. Acknowledgements after a gap waited behind the same 32 MiB. Now only one page
+is in the buffer while either is awaited (`FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit`, 1.66 s before).

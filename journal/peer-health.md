@@ -42,3 +42,17 @@ and 3 s of 30% loss. With 4 ms of jitter, 10% loss and a random pause of up to 5
 A restarted replica needed direct answers from f peers, so a majority whose followers reached only the leader stopped at a
 restart. Heartbeats already pass on every replica's marks and incarnations. Only freshness was missing, so a peer now names
 the replicas that have echoed a heartbeat which it sent after it first heard the new process.
+
+## Saturation is no fault of the leader
+
+Under overload one kill caused 2 to 4 view changes, and a run under ThreadSanitizer had 7 without a fault. Two rules allowed that:
+
+- A leader with 8 MiB more to execute than a follower handed over after 200 ms, without any memory. A saturated leader always has,
+  since it also encodes the results. That backlog is now part of the service delay, and the quick rule remains only for the entries of
+  earlier views.
+- Each successor looked better than any leader, so the role visited every replica. A leader that has been slow from its start, by
+  about its predecessor's delay, now stays for 30 s, doubling. If every leader reaches its quota, the role moves once instead of four
+  times. The price is that wait if two leaders in succession really are bad (`TwoLeadersWithACpuQuotaKeepTheRoleOnlyForAWhile`).
+
+A leader without a majority suspects itself. A lagging replica that restored the majority read that as a resignation and won the
+election, so commits waited 0.3 to 1.3 s for its fetch. It now gives that leader a round trip to resume.

@@ -81,7 +81,7 @@ void LogExecutor::collect_results(bool is_leading) {
 bool LogExecutor::submit_stored_entries() {
   for (LogIndex index = pipeline_.get_submitted_index() + 1; index <= context_.log.get_base_index();
        ++index) {
-    if (!pipeline_.has_capacity()) return false;
+    if (!pipeline_.has_capacity() || should_yield_to_majority(context_)) return false;
     if (!stored_reader_ || stored_reader_->get_next_index() != index) {
       stored_reader_.emplace(context_, index);
     }

@@ -2,6 +2,7 @@
 
 #include "base/coverage.h"
 #include "base/logging.h"
+#include "protocol/tracker/lag_tracker.h"
 
 namespace cidrel {
 namespace {
@@ -98,14 +99,13 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
               commit_point, find_stored_end());
     stream_.emplace(context_, commit_point + 1);
+    context_.wal.set_bulk_mode(!is_learner);
     log_id_ = context_.get_log_id();
     start_index_ = commit_point;
     start_time_ = progress_time_ = context_.now.monotonic;
     start_bytes_ = context_.counters.streamed_bytes;
   }
   if (!page_barrier_) page_barrier_ = context_.wal.get_last_sequence();
-  const bool is_awaited = are_own_records_awaited();
-  context_.wal.set_bulk_mode(!is_learner && !is_awaited);
   context_.is_streaming = context_.now.monotonic < progress_time_ + kMaxPageInterval;
   const LogIndex end_index = choose_end_index(is_required);
   const bool is_stuck = stream_->is_unavailable();
@@ -133,7 +133,9 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
   }
   if (is_empty) return std::nullopt;
   stream_->poll(end_index);
-  if (is_awaited && context_.wal.get_durable_sequence() < *page_barrier_) return std::nullopt;
+  if (are_own_records_awaited() && context_.wal.get_durable_sequence() < *page_barrier_)
+    return std::nullopt;
+  if (should_yield_to_majority(context_)) return std::nullopt;
   return context_.admission.can_store_ordered_entry() ? take_next_page() : std::nullopt;
 }
 

@@ -11,6 +11,10 @@ constexpr Duration kMaxRoundTripAllowance = 1s;
 constexpr Duration kSampleInterval = 20ms;
 // 2 MB/s, which is far below the rate at which a follower executes.
 constexpr Duration kThrottledTimePerByte = 500ns;
+// A catch-up yields long before the leader is throttled. It still runs for a tenth of each period,
+// since the majority may be overloaded by itself.
+constexpr Duration kMaxMajorityBacklog = kMaxTakeoverBacklog / 4;
+constexpr Duration kYieldPeriod = 1s;
 // For a log without any entry in memory.
 constexpr uint64_t kAssumedEntryBytes = 4 << 10;
 
@@ -44,6 +48,24 @@ Duration estimate_extra_backlog(Position position, const ExecutionProgress& exec
                               execution.unexecuted_bytes > other.unexecuted_bytes;
   return estimate_backlog(has_more_bytes ? execution.unexecuted_bytes - other.unexecuted_bytes : 0,
                           std::max(other_position, position) - position);
+}
+
+bool should_yield_to_majority(const ReplicaContext& context) {
+  const MonotonicTime now = context.now.monotonic;
+  if (context.state != ReplicaState::kNormal || context.get_leader() == context.self ||
+      context.gap_suffix.get_anchor() ||
+      now.time_since_epoch() % kYieldPeriod < kYieldPeriod / 10) {
+    return false;
+  }
+  const ReplicaMask current_peers = context.peers.select([&](const Peer& peer) {
+    return peer.is_voting(now, context.get_view()) && !peer.heartbeat.is_lagging;
+  });
+  const ReplicaMask backlogged_peers = context.peers.select([](const Peer& peer) {
+    return estimate_backlog(peer.heartbeat.execution.unexecuted_bytes, 0) > kMaxMajorityBacklog;
+  });
+  const ReplicaMask leader = get_mask(context.get_leader()) & current_peers;
+  return leader != 0 && count_replicas(current_peers) >= context.quorums.get_majority() &&
+         ((leader & backlogged_peers) != 0 || (current_peers & ~leader & ~backlogged_peers) == 0);
 }
 
 void LagTracker::add_sample(const Sample& sample) {

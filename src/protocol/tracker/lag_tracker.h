@@ -19,6 +19,11 @@ uint64_t estimate_range_bytes(const ReplicaLog& log, LogIndex previous_index, Lo
 Duration estimate_extra_backlog(Position position, const ExecutionProgress& execution,
                                 Position other_position, const ExecutionProgress& other);
 
+// Whether this lagging follower should pause its fetch and the execution of its backlog, because
+// the leader or its best successor falls behind. A catch-up reads their disks, and may share their
+// hardware. If commits need this replica, their backlogs end, and so does the pause.
+bool should_yield_to_majority(const ReplicaContext& context);
+
 // Tracks how far the replicas trail the log, and applies the only rule that delays commits for
 // them: some follower must always be able to take over. See journal/catch-up.md.
 //
