@@ -143,13 +143,19 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
 // each page starts the former wait over. So only one page at a time may then be in the write
 // buffer.
 bool CatchUp::are_own_records_awaited() const {
-  if (context_.state != ReplicaState::kViewChange && context_.state != ReplicaState::kNormal)
-    return false;
+  const View view = context_.get_view();
   const Heartbeat& leader = context_.peers[context_.get_leader()].heartbeat;
-  const bool has_view_started = leader.is_leading && leader.view == context_.get_view();
-  const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor();
-  return anchor ? has_view_started && anchor->view == context_.get_view()
-                : context_.state == ReplicaState::kViewChange && !has_view_started;
+  const bool has_view_started = leader.is_leading && leader.view == view;
+  if (const std::optional<GapAnchor>& anchor = context_.gap_suffix.get_anchor())
+    return has_view_started && anchor->view == view;
+  if (context_.state != ReplicaState::kViewChange) return false;
+  if (!has_view_started) return true;
+  // The new view may need a vote after the gap next.
+  const ReplicaMask voters = context_.peers.select([&](const Peer& peer) {
+    return peer.is_voting(context_.now.monotonic, view) && !peer.heartbeat.is_lagging;
+  });
+  return count_replicas(voters) < context_.quorums.get_majority() &&
+         context_.get_disk_state() == DiskState::kConfirmed;
 }
 
 std::optional<LogPage> CatchUp::take_next_page() {

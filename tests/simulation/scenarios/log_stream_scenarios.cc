@@ -397,20 +397,20 @@ TEST_P(LogStreamScenario, FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit) {
 }
 
 TEST_P(LogStreamScenario, CatchUpYieldsWhileTheMajorityHasAnExecutionBacklog) {
-  start_cluster_for_appends();
+  start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
-  append_entries_for(4s);
+  append_entries_for(6s);
   const LogIndex missed_index = get_log(0).get_commit_point();
   for (const ReplicaIndex index : {1, 2, 3})
     get_replica(index).delay_storage_queue(ReplicaHost::kRequests, 10s);
-  append_entries_for(400ms);
+  append_entries_for(600ms);
   get_replica(4).start();
   get_replica(4).get_disk().set_write_time_per_byte(150ns);
   append_entries_for(1s);
   EXPECT_GT(get_log(4).get_commit_point().value, 0);
   EXPECT_LT(get_log(4).get_commit_point().value, missed_index.value / 2);
   get_replica(1).repair_hardware();
-  append_entries_for(1s);
+  append_entries_for(1500ms);
   EXPECT_GT(get_log(4).get_commit_point().value, missed_index.value);
   get_replica(4).get_disk().set_write_time_per_byte({});
 }
