@@ -397,21 +397,29 @@ TEST_P(LogStreamScenario, FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit) {
 }
 
 TEST_P(LogStreamScenario, CatchUpYieldsWhileTheMajorityHasAnExecutionBacklog) {
+  // Returns the longest time of 1.1 s without a page.
+  const auto measure_longest_pause = [&] {
+    Duration pause{};
+    Duration longest_pause{};
+    for (int step = 0; step < 110; ++step) {
+      const LogIndex commit_point = get_log(4).get_commit_point();
+      append_entries_for(10ms);
+      pause = get_log(4).get_commit_point() == commit_point ? pause + 10ms : 0ns;
+      longest_pause = std::max(longest_pause, pause);
+    }
+    return longest_pause;
+  };
   start_cluster_for_appends(8 << 20);
   get_replica(4).crash();
-  append_entries_for(6s);
-  const LogIndex missed_index = get_log(0).get_commit_point();
+  append_entries_for(5s);
   for (const ReplicaIndex index : {1, 2, 3})
     get_replica(index).delay_storage_queue(ReplicaHost::kRequests, 10s);
   append_entries_for(600ms);
   get_replica(4).start();
-  get_replica(4).get_disk().set_write_time_per_byte(150ns);
-  append_entries_for(1s);
-  EXPECT_GT(get_log(4).get_commit_point().value, 0);
-  EXPECT_LT(get_log(4).get_commit_point().value, missed_index.value / 2);
+  get_replica(4).get_disk().set_write_time_per_byte(100ns);
+  EXPECT_THAT(measure_longest_pause(), testing::AllOf(testing::Gt(450ms), testing::Lt(950ms)));
   get_replica(1).repair_hardware();
-  append_entries_for(1500ms);
-  EXPECT_GT(get_log(4).get_commit_point().value, missed_index.value);
+  EXPECT_LT(measure_longest_pause(), 450ms);
   get_replica(4).get_disk().set_write_time_per_byte({});
 }
 
