@@ -63,7 +63,7 @@ a time, lost.
 |---|---|
 | Pace the leader at its best follower's measured rate | Not built. The throttle is a window, so it already follows that rate; 2 MB/s is only its floor. The follower's rate was the problem |
 | Limit a catch-up to a multiple of the log's rate | Not built. Any multiple is too much for a shared disk and too little for an own one |
-| A source gives a catch-up 1/16 of its disk while its own history is two segments behind | Chosen. It acts a second before execution blocks |
+| A source gives a catch-up 1/16 of its disk while its own history is two segments behind | Built and removed, never measured on a real disk. With it, a simulator seed left two replacements without a finished transfer under lasting load, and a history of references no longer blocks |
 | The lagging replica pauses while the leader or every current follower has 2 MiB to execute | Chosen. It also covers that replica's own writes and processor time on shared hardware. It needs no test of whether commits wait for it, since those backlogs then end |
 
 **A view change waited for the whole fetch.** On a busy host, two candidates in turn got no log from the two lagging replicas for

@@ -41,13 +41,6 @@ constexpr Duration kQueueActivityTimeout = 2ms;
 constexpr Duration kMaxPause = 250ms;
 // A pause that ended late shortens the next ones by up to this much.
 constexpr Duration kMaxCredit = 1ms;
-constexpr double kYieldingCatchUpShare = 1.0 / 16;
-
-double find_largest_fraction(const std::vector<const IoBacklog*>& backlogs) {
-  double fraction = 0;
-  for (const IoBacklog* backlog : backlogs) fraction = std::max(fraction, backlog->get_fraction());
-  return fraction;
-}
 
 }  // namespace
 
@@ -62,18 +55,16 @@ double IoScheduler::compute_share(TaskPriority priority, MonotonicTime now) cons
   const auto index = static_cast<size_t>(priority);
   const SharePolicy& policy = kPolicies[index];
   if (now < log_lagging_until_.load() && !is_in_majority_) return policy.lagging_log_share;
-  // Commits would soon wait for that backlog, and none waits for the peer that is being served.
-  if (priority == TaskPriority::kCatchUp && is_in_majority_ &&
-      find_largest_fraction(queues_[static_cast<size_t>(TaskPriority::kCheckpoint)].backlogs) >=
-          1) {
-    return kYieldingCatchUpShare;
-  }
   const bool is_contended = now < log_active_until_.load() ||
                             std::ranges::any_of(
                                 std::span(queues_).first(index),
                                 [now](const Queue& queue) { return now < queue.active_until; });
   if (!is_contended) return policy.uncontended_share;
-  return std::pow(policy.contended_share, 1 - find_largest_fraction(queues_[index].backlogs));
+  double fraction = 0;
+  for (const IoBacklog* backlog : queues_[index].backlogs) {
+    fraction = std::max(fraction, backlog->get_fraction());
+  }
+  return std::pow(policy.contended_share, 1 - fraction);
 }
 
 Result<IoScheduler::Grant> IoScheduler::wait_for_grant(size_t byte_count) {

@@ -94,16 +94,6 @@ TEST_F(IoSchedulerTest, ALaggingLogOverridesABacklogExceptInTheCommittingMajorit
   EXPECT_EQ(measure_share(kCheckpoint), 1);
 }
 
-TEST_F(IoSchedulerTest, ACatchUpYieldsToAFullBacklogOfTheCommittingMajority) {
-  IoBacklog backlog(scheduler_, kCheckpoint);
-  backlog.set_amount(2, 2);
-  EXPECT_EQ(measure_share(kCatchUp), 1);
-  scheduler_.set_in_majority(true);
-  EXPECT_LT(measure_share(kCatchUp), 0.1);
-  backlog.set_amount(1, 2);
-  EXPECT_EQ(measure_share(kCatchUp), 1);
-}
-
 TEST_F(IoSchedulerTest, AMergeYieldsToACatchUpWhileTheLogIsIdle) {
   unflushed_bytes_.reset();
   run_request(kCatchUp, 1ms);
