@@ -99,7 +99,6 @@ std::optional<LogPage> CatchUp::poll(bool is_requested, bool is_executing_commit
     log_event(LogLevel::kInfo, "catch_up_started", "the log ends at index {} of at least {}",
               commit_point, find_stored_end());
     stream_.emplace(context_, commit_point + 1);
-    context_.wal.set_bulk_mode(!is_learner);
     log_id_ = context_.get_log_id();
     start_index_ = commit_point;
     start_time_ = progress_time_ = context_.now.monotonic;
