@@ -89,10 +89,12 @@ class LeaderBacklogScenario : public ExecutionBacklogScenario {
   const Attempt& send_burst_to_stalled_leader(Duration stall_duration) {
     stall_execution(0, stall_duration);
     const Bytes data(60'000, 'x');
-    for (int index = 0; index < 200; ++index)
+    for (int index = 0; index < 200; ++index) {
       send_command(index % 3, {"LOG.APPEND", std::to_string(++entry_count_), data});
+      world_.run_for(500us);
+    }
     const Attempt& attempt = send_command(0, {"LOG.APPEND", "last", data});
-    wait_until("a backlog", [&] { return get_replica(0).get_status().lag_commands > 180; }, 150ms);
+    wait_until("a backlog", [&] { return get_replica(0).get_status().lag_commands > 180; }, 50ms);
     return attempt;
   }
 };
