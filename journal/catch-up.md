@@ -69,4 +69,5 @@ a time, lost.
 **A view change waited for the whole fetch.** On a busy host, two candidates in turn got no log from the two lagging replicas for
 2.2 s. A log is sent once it is durable, each page started that wait over, and a disk-bound fetch never emptied the write buffer. The
 simulator's disks had been faster than its fetches. Acknowledgements after a gap waited behind the same 32 MiB. Now only one page
-is in the buffer while either is awaited (`FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit`, 1.66 s before).
+is in the buffer while either is awaited (`FailoverIsPromptWhileAZoneWritesPagesAtItsDiskLimit`, 1.66 s before and
+148 ms after, of which 80 ms drain the buffer). Neither change has been measured on a quiet host.
