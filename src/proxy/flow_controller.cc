@@ -75,11 +75,13 @@ uint64_t reduce_size(uint64_t size, uint64_t decrement, uint64_t min_size) {
 
 }  // namespace
 
-FlowController::FlowController(uint64_t max_window_bytes, const ProxyOptions& options)
+FlowController::FlowController(uint64_t max_window_bytes, const ProxyOptions& options,
+                               Duration fixed_hold)
     : max_window_bytes_(max_window_bytes),
       max_spacing_(options.max_batch_spacing),
-      min_target_delay_(
-          std::min(kMinTargetDelay, options.request_timeout / kTargetDelaysPerRequestTimeout)),
+      min_target_delay_(std::max(
+          fixed_hold,
+          std::min(kMinTargetDelay, options.request_timeout / kTargetDelaysPerRequestTimeout))),
       target_delay_(min_target_delay_),
       window_bytes_(max_window_bytes),
       max_batch_bytes_(kMaxBatchBytes) {}

@@ -28,7 +28,8 @@ class FlowController {
     Position known_position;  // It grows with the writes of all proxies.
   };
 
-  FlowController(uint64_t max_window_bytes, const ProxyOptions& options);
+  // No window shortens a commit below `fixed_hold`.
+  FlowController(uint64_t max_window_bytes, const ProxyOptions& options, Duration fixed_hold = {});
 
   // Call it before each decision.
   void update_state(MonotonicTime now, const Demand& demand, const SubmitLoad& load);

@@ -43,7 +43,7 @@ class ProxyCore::Implementation {
         commands(state_machine),
         catalog(commands),
         connections(options, std::bind_front(&Implementation::detach_connection, this)),
-        flow(protocol_options.max_in_flight_bytes, options),
+        flow(protocol_options.max_in_flight_bytes, options, protocol_options.fixed_release_delay),
         batcher(options, identity.incarnation, commands, connections, flow,
                 [this](Connection& connection, Position tail) {
                   if (reauthorize_log_read(connection)) {

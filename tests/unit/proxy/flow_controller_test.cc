@@ -40,6 +40,16 @@ TEST_F(FlowControllerTest, StandingLatencyReducesTheWindowToWhatCommitsInTheTarg
   EXPECT_NEAR(flow_.get_window_bytes(), 104 << 10, 1);
 }
 
+TEST_F(FlowControllerTest, FixedHoldLeavesTheWindow) {
+  FlowController flow(kMaxWindowBytes, ProxyOptions(), 1s);
+  for (int count = 0; count < 300; ++count) {
+    now_ += 10ms;
+    flow.update_state(now_, {}, {});
+    flow.record_commit(now_, now_ - 1002ms, 0, 800 << 10);
+    ASSERT_EQ(flow.get_window_bytes(), kMaxWindowBytes);
+  }
+}
+
 TEST_F(FlowControllerTest, StallLeavesTheWindow) {
   for (const Duration delay : {0ms, 100ms, 200ms}) {
     flow_.update_state(now_ + delay, {}, {});
